@@ -1,0 +1,30 @@
+cmake_minimum_required(VERSION 3.25)
+project(catena VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(CATENA_BUILD_TESTS "Build the unit tests, the simulator and the fuzzers" ON)
+set(CATENA_SANITIZER "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
+
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+if(CATENA_SANITIZER)
+  add_compile_options(-fsanitize=${CATENA_SANITIZER} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${CATENA_SANITIZER})
+endif()
+
+include(cmake/Dependencies.cmake)
+include(cmake/Components.cmake)
+
+catena_add_subdirectories(src/*)
+if(CATENA_BUILD_TESTS)
+  catena_add_subdirectories(sim tests/*)
+endif()
+catena_add_subdirectories(packaging)

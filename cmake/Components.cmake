@@ -1,0 +1,50 @@
+# Adds every directory that matches one of the patterns and has a CMakeLists.txt.
+function(catena_add_subdirectories)
+  foreach(pattern IN LISTS ARGN)
+    file(GLOB list_files CONFIGURE_DEPENDS ${pattern}/CMakeLists.txt)
+    foreach(list_file IN LISTS list_files)
+      get_filename_component(directory ${list_file} DIRECTORY)
+      add_subdirectory(${directory})
+    endforeach()
+  endforeach()
+endfunction()
+
+# catena_add_component(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+#
+# Builds the *.cc and *.proto files of the current directory as the library catena_NAME, and its
+# *_test.cc files as the test program NAME_test. Files named *_main.cc belong to neither.
+function(catena_add_component name)
+  cmake_parse_arguments(PARSE_ARGV 1 COMPONENT "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+
+  set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_directory})
+  foreach(schema IN LISTS schemas)
+    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR}/src ${schema})
+    string(REGEX REPLACE "\\.proto$" "" stem ${stem})
+    set(outputs ${generated_directory}/${stem}.pb.cc ${generated_directory}/${stem}.pb.h)
+    add_custom_command(
+      OUTPUT ${outputs}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory}
+              ${schema}
+      DEPENDS ${schemas})
+    list(APPEND sources ${outputs})
+  endforeach()
+
+  add_library(catena_${name} STATIC ${sources})
+  set_target_properties(catena_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(catena_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(catena_${name} SYSTEM PUBLIC ${generated_directory})
+  target_link_libraries(catena_${name} PUBLIC ${COMPONENT_DEPENDS})
+
+  if(CATENA_BUILD_TESTS AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+    target_link_libraries(${name}_test PRIVATE catena_${name} ${COMPONENT_TEST_DEPENDS}
+                                               GTest::gmock GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+endfunction()

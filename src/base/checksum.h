@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/buffer.h"
+
+namespace catena {
+
+inline constexpr std::size_t kChecksumSize = sizeof(std::uint32_t);
+
+// Returns the CRC32C of `bytes`. `previous` continues the checksum of preceding bytes.
+std::uint32_t compute_crc32c(ByteSpan bytes, std::uint32_t previous = 0);
+
+// Bytes with one little-endian CRC32C for every kBlockSize of them. The last block is shorter than
+// kBlockSize only in a sub-block write.
+struct BlockData {
+  Buffer checksums;
+  Buffer data;
+
+  static BlockData compute_checksums(Buffer data);
+  // Removes the checksums and then `byte_count` bytes of data from the start of `body`. Returns
+  // nullopt if `body` is too short or a checksum does not match.
+  static std::optional<BlockData> take_verified(Buffer& body, std::size_t byte_count);
+
+  [[nodiscard]] std::size_t get_block_count() const { return checksums.size() / kChecksumSize; }
+  [[nodiscard]] std::uint32_t get_checksum(std::size_t block_index) const;
+  [[nodiscard]] ByteSpan get_block(std::size_t block_index) const;
+};
+
+}  // namespace catena

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cerrno>
+#include <cstdint>
+#include <expected>
+#include <string>
+#include <string_view>
+#include <system_error>
+#include <utility>
+
+namespace catena {
+
+enum class ErrorCode : std::uint8_t {
+  kInvalidArgument,
+  kNotFound,
+  kAlreadyExists,
+  kPermissionDenied,
+  kFailedPrecondition,
+  kNoSpace,
+  kUnavailable,  // The same request may succeed later.
+  kTimeout,      // The request may or may not have taken effect.
+  kCorruption,
+  kIo,
+};
+
+struct Error {
+  ErrorCode code;
+  std::string message;  // One line that names the cause and the value.
+};
+
+template <typename Value>
+using Result = std::expected<Value, Error>;
+using Status = Result<void>;
+
+template <typename... Arguments>
+[[nodiscard]] std::unexpected<Error> make_error(ErrorCode code,
+                                                fmt::format_string<Arguments...> format,
+                                                Arguments&&... arguments) {
+  return std::unexpected(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+// Returns a kIo error with the message "<operation>: <description of error_number>".
+[[nodiscard]] inline std::unexpected<Error> make_system_error(std::string_view operation,
+                                                              int error_number = errno) {
+  return make_error(ErrorCode::kIo, "{}: {}", operation,
+                    std::generic_category().message(error_number));
+}
+
+}  // namespace catena
+
+// Returns the error of `expression`, a Result or Status, from the enclosing function.
+#define CATENA_RETURN_IF_ERROR(expression)                       \
+  do {                                                           \
+    if (auto&& checked_result = (expression); !checked_result) { \
+      return std::unexpected(std::move(checked_result.error())); \
+    }                                                            \
+  } while (false)

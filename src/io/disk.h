@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "base/buffer.h"
+#include "base/error.h"
+
+namespace catena {
+
+// A file or block device with a volatile write cache. Offsets, sizes and buffer addresses are
+// multiples of kBlockSize. Requests complete in any order, and either transfer every byte or fail.
+// A power loss keeps an arbitrary subset of the 512-byte sectors that were written but not flushed.
+class Disk {
+ public:
+  using Completion = std::move_only_function<void(Status)>;
+
+  virtual ~Disk() = default;
+
+  [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+  virtual void read(std::uint64_t offset, Buffer destination, Completion completion) = 0;
+  virtual void write(std::uint64_t offset, Buffer source, Completion completion) = 0;
+  // Makes durable every write that completed before this call. After a failed flush the content of
+  // those writes is unknown, even if a later flush succeeds.
+  virtual void flush(Completion completion) = 0;
+};
+
+}  // namespace catena

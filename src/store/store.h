@@ -1,0 +1,162 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/block.h"
+#include "base/checksum.h"
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/interval_set.h"
+#include "io/event_loop.h"
+
+namespace catena {
+
+// One entry of a volume's log. With data it writes `block_count` blocks (at most
+// kMaxTransferBlockCount). Without data it zeroes them, which may be any number, also none.
+struct Record {
+  LogIndex index = 0;
+  std::uint64_t first_block = 0;
+  std::uint64_t block_count = 0;
+  std::array<std::byte, 40> tag{};  // Opaque to the store.
+  BlockData blocks;
+
+  [[nodiscard]] Interval get_range() const { return {first_block, first_block + block_count}; }
+};
+
+// The state of one replica when the store was opened. All of it is durable.
+struct RecoveredReplica {
+  VolumeId volume = 0;
+  std::string metadata;
+  LogIndex commit_index = 0;
+  std::string commit_state;
+  // Contiguous from commit_index + 1, with verified data. Ends before the first damaged record.
+  std::vector<Record> uncommitted_records;
+};
+
+// Consecutive committed blocks with one version.
+struct Extent {
+  std::uint64_t first_block = 0;
+  std::uint64_t block_count = 0;
+  LogIndex version = 0;
+  std::uint64_t is_zero = 0;  // 1 for a tombstone, which has no data.
+};
+
+// Committed blocks with their versions, in ascending order of block.
+struct BlockBatch {
+  std::vector<Extent> extents;
+  BlockData blocks;  // The blocks of the extents that are not zero, concatenated.
+};
+
+inline constexpr std::size_t kMaxBatchExtentCount = 4096;
+
+struct ScanRequest {
+  Interval range;        // Blocks.
+  IntervalSet versions;  // Selects the blocks and tombstones whose version is in this set.
+  // At most kMaxTransferBlockCount if `include_data` is set.
+  std::uint32_t max_block_count = kMaxTransferBlockCount;
+  bool include_data = true;  // If false, the batch has checksums but no data, and none is read.
+};
+
+struct ScanResult {
+  BlockBatch batch;
+  // The scan examined every block below this one. It is above range.begin, and range.end when the
+  // scan is complete. A scan does bounded work, so it may stop early with an empty batch.
+  std::uint64_t next_block = 0;
+  // Selected blocks that could not be read or failed their checksum. They are not in `batch`.
+  std::vector<std::uint64_t> damaged_blocks;
+};
+
+struct ReadResult {
+  BlockData blocks;  // Unmapped blocks are zero. Empty if the whole range is unmapped.
+  std::vector<std::uint64_t> damaged_blocks;  // If not empty, `blocks` must not be used.
+};
+
+struct SpaceUsage {
+  // Live data may fill `capacity_blocks`. The store has `withheld_blocks` more for data, so that
+  // overwrites and reconciliation work when it is full. Metadata is outside both.
+  std::uint64_t capacity_blocks = 0;
+  std::uint64_t withheld_blocks = 0;
+  // Blocks that committed data occupies. Exact when the store is idle; under load it may still
+  // include blocks that were recently overwritten.
+  std::uint64_t used_blocks = 0;
+  std::uint64_t uncommitted_blocks = 0;  // Blocks of uncommitted records and unfinished installs.
+};
+
+class StoreListener {
+ public:
+  virtual ~StoreListener() = default;
+
+  // A write or flush failed, or shared metadata is damaged. No later sync completes.
+  virtual void handle_store_failure(const Error& error) = 0;
+  // Part of the block map of `volume` is unreadable. Reads, scans and installs that need that part
+  // fail with kCorruption until Store::drop_damaged_pages is called.
+  virtual void handle_map_damage(VolumeId volume) = 0;
+  // SpaceUsage has more free blocks than before, for a reason other than a call that just returned.
+  virtual void handle_space_released() = 0;
+};
+
+// The replicas of one server on one disk. Not thread-safe.
+//
+// Mutations take effect at once for later calls and become durable in call order: a crash keeps a
+// prefix of them, which includes all that precede a completed sync. Mutations without a sync are
+// made durable with the next group commit, or within about a second.
+//
+// The caller keeps used_blocks + uncommitted_blocks within capacity_blocks + withheld_blocks. The
+// store then never fails or blocks indefinitely for lack of space.
+//
+// Callbacks never run from inside a call. They also run if the replica was removed meanwhile,
+// possibly with kNotFound.
+class Store {
+ public:
+  template <typename Value>
+  using Completion = std::move_only_function<void(Result<Value>)>;
+
+  virtual ~Store() = default;
+
+  virtual void set_listener(StoreListener* listener) = 0;
+  // Returns the random nonzero identity that was chosen when the disk was formatted.
+  [[nodiscard]] virtual std::uint64_t get_disk_id() const = 0;
+  // Returns the replicas that existed when the store was opened. Call once.
+  virtual std::vector<RecoveredReplica> take_recovered_replicas() = 0;
+  [[nodiscard]] virtual SpaceUsage get_space_usage() const = 0;
+  [[nodiscard]] virtual std::uint64_t get_used_blocks(VolumeId volume) const = 0;
+  // Returns whether the metadata area can hold one more replica.
+  [[nodiscard]] virtual bool can_add_replica() const = 0;
+
+  // Replaces the replica's metadata (at most 4 KiB), and creates an empty replica if none exists.
+  // Volume 0 is an ordinary replica to the store; the server keeps its own metadata there.
+  virtual void set_metadata(VolumeId volume, std::string metadata) = 0;
+  // Deletes the replica and frees its space. It may be created again at once.
+  virtual void remove_replica(VolumeId volume) = 0;
+
+  // Adds an uncommitted record, whose index follows the last record or else the commit index.
+  virtual void append(VolumeId volume, const Record& record) = 0;
+  // Applies the records through `index` to the committed blocks and stores `commit_state` (at most
+  // 1 KiB) atomically with the new commit index. `index` may exceed the last record's index.
+  virtual void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) = 0;
+  virtual void discard_uncommitted(VolumeId volume) = 0;
+
+  // Replaces each committed block or tombstone whose version is not above that in `batch`; an equal
+  // version repairs a damaged block. No version in `batch` exceeds the commit index. The mutation
+  // takes effect just before `completion` runs. Fails with kNoSpace, and changes nothing, if it
+  // would add more than `max_allocated_blocks` to the used blocks.
+  virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
+                       Completion<void> completion) = 0;
+  // Forgets the blocks and tombstones in the unreadable parts of the block map.
+  virtual void drop_damaged_pages(VolumeId volume) = 0;
+
+  // Starts a group commit and runs `callback` when all earlier mutations are durable. Callbacks
+  // run in call order.
+  virtual void sync(Callback callback) = 0;
+
+  // Each block that the following return was its committed content at some time between the call
+  // and the completion.
+  virtual void read(VolumeId volume, Interval range, Completion<ReadResult> completion) = 0;
+  virtual void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) = 0;
+};
+
+}  // namespace catena

@@ -1,0 +1,1 @@
+catena_add_component(wire DEPENDS catena_io protobuf::libprotobuf)

@@ -1,0 +1,116 @@
+#pragma once
+
+// Messages between gateways and storage servers, on Lane::kData. The structures are sent as they
+// are laid out in memory: little-endian and without padding.
+
+#include <cstdint>
+
+#include "base/ids.h"
+
+namespace catena {
+
+// A gateway numbers the requests of a session from 1. `watermark` is the highest number up to which
+// it has received every final reply, and request_number - watermark never exceeds this window.
+inline constexpr std::uint64_t kRequestWindow = 256;
+
+enum class Operation : std::uint32_t {
+  // Whole blocks (at most kMaxTransferBlockCount), or whole sectors within one block. The payload
+  // is BlockData: the checksums, then `length` bytes.
+  kWrite = 1,
+  // Any number of whole blocks. No payload.
+  kZero = 2,
+  // Binds `session_token` to the gateway's session, which invalidates its previous token. An
+  // existing session keeps its generation and stays fenced if it was; otherwise a session with the
+  // highest generation is created. Requires the current `session_version`, so that a delayed
+  // request has no effect. `request_number` is only echoed.
+  kOpenSession = 3,
+  // Ends the session if `session_token` is its token. `request_number` is only echoed.
+  kCloseSession = 4,
+  // Written by the head for `catena volume attach`; not accepted from a gateway.
+  kAttachSession = 5,
+};
+
+enum class ReplyStatus : std::uint32_t {
+  kOk = 0,
+  // The request's epoch is below the server's active epoch. Retry with the new chain.
+  kStaleEpoch = 1,
+  // The server does not serve the request's epoch now: it is sealed, restarted, not yet activated,
+  // partial or overloaded. Retry after `retry_after_ms`, and report the stall.
+  kRetryLater = 2,
+  // Write: a block is not allocated and a member is full. Final.
+  kNoSpace = 3,
+  // Write: a newer session has written. Final.
+  kFenced = 4,
+  // kOpenSession: repeat with the reply's `session_version`. Write: the token is unknown, because
+  // the session was dropped from a full session table; final, like kFenced.
+  kSessionMismatch = 5,
+  // Read: this member's copy of a block is damaged; try another full member. Write: no member
+  // could supply the rest of the block for a sub-block write.
+  kDamaged = 6,
+  // The request is malformed or its checksums do not match.
+  kInvalid = 7,
+};
+
+// May be sent to any member, which relays it to the head. Resending is safe: a request is applied
+// once. Only kOk is valid regardless of the epoch; any other reply counts only if its epoch is the
+// one to which the request was last sent.
+struct WriteRequest {
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  std::uint64_t session_token = 0;  // Random and nonzero; chosen anew for each kOpenSession.
+  std::uint64_t request_number = 0;
+  std::uint64_t watermark = 0;
+  std::uint64_t offset = 0;        // Bytes.
+  std::uint64_t length = 0;        // Bytes.
+  NodeId gateway = NodeId::kNone;  // The sender, with its shard.
+  // The member that acknowledges the commit; the gateway must be connected to it. The tail is the
+  // fastest. Duplicates and errors are answered through the member that received the request.
+  NodeId reply_server = NodeId::kNone;
+  Operation operation = Operation::kWrite;
+  std::uint32_t session_version = 0;  // Only for kOpenSession.
+};
+static_assert(sizeof(WriteRequest) == 72);
+
+struct WriteReply {
+  VolumeId volume = 0;
+  Epoch epoch = 0;  // The epoch of the request, or for kOk the epoch in which it committed.
+  std::uint64_t session_token = 0;
+  std::uint64_t request_number = 0;
+  NodeId gateway = NodeId::kNone;
+  Operation operation = Operation::kWrite;
+  ReplyStatus status = ReplyStatus::kOk;
+  std::uint16_t retry_after_ms = 0;
+  std::uint16_t reserved = 0;
+  std::uint64_t session_version = 0;  // Only for kSessionMismatch.
+};
+static_assert(sizeof(WriteReply) == 56);
+
+enum class ReadKind : std::uint64_t {
+  kData = 0,        // At most kMaxTransferBlockCount blocks.
+  kAllocation = 1,  // Any number of blocks.
+};
+
+// May be sent to any full member. Needs no session.
+struct ReadRequest {
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  std::uint64_t request_id = 0;  // Only echoed. Must not repeat across gateway restarts.
+  std::uint64_t first_block = 0;
+  std::uint64_t block_count = 0;
+  ReadKind kind = ReadKind::kData;
+};
+static_assert(sizeof(ReadRequest) == 48);
+
+// For kData the payload is BlockData, or empty if no block is allocated. For kAllocation it is an
+// ascending array of Interval, the allocated blocks among the first `block_count` that were asked.
+struct ReadReply {
+  VolumeId volume = 0;
+  Epoch epoch = 0;  // The epoch of the request.
+  std::uint64_t request_id = 0;
+  std::uint64_t block_count = 0;
+  ReplyStatus status = ReplyStatus::kOk;
+  std::uint32_t retry_after_ms = 0;
+};
+static_assert(sizeof(ReadReply) == 40);
+
+}  // namespace catena

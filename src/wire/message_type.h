@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "io/transport.h"
+
+namespace catena {
+
+// Each comment names the body: a structure of wire/client_messages.h or wire/chain_messages.h, or
+// a Protobuf message.
+enum class MessageType : std::uint16_t {
+  // Gateway and storage server.
+  kWriteRequest = 1,  // WriteRequest
+  kWriteReply = 2,    // WriteReply
+  kReadRequest = 3,   // ReadRequest
+  kReadReply = 4,     // ReadReply
+  kChainUpdate = 5,   // proto::Volume; precedes a kStaleEpoch reply when the server knows it
+
+  // Between storage servers.
+  kAppend = 16,        // Progress, then a record
+  kProgress = 17,      // Progress
+  kCommit = 18,        // Commit
+  kLeaseRequest = 19,  // Lease
+  kLeaseGrant = 20,    // Lease
+  kPing = 21,          // Empty
+  kPong = 22,          // Empty
+  kLogRequest = 23,    // LogRequest
+  kLogReply = 24,      // LogReply
+  kBlockRequest = 25,  // proto::BlockRequest
+  kBlockReply = 26,    // BlockReply
+
+  // Storage server and config service.
+  kHeartbeat = 32,          // proto::Heartbeat
+  kHeartbeatReply = 33,     // proto::HeartbeatReply
+  kRegistration = 34,       // proto::Registration
+  kRegistrationReply = 35,  // proto::RegistrationReply
+  kServerCommands = 36,     // proto::ServerCommands
+  kServerReports = 37,      // proto::ServerReports
+
+  // Gateway or operator, and config service.
+  kGatewayRequest = 48,  // proto::GatewayRequest
+  kGatewayUpdate = 49,   // proto::GatewayUpdate
+
+  // Between config replicas.
+  kConfigPeer = 64,  // Defined by the config service.
+};
+
+}  // namespace catena

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace catena {
+
+struct ConfigOptions {
+  NodeId self = NodeId::kNone;
+  // The other config replicas. The owner of the transport sets their addresses.
+  std::vector<NodeId> peers;
+  // The configured "recovery.*" settings as text. Committed settings override them.
+  std::map<std::string, std::string> settings;
+  // Silence after which a server is unreachable. It grows while the leader is overloaded.
+  Duration failure_timeout = 1s;
+  // Returns the Unix time in seconds. It is only displayed, never used for a decision.
+  std::function<double()> get_unix_time = [] { return 0.0; };
+};
+
+}  // namespace catena

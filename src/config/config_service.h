@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/error.h"
+#include "config/admin.pb.h"
+#include "config/config_options.h"
+#include "config/metadata_store.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+
+namespace catena {
+
+using AdminCallback = std::move_only_function<void(Result<admin::Response>)>;
+
+// One replica of the config service. Performs no I/O. Not thread-safe: every call is made on the
+// thread of `loop`.
+class ConfigService {
+ public:
+  // Installs itself as the handler of `transport` and starts `store`.
+  ConfigService(EventLoop& loop, Transport& transport, MetadataStore& store, ConfigOptions options);
+  ~ConfigService();
+
+  // Runs `callback` exactly once, possibly before it returns. A change is answered once it is
+  // committed. The errors that call for a retry are:
+  // - kUnavailable: the request had no effect, because this replica is not the leader (see
+  //   get_leader), is not ready or is overloaded.
+  // - kTimeout: the request may have taken effect.
+  void handle_admin_request(const admin::Request& request, AdminCallback callback);
+
+  // Returns the leader as far as this replica knows, or kNone.
+  [[nodiscard]] NodeId get_leader() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace catena

@@ -1,0 +1,1 @@
+catena_add_component(gateway DEPENDS catena_wire)

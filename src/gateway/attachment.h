@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/interval_set.h"
+#include "io/event_loop.h"
+#include "wire/volume.pb.h"
+
+namespace catena {
+
+// The final result of a guest request. A fault never fails a request; it only delays it.
+enum class IoStatus : std::uint8_t {
+  kOk,
+  kInvalid,     // The range is empty or not aligned to kSectorSize.
+  kOutOfRange,  // The range ends beyond the volume.
+  kReadOnly,
+  kFenced,  // Another gateway has taken the volume over.
+  kNoSpace,
+  kDamaged,  // Every full copy of a block is damaged.
+  kDeleted,
+};
+
+struct IoResult {
+  // A write that fails, or is abandoned, may have been applied to any subset of its sectors.
+  IoStatus status = IoStatus::kOk;
+  // read: the bytes of the range, in order.
+  absl::InlinedVector<Buffer, 1> data;
+  // query_allocation: the ascending, disjoint byte ranges that are allocated among the first
+  // `examined_length` bytes, which is at least one sector. The rest of those bytes read as zero.
+  std::vector<Interval> allocated;
+  std::uint64_t examined_length = 0;
+};
+
+// One client's connection to a volume. Requests complete in any order, never inside the call that
+// submitted them, and a write completes only when it is durable on every member of the chain.
+// Requests queue without limit, so the caller bounds how many it submits.
+//
+// Destroying an attachment without close() is an abrupt disconnect: no further completion runs, the
+// gateway keeps its session, and the writes that were already sent finish before any later write
+// starts. A completion may destroy the attachment. An attachment must not outlive its Gateway.
+class Attachment {
+ public:
+  using Completion = std::move_only_function<void(IoResult)>;
+
+  virtual ~Attachment() = default;
+
+  [[nodiscard]] virtual const proto::VolumeSpec& get_spec() const = 0;
+  // `callback` runs after each change of get_spec(), and may destroy the attachment.
+  virtual void set_spec_callback(std::function<void()> callback) = 0;
+
+  // Offsets and lengths are in bytes.
+  virtual void read(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
+  virtual void write(std::uint64_t offset, Buffer data, Completion completion) = 0;
+  // Deallocates the whole blocks of the range. All of it then reads as zero.
+  virtual void zero(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
+  virtual void query_allocation(std::uint64_t offset, std::uint64_t length,
+                                Completion completion) = 0;
+
+  // Disconnects cleanly; no request may follow. `callback` runs once every request has completed,
+  // and may destroy the attachment. If this was the volume's last attachment, the session ends.
+  virtual void close(Callback callback) = 0;
+};
+
+}  // namespace catena

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <optional>
+
+#include "base/buffer.h"
+#include "base/error.h"
+#include "io/byte_queue.h"
+#include "io/file_descriptor.h"
+#include "io/tls_session.h"
+#include "io/uring_loop.h"
+
+namespace catena {
+
+// Every function is called from the event loop, never from inside a function of Stream, and may
+// destroy or detach the stream.
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+
+  // More input is available. Call Stream::read until it returns nullopt, or pause reading.
+  virtual void handle_input() = 0;
+  // The socket accepted queued output, so Stream::get_queued_bytes has decreased.
+  virtual void handle_output_sent() {}
+  // The peer closed the connection, it failed, or close_after_flush finished. The last call; it
+  // follows handle_input for everything that was received, and so waits while reading is paused,
+  // unless sending fails. Later writes are dropped.
+  virtual void handle_close(const Error& reason) = 0;
+};
+
+// A connection that belongs to no loop and may be passed to another thread.
+struct DetachedStream {
+  FileDescriptor socket;
+  ByteQueue input;
+  ByteQueue output;            // As it goes to the socket.
+  ByteQueue plaintext_output;  // Not yet encrypted.
+  std::unique_ptr<TlsSession> tls;
+};
+
+// A buffered byte stream over a non-blocking TCP or Unix socket. Destroying it closes the socket
+// and drops unsent output.
+class Stream {
+ public:
+  Stream(UringLoop& loop, FileDescriptor socket, StreamHandler& handler);
+  // Continues a detached connection. Reading is not paused.
+  Stream(UringLoop& loop, DetachedStream connection, StreamHandler& handler);
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
+  ~Stream();
+
+  // Removes and returns exactly `length` bytes of input, usually without a copy. Returns nullopt if
+  // fewer have arrived; a large `length` is then allocated at once, so bound it first.
+  std::optional<Buffer> read(std::size_t length);
+  // Drops up to `length` bytes of input and returns how many it dropped.
+  std::size_t discard_input(std::size_t length);
+  [[nodiscard]] std::size_t get_input_size() const { return connection_.input.size(); }
+
+  // While paused, the socket is not read and handle_input is not called. After resuming,
+  // handle_input is called if any input is buffered.
+  void pause_reading() { is_paused_ = true; }
+  void resume_reading();
+
+  // Queue output, which is sent with one system call at the end of the loop's iteration. The queue
+  // is unbounded: limit it with get_queued_bytes.
+  void write(const Buffer& buffer);
+  void write_copy(ByteSpan bytes);
+  [[nodiscard]] std::size_t get_queued_bytes() const {
+    return connection_.output.size() + connection_.plaintext_output.size();
+  }
+  // Stops reading, sends the queued output and then calls handle_close.
+  void close_after_flush();
+
+  // Output queued so far is sent in plaintext; everything later is encrypted. Unread input is taken
+  // as TLS records, never as plaintext. `ssl` must be in the accept or connect state. Input arrives
+  // only after a successful handshake; a failed one closes the stream.
+  void start_tls(SslPointer ssl);
+  // Returns null before start_tls.
+  [[nodiscard]] SSL* get_ssl() const;
+  [[nodiscard]] const FileDescriptor& get_socket() const { return connection_.socket; }
+
+  // Moves the socket, the buffered bytes and the TLS state out. Only destruction may follow.
+  DetachedStream detach();
+
+ private:
+  void handle_poll_events(int events);
+  void schedule_receive();
+  void receive();
+  // Each returns whether it added input.
+  bool read_socket();
+  bool read_into_large_buffer();
+  std::size_t receive_bytes(std::span<std::byte> destination);
+  ByteQueue& get_write_queue();
+  void schedule_flush();
+  void flush();
+  Status send_output();
+  void stop_events();
+  void close(const Error& reason);
+
+  UringLoop& loop_;
+  DetachedStream connection_;
+  StreamHandler& handler_;
+  // False once the stream is closed, detached or destroyed. Shared with scheduled callbacks.
+  std::shared_ptr<bool> is_open_ = std::make_shared<bool>(true);
+  OperationId read_watch_ = 0;
+  OperationId write_watch_ = 0;  // Nonzero while the socket's send buffer is full.
+
+  std::size_t awaited_length_ = 0;  // The length of the last read, if it returned nullopt.
+  Buffer large_buffer_;             // Receives a large awaited range in place.
+  std::optional<Error> input_end_;  // Why no more input will arrive.
+  bool is_readable_ = false;
+  bool has_peer_closed_ = false;
+  bool has_unreported_input_ = false;
+  bool is_paused_ = false;
+  bool is_receive_scheduled_ = false;
+  bool is_flush_scheduled_ = false;
+  bool is_closing_ = false;
+};
+
+}  // namespace catena

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "base/error.h"
+#include "io/event_loop.h"
+#include "io/file_descriptor.h"
+#include "io/timer_queue.h"
+
+struct io_uring;
+struct io_uring_sqe;
+
+namespace catena {
+
+using OperationId = std::uint64_t;  // 0 is never a valid id.
+
+// The production EventLoop, on io_uring. One iteration handles completions, timers, deferred
+// callbacks and socket output in this order, then submits and waits in one system call.
+//
+// A loop may be created on one thread and then used on another, but it belongs to the first thread
+// that runs it. Only `post` and `stop` are thread-safe. It must outlive everything that uses it.
+class UringLoop final : public EventLoop {
+ public:
+  // Receives the result of an operation: a count or mask, or a negated error number.
+  using Completion = std::move_only_function<void(int result)>;
+
+  // Also raises the process's soft limit of open files to the hard limit and ignores SIGPIPE.
+  static Result<std::unique_ptr<UringLoop>> create();
+  UringLoop(const UringLoop&) = delete;
+  UringLoop& operator=(const UringLoop&) = delete;
+  ~UringLoop() override;
+
+  // Runs until `stop` is called. May be called again afterwards.
+  void run();
+  // Makes the current or next call of `run` return at the end of an iteration. Thread-safe.
+  void stop();
+  // Runs `callback` on the loop's thread. Thread-safe, so `callback` must not share a Buffer.
+  void post(Callback callback);
+  // Runs `callback` on the loop's thread for each delivery of `signal_number` to the process.
+  void handle_signal(int signal_number, Callback callback);
+
+  [[nodiscard]] TimePoint get_time() const override;
+  std::uint64_t get_random() override { return random_(); }
+  TimerId start_timer(Duration delay, Callback callback) override;
+  void cancel_timer(TimerId timer) override { timers_.remove(timer); }
+  void defer(Callback callback) override { deferred_.push_back(std::move(callback)); }
+
+  // The remaining functions serve the sockets and disks of this component.
+
+  // Runs `callback` once no deferred callback is left.
+  void defer_output(Callback callback) { deferred_output_.push_back(std::move(callback)); }
+  // Queues a copy of `request`. `completion` must own the memory that the kernel accesses.
+  OperationId start_operation(const io_uring_sqe& request, Completion completion);
+  // Calls `completion` with the ready poll events whenever `descriptor` signals one of `events`
+  // (edge-triggered), until stop_watch.
+  OperationId watch_descriptor(int descriptor, unsigned events, Completion completion);
+  // Ends a watch. Its completion does not run again. Accepts 0.
+  void stop_watch(OperationId watch);
+
+ private:
+  struct Operation;
+
+  UringLoop();
+
+  Operation& allocate_operation(Completion completion);
+  void queue_request(const io_uring_sqe& request, OperationId id);
+  void queue_watch(const Operation& operation);
+  void enable_ring();
+  void submit_and_wait();
+  void dispatch_completions();
+  void dispatch_completion(OperationId id, int result, bool has_more);
+  void run_deferred_callbacks();
+  void run_posted_callbacks();
+  void wake();
+
+  std::unique_ptr<io_uring> ring_;
+  bool is_ring_enabled_ = false;
+  std::vector<std::unique_ptr<Operation>> operations_;
+  std::vector<Operation*> free_operations_;
+  TimerQueue timers_;
+  std::vector<Callback> deferred_;
+  std::vector<Callback> deferred_output_;
+  std::vector<Callback> running_;
+  std::mt19937_64 random_;
+
+  FileDescriptor wake_event_;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::mutex posted_mutex_;
+  std::vector<Callback> posted_;  // Guarded by posted_mutex_.
+};
+
+}  // namespace catena

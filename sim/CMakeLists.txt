@@ -1,0 +1,1 @@
+catena_add_subdirectories(*)

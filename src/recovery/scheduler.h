@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "recovery/settings.h"
+#include "recovery/types.h"
+#include "wire/server.pb.h"
+
+namespace catena {
+
+// How often the leader calls RecoveryScheduler::schedule.
+inline constexpr Duration kScheduleInterval = 20ms;
+
+// The placement and recovery policy of one config leadership, and the only source of copies. It
+// performs no I/O and reads no clock: the leader reports changes and executes the decisions. The
+// cost of a call depends on what changed, not on the number of volumes. Not thread-safe.
+class RecoveryScheduler {
+ public:
+  // `now` must be after the previous leader's last call to schedule. Unless `term` is 1, nothing
+  // is granted until that leader's grants have expired.
+  RecoveryScheduler(const RecoverySettings& settings, std::uint64_t term, TimePoint now);
+  RecoveryScheduler(const RecoveryScheduler&) = delete;
+  RecoveryScheduler& operator=(const RecoveryScheduler&) = delete;
+  ~RecoveryScheduler();
+
+  void set_settings(const RecoverySettings& settings);
+
+  // Adds or updates a server. Cheap enough for every heartbeat. A server that a volume names and
+  // that was never reported counts as unreachable.
+  void update_server(const ServerView& server, TimePoint now);
+  // Replaces all statuses of `server`. Call it on each registration, before update_server.
+  void replace_inventory(NodeId server,
+                         const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& replicas);
+  // Takes every status, also from seal and prepare reports. Outdated ones are ignored.
+  void update_replica(NodeId server, const proto::ReplicaStatus& status);
+  // Also applies report.status.
+  void handle_grant_report(NodeId server, const proto::GrantReport& report, TimePoint now);
+
+  // Adds or replaces a record. One with is_deleted is forgotten and its grants are cancelled; the
+  // caller deletes its replicas. Volumes with epoch 0 are left to the caller.
+  void update_volume(const proto::Volume& volume);
+  // No decision is made about a volume while it is changing. A ChainRequest sets the flag. The
+  // caller sets it for its own changes, and clears it when the members have confirmed the
+  // activation or the change is refused or abandoned.
+  void set_changing(VolumeId volume_id, bool is_changing);
+
+  // Chooses three servers for a new volume. Call update_volume before the next placement, so that
+  // it is counted. Returns kNoSpace or kUnavailable if there are no three suitable servers.
+  Result<PlannedChain> place_volume();
+  // Plans the change of a volume whose I/O waits. Keeps the members in `survivors`, and if they are
+  // fewer than two or none is full, adds reachable retained replicas or a temporary member, never
+  // on a server in `excluded`. Returns kUnavailable, with the reason, if it finds no two members.
+  Result<PlannedChain> plan_urgent_chain(VolumeId volume_id, std::span<const NodeId> survivors,
+                                         std::span<const NodeId> excluded = {});
+
+  // Queues a scrub of each member of the volume.
+  void request_scrub(VolumeId volume_id);
+
+  // Call it only while the leadership is certain. With `may_change_chains` false, for example while
+  // urgent changes are queued, it returns no chain_requests.
+  RecoveryDecisions schedule(TimePoint now, bool may_change_chains = true);
+
+  [[nodiscard]] RecoveryStatus get_status() const;
+  [[nodiscard]] bool is_healthy(VolumeId volume_id) const;
+  [[nodiscard]] std::vector<BlockedVolume> list_blocked_volumes(std::size_t max_count) const;
+  // Returns one line about what recovery does or waits for, with the command that helps.
+  [[nodiscard]] std::string explain_volume(VolumeId volume_id, TimePoint now) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace catena

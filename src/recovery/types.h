@@ -1,0 +1,116 @@
+// What the config leader tells the recovery scheduler, and what the scheduler decides.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "wire/server.pb.h"
+
+namespace catena {
+
+inline constexpr std::size_t kCopyCount = 3;
+inline constexpr std::size_t kMinMemberCount = 2;
+inline constexpr std::size_t kMaxMemberCount = 8;
+
+// Each issue or renewal of a grant is valid for this long after the receiver's latest heartbeat.
+inline constexpr Duration kGrantDuration = 3s;
+
+struct ServerView {
+  NodeId id = NodeId::kNone;
+  std::string rack;
+  std::uint64_t disk_id = 0;  // A replica recorded with another disk_id is lost. 0 if unknown.
+  std::uint64_t capacity_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  // Registered with this leader and sending heartbeats. The scheduler times the hold-down from the
+  // call that first reports false.
+  bool is_reachable = false;
+  bool is_lost = false;  // Removed by the operator, or its disk failed: replaced without hold-down.
+  bool is_draining = false;
+  bool is_in_maintenance = false;  // Not replaced while unreachable, and gets no new replica.
+  bool is_held_down = false;       // Flapping, slow or stopping: joins no chain for now.
+};
+
+struct PlannedMember {
+  NodeId server = NodeId::kNone;
+  bool is_temporary = false;
+
+  bool operator==(const PlannedMember&) const = default;
+};
+
+// Head first. Members that are expected to be full precede the others.
+using PlannedChain = absl::InlinedVector<PlannedMember, 4>;
+
+enum class ChangeReason : std::uint8_t {
+  kReactivate,  // The same servers: a member restarted, or the head is partial.
+  kRejoin,      // Adds retained replicas.
+  kNewCopy,     // Adds an empty member, or converts a temporary one.
+  kDropMember,
+};
+
+// A chain change of a volume without waiting I/O. It has 2 to kMaxMemberCount reachable members.
+struct ChainRequest {
+  VolumeId volume_id = 0;
+  PlannedChain members;
+  ChangeReason reason = ChangeReason::kReactivate;
+};
+
+// A retained or unrecorded replica that is no longer needed. Two members of the active epoch have
+// reported that they are full, and no chain change is in progress.
+struct ReplicaDeletion {
+  VolumeId volume_id = 0;
+  NodeId server = NodeId::kNone;
+};
+
+struct StatusRequest {
+  VolumeId volume_id = 0;
+  NodeId server = NodeId::kNone;
+};
+
+struct RecoveryDecisions {
+  std::vector<ChainRequest> chain_requests;
+  std::vector<ReplicaDeletion> deletions;
+  // New, renewed and cancelled grants, each for its source and its destination. The caller sets
+  // source_address, and expiry_clock_ns from kGrantDuration.
+  std::vector<proto::Grant> grants;
+  std::vector<StatusRequest> status_requests;
+};
+
+// The counters start at 0 with each leader.
+struct RecoveryStatus {
+  std::uint64_t volume_count = 0;  // Excludes deleted volumes.
+  // Exactly three members, all full, reachable and active, and no other replica on a server that
+  // is not lost.
+  std::uint64_t healthy_volume_count = 0;
+  // Indexed by the number of full, reachable members; the last element counts three or more.
+  std::array<std::uint64_t, kCopyCount + 1> volume_counts_by_copies{};
+  std::uint64_t temporary_member_count = 0;
+  std::uint64_t blocked_volume_count = 0;  // They need a copy for which no server has space.
+  std::uint64_t blocked_bytes = 0;
+
+  bool is_correlated_fault = false;
+  std::uint64_t running_grant_count = 0;
+  std::uint64_t granted_bytes_per_second = 0;
+  std::uint64_t waiting_copy_count = 0;
+  std::uint64_t remaining_bytes = 0;  // Upper bound for the running and waiting copies.
+  // When every volume that is not blocked will be healthy. It is recomputed only when servers or
+  // settings change, so it can be missed. Empty if there is nothing to heal or recovery is paused.
+  std::optional<TimePoint> heal_deadline;
+
+  std::uint64_t copied_bytes = 0;        // Backfill payload.
+  std::uint64_t new_copies_started = 0;  // Includes moves; excludes temporary members.
+  std::uint64_t scrubbed_replica_count = 0;
+};
+
+struct BlockedVolume {
+  VolumeId volume_id = 0;
+  std::uint64_t needed_bytes = 0;
+};
+
+}  // namespace catena

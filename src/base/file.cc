@@ -1,0 +1,122 @@
+#include "base/file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/assign_or_return.h"
+#include "base/block.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxFileSize = 16 * kMiB;
+
+std::unexpected<Error> make_file_error(std::string_view action, const std::filesystem::path& path) {
+  const int error_number = errno;
+  auto error =
+      make_system_error(fmt::format("cannot {} '{}'", action, path.string()), error_number);
+  if (error_number == ENOENT) {
+    error.error().code = ErrorCode::kNotFound;
+  }
+  return error;
+}
+
+Status flush_path(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) {
+    return make_file_error("open", path);
+  }
+  const absl::Cleanup closer = [descriptor] { close(descriptor); };
+  if (fsync(descriptor) != 0) {
+    return make_file_error("flush", path);
+  }
+  return {};
+}
+
+// Writes a sibling of `path` and returns its name.
+Result<std::string> write_temporary_file(const std::filesystem::path& path,
+                                         std::string_view content, mode_t mode) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
+  if (descriptor < 0) {
+    return make_file_error("create", path);
+  }
+  const absl::Cleanup closer = [descriptor] { close(descriptor); };
+  absl::Cleanup remover = [temporary_path] { unlink(temporary_path.c_str()); };
+  if (fchmod(descriptor, mode) != 0) {
+    return make_file_error("set the mode of", path);
+  }
+  while (!content.empty()) {
+    const ssize_t byte_count = write(descriptor, content.data(), content.size());
+    if (byte_count < 0) {
+      return make_file_error("write", path);
+    }
+    content.remove_prefix(byte_count);
+  }
+  std::move(remover).Cancel();
+  return temporary_path;
+}
+
+Status rename_file(const std::string& source, const std::filesystem::path& destination) {
+  if (rename(source.c_str(), destination.c_str()) != 0) {
+    return make_file_error("replace", destination);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> read_file(const std::filesystem::path& path) {
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) {
+    return make_file_error("open", path);
+  }
+  const absl::Cleanup closer = [descriptor] { close(descriptor); };
+  std::string content;
+  std::array<char, 16 * kKiB> chunk{};
+  while (content.size() <= kMaxFileSize) {
+    const ssize_t byte_count = read(descriptor, chunk.data(), chunk.size());
+    if (byte_count < 0) {
+      return make_file_error("read", path);
+    }
+    if (byte_count == 0) {
+      return content;
+    }
+    content.append(chunk.data(), byte_count);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "file '{}' exceeds the limit of {} MiB",
+                    path.string(), kMaxFileSize / kMiB);
+}
+
+Status write_file_durably(const std::filesystem::path& path, std::string_view content,
+                          mode_t mode) {
+  CATENA_ASSIGN_OR_RETURN(const std::string temporary_path,
+                          write_temporary_file(path, content, mode));
+  CATENA_RETURN_IF_ERROR(flush_path(temporary_path));
+  CATENA_RETURN_IF_ERROR(rename_file(temporary_path, path));
+  return flush_path(std::filesystem::absolute(path).parent_path());
+}
+
+Status write_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
+  CATENA_ASSIGN_OR_RETURN(const std::string temporary_path,
+                          write_temporary_file(path, content, mode));
+  return rename_file(temporary_path, path);
+}
+
+Status create_private_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (error) {
+    return make_system_error(fmt::format("cannot create directory '{}'", path.string()),
+                             error.value());
+  }
+  return {};
+}
+
+}  // namespace catena

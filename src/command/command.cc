@@ -1,0 +1,80 @@
+#include "command/command.h"
+
+#include <cstdlib>
+
+#include "base/assign_or_return.h"
+#include "base/units.h"
+
+namespace catena {
+namespace {
+
+template <typename Value>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& value,
+                               Result<Value> (*parse)(std::string_view),
+                               const std::string& description) {
+  const auto assign = [&value, parse, name](const std::string& text) {
+    const Result<Value> parsed = parse(text);
+    if (!parsed) {
+      throw CLI::ValidationError(name, parsed.error().message);
+    }
+    value = *parsed;
+  };
+  return command.add_option_function<std::string>(name, assign, description);
+}
+
+Result<std::filesystem::path> find_cluster_file(const CLI::App& command) {
+  for (const CLI::App* level = &command; level != nullptr; level = level->get_parent()) {
+    const CLI::Option* option = level->get_option_no_throw("--cluster");
+    if (option != nullptr && !option->empty()) {
+      return option->as<std::string>();
+    }
+  }
+  if (const char* path = std::getenv("CATENA_CLUSTER"); path != nullptr && *path != '\0') {
+    return path;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "no cluster file: pass --cluster FILE or set CATENA_CLUSTER");
+}
+
+}  // namespace
+
+CLI::App& get_command_group(CLI::App& parent, const std::string& name,
+                            const std::string& description) {
+  const std::vector<CLI::App*> existing =
+      parent.get_subcommands([&name](CLI::App* command) { return command->get_name() == name; });
+  return existing.empty() ? *parent.add_subcommand(name, description)->require_subcommand(1)
+                          : *existing.front();
+}
+
+void set_action(CLI::App& command, std::function<Status()> action) {
+  command.callback([action = std::move(action)] {
+    if (const Status status = action(); !status) {
+      throw CommandError(status.error().message);
+    }
+  });
+}
+
+void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action) {
+  command.add_option("--cluster", "The cluster file; default $CATENA_CLUSTER")->type_name("FILE");
+  set_action(command, [&command, action = std::move(action)]() -> Status {
+    CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path, find_cluster_file(command));
+    CATENA_ASSIGN_OR_RETURN(const ClusterConfig cluster, load_cluster_config(path));
+    return action(cluster);
+  });
+}
+
+CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
+                             const std::string& description) {
+  return add_parsed_option(command, name, value, parse_size, description)
+      ->type_name("SIZE")
+      ->default_str(value == 0 ? "" : format_exact_size(value));
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
+                                 const std::string& description) {
+  return add_parsed_option(command, name, value, parse_duration, description)
+      ->type_name("DURATION")
+      ->default_str(value == Duration{} ? "" : format_duration(value));
+}
+
+}  // namespace catena

@@ -1,0 +1,1 @@
+catena_add_component(settings DEPENDS catena_base tomlplusplus::tomlplusplus)

@@ -42,8 +42,12 @@ struct Extent {
   std::uint64_t first_block = 0;
   std::uint64_t block_count = 0;
   LogIndex version = 0;
-  std::uint64_t is_zero = 0;  // 1 for a tombstone, which has no data.
+  std::uint64_t is_zero = 0;  // 1 or kMergedTombstone for a tombstone, which has no data.
 };
+
+// A tombstone that stands for several with versions up to its own. A scan selects it if any version
+// up to its own is requested, so its version may be outside the requested set.
+inline constexpr std::uint64_t kMergedTombstone = 2;
 
 // Committed blocks with their versions, in ascending order of block.
 struct BlockBatch {
@@ -141,20 +145,25 @@ class Store {
   virtual void discard_uncommitted(VolumeId volume) = 0;
 
   // Replaces each committed block or tombstone whose version is not above that in `batch`; an equal
-  // version repairs a damaged block. No version in `batch` exceeds the commit index. The mutation
-  // takes effect just before `completion` runs. Fails with kNoSpace, and changes nothing, if it
-  // would add more than `max_allocated_blocks` to the used blocks.
+  // version repairs a damaged block. Only a merged tombstone's version may exceed the commit index.
+  // The mutation takes effect just before `completion` runs. Fails, and changes nothing, with
+  // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
+  // of its blocks would replace no data.
   virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                        Completion<void> completion) = 0;
-  // Forgets the blocks and tombstones in the unreadable parts of the block map.
+  // Forgets the blocks and tombstones, of any version, in the unreadable parts of the block map.
   virtual void drop_damaged_pages(VolumeId volume) = 0;
+  // Declares that the replica holds every write through its commit index, which allows the store to
+  // merge neighbouring tombstones and so bounds the size of the block map. It holds until a commit
+  // skips an index, pages are dropped or the store is closed.
+  virtual void mark_complete(VolumeId volume) = 0;
 
   // Starts a group commit and runs `callback` when all earlier mutations are durable. Callbacks
   // run in call order.
   virtual void sync(Callback callback) = 0;
 
   // Each block that the following return was its committed content at some time between the call
-  // and the completion.
+  // and the completion. A read covers at most kMaxTransferBlockCount blocks.
   virtual void read(VolumeId volume, Interval range, Completion<ReadResult> completion) = 0;
   virtual void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) = 0;
 };

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "store/open.h"
+
+namespace catena {
+
+struct ReplicaReport {
+  VolumeId volume = 0;
+  LogIndex commit_index = 0;
+  std::uint64_t used_blocks = 0;
+  std::uint64_t uncommitted_blocks = 0;
+  std::uint64_t damaged_blocks = 0;  // Committed blocks that fail their checksum.
+  std::uint64_t damaged_pages = 0;   // Unreadable pages of the block map.
+  // Hash of the number, version and checksum of every committed data block. Replicas with the same
+  // committed content have the same digest.
+  std::uint64_t digest = 0;
+};
+
+struct StoreReport {
+  StoreIdentity identity;
+  std::uint64_t disk_id = 0;
+  std::uint64_t capacity_blocks = 0;
+  std::uint64_t used_blocks = 0;    // Sum over `replicas`.
+  std::uint64_t leaked_blocks = 0;  // Allocated, but referenced by nothing.
+  // Referenced, but free or also referenced by another block.
+  std::uint64_t misallocated_blocks = 0;
+  std::uint64_t damaged_blocks = 0;
+  std::uint64_t damaged_pages = 0;
+  std::vector<ReplicaReport> replicas;  // In ascending order of volume, including volume 0.
+
+  [[nodiscard]] bool is_clean() const {
+    return leaked_blocks + misallocated_blocks + damaged_blocks + damaged_pages == 0;
+  }
+};
+
+// Reads all metadata and data of a stopped store, and writes nothing. Fails like open_store.
+void check_store(EventLoop& loop, Disk& disk, Store::Completion<StoreReport> completion);
+
+}  // namespace catena

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "io/disk.h"
+#include "io/event_loop.h"
+#include "store/geometry.h"
+#include "store/store.h"
+
+namespace catena {
+
+// The owner of a store, which the superblock records.
+struct StoreIdentity {
+  std::string cluster_id;  // At most 64 bytes.
+  NodeId node = NodeId::kNone;
+};
+
+struct StoreOptions {
+  // Block map pages of 4 KiB to keep in memory. 0 selects 600 MiB per TiB, and at least 64 MiB.
+  std::uint64_t map_cache_pages = 0;
+  // Entries per block map page, from 8; 0 selects as many as fit. Tests lower it to split and evict
+  // pages with little data, and then raise StoreGeometry::page_blocks in proportion.
+  std::uint32_t max_page_entries = 0;
+};
+
+// In both functions `loop` and `disk` must outlive the operation and the store.
+
+// Creates an empty store with a new disk id, whatever the disk holds. It writes one block.
+void format_store(EventLoop& loop, Disk& disk, const StoreIdentity& identity,
+                  const StoreGeometry& geometry, Store::Completion<void> completion);
+
+// Recovers the store. It may be destroyed with I/O in flight, which is equivalent to a process
+// crash, but not from inside one of its callbacks. Errors:
+//   kNotFound            the disk is blank, so it is safe to format
+//   kFailedPrecondition  foreign data, an unknown format version, or another cluster or node
+//   kCorruption          the store belongs to `identity`, but its shared metadata is damaged
+//   kIo                  the disk failed
+void open_store(EventLoop& loop, Disk& disk, const StoreIdentity& identity,
+                const StoreOptions& options, Store::Completion<std::unique_ptr<Store>> completion);
+
+}  // namespace catena

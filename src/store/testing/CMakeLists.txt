@@ -1,0 +1,1 @@
+catena_add_component(store_testing DEPENDS catena_io)

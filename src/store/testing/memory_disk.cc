@@ -1,0 +1,143 @@
+#include "store/testing/memory_disk.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace catena {
+namespace {
+
+Buffer copy_block(const Buffer& block) {
+  if (!block.empty()) {
+    return Buffer::copy_from(block.get_bytes());
+  }
+  Buffer zeroes = Buffer::allocate(kBlockSize);
+  std::ranges::fill(zeroes.get_bytes(), std::byte{0});
+  return zeroes;
+}
+
+}  // namespace
+
+void DiskImage::read(std::uint64_t offset, std::span<std::byte> destination) const {
+  std::ranges::fill(destination, std::byte{0});
+  const auto end = blocks_.lower_bound((offset + destination.size()) / kBlockSize);
+  for (auto block = blocks_.lower_bound(offset / kBlockSize); block != end; ++block) {
+    std::ranges::copy(block->second.get_bytes(),
+                      destination.data() + ((block->first * kBlockSize) - offset));
+  }
+}
+
+void DiskImage::write(std::uint64_t offset, ByteSpan source) {
+  for (std::size_t done = 0; done < source.size(); done += kBlockSize) {
+    const std::uint64_t block = (offset + done) / kBlockSize;
+    const Buffer content = Buffer::copy_from(source.subspan(done, kBlockSize));
+    unflushed_.push_back({block, content, std::exchange(blocks_[block], content)});
+  }
+}
+
+void DiskImage::flush(std::uint64_t write_count) {
+  for (; flushed_count_ < write_count && !unflushed_.empty(); ++flushed_count_) {
+    unflushed_.pop_front();
+  }
+}
+
+void DiskImage::lose_power(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  for (const BlockWrite& write : std::views::reverse(unflushed_)) {
+    blocks_[write.block] = write.previous_content;
+  }
+  const std::uint64_t loss_quarters = random() % 5;
+  for (const BlockWrite& write : unflushed_) {
+    const bool is_affected = random() % 4 < loss_quarters;
+    const std::uint64_t torn_mask = random() % 2 == 0 ? 0 : random();
+    const std::uint64_t sector_mask = is_affected ? torn_mask : ~std::uint64_t{0};
+    const Buffer content = copy_block(blocks_[write.block]);
+    for (std::size_t sector = 0; sector < kBlockSize / kSectorSize; ++sector) {
+      if (((sector_mask >> sector) & 1U) != 0) {
+        std::copy_n(write.content.data() + (sector * kSectorSize), kSectorSize,
+                    content.data() + (sector * kSectorSize));
+      }
+    }
+    blocks_[write.block] = content;
+  }
+  flush(get_write_count());
+}
+
+void DiskImage::flip_bit(std::uint64_t offset, unsigned bit) {
+  Buffer& block = blocks_[offset / kBlockSize];
+  block = copy_block(block);
+  block.data()[offset % kBlockSize] ^= std::byte{1} << bit;
+}
+
+std::uint64_t DiskImage::flip_random_bit(std::uint64_t seed) {
+  if (blocks_.empty()) {
+    return 0;
+  }
+  std::mt19937_64 random(seed);
+  const auto block =
+      std::next(blocks_.begin(), static_cast<std::ptrdiff_t>(random() % blocks_.size()));
+  const std::uint64_t offset = (block->first * kBlockSize) + (random() % kBlockSize);
+  flip_bit(offset, random() % 8);
+  return offset;
+}
+
+void MemoryDisk::read(std::uint64_t offset, Buffer destination, Completion completion) {
+  check_request(offset, destination);
+  ++counters_.read_count;
+  run_request(
+      faults_.read_error_probability,
+      [this, offset, destination = std::move(destination)] {
+        image_.read(offset, destination.get_bytes());
+      },
+      std::move(completion));
+}
+
+void MemoryDisk::write(std::uint64_t offset, Buffer source, Completion completion) {
+  check_request(offset, source);
+  ++counters_.write_count;
+  run_request(
+      faults_.write_error_probability,
+      [this, offset, source = std::move(source)] { image_.write(offset, source.get_bytes()); },
+      std::move(completion));
+}
+
+void MemoryDisk::flush(Completion completion) {
+  ++counters_.flush_count;
+  const std::uint64_t write_count = faults_.ignores_flush ? 0 : image_.get_write_count();
+  run_request(
+      faults_.write_error_probability, [this, write_count] { image_.flush(write_count); },
+      std::move(completion));
+}
+
+void MemoryDisk::check_request(std::uint64_t offset, const Buffer& buffer) const {
+  const auto address = reinterpret_cast<std::uintptr_t>(buffer.data());
+  CATENA_CHECK((offset | buffer.size() | address) % kBlockSize == 0 && !buffer.empty() &&
+                   offset + buffer.size() <= get_size(),
+               "offset={} size={} address={:#x} disk_size={}", offset, buffer.size(), address,
+               get_size());
+}
+
+void MemoryDisk::run_request(double error_probability, Callback effect, Completion completion) {
+  const bool fails = std::bernoulli_distribution(error_probability)(random_);
+  const auto latency = std::uniform_int_distribution(faults_.min_latency.count(),
+                                                     faults_.max_latency.count())(random_);
+  const auto effect_delay = std::uniform_int_distribution<Duration::rep>(0, latency)(random_);
+  const std::weak_ptr<void> lifetime = lifetime_;
+  Callback complete = [lifetime, fails, completion = std::move(completion)]() mutable {
+    if (!lifetime.expired()) {
+      completion(fails ? Status(make_error(ErrorCode::kIo, "injected disk error")) : Status());
+    }
+  };
+  loop_.start_timer(Duration(effect_delay),
+                    [this, lifetime, fails, remaining = Duration(latency - effect_delay),
+                     effect = std::move(effect), complete = std::move(complete)]() mutable {
+                      if (lifetime.expired()) {
+                        return;
+                      }
+                      if (!fails) {
+                        effect();
+                      }
+                      loop_.start_timer(remaining, std::move(complete));
+                    });
+}
+
+}  // namespace catena

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <string>
 
 #include "io/disk.h"
 #include "io/event_loop.h"
@@ -13,7 +12,7 @@ namespace catena {
 
 // The owner of a store, which the superblock records.
 struct StoreIdentity {
-  std::string cluster_id;  // At most 64 bytes.
+  std::uint64_t cluster_id = 0;
   NodeId node = NodeId::kNone;
 };
 

@@ -1,0 +1,522 @@
+/*
+ * One volume's replication, chain change, read leases and partial members.
+ *
+ * Abstractions:
+ * - A receiver reads the sender's state in one step. A delayed message commutes with the sender's
+ *   later steps, and a lost one is a step that is never taken.
+ * - A record is identified by the epoch in which the head assigned its index. A committed index
+ *   without a record is a gap.
+ * - A member grants leases as soon as it is active, and they expire only when the config service
+ *   waits for them. Reads are not steps: the monitor checks every server that could answer one.
+ * - The members of an epoch are ordered by server index.
+ * - A change of config leader abandons the proposal, as does a change of its servers.
+ *
+ * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
+ */
+
+#define ALL_SERVERS ((1 << SERVER_COUNT) - 1)
+#define BIT(server) (1 << (server))
+#define CONTAINS(set, server) (((set) & BIT(server)) != 0)
+#define HAS_TWO(set) (((set) & ((set) - 1)) != 0)
+#define FOR_SERVERS(server) for (server : 0 .. SERVER_COUNT - 1)
+#define FOR_INDEXES(index) for (index : 1 .. MAX_INDEX)
+#define RECORD(replica, index) replica.records[(index) - 1]
+
+typedef Replica {
+  byte prepared_epoch;
+  byte commit_index;
+  byte last_index;
+  byte records[MAX_INDEX]
+}
+
+typedef Server {
+  Replica replica;
+  Replica old_replica;        /* As it was before the last Prepare; an old disk may hold it. */
+  byte durable_index;
+  byte durable_commit_index;
+
+  /* Lost in a restart. */
+  byte sealed_epoch;
+  byte first_prepared_epoch;
+  byte active_epoch;
+  byte members;
+
+  /* The epoch of the unexpired lease that this server granted to each other server. */
+  byte lease_epochs[SERVER_COUNT];
+
+  /* The config service's record of a retained replica. */
+  byte dropped_from_epoch;
+  byte retained_base_index
+}
+
+Server servers[SERVER_COUNT];
+
+/* Committed in the config service. */
+byte active_epoch = 1;
+byte active_members = INITIAL_MEMBERS;
+byte active_last_index;
+byte new_disks;               /* Members whose disk identity changed. */
+
+/* The leader's proposal. */
+mtype = { IDLE, SEALING, PREPARING };
+mtype phase = IDLE;
+byte proposed_epoch = 1;
+byte proposed_members;
+byte sealed_servers;
+byte witnesses;
+bool has_unrestarted_witness;
+byte base_index;
+byte last_index;
+byte source;
+byte prepared_servers;
+
+/* History and bounds, which the protocol does not read. */
+byte committed_records[MAX_INDEX];
+byte acknowledged_index;
+byte restart_count;
+byte disk_fault_count;
+
+hidden byte i, j, count, value;
+hidden byte is_readable;
+
+#define SELF servers[self]
+#define MINE servers[self].replica
+#define IS_ACTIVE (SELF.active_epoch != 0 && SELF.sealed_epoch <= SELF.active_epoch)
+#define IS_HEAD ((SELF.members & (BIT(self) - 1)) == 0)
+#define IS_TAIL ((SELF.members >> (self + 1)) == 0)
+#define SERVES(server, epoch) \
+  (servers[server].active_epoch == (epoch) && servers[server].sealed_epoch <= (epoch))
+
+inline copy_replica(destination, origin) {
+  destination.prepared_epoch = origin.prepared_epoch;
+  destination.commit_index = origin.commit_index;
+  destination.last_index = origin.last_index;
+  FOR_INDEXES(i) { RECORD(destination, i) = RECORD(origin, i) }
+}
+
+inline truncate_log(target, index) {
+  target.last_index = index;
+  FOR_INDEXES(i) {
+    RECORD(target, i) = (i > target.last_index -> 0 : RECORD(target, i))
+  }
+}
+
+/* Indexes without a record become a gap. No two servers may commit different records. */
+inline commit_through(index) {
+  do
+  :: MINE.commit_index < index ->
+     MINE.commit_index++;
+     value = RECORD(MINE, MINE.commit_index);
+     if
+     :: value != 0 ->
+        assert(committed_records[MINE.commit_index - 1] == 0 ||
+               committed_records[MINE.commit_index - 1] == value);
+        committed_records[MINE.commit_index - 1] = value
+     :: else
+     fi
+  :: else -> break
+  od;
+  MINE.last_index = (MINE.last_index < MINE.commit_index -> MINE.commit_index : MINE.last_index)
+}
+
+inline sync_store() {
+  SELF.durable_index = MINE.last_index;
+  SELF.durable_commit_index = MINE.commit_index
+}
+
+inline restart_process() {
+  sync_store();
+  SELF.sealed_epoch = 0;
+  SELF.first_prepared_epoch = 0;
+#ifndef MISTAKE_RESTART_RESUMES_EPOCH
+  SELF.active_epoch = 0;
+  SELF.members = 0
+#endif
+}
+
+inline delete_replica(server) {
+  servers[server].replica.prepared_epoch = 0;
+  servers[server].replica.commit_index = 0;
+  truncate_log(servers[server].replica, 0);
+  servers[server].durable_index = 0;
+  servers[server].durable_commit_index = 0;
+  servers[server].active_epoch = 0;
+  servers[server].members = 0
+}
+
+/* Takes the next record from the predecessor. */
+inline receive_record() {
+  j = self - 1;
+  do
+  :: !CONTAINS(SELF.members, j) -> j--
+  :: else -> break
+  od;
+  if
+  :: SERVES(j, SELF.active_epoch) && servers[j].replica.last_index > MINE.last_index ->
+     MINE.last_index++;
+     RECORD(MINE, MINE.last_index) = RECORD(servers[j].replica, MINE.last_index)
+  :: else
+  fi
+}
+
+/* The tail commits and acknowledges what durable_index covers. */
+inline commit_at_tail() {
+  count = 0;
+  FOR_SERVERS(j) {
+#ifdef MISTAKE_TAIL_IGNORES_DURABLE_INDEX
+    value = (j == self);
+#else
+    value = CONTAINS(SELF.members, j);
+#endif
+    count = count + (value && !(SERVES(j, SELF.active_epoch) &&
+                                servers[j].durable_index > MINE.commit_index))
+  }
+  if
+  :: count == 0 ->
+     j = MINE.commit_index + 1;
+     commit_through(j);
+     acknowledged_index = (j > acknowledged_index -> j : acknowledged_index)
+  :: else
+  fi
+}
+
+inline receive_commit() {
+  FOR_SERVERS(j) {
+    if
+    :: j > self && SERVES(j, SELF.active_epoch) -> commit_through(servers[j].replica.commit_index)
+    :: else
+    fi
+  }
+}
+
+/* Fills one gap from any server that has committed that index. */
+inline backfill_index() {
+  count = 0;
+  FOR_INDEXES(i) {
+    FOR_SERVERS(j) {
+      if
+      :: count == 0 && i <= MINE.commit_index && RECORD(MINE, i) == 0 &&
+         i <= servers[j].replica.commit_index && RECORD(servers[j].replica, i) != 0 ->
+         RECORD(MINE, i) = RECORD(servers[j].replica, i);
+         sync_store();
+         count++
+      :: else
+      fi
+    }
+  }
+  skip
+}
+
+inline handle_seal() {
+  SELF.sealed_epoch = proposed_epoch;
+  if
+  :: SELF.dropped_from_epoch != 0 && MINE.prepared_epoch >= SELF.dropped_from_epoch ->
+#ifdef MISTAKE_RETURNING_REPLICA_KEEPS_SUFFIX
+     commit_through(MINE.last_index);
+#endif
+     commit_through(SELF.retained_base_index)
+  :: else
+  fi;
+  sync_store();
+
+  /* The config service merges the report into the proposal. */
+  sealed_servers = sealed_servers | BIT(self);
+  if
+  :: CONTAINS(active_members & ~new_disks, self) ->
+     witnesses = witnesses | BIT(self);
+     has_unrestarted_witness = has_unrestarted_witness ||
+         (SELF.first_prepared_epoch != 0 && SELF.first_prepared_epoch <= active_epoch &&
+          MINE.prepared_epoch >= active_epoch)
+  :: else
+  fi;
+  base_index = (MINE.commit_index > base_index -> MINE.commit_index : base_index);
+#ifdef MISTAKE_LONGEST_LOG_IGNORES_EPOCH
+  value = MINE.last_index;
+#else
+  value = (MINE.prepared_epoch >= active_epoch -> MINE.last_index : MINE.commit_index);
+#endif
+  if
+  :: value > last_index -> last_index = value; source = self
+  :: else
+  fi
+}
+
+inline handle_prepare() {
+#if MAX_DISK_FAULTS > 0
+  copy_replica(SELF.old_replica, MINE);
+#endif
+  if
+#ifndef MISTAKE_LONGEST_LOG_IGNORES_EPOCH
+  :: MINE.prepared_epoch < active_epoch -> truncate_log(MINE, MINE.commit_index)
+#endif
+  :: else
+  fi;
+  commit_through(base_index);
+  FOR_INDEXES(j) {
+    if
+    :: j > base_index && j <= last_index -> RECORD(MINE, j) = RECORD(servers[source].replica, j)
+    :: else
+    fi
+  }
+  truncate_log(MINE, last_index);
+  MINE.prepared_epoch = proposed_epoch;
+  SELF.first_prepared_epoch =
+      (SELF.first_prepared_epoch == 0 -> proposed_epoch : SELF.first_prepared_epoch);
+  SELF.active_epoch = 0;
+  SELF.members = 0;
+  sync_store();
+  prepared_servers = prepared_servers | BIT(self)
+}
+
+inline handle_activation() {
+  commit_through(active_last_index);
+  sync_store();
+  SELF.active_epoch = active_epoch;
+  SELF.members = active_members;
+  FOR_SERVERS(j) {
+    SELF.lease_epochs[j] = (CONTAINS(active_members, j) -> active_epoch : SELF.lease_epochs[j])
+  }
+  skip
+}
+
+/* A crash keeps the commit index and the log at some point since the last sync. */
+inline lose_unsynced_state() {
+  do
+  :: MINE.commit_index > SELF.durable_commit_index -> MINE.commit_index--
+  :: MINE.last_index > SELF.durable_index && MINE.last_index > MINE.commit_index ->
+     d_step { truncate_log(MINE, MINE.last_index - 1); skip }
+  :: break
+  od
+}
+
+inline restore_old_disk() {
+  if
+  :: d_step { copy_replica(MINE, SELF.old_replica); skip }
+  :: skip
+  fi;
+  do
+  :: MINE.commit_index > 0 && MINE.last_index == MINE.commit_index ->
+     d_step { MINE.commit_index--; truncate_log(MINE, MINE.commit_index); skip }
+  :: MINE.last_index > MINE.commit_index -> d_step { truncate_log(MINE, MINE.last_index - 1); skip }
+  :: break
+  od
+}
+
+proctype server(byte self) {
+end:
+  do
+  :: d_step {
+       IS_ACTIVE && IS_HEAD && MINE.last_index < MAX_INDEX ->
+       MINE.last_index++;
+       RECORD(MINE, MINE.last_index) = SELF.active_epoch
+     }
+  :: d_step { IS_ACTIVE && !IS_HEAD -> receive_record() }
+  :: d_step { SELF.durable_index < MINE.last_index -> sync_store() }
+  :: d_step { IS_ACTIVE && IS_TAIL -> commit_at_tail() }
+  :: d_step { IS_ACTIVE && !IS_TAIL -> receive_commit(); skip }
+  :: d_step { IS_ACTIVE -> backfill_index() }
+  :: d_step {
+       phase == SEALING && CONTAINS((active_members | proposed_members) & ~sealed_servers, self) ->
+       handle_seal()
+     }
+  :: d_step {
+       phase == PREPARING && CONTAINS(proposed_members & ~prepared_servers, self) &&
+       SELF.sealed_epoch == proposed_epoch &&
+       (last_index == base_index || servers[source].sealed_epoch == proposed_epoch) ->
+       handle_prepare()
+     }
+  :: d_step {
+       SELF.active_epoch == 0 && MINE.prepared_epoch == active_epoch &&
+       SELF.sealed_epoch == active_epoch && SELF.first_prepared_epoch != 0 ->
+       handle_activation()
+     }
+  :: atomic {
+       restart_count < MAX_RESTARTS ->
+       restart_count++;
+       lose_unsynced_state();
+       d_step { restart_process() }
+     }
+  :: atomic {
+       disk_fault_count < MAX_DISK_FAULTS ->
+       disk_fault_count++;
+       if
+       :: restore_old_disk()
+       :: d_step {
+            delete_replica(self);
+            SELF.dropped_from_epoch = 0;
+            new_disks = new_disks | BIT(self)
+          }
+       fi;
+       d_step { restart_process() }
+     }
+  od
+}
+
+inline clear_proposal() {
+  phase = IDLE;
+  proposed_members = 0;
+  sealed_servers = 0;
+  witnesses = 0;
+  has_unrestarted_witness = false;
+  base_index = 0;
+  last_index = 0;
+  source = 0;
+  prepared_servers = 0
+}
+
+inline activate_proposal() {
+#ifndef MISTAKE_NO_LEASE_WAIT
+  /* One witness suffices, because a reader needs a lease from every other member. */
+  j = 0;
+  do
+  :: j < SERVER_COUNT - 1 && !CONTAINS(witnesses, j) -> j++
+  :: else -> break
+  od;
+  FOR_SERVERS(i) {
+    servers[j].lease_epochs[i] = (CONTAINS(sealed_servers, i) -> servers[j].lease_epochs[i] : 0)
+  }
+#endif
+  FOR_SERVERS(j) {
+    if
+    :: CONTAINS(proposed_members, j) ->
+       servers[j].dropped_from_epoch = 0;
+       servers[j].retained_base_index = 0
+    :: CONTAINS(active_members & ~proposed_members & ~new_disks, j) ->
+       servers[j].dropped_from_epoch = active_epoch;
+       servers[j].retained_base_index = base_index
+    :: else
+    fi
+  }
+  active_epoch = proposed_epoch;
+  active_members = proposed_members;
+  active_last_index = last_index;
+  /* A member is recorded with the disk identity that it had when it was sealed. */
+  FOR_SERVERS(j) {
+    new_disks = (servers[j].replica.prepared_epoch == active_epoch -> new_disks & ~BIT(j) : new_disks)
+  }
+  clear_proposal()
+}
+
+/* I5: deletes the retained replicas once two members of the active epoch are full. */
+inline delete_retained_replicas() {
+  count = 0;
+  FOR_SERVERS(j) {
+    value = servers[j].active_epoch == active_epoch;
+#ifndef MISTAKE_PARTIAL_MEMBER_COUNTS_AS_COPY
+    FOR_INDEXES(i) {
+      value = value && (i > servers[j].replica.commit_index || RECORD(servers[j].replica, i) != 0)
+    }
+#endif
+    count = count + value
+  }
+  FOR_SERVERS(j) {
+    if
+    :: count >= 2 && servers[j].dropped_from_epoch != 0 && servers[j].sealed_epoch <= active_epoch ->
+       delete_replica(j);
+       servers[j].dropped_from_epoch = 0;
+       servers[j].retained_base_index = 0
+    :: else
+    fi
+  }
+  skip
+}
+
+#ifdef MISTAKE_ONE_MEMBER_EPOCH
+#define IS_VALID_CHAIN(set) true
+#else
+#define IS_VALID_CHAIN(set) HAS_TWO(set)
+#endif
+
+#if defined(MISTAKE_NO_WITNESS_CHECK)
+#define HAS_WITNESSES true
+#elif defined(MISTAKE_LONE_RESTARTED_WITNESS)
+#define HAS_WITNESSES (witnesses != 0)
+#else
+#define HAS_WITNESSES \
+  (has_unrestarted_witness || HAS_TWO(witnesses) || \
+   (witnesses != 0 && witnesses == (active_members & ~new_disks)))
+#endif
+
+proctype config_service() {
+end:
+  do
+  :: atomic {
+       proposed_epoch < MAX_EPOCH ->
+       clear_proposal();
+       select(proposed_members : 1 .. ALL_SERVERS);
+       proposed_members = (IS_VALID_CHAIN(proposed_members) -> proposed_members : active_members);
+       proposed_epoch++;
+       phase = SEALING
+     }
+  :: d_step {
+       phase == SEALING && (proposed_members & ~sealed_servers) == 0 && HAS_WITNESSES ->
+       phase = PREPARING
+     }
+  :: d_step { phase == PREPARING && prepared_servers == proposed_members -> activate_proposal() }
+  :: d_step { delete_retained_replicas() }
+  od
+}
+
+/* I1 and I5: an acknowledged write stays durable on two servers, less the disk faults. */
+inline check_holders() {
+  FOR_INDEXES(i) {
+    count = disk_fault_count;
+    FOR_SERVERS(j) {
+      count = count + (servers[j].durable_index >= i &&
+                       RECORD(servers[j].replica, i) == committed_records[i - 1])
+    }
+    assert(i > acknowledged_index || count >= 2)
+  }
+}
+
+/* I2 and I3: a server that could answer a read is current and holds every acknowledged write. */
+inline check_readers() {
+  FOR_SERVERS(j) {
+#ifdef MISTAKE_SEALED_MEMBER_READS
+    is_readable = servers[j].active_epoch != 0;
+#else
+    is_readable = servers[j].active_epoch != 0 && SERVES(j, servers[j].active_epoch);
+#endif
+#ifndef MISTAKE_READ_SKIPS_COMMIT_WAIT
+    is_readable = is_readable && servers[j].replica.commit_index == servers[j].replica.last_index;
+#endif
+    FOR_INDEXES(i) {
+      is_readable = is_readable &&
+                    (i > servers[j].replica.commit_index || RECORD(servers[j].replica, i) != 0)
+    }
+    FOR_SERVERS(i) {
+      is_readable = is_readable && (i == j || !CONTAINS(servers[j].members, i) ||
+                                    servers[i].lease_epochs[j] == servers[j].active_epoch)
+    }
+    assert(!is_readable || (servers[j].active_epoch == active_epoch &&
+                            servers[j].replica.commit_index >= acknowledged_index))
+  }
+}
+
+proctype monitor() {
+end:
+  do
+  :: d_step { check_holders(); check_readers(); skip }
+  od
+}
+
+init {
+  byte self;
+  atomic {
+    FOR_SERVERS(self) {
+      if
+      :: CONTAINS(INITIAL_MEMBERS, self) ->
+         d_step {
+           MINE.prepared_epoch = 1;
+           SELF.sealed_epoch = 1;
+           SELF.first_prepared_epoch = 1;
+           handle_activation()
+         }
+      :: else
+      fi;
+      run server(self)
+    }
+    run config_service();
+    run monitor()
+  }
+}

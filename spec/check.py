@@ -1,0 +1,99 @@
+#!/usr/bin/env python3
+"""Checks chain.pml exhaustively with Spin, and checks that Spin finds each seeded mistake."""
+
+import argparse
+import concurrent.futures
+import dataclasses
+import pathlib
+import re
+import subprocess
+import sys
+import tempfile
+
+MODEL_PATH = pathlib.Path(__file__).resolve().with_name("chain.pml")
+
+
+@dataclasses.dataclass(frozen=True)
+class Bounds:
+    """The limits of one search. Each field becomes an uppercase macro of the model."""
+
+    server_count: int = 3
+    initial_members: int = 0b111
+    max_index: int = 1
+    max_epoch: int = 3
+    max_restarts: int = 0
+    max_disk_faults: int = 0
+
+
+FAST_BOUNDS = [
+    Bounds(max_restarts=1),
+    Bounds(initial_members=0b11, max_disk_faults=1),
+    Bounds(max_index=2, max_epoch=2, max_restarts=1, max_disk_faults=1),
+]
+FULL_BOUNDS = [
+    Bounds(max_index=2, max_restarts=1),
+    Bounds(max_restarts=2, max_disk_faults=1),
+    Bounds(max_epoch=4, max_restarts=1),
+    Bounds(server_count=4, max_restarts=1),
+]
+MISTAKES = {
+    "LONE_RESTARTED_WITNESS": Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=1),
+    "LONGEST_LOG_IGNORES_EPOCH": Bounds(),
+    "NO_LEASE_WAIT": Bounds(max_epoch=2),
+    "NO_WITNESS_CHECK": Bounds(server_count=4, initial_members=0b11, max_epoch=2),
+    "ONE_MEMBER_EPOCH": Bounds(max_epoch=2),
+    "PARTIAL_MEMBER_COUNTS_AS_COPY": Bounds(initial_members=0b11, max_epoch=2),
+    "READ_SKIPS_COMMIT_WAIT": Bounds(max_epoch=1),
+    "RESTART_RESUMES_EPOCH": Bounds(max_epoch=2, max_restarts=1),
+    "RETURNING_REPLICA_KEEPS_SUFFIX": Bounds(),
+    "SEALED_MEMBER_READS": Bounds(max_epoch=2),
+    "TAIL_IGNORES_DURABLE_INDEX": Bounds(max_epoch=1),
+}
+
+
+def run_spin(bounds: Bounds, mistake: str | None) -> str:
+    """Builds and runs the verifier in a temporary directory, and returns its output."""
+    macros = [f"-D{name.upper()}={value}" for name, value in dataclasses.asdict(bounds).items()]
+    if mistake:
+        macros.append(f"-DMISTAKE_{mistake}")
+    optimization = "-O0" if mistake else "-O2"
+    commands = [
+        ["spin", *macros, "-a", str(MODEL_PATH)],
+        ["gcc", optimization, "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=12000", "-opan", "pan.c"],
+        ["./pan", "-n", "-w24"],
+    ]
+    with tempfile.TemporaryDirectory() as directory:
+        for command in commands:
+            result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+            if result.returncode != 0:
+                sys.exit(f"{command[0]} failed:\n{result.stdout}{result.stderr}")
+    return result.stdout
+
+
+def check_model(bounds: Bounds, mistake: str | None = None) -> bool:
+    """Returns whether the search is complete without an error, or finds `mistake` if given."""
+    output = run_spin(bounds, mistake)
+    if mistake:
+        has_passed = "assertion violated" in output
+    else:
+        is_complete = not re.search("Search not completed|max search depth too small", output)
+        has_passed = is_complete and "errors: 0" in output
+    state_count = re.findall(r"(\S+) states, stored", output)[0]
+    print(f"{'ok' if has_passed else 'FAILED'}: {mistake or bounds}: {state_count} states")
+    if not has_passed:
+        print(output)
+    return has_passed
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--full", action="store_true", help="use the larger bounds")
+    all_bounds = FULL_BOUNDS if parser.parse_args().full else FAST_BOUNDS
+    with concurrent.futures.ThreadPoolExecutor(max_workers=4) as executor:
+        checks = [executor.submit(check_model, bounds) for bounds in all_bounds]
+        checks += [executor.submit(check_model, bounds, name) for name, bounds in MISTAKES.items()]
+    return 0 if all(check.result() for check in checks) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

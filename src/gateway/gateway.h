@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <memory>
 #include <string>
@@ -8,34 +10,67 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "gateway/attachment.h"
+#include "gateway/config_client.h"
+#include "gateway/gateway_context.h"
+#include "gateway/server_monitor.h"
+#include "gateway/volume_directory.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "wire/gateway.pb.h"
 
 namespace catena {
 
+class VolumeClient;
+
 struct GatewayOptions {
   NodeId node = NodeId::kNone;  // With its shard.
   // The caller has given the transport their addresses.
   std::vector<NodeId> config_replicas;
+  // If set, receives all valid tenant credentials at the start and after each change.
+  std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback;
 };
 
 // Routes guest I/O to the chains of its volumes. Performs no I/O except through the loop and the
 // transport. Not thread-safe. No callback runs inside the call that registered it.
-class Gateway {
+class Gateway final : public VolumeDirectory,
+                      private TransportHandler,
+                      private ConfigClient::Handler {
  public:
-  using LookupCallback = std::move_only_function<void(Result<proto::VolumeSpec>)>;
-
   // Sets itself as the transport's handler.
   Gateway(EventLoop& loop, Transport& transport, GatewayOptions options);
-  ~Gateway();
+  Gateway(const Gateway&) = delete;
+  Gateway& operator=(const Gateway&) = delete;
+  ~Gateway() override;
 
-  // Finds a volume by name. Fails with kNotFound, or with kUnavailable if the volume is not cached
-  // and no config replica answers within a few seconds.
-  void find_volume(const std::string& name, LookupCallback callback);
-  // Attaches a volume that find_volume has returned. Inside that callback it always succeeds; later
-  // it returns null if the volume has been deleted or has left the cache.
-  std::unique_ptr<Attachment> attach_volume(VolumeId volume);
+  void find_volume(const std::string& name, LookupCallback callback) override;
+  void list_volumes(const std::string& tenant, ListCallback callback) override;
+  std::unique_ptr<Attachment> attach_volume(VolumeId volume) override;
+
+  [[nodiscard]] const GatewayStatistics& get_statistics() const { return context_.statistics; }
+
+ private:
+  void handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) override;
+  void handle_storage_message(NodeId sender, MessageType type, Buffer body);
+  void handle_connection_closed(NodeId peer, Lane lane) override;
+  void handle_volume(const proto::Volume& record) override;
+  void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) override;
+
+  [[nodiscard]] VolumeClient* find_client(VolumeId volume) const;
+  void add_client(const proto::Volume& record);
+  void start_progress_timer();
+  void check_progress();
+  void evict_unused_volumes();
+
+  std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback_;
+  ServerMonitor monitor_;
+  GatewayContext context_;
+  ConfigClient config_;
+
+  absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeClient>> clients_;
+  absl::flat_hash_map<std::string, VolumeId> volume_ids_;  // The newest volume of each name.
+  std::vector<VolumeId> busy_volumes_;  // Those that had an unanswered message recently.
+  Timer progress_timer_;
+  Timer eviction_timer_;
 };
 
 }  // namespace catena

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <functional>
+#include <list>
+#include <string>
+#include <vector>
+
+#include "base/backoff.h"
+#include "base/error.h"
+#include "base/ids.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+#include "wire/gateway.pb.h"
+
+namespace catena {
+
+// The gateway's connection to the config service. It has at most one request in flight, which
+// carries everything that is pending. It prefers the leader and fails over to any other replica.
+class ConfigClient {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual void handle_volume(const proto::Volume& volume) = 0;
+    virtual void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) = 0;
+  };
+
+  // Fails with kNotFound, or with kUnavailable on a timeout.
+  using LookupCallback = std::move_only_function<void(Status)>;
+  using ListCallback = std::move_only_function<void(Result<std::vector<proto::VolumeSpec>>)>;
+
+  ConfigClient(EventLoop& loop, Transport& transport, std::vector<NodeId> replicas,
+               Handler& handler);
+
+  // On success the handler has received the volume before `callback` runs.
+  void look_up_volume(const std::string& name, Duration timeout, LookupCallback callback);
+  // An empty `tenant` lists the volumes of all tenants.
+  void list_volumes(const std::string& tenant, Duration timeout, ListCallback callback);
+
+  void subscribe(VolumeId volume, std::uint64_t revision);
+  void unsubscribe(VolumeId volume);
+  void set_attached(VolumeId volume, bool is_attached);
+  // A report is sent at most once; the caller repeats it for as long as the stall lasts.
+  void report_stall(proto::StalledVolume report);
+
+  void handle_update(NodeId sender, const proto::GatewayUpdate& update);
+  void handle_connection_closed(NodeId peer);
+
+ private:
+  struct Subscription {
+    std::uint64_t revision = 0;
+    bool is_attached = false;
+  };
+  struct Lookup {
+    TimePoint start_time;
+    TimePoint deadline;
+    LookupCallback callback;
+    // The latest request that asked for the name. An earlier reply may predate the volume.
+    std::uint64_t request_id = 0;
+  };
+  struct Listing {
+    std::string tenant;
+    TimePoint deadline;
+    ListCallback callback;
+    std::vector<proto::VolumeSpec> volumes;
+    std::uint64_t request_id = 0;  // The latest request that asked for a page.
+  };
+
+  void schedule_request();
+  void start_request_timer(Duration delay);
+  void send_request();
+  void add_lookups(proto::GatewayRequest& request);
+  void add_subscription_changes(proto::GatewayRequest& request);
+  void add_listing(proto::GatewayRequest& request);
+
+  void apply_update(const proto::GatewayUpdate& update);
+  void handle_reply(const proto::GatewayUpdate& reply);
+  void finish_lookups(const std::string& name, const Status& status, TimePoint max_start_time);
+  void continue_listing(const proto::GatewayUpdate& reply);
+  void start_deadline_timer();
+  void expire_queries();
+
+  void fail_over();
+  void switch_replica(NodeId replica);
+  void resubscribe();
+
+  EventLoop& loop_;
+  Transport& transport_;
+  std::vector<NodeId> replicas_;
+  Handler& handler_;
+
+  NodeId replica_;
+  NodeId leader_ = NodeId::kNone;  // As last reported.
+  std::uint64_t subscription_id_ = 0;
+  std::uint64_t credentials_revision_ = 0;
+
+  absl::btree_map<VolumeId, Subscription> subscriptions_;
+  absl::btree_set<VolumeId> changed_volumes_;  // Their subscription is not sent yet.
+  std::vector<VolumeId> unconfirmed_volumes_;  // Their subscription is in the request in flight.
+  absl::btree_map<VolumeId, proto::StalledVolume> stall_reports_;
+  absl::btree_multimap<std::string, Lookup> lookups_;
+  std::list<Listing> listings_;
+
+  std::uint64_t request_id_;
+  bool is_request_in_flight_ = false;
+  bool has_unsent_work_ = false;
+  TimePoint earliest_request_time_;
+  Backoff failover_backoff_;
+  Timer request_timer_;  // The timeout of the request in flight, or the time of the next one.
+  Timer deadline_timer_;
+};
+
+}  // namespace catena

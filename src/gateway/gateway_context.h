@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "gateway/server_monitor.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+
+namespace catena {
+
+struct GatewayStatistics {
+  std::uint64_t resent_message_count = 0;
+  std::uint64_t attached_volume_count = 0;
+  std::uint64_t stalled_volume_count = 0;
+};
+
+// What the volumes of one Gateway share.
+struct GatewayContext {
+  EventLoop& loop;
+  Transport& transport;
+  ServerMonitor& monitor;
+  NodeId node;
+  Buffer zeroes;  // As long as the largest fragment.
+  GatewayStatistics statistics;
+};
+
+}  // namespace catena

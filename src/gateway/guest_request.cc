@@ -1,0 +1,44 @@
+#include "gateway/guest_request.h"
+
+#include <algorithm>
+
+#include "base/block.h"
+
+namespace catena {
+namespace {
+
+std::uint64_t round_down_to_block(std::uint64_t offset) { return offset - (offset % kBlockSize); }
+
+std::uint64_t find_fragment_end(const GuestRequest& request) {
+  const auto [begin, end] = request.remaining_range;
+  const std::uint64_t block_begin = round_down_to_block(begin);
+  const std::uint64_t transfer_end = block_begin + (kMaxTransferBlockCount * kBlockSize);
+  if (!request.is_write()) {
+    return request.kind == RequestKind::kRead ? std::min(end, transfer_end) : end;
+  }
+  if (begin != block_begin || end - begin < kBlockSize) {
+    return std::min(end, block_begin + kBlockSize);
+  }
+  const std::uint64_t whole_end = round_down_to_block(end);
+  return request.kind == RequestKind::kWrite ? std::min(whole_end, transfer_end) : whole_end;
+}
+
+}  // namespace
+
+Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes) {
+  const Interval range{request->remaining_range.begin, find_fragment_end(*request)};
+  const std::uint64_t length = range.end - range.begin;
+  request->remaining_range.begin = range.end;
+  Fragment fragment{request, request->fragment_count++, request->kind, range};
+  if (request->kind == RequestKind::kWrite) {
+    fragment.payload = BlockData::compute_checksums(request->remaining_data.take_prefix(length));
+  } else if (request->kind == RequestKind::kZero && length < kBlockSize) {
+    fragment.kind = RequestKind::kWrite;
+    fragment.payload = BlockData::compute_checksums(zeroes.slice(0, length));
+  } else if (request->kind == RequestKind::kRead) {
+    request->result.data.emplace_back();
+  }
+  return fragment;
+}
+
+}  // namespace catena

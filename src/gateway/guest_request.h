@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+
+#include "base/checksum.h"
+#include "gateway/attachment.h"
+
+namespace catena {
+
+class VolumeAttachment;
+
+enum class RequestKind : std::uint8_t { kRead, kQueryAllocation, kWrite, kZero };
+
+// A request of an attachment. It is cut into fragments as the window admits them.
+struct GuestRequest {
+  VolumeAttachment* attachment = nullptr;  // Null once the request is abandoned.
+  RequestKind kind = RequestKind::kRead;
+  Interval remaining_range;  // The bytes that are in no fragment yet.
+  Buffer remaining_data;     // Only for kWrite.
+  std::uint32_t fragment_count = 0;
+  std::uint32_t finished_fragment_count = 0;
+  IoResult result;
+  Attachment::Completion completion;
+
+  [[nodiscard]] bool is_write() const {
+    return kind == RequestKind::kWrite || kind == RequestKind::kZero;
+  }
+  [[nodiscard]] bool has_remaining_range() const {
+    return remaining_range.begin < remaining_range.end;
+  }
+};
+
+using GuestRequestList = std::list<GuestRequest>;
+
+// The part of a guest request that fits into one message to a storage server.
+struct Fragment {
+  GuestRequestList::iterator request;
+  std::uint32_t index = 0;  // Within the request.
+  RequestKind kind = RequestKind::kRead;
+  Interval range;     // Bytes.
+  BlockData payload;  // Only for kWrite.
+
+  // Returns the bytes of data that the request or its reply carries.
+  [[nodiscard]] std::uint64_t get_transfer_size() const {
+    return kind == RequestKind::kRead || kind == RequestKind::kWrite ? range.end - range.begin : 0;
+  }
+};
+
+// Removes the next fragment from `request`: whole blocks, or for a write the sectors of one partial
+// block. A partial block of a kZero request becomes a write whose data comes from `zeroes`.
+Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes);
+
+}  // namespace catena

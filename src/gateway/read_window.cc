@@ -1,0 +1,136 @@
+#include "gateway/read_window.h"
+
+#include <algorithm>
+
+#include "base/block.h"
+#include "base/probe.h"
+#include "wire/message_type.h"
+
+namespace catena {
+namespace {
+
+Interval get_block_range(const Fragment& fragment) {
+  return {fragment.range.begin / kBlockSize, count_blocks(fragment.range.end)};
+}
+
+}  // namespace
+
+ReadWindow::ReadWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler)
+    : RequestWindow(context, volume, handler), next_request_id_(context.loop.get_random() / 2) {}
+
+bool ReadWindow::has_capacity() const {
+  return entries_.size() < kRequestWindow && has_byte_capacity();
+}
+
+std::uint32_t ReadWindow::get_readable_members() const {
+  std::uint32_t members = 0;
+  for (int index = 0; index < volume_.members_size(); ++index) {
+    members |= volume_.members(index).is_full() ? 1U << index : 0;
+  }
+  // The record may predate a promotion, and the replica itself decides whether it serves reads.
+  return members != 0 ? members : (1U << volume_.members_size()) - 1;
+}
+
+std::optional<RequestWindow::Route> ReadWindow::get_route(const Entry& entry, int route_index) {
+  const int index = volume_.members_size() - 1 - route_index;
+  if ((get_readable_members() & ~entry.excluded_members & (1U << index)) == 0) {
+    return std::nullopt;
+  }
+  const NodeId server{volume_.members(index).server()};
+  return Route{server, server};
+}
+
+void ReadWindow::send_entry(std::uint64_t number, const Entry& entry) {
+  const Fragment& fragment = entry.fragment.value();
+  const Interval blocks = get_block_range(fragment);
+  const ReadRequest request{
+      .volume = volume_.spec().id(),
+      .epoch = entry.epoch,
+      .request_id = number,
+      .first_block = blocks.begin,
+      .block_count = blocks.end - blocks.begin,
+      .kind = fragment.kind == RequestKind::kRead ? ReadKind::kData : ReadKind::kAllocation};
+  context_.transport.send(entry.route.server, Lane::kData, MessageType::kReadRequest,
+                          get_object_bytes(request));
+}
+
+void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payload) {
+  const auto position = entries_.find(reply.request_id);
+  if (position == entries_.end()) {
+    return;
+  }
+  if (reply.epoch != volume_.epoch()) {
+    count_probe("gateway.read_reply_from_old_epoch");
+    return;
+  }
+  Entry& entry = position->second;
+  if (reply.status != ReplyStatus::kOk && reply.status != ReplyStatus::kDamaged) {
+    refuse_entry(entry, std::chrono::milliseconds(reply.retry_after_ms));
+    return;
+  }
+  const Fragment& fragment = entry.fragment.value();
+  if (reply.status == ReplyStatus::kOk &&
+      (fragment.kind == RequestKind::kRead
+           ? store_data(fragment, std::move(payload))
+           : store_allocation(fragment, reply.block_count, std::move(payload)))) {
+    finish_entry(position, IoStatus::kOk);
+  } else {
+    handle_damage(position, sender);
+  }
+}
+
+bool ReadWindow::store_data(const Fragment& fragment, Buffer payload) const {
+  const std::uint64_t length = fragment.get_transfer_size();
+  Buffer& destination = fragment.request->result.data[fragment.index];
+  if (payload.empty()) {
+    destination = context_.zeroes.slice(0, length);
+    return true;
+  }
+  const Interval blocks = get_block_range(fragment);
+  const auto verified = BlockData::take_verified(payload, (blocks.end - blocks.begin) * kBlockSize);
+  if (!verified) {
+    count_probe("gateway.read_checksum_mismatch");
+    return false;
+  }
+  destination = verified->data.slice(fragment.range.begin % kBlockSize, length);
+  return true;
+}
+
+bool ReadWindow::store_allocation(const Fragment& fragment, std::uint64_t block_count,
+                                  Buffer payload) {
+  const Interval blocks = get_block_range(fragment);
+  if (block_count == 0 || block_count > blocks.end - blocks.begin) {
+    return false;
+  }
+  const std::uint64_t end_block = blocks.begin + block_count;
+  const std::uint64_t end_offset = std::min(fragment.range.end, end_block * kBlockSize);
+  std::vector<Interval> allocated;
+  std::uint64_t next_block = blocks.begin;
+  while (const auto interval = payload.take_value<Interval>()) {
+    if (interval->begin < next_block || interval->end <= interval->begin ||
+        interval->end > end_block) {
+      return false;
+    }
+    next_block = interval->end;
+    allocated.push_back({std::max(interval->begin * kBlockSize, fragment.range.begin),
+                         std::min(interval->end * kBlockSize, end_offset)});
+  }
+  fragment.request->result.allocated = std::move(allocated);
+  fragment.request->result.examined_length = end_offset - fragment.range.begin;
+  return true;
+}
+
+void ReadWindow::handle_damage(EntryMap::iterator position, NodeId server) {
+  count_probe("gateway.damaged_read");
+  Entry& entry = position->second;
+  for (int index = 0; index < volume_.members_size(); ++index) {
+    entry.excluded_members |= NodeId{volume_.members(index).server()} == server ? 1U << index : 0;
+  }
+  if ((get_readable_members() & ~entry.excluded_members) == 0) {
+    finish_entry(position, IoStatus::kDamaged);
+  } else {
+    transmit_entry(*position, context_.loop.get_time());
+  }
+}
+
+}  // namespace catena

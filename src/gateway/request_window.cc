@@ -1,0 +1,230 @@
+#include "gateway/request_window.h"
+
+#include <algorithm>
+
+#include "base/block.h"
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint64_t kMaxTransferBytes = 4 * kMiB;
+
+// The timeout follows the observed latency, so that overload causes no resends.
+constexpr Duration kMinTimeout = 300ms;
+constexpr Duration kMaxTimeout = 3s;
+constexpr int kTimeoutLatencyFactor = 3;
+constexpr int kLatencySmoothingFactor = 8;
+
+constexpr Duration kRouteLifetime = 5s;
+// A server refuses briefly in every chain change, which is no reason to leave the preferred route.
+constexpr int kRefusalRoundsPerRoute = 3;
+
+// Large writes and resends stop at a shorter transport queue than new small messages, which
+// therefore never wait behind much data.
+constexpr std::size_t kSmallPayloadSize = 32 * kKiB;
+constexpr std::size_t kShortQueueBytes = 512 * kKiB;
+constexpr std::size_t kLongQueueBytes = 4 * kMiB;
+
+}  // namespace
+
+RequestWindow::RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler)
+    : context_(context),
+      volume_(volume),
+      handler_(handler),
+      recovery_time_(TimePoint::min()),
+      next_probe_time_(TimePoint::min()),
+      probe_backoff_(kMinTimeout, 1s),
+      refusal_backoff_(10ms, 500ms),
+      refusal_timer_(context.loop),
+      queue_backoff_(250us, 50ms),
+      queue_timer_(context.loop) {}
+
+TimePoint RequestWindow::get_oldest_start_time() const {
+  return is_empty() ? TimePoint::max() : entries_.begin()->second.start_time;
+}
+
+bool RequestWindow::has_byte_capacity() const { return transfer_bytes_ < kMaxTransferBytes; }
+
+void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> fragment) {
+  const TimePoint now = context_.loop.get_time();
+  transfer_bytes_ += fragment ? fragment->get_transfer_size() : 0;
+  transmit_entry(*entries_.emplace_hint(entries_.end(), number, Entry{std::move(fragment), now}),
+                 now);
+}
+
+std::optional<RequestWindow::Route> RequestWindow::select_route(const Entry& entry, TimePoint now) {
+  if (route_index_ != 0 && now >= route_expiry_time_) {
+    route_index_ = 0;
+  }
+  std::optional<Route> fallback;
+  const int route_count = volume_.members().empty() ? 0 : get_route_count();
+  for (int step = 0; step < route_count; ++step) {
+    const std::optional<Route> route = get_route(entry, (route_index_ + step) % route_count);
+    if (route && !context_.monitor.is_unreachable(route->server) &&
+        !context_.monitor.is_unreachable(route->reply_server)) {
+      return route;
+    }
+    fallback = fallback ? fallback : route;
+  }
+  return fallback;
+}
+
+void RequestWindow::rotate_route(TimePoint now) {
+  route_index_ = (route_index_ + 1) % std::max(get_route_count(), 1);
+  route_expiry_time_ = now + kRouteLifetime;
+}
+
+void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
+  auto& [number, entry] = item;
+  const std::optional<Route> route = select_route(entry, now);
+  if (!route) {
+    refuse_entry(entry, 0ns);
+    return;
+  }
+  const bool is_small = !entry.fragment || entry.fragment->payload.data.size() <= kSmallPayloadSize;
+  if (context_.transport.get_queued_bytes(route->server, Lane::kData) >
+      (is_small && entry.send_count == 0 ? kLongQueueBytes : kShortQueueBytes)) {
+    entry.state = State::kQueued;
+    if (!queue_timer_.is_running()) {
+      queue_timer_.start(queue_backoff_.take_delay(context_.loop.get_random()),
+                         [this] { transmit_all(State::kQueued); });
+    }
+    return;
+  }
+  queue_backoff_.reset();
+  context_.statistics.resent_message_count += entry.send_count == 0 ? 0 : 1;
+  ++entry.send_count;
+  entry.state = State::kSent;
+  entry.send_time = now;
+  entry.route = *route;
+  entry.epoch = volume_.epoch();
+  send_entry(number, entry);
+}
+
+void RequestWindow::transmit_all(State state) {
+  const TimePoint now = context_.loop.get_time();
+  if (state == State::kRefused) {
+    has_refused_entries_ = false;
+  }
+  for (auto& item : entries_) {
+    if (item.second.state == state) {
+      transmit_entry(item, now);
+    }
+  }
+}
+
+void RequestWindow::handle_new_epoch() {
+  route_index_ = 0;
+  probe_backoff_.reset();
+  next_probe_time_ = TimePoint::min();
+  has_refused_entries_ = false;
+  is_interrupted_ = false;
+  refusal_round_count_ = 0;
+  refusal_backoff_.reset();
+  refusal_timer_.cancel();
+  for (auto& [number, entry] : entries_) {
+    entry.excluded_members = 0;
+    entry.state = State::kQueued;
+  }
+  transmit_all(State::kQueued);
+}
+
+void RequestWindow::handle_connection_closed(NodeId server) {
+  const TimePoint now = context_.loop.get_time();
+  is_interrupted_ = !is_empty();
+  for (auto& item : entries_) {
+    const Entry& entry = item.second;
+    if (entry.state == State::kSent &&
+        (entry.route.server == server || entry.route.reply_server == server)) {
+      count_probe("gateway.resend_after_close");
+      transmit_entry(item, now);
+    }
+  }
+}
+
+void RequestWindow::check_timeouts(TimePoint now) {
+  const Duration timeout =
+      std::clamp(kTimeoutLatencyFactor * smoothed_latency_, kMinTimeout, kMaxTimeout);
+  EntryMap::value_type* probe = nullptr;
+  for (auto& item : entries_) {
+    const Entry& entry = item.second;
+    if (entry.state != State::kSent || now - entry.send_time < timeout) {
+      continue;
+    }
+    if (entry.send_time < recovery_time_) {
+      count_probe("gateway.resend_after_probe");
+      transmit_entry(item, now);
+    } else if (probe == nullptr || entry.send_time < probe->second.send_time) {
+      probe = &item;
+    }
+  }
+  if (probe != nullptr && now >= next_probe_time_) {
+    count_probe("gateway.probe_after_timeout");
+    next_probe_time_ = now + probe_backoff_.take_delay(context_.loop.get_random());
+    rotate_route(now);
+    transmit_entry(*probe, now);
+  }
+}
+
+void RequestWindow::refuse_entry(Entry& entry, Duration retry_after) {
+  entry.state = State::kRefused;
+  has_refused_entries_ = true;
+  is_interrupted_ = true;
+  if (!refusal_timer_.is_running()) {
+    ++refusal_round_count_;
+    const Duration delay = refusal_backoff_.take_delay(context_.loop.get_random());
+    refusal_timer_.start(std::max(delay, std::min(retry_after, kMaxTimeout)),
+                         [this] { retry_refused_entries(); });
+  }
+}
+
+void RequestWindow::retry_refused_entries() {
+  if (refusal_round_count_ == 0) {
+    transmit_all(State::kRefused);
+    return;
+  }
+  const TimePoint now = context_.loop.get_time();
+  if (refusal_round_count_ >= kRefusalRoundsPerRoute) {
+    rotate_route(now);
+  }
+  const auto probe = std::ranges::find(entries_, State::kRefused,
+                                       [](const auto& item) { return item.second.state; });
+  if (probe != entries_.end()) {
+    transmit_entry(*probe, now);
+  }
+}
+
+void RequestWindow::record_answer(const Entry& entry) {
+  const Duration latency = std::min(context_.loop.get_time() - entry.start_time, kMaxTimeout);
+  smoothed_latency_ += (latency - smoothed_latency_) / kLatencySmoothingFactor;
+  if (entry.send_count > 1) {
+    recovery_time_ = std::max(recovery_time_, entry.send_time);
+    probe_backoff_.reset();
+  }
+  is_interrupted_ = false;
+  refusal_round_count_ = 0;
+  refusal_backoff_.reset();
+}
+
+void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status) {
+  const auto node = entries_.extract(position);
+  const Entry& entry = node.mapped();
+  record_answer(entry);
+  if (has_refused_entries_ && !refusal_timer_.is_running()) {
+    transmit_all(State::kRefused);
+  }
+  if (entry.fragment) {
+    transfer_bytes_ -= entry.fragment->get_transfer_size();
+    handler_.finish_fragment(*entry.fragment, status);
+  }
+}
+
+void RequestWindow::fail_all(IoStatus status) {
+  has_refused_entries_ = false;
+  while (!is_empty()) {
+    finish_entry(entries_.begin(), status);
+  }
+}
+
+}  // namespace catena

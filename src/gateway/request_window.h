@@ -1,0 +1,109 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "base/backoff.h"
+#include "gateway/gateway_context.h"
+#include "gateway/guest_request.h"
+#include "wire/volume.pb.h"
+
+namespace catena {
+
+// The numbered, unanswered messages of one volume in one direction, and the policy for sending them
+// again. A new epoch or a closed connection resends at once. After a timeout or a refusal only one
+// message probes the chain, with backoff, and the rest follow once it is answered.
+class RequestWindow {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // The fragment has left the window.
+    virtual void finish_fragment(const Fragment& fragment, IoStatus status) = 0;
+  };
+
+  RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler);
+  virtual ~RequestWindow() = default;
+
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  // Returns when the oldest message was added, or TimePoint::max() if there is none.
+  [[nodiscard]] TimePoint get_oldest_start_time() const;
+  // Returns whether a message has been refused or has lost its connection since the last answer.
+  [[nodiscard]] bool is_interrupted() const { return is_interrupted_ && !is_empty(); }
+
+  void handle_new_epoch();
+  void handle_connection_closed(NodeId server);
+  // Called periodically while the window is not empty, so that no message needs its own timer.
+  void check_timeouts(TimePoint now);
+  void fail_all(IoStatus status);
+
+ protected:
+  struct Route {
+    NodeId server = NodeId::kNone;
+    NodeId reply_server = NodeId::kNone;
+  };
+  enum class State : std::uint8_t {
+    kQueued,   // To be sent as soon as the transport's queue is short.
+    kSent,     //
+    kRefused,  // To be sent once the chain has answered another message.
+  };
+  struct Entry {
+    std::optional<Fragment> fragment;  // Absent in a request that opens or closes the session.
+    TimePoint start_time;
+    TimePoint send_time;
+    Route route;
+    Epoch epoch = 0;  // To which it was last sent.
+    std::uint32_t send_count = 0;
+    std::uint32_t excluded_members = 0;  // Bit i excludes member i of the current epoch.
+    State state = State::kQueued;
+  };
+  using EntryMap = std::map<std::uint64_t, Entry>;
+
+  // Returns the route for `entry`, or nullopt to skip it. `route_index` 0 is the preferred route.
+  virtual std::optional<Route> get_route(const Entry& entry, int route_index) = 0;
+  [[nodiscard]] virtual int get_route_count() const = 0;
+  virtual void send_entry(std::uint64_t number, const Entry& entry) = 0;
+
+  [[nodiscard]] bool has_byte_capacity() const;
+  void add_entry(std::uint64_t number, std::optional<Fragment> fragment);
+  // Sends the entry, or queues it if the transport's queue is long.
+  void transmit_entry(EntryMap::value_type& item, TimePoint now);
+  void refuse_entry(Entry& entry, Duration retry_after);
+  // Removes an entry that has its final reply, and passes its fragment to the handler.
+  void finish_entry(EntryMap::iterator position, IoStatus status);
+
+  GatewayContext& context_;
+  const proto::Volume& volume_;
+  EntryMap entries_;
+
+ private:
+  std::optional<Route> select_route(const Entry& entry, TimePoint now);
+  void rotate_route(TimePoint now);
+  void transmit_all(State state);
+  void retry_refused_entries();
+  void record_answer(const Entry& entry);
+
+  Handler& handler_;
+  std::uint64_t transfer_bytes_ = 0;
+
+  int route_index_ = 0;
+  TimePoint route_expiry_time_;  // The preferred route is then tried again.
+
+  Duration smoothed_latency_{};
+  // When the latest resent message that was answered was sent. Earlier messages may be lost.
+  TimePoint recovery_time_;
+  TimePoint next_probe_time_;
+  Backoff probe_backoff_;
+
+  bool is_interrupted_ = false;
+  bool has_refused_entries_ = false;
+  int refusal_round_count_ = 0;  // Since the last answer.
+  Backoff refusal_backoff_;
+  Timer refusal_timer_;
+
+  Backoff queue_backoff_;
+  Timer queue_timer_;
+};
+
+}  // namespace catena

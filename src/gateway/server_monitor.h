@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/ids.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+
+namespace catena {
+
+// Tracks which storage servers this gateway cannot reach. Only suspected servers have state and get
+// pings, so a healthy zone costs nothing.
+class ServerMonitor {
+ public:
+  ServerMonitor(EventLoop& loop, Transport& transport) : transport_(transport), ping_timer_(loop) {}
+
+  // Pings `server` until it sends any message, or until nobody has asked about it for a while.
+  void suspect_server(NodeId server);
+  void handle_message(NodeId server) {
+    if (!suspects_.empty()) {
+      suspects_.erase(server);
+    }
+  }
+  // Returns false if the server's connection was already known to be closed.
+  bool handle_connection_closed(NodeId server);
+
+  bool is_unreachable(NodeId server);
+
+ private:
+  // Silence is counted in pings instead of time, so that a pause of this process accuses no server.
+  struct Suspect {
+    int unanswered_ping_count = 0;
+    int pings_since_query = 0;
+    bool is_closed = false;
+  };
+
+  void send_pings();
+
+  Transport& transport_;
+  absl::btree_map<NodeId, Suspect> suspects_;
+  Timer ping_timer_;
+};
+
+}  // namespace catena

@@ -1,0 +1,71 @@
+#include "gateway/volume_attachment.h"
+
+#include "gateway/volume_client.h"
+
+namespace catena {
+
+VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume)
+    : volume_(volume), spec_timer_(loop), close_timer_(loop) {
+  volume_.add_attachment(this);
+}
+
+VolumeAttachment::~VolumeAttachment() { volume_.remove_attachment(this); }
+
+const proto::VolumeSpec& VolumeAttachment::get_spec() const { return volume_.get_spec(); }
+
+void VolumeAttachment::set_spec_callback(std::function<void()> callback) {
+  spec_callback_ = std::move(callback);
+}
+
+void VolumeAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
+  submit_request(RequestKind::kRead, offset, length, {}, std::move(completion));
+}
+
+void VolumeAttachment::write(std::uint64_t offset, Buffer data, Completion completion) {
+  const std::uint64_t length = data.size();
+  submit_request(RequestKind::kWrite, offset, length, std::move(data), std::move(completion));
+}
+
+void VolumeAttachment::zero(std::uint64_t offset, std::uint64_t length, Completion completion) {
+  submit_request(RequestKind::kZero, offset, length, {}, std::move(completion));
+}
+
+void VolumeAttachment::query_allocation(std::uint64_t offset, std::uint64_t length,
+                                        Completion completion) {
+  submit_request(RequestKind::kQueryAllocation, offset, length, {}, std::move(completion));
+}
+
+void VolumeAttachment::submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length,
+                                      Buffer data, Completion completion) {
+  ++request_count_;
+  volume_.submit_request({.attachment = this,
+                          .kind = kind,
+                          .remaining_range = {offset, offset + length},
+                          .remaining_data = std::move(data),
+                          .completion = std::move(completion)});
+}
+
+void VolumeAttachment::close(Callback callback) {
+  close_callback_ = std::move(callback);
+  finish_close_if_drained();
+}
+
+void VolumeAttachment::handle_request_finished() {
+  --request_count_;
+  finish_close_if_drained();
+}
+
+void VolumeAttachment::finish_close_if_drained() {
+  if (request_count_ == 0 && close_callback_) {
+    volume_.close_attachment(this);
+    close_timer_.start(0ns, std::exchange(close_callback_, nullptr));
+  }
+}
+
+void VolumeAttachment::handle_spec_changed() {
+  if (spec_callback_) {
+    spec_timer_.start(0ns, spec_callback_);
+  }
+}
+
+}  // namespace catena

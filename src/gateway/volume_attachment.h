@@ -1,0 +1,43 @@
+#pragma once
+
+#include "gateway/attachment.h"
+#include "gateway/guest_request.h"
+
+namespace catena {
+
+class VolumeClient;
+
+// The Attachment that a VolumeClient serves.
+class VolumeAttachment final : public Attachment {
+ public:
+  VolumeAttachment(EventLoop& loop, VolumeClient& volume);
+  VolumeAttachment(const VolumeAttachment&) = delete;
+  VolumeAttachment& operator=(const VolumeAttachment&) = delete;
+  ~VolumeAttachment() override;
+
+  [[nodiscard]] const proto::VolumeSpec& get_spec() const override;
+  void set_spec_callback(std::function<void()> callback) override;
+  void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
+  void write(std::uint64_t offset, Buffer data, Completion completion) override;
+  void zero(std::uint64_t offset, std::uint64_t length, Completion completion) override;
+  void query_allocation(std::uint64_t offset, std::uint64_t length, Completion completion) override;
+  void close(Callback callback) override;
+
+  // For the VolumeClient. It calls handle_request_finished before the request's completion.
+  void handle_request_finished();
+  void handle_spec_changed();
+
+ private:
+  void submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length, Buffer data,
+                      Completion completion);
+  void finish_close_if_drained();
+
+  VolumeClient& volume_;
+  std::size_t request_count_ = 0;
+  std::function<void()> spec_callback_;
+  Timer spec_timer_;
+  Callback close_callback_;
+  Timer close_timer_;
+};
+
+}  // namespace catena

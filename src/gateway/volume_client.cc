@@ -1,0 +1,332 @@
+#include "gateway/volume_client.h"
+
+#include <algorithm>
+
+#include "base/block.h"
+#include "base/probe.h"
+#include "gateway/volume_attachment.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kStallThreshold = 150ms;
+constexpr Duration kStallReportInterval = 300ms;
+
+}  // namespace
+
+VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
+                           const proto::Volume& record, std::function<void()> busy_callback)
+    : context_(context),
+      config_(config),
+      record_(record),
+      busy_callback_(std::move(busy_callback)),
+      detach_time_(context.loop.get_time()),
+      cancellation_timer_(context.loop),
+      read_window_(context, record_, *this),
+      write_window_(context, record_, *this),
+      rate_timer_(context.loop) {
+  set_member_addresses();
+  rate_limiter_.set_limits(get_spec(), detach_time_);
+}
+
+VolumeClient::~VolumeClient() {
+  CATENA_CHECK(reference_count_ == 0, "volume={} still has attachment_count={}", get_spec().id(),
+               reference_count_);
+}
+
+TimePoint VolumeClient::get_unused_since() const {
+  return reference_count_ > 0 || is_busy_ ? TimePoint::max() : detach_time_;
+}
+
+void VolumeClient::set_member_addresses() {
+  for (const proto::Member& member : record_.members()) {
+    if (!member.address().empty()) {
+      context_.transport.set_address(NodeId{member.server()}, member.address());
+    }
+  }
+}
+
+void VolumeClient::update_record(const proto::Volume& record) {
+  if (is_deleted()) {
+    return;
+  }
+  if (record.is_deleted()) {
+    handle_deletion();
+    return;
+  }
+  if (std::pair(record.epoch(), record.revision()) <=
+      std::pair(record_.epoch(), record_.revision())) {
+    return;
+  }
+  const proto::Volume previous = std::exchange(record_, record);
+  set_member_addresses();
+  if (get_spec().SerializeAsString() != previous.spec().SerializeAsString()) {
+    handle_spec_change(previous.spec());
+  }
+  if (record_.epoch() != previous.epoch()) {
+    next_report_time_ = context_.loop.get_time();
+    read_window_.handle_new_epoch();
+    write_window_.handle_new_epoch();
+  }
+  dispatch_requests();
+}
+
+void VolumeClient::handle_spec_change(const proto::VolumeSpec& previous) {
+  const proto::VolumeSpec& spec = get_spec();
+  rate_limiter_.set_limits(spec, context_.loop.get_time());
+  rate_timer_.cancel();
+  if (spec.attachment_sequence() != previous.attachment_sequence() &&
+      NodeId{spec.attached_gateway()} == strip_shard(context_.node)) {
+    // The chain may have dropped the session, and with it the token.
+    write_window_.request_new_token();
+  }
+  while (spec.is_read_only() && !waiting_writes_.empty()) {
+    cancel_request(waiting_writes_, waiting_writes_.begin(), IoStatus::kReadOnly);
+  }
+  for (VolumeAttachment* attachment : attachments_) {
+    attachment->handle_spec_changed();
+  }
+}
+
+void VolumeClient::handle_deletion() {
+  record_.set_is_deleted(true);
+  for (GuestRequestList* waiting : {&waiting_reads_, &waiting_writes_}) {
+    while (!waiting->empty()) {
+      cancel_request(*waiting, waiting->begin(), IoStatus::kDeleted);
+    }
+  }
+  read_window_.fail_all(IoStatus::kDeleted);
+  write_window_.fail_all(IoStatus::kDeleted);
+}
+
+void VolumeClient::add_attachment(VolumeAttachment* attachment) {
+  ++reference_count_;
+  attachments_.push_back(attachment);
+  handle_attachments_changed();
+}
+
+void VolumeClient::close_attachment(VolumeAttachment* attachment) {
+  std::erase(attachments_, attachment);
+  if (attachments_.empty()) {
+    write_window_.request_session_close();
+  }
+  handle_attachments_changed();
+}
+
+void VolumeClient::remove_attachment(VolumeAttachment* attachment) {
+  --reference_count_;
+  if (std::erase(attachments_, attachment) != 0) {
+    abandon_requests(attachment);
+    handle_attachments_changed();
+  }
+}
+
+void VolumeClient::handle_attachments_changed() {
+  detach_time_ = context_.loop.get_time();
+  if (is_attached_ == attachments_.empty()) {
+    is_attached_ = !is_attached_;
+    context_.statistics.attached_volume_count += is_attached_ ? 1 : -1;
+    config_.set_attached(get_spec().id(), is_attached_);
+  }
+  dispatch_requests();
+}
+
+void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
+  for (GuestRequestList* waiting : {&waiting_reads_, &waiting_writes_}) {
+    for (auto request = waiting->begin(); request != waiting->end();) {
+      const auto current = request++;
+      if (current->attachment == attachment) {
+        cancel_request(*waiting, current, IoStatus::kInvalid);
+      }
+    }
+  }
+  cancelled_requests_.remove_if(
+      [&](const GuestRequest& request) { return request.attachment == attachment; });
+  for (GuestRequest& request : sent_requests_) {
+    if (request.attachment != attachment) {
+      continue;
+    }
+    request.attachment = nullptr;
+    request.completion = nullptr;
+    if (request.is_write()) {
+      count_probe("gateway.abandoned_write");
+      write_window_.drain_current_writes();
+    }
+  }
+}
+
+IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
+  const auto [begin, end] = request.remaining_range;
+  if (is_deleted()) {
+    return IoStatus::kDeleted;
+  }
+  if (request.is_write() && get_spec().is_read_only()) {
+    return IoStatus::kReadOnly;
+  }
+  if (end < begin || end > get_spec().size_bytes()) {
+    return IoStatus::kOutOfRange;
+  }
+  const bool is_aligned = begin % kSectorSize == 0 && end % kSectorSize == 0;
+  return is_aligned && begin != end ? IoStatus::kOk : IoStatus::kInvalid;
+}
+
+void VolumeClient::submit_request(GuestRequest request) {
+  const IoStatus status = validate_request(request);
+  GuestRequestList& waiting = request.is_write() ? waiting_writes_ : waiting_reads_;
+  const auto position = waiting.insert(waiting.end(), std::move(request));
+  if (status == IoStatus::kOk) {
+    dispatch_requests();
+  } else {
+    cancel_request(waiting, position, status);
+  }
+}
+
+void VolumeClient::dispatch_requests() {
+  if (is_deleted()) {
+    return;
+  }
+  write_window_.set_session_required(is_attached_ && !get_spec().is_read_only());
+  write_window_.update_session();
+  for (int idle_turn_count = 0; idle_turn_count < 2 && !rate_timer_.is_running();) {
+    const bool has_sent = is_write_next_ ? dispatch_fragment(waiting_writes_, write_window_)
+                                         : dispatch_fragment(waiting_reads_, read_window_);
+    idle_turn_count = has_sent ? 0 : idle_turn_count + 1;
+    is_write_next_ = rate_timer_.is_running() ? is_write_next_ : !is_write_next_;
+  }
+  if (!is_busy_ && !(read_window_.is_empty() && write_window_.is_empty())) {
+    is_busy_ = true;
+    busy_callback_();
+  }
+}
+
+template <typename Window>
+bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) {
+  if (waiting.empty() || !window.has_capacity()) {
+    return false;
+  }
+  const TimePoint now = rate_limiter_.is_enabled() ? context_.loop.get_time() : TimePoint{};
+  if (const Duration delay = rate_limiter_.get_delay(now); delay > 0ns) {
+    rate_timer_.start(delay, [this] { dispatch_requests(); });
+    return false;
+  }
+  const auto request = waiting.begin();
+  Fragment fragment = take_fragment(request, context_.zeroes);
+  rate_limiter_.consume(fragment.index == 0 ? 1 : 0, fragment.get_transfer_size(), now);
+  if (!request->has_remaining_range()) {
+    sent_requests_.splice(sent_requests_.end(), waiting, request);
+  }
+  window.add_fragment(std::move(fragment));
+  return true;
+}
+
+void VolumeClient::cancel_request(GuestRequestList& waiting, GuestRequestList::iterator request,
+                                  IoStatus status) {
+  request->result.status = status;
+  request->remaining_range = {};
+  if (request->finished_fragment_count < request->fragment_count) {
+    sent_requests_.splice(sent_requests_.end(), waiting, request);
+    return;
+  }
+  cancelled_requests_.splice(cancelled_requests_.end(), waiting, request);
+  if (!cancellation_timer_.is_running()) {
+    cancellation_timer_.start(0ns, [this] {
+      for (auto count = cancelled_requests_.size(); count > 0 && !cancelled_requests_.empty();
+           --count) {
+        complete_request(cancelled_requests_, cancelled_requests_.begin());
+      }
+    });
+  }
+}
+
+void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
+  GuestRequest& request = *fragment.request;
+  if (request.result.status == IoStatus::kOk) {
+    request.result.status = status;
+  }
+  if (++request.finished_fragment_count == request.fragment_count &&
+      !request.has_remaining_range()) {
+    complete_request(sent_requests_, fragment.request);
+  }
+}
+
+void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::iterator request) {
+  GuestRequestList finished;
+  finished.splice(finished.end(), list, request);
+  if (request->attachment != nullptr) {
+    request->attachment->handle_request_finished();
+    request->completion(std::move(request->result));
+  }
+}
+
+void VolumeClient::handle_read_reply(NodeId sender, const ReadReply& reply, Buffer payload) {
+  read_window_.handle_reply(sender, reply, std::move(payload));
+  dispatch_requests();
+  if (read_window_.is_interrupted()) {
+    report_stall(context_.loop.get_time());
+  }
+}
+
+void VolumeClient::handle_write_reply(const WriteReply& reply) {
+  write_window_.handle_reply(reply);
+  dispatch_requests();
+  if (write_window_.is_interrupted()) {
+    report_stall(context_.loop.get_time());
+  }
+}
+
+void VolumeClient::handle_connection_closed(NodeId server) {
+  const auto& members = record_.members();
+  if (std::ranges::find(members, std::to_underlying(server), &proto::Member::server) !=
+      members.end()) {
+    read_window_.handle_connection_closed(server);
+    write_window_.handle_connection_closed(server);
+    report_stall(context_.loop.get_time());
+  }
+}
+
+bool VolumeClient::check_progress(TimePoint now) {
+  read_window_.check_timeouts(now);
+  write_window_.check_timeouts(now);
+  report_stall(now);
+  is_busy_ = !read_window_.is_empty() || !write_window_.is_empty();
+  return is_busy_;
+}
+
+void VolumeClient::set_stalled(bool is_stalled) {
+  if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
+    context_.statistics.stalled_volume_count += is_stalled ? 1 : -1;
+  }
+}
+
+void VolumeClient::report_stall(TimePoint now) {
+  const Duration age = now - std::min({now, read_window_.get_oldest_start_time(),
+                                       write_window_.get_oldest_start_time()});
+  set_stalled(age >= kStallThreshold || read_window_.is_interrupted() ||
+              write_window_.is_interrupted());
+  if (!is_stalled_) {
+    return;
+  }
+  proto::StalledVolume report;
+  std::uint32_t unreachable_members = 0;
+  for (const proto::Member& member : record_.members()) {
+    unreachable_members <<= 1U;
+    if (context_.monitor.is_unreachable(NodeId{member.server()})) {
+      unreachable_members |= 1U;
+      report.add_unreachable_servers(member.server());
+    }
+  }
+  if (std::exchange(reported_unreachable_members_, unreachable_members) == unreachable_members &&
+      now < next_report_time_) {
+    return;
+  }
+  next_report_time_ = now + kStallReportInterval;
+  for (const proto::Member& member : record_.members()) {
+    context_.monitor.suspect_server(NodeId{member.server()});
+  }
+  report.set_volume_id(get_spec().id());
+  report.set_epoch(record_.epoch());
+  report.set_stalled_ns(age.count());
+  config_.report_stall(std::move(report));
+}
+
+}  // namespace catena

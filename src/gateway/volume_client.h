@@ -1,0 +1,91 @@
+#pragma once
+
+#include <vector>
+
+#include "gateway/config_client.h"
+#include "gateway/rate_limiter.h"
+#include "gateway/read_window.h"
+#include "gateway/write_window.h"
+
+namespace catena {
+
+// One volume in a gateway: its cached record, its attachments and their requests.
+class VolumeClient final : private RequestWindow::Handler {
+ public:
+  // `busy_callback` runs when check_progress must be called periodically from now on.
+  VolumeClient(GatewayContext& context, ConfigClient& config, const proto::Volume& record,
+               std::function<void()> busy_callback);
+  VolumeClient(const VolumeClient&) = delete;
+  VolumeClient& operator=(const VolumeClient&) = delete;
+  ~VolumeClient() override;
+
+  [[nodiscard]] const proto::VolumeSpec& get_spec() const { return record_.spec(); }
+  [[nodiscard]] bool is_deleted() const { return record_.is_deleted(); }
+  // Returns since when no attachment or request has needed this object, or TimePoint::max().
+  [[nodiscard]] TimePoint get_unused_since() const;
+
+  // Ignores a record that is not newer than the cached one.
+  void update_record(const proto::Volume& record);
+  void handle_read_reply(NodeId sender, const ReadReply& reply, Buffer payload);
+  void handle_write_reply(const WriteReply& reply);
+  void handle_connection_closed(NodeId server);
+  // Handles timeouts and reports a stall. Returns false once no message is unanswered.
+  bool check_progress(TimePoint now);
+
+  void add_attachment(VolumeAttachment* attachment);
+  // The attachment has disconnected cleanly and has no request left.
+  void close_attachment(VolumeAttachment* attachment);
+  // The attachment is being destroyed, after close_attachment or instead of it.
+  void remove_attachment(VolumeAttachment* attachment);
+  void submit_request(GuestRequest request);
+
+ private:
+  void set_member_addresses();
+  void handle_spec_change(const proto::VolumeSpec& previous);
+  void handle_deletion();
+  void handle_attachments_changed();
+  void abandon_requests(VolumeAttachment* attachment);
+
+  [[nodiscard]] IoStatus validate_request(const GuestRequest& request) const;
+  // Sends as many fragments as the windows and the rate limits allow.
+  void dispatch_requests();
+  template <typename Window>
+  bool dispatch_fragment(GuestRequestList& waiting, Window& window);
+  // Fails a request of `waiting` once its fragments that were already sent have finished.
+  void cancel_request(GuestRequestList& waiting, GuestRequestList::iterator request,
+                      IoStatus status);
+  void finish_fragment(const Fragment& fragment, IoStatus status) override;
+  static void complete_request(GuestRequestList& list, GuestRequestList::iterator request);
+
+  void report_stall(TimePoint now);
+  void set_stalled(bool is_stalled);
+
+  GatewayContext& context_;
+  ConfigClient& config_;
+  proto::Volume record_;
+  std::function<void()> busy_callback_;
+  bool is_busy_ = false;
+
+  std::vector<VolumeAttachment*> attachments_;  // Without those that have disconnected cleanly.
+  std::size_t reference_count_ = 0;             // All attachments that exist.
+  bool is_attached_ = false;
+  TimePoint detach_time_;
+
+  GuestRequestList waiting_reads_;  // The first request may have fragments in the window.
+  GuestRequestList waiting_writes_;
+  GuestRequestList sent_requests_;
+  GuestRequestList cancelled_requests_;
+  Timer cancellation_timer_;
+  ReadWindow read_window_;
+  WriteWindow write_window_;
+
+  RateLimiter rate_limiter_;
+  Timer rate_timer_;
+  bool is_write_next_ = false;  // Reads and writes alternate, so that both get a share of a limit.
+
+  bool is_stalled_ = false;
+  TimePoint next_report_time_;
+  std::uint32_t reported_unreachable_members_ = 0;  // One bit per member.
+};
+
+}  // namespace catena

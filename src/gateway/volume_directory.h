@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "gateway/attachment.h"
+#include "wire/volume.pb.h"
+
+namespace catena {
+
+// The volumes that a block protocol server exports. No callback runs inside the call that
+// registered it.
+class VolumeDirectory {
+ public:
+  using LookupCallback = std::move_only_function<void(Result<proto::VolumeSpec>)>;
+  using ListCallback = std::move_only_function<void(Result<std::vector<proto::VolumeSpec>>)>;
+
+  virtual ~VolumeDirectory() = default;
+
+  // Fails with kNotFound, or with kUnavailable if the volume is not cached and no config replica
+  // answers within a few seconds.
+  virtual void find_volume(const std::string& name, LookupCallback callback) = 0;
+  // An empty `tenant` lists the volumes of all tenants. Fails with kUnavailable.
+  virtual void list_volumes(const std::string& tenant, ListCallback callback) = 0;
+  // Attaches a volume that find_volume has returned. Inside that callback it always succeeds; later
+  // it returns null if the volume has been deleted or has left the cache.
+  virtual std::unique_ptr<Attachment> attach_volume(VolumeId volume) = 0;
+};
+
+}  // namespace catena

@@ -1,0 +1,152 @@
+#include "gateway/write_window.h"
+
+#include <algorithm>
+
+#include "wire/message_type.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint64_t kSessionRequestNumber = 0;
+
+// Returns nullopt if the write must be sent again.
+std::optional<IoStatus> get_final_status(ReplyStatus status) {
+  switch (status) {
+    case ReplyStatus::kOk:
+      return IoStatus::kOk;
+    case ReplyStatus::kNoSpace:
+      return IoStatus::kNoSpace;
+    case ReplyStatus::kFenced:
+    case ReplyStatus::kSessionMismatch:
+      return IoStatus::kFenced;
+    case ReplyStatus::kDamaged:
+      return IoStatus::kDamaged;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void WriteWindow::update_session() {
+  if (!is_empty()) {
+    return;
+  }
+  const bool is_open = session_state_ == SessionState::kOpen;
+  if (std::exchange(is_close_requested_, false) && is_open) {
+    session_state_ = SessionState::kClosing;
+    add_entry(kSessionRequestNumber, std::nullopt);
+  } else if (is_session_required_ && (!is_open || is_new_token_requested_)) {
+    session_state_ = SessionState::kOpening;
+    is_new_token_requested_ = false;
+    last_number_ = 0;
+    drain_number_ = 0;
+    choose_token();
+    add_entry(kSessionRequestNumber, std::nullopt);
+  }
+}
+
+void WriteWindow::choose_token() {
+  session_token_ = std::max<std::uint64_t>(context_.loop.get_random(), 1);
+}
+
+std::uint64_t WriteWindow::get_watermark() const {
+  return is_empty() || session_state_ != SessionState::kOpen ? last_number_
+                                                             : entries_.begin()->first - 1;
+}
+
+bool WriteWindow::has_capacity() const {
+  if (session_state_ != SessionState::kOpen || is_close_requested_ || is_new_token_requested_) {
+    return false;
+  }
+  const std::uint64_t watermark = get_watermark();
+  return watermark >= drain_number_ && last_number_ - watermark < kRequestWindow &&
+         has_byte_capacity();
+}
+
+// The preferred route enters at the head and returns from the tail. Each other route enters at and
+// returns from one member, so it works whenever the gateway reaches that member.
+std::optional<RequestWindow::Route> WriteWindow::get_route(const Entry& /*entry*/,
+                                                           int route_index) {
+  const NodeId server{volume_.members(std::max(route_index - 1, 0)).server()};
+  if (route_index > 0) {
+    return Route{server, server};
+  }
+  const NodeId tail{volume_.members().rbegin()->server()};
+  if (!context_.transport.connect(tail, Lane::kData)) {
+    return std::nullopt;
+  }
+  return Route{server, tail};
+}
+
+Operation WriteWindow::get_operation(const Entry& entry) const {
+  if (entry.fragment) {
+    return entry.fragment->kind == RequestKind::kWrite ? Operation::kWrite : Operation::kZero;
+  }
+  return session_state_ == SessionState::kOpening ? Operation::kOpenSession
+                                                  : Operation::kCloseSession;
+}
+
+void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
+  static const Fragment empty_fragment;
+  const Fragment& fragment = entry.fragment ? *entry.fragment : empty_fragment;
+  const WriteRequest request{.volume = volume_.spec().id(),
+                             .epoch = entry.epoch,
+                             .session_token = session_token_,
+                             .request_number = number,
+                             .watermark = get_watermark(),
+                             .offset = fragment.range.begin,
+                             .length = fragment.range.end - fragment.range.begin,
+                             .gateway = context_.node,
+                             .reply_server = entry.route.reply_server,
+                             .operation = get_operation(entry),
+                             .session_version = session_version_};
+  context_.transport.send(entry.route.server, Lane::kData, MessageType::kWriteRequest,
+                          get_object_bytes(request), fragment.payload.checksums,
+                          fragment.payload.data);
+}
+
+void WriteWindow::handle_reply(const WriteReply& reply) {
+  const auto position = entries_.find(reply.request_number);
+  if (position == entries_.end() || reply.session_token != session_token_) {
+    return;
+  }
+  Entry& entry = position->second;
+  if (reply.operation != get_operation(entry) ||
+      (reply.status != ReplyStatus::kOk && reply.epoch != entry.epoch)) {
+    return;
+  }
+  if (!entry.fragment) {
+    handle_session_reply(position, reply);
+    return;
+  }
+  const std::optional<IoStatus> status = get_final_status(reply.status);
+  if (!status) {
+    refuse_entry(entry, std::chrono::milliseconds(reply.retry_after_ms));
+    return;
+  }
+  if (*status != IoStatus::kOk && entry.send_count > 1) {
+    // Another copy of the failed write may still be in transit. Later writes must carry a watermark
+    // that rejects it, or it could overwrite them.
+    drain_number_ = std::max(drain_number_, reply.request_number);
+  }
+  finish_entry(position, *status);
+}
+
+void WriteWindow::handle_session_reply(EntryMap::iterator position, const WriteReply& reply) {
+  const bool is_opening = session_state_ == SessionState::kOpening;
+  if (reply.status == ReplyStatus::kSessionMismatch && is_opening) {
+    // With a new token, a late success of the previous attempt cannot be mistaken for this one.
+    session_version_ = static_cast<std::uint32_t>(reply.session_version);
+    choose_token();
+    position->second.send_count = 0;
+    transmit_entry(*position, context_.loop.get_time());
+  } else if (reply.status == ReplyStatus::kOk || (!is_opening && get_final_status(reply.status))) {
+    session_state_ = is_opening ? SessionState::kOpen : SessionState::kClosed;
+    finish_entry(position, IoStatus::kOk);
+  } else {
+    refuse_entry(position->second, std::chrono::milliseconds(reply.retry_after_ms));
+  }
+}
+
+}  // namespace catena

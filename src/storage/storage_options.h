@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace catena {
+
+struct StorageOptions {
+  NodeId id = NodeId::kNone;
+  std::string address;  // The "host:port" that other nodes connect to.
+  std::string rack;
+  std::vector<NodeId> config_nodes;  // The caller has set their addresses on the transport.
+  Duration lease_duration = 400ms;
+  Duration failure_timeout = 1s;
+};
+
+}  // namespace catena

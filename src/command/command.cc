@@ -1,5 +1,9 @@
 #include "command/command.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
 #include <cstdlib>
 
 #include "base/assign_or_return.h"
@@ -75,6 +79,13 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
   return add_parsed_option(command, name, value, parse_duration, description)
       ->type_name("DURATION")
       ->default_str(value == Duration{} ? "" : format_duration(value));
+}
+
+std::string quote_for_shell(const std::string& text) {
+  const bool is_plain = !text.empty() && std::ranges::all_of(text, [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("/._-=,:").contains(character);
+  });
+  return is_plain ? text : "'" + absl::StrReplaceAll(text, {{"'", R"('\'')"}}) + "'";
 }
 
 }  // namespace catena

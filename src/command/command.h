@@ -36,4 +36,7 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::ui
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
                                  const std::string& description);
 
+// Returns `text` as one word of a POSIX shell command.
+std::string quote_for_shell(const std::string& text);
+
 }  // namespace catena

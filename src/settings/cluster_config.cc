@@ -28,7 +28,7 @@ Schema make_schema(ClusterConfig& config) {
 }  // namespace
 
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
-  ClusterConfig config;
+  ClusterConfig config{.directory = std::filesystem::absolute(path).parent_path()};
   CATENA_RETURN_IF_ERROR(load_toml_file(path, make_schema(config)));
   if (config.admin_addresses.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "{}: missing key 'admin_addresses'",

@@ -20,6 +20,7 @@ struct GatewayEndpoint {
 
 // The operator's cluster.toml.
 struct ClusterConfig {
+  std::filesystem::path directory;  // Of the file that was loaded.
   std::uint64_t cluster_id = 0;
   std::vector<std::string> admin_addresses;  // One for each config replica.
   std::filesystem::path ca_file;

@@ -107,6 +107,10 @@ const ConfigReplica& NodeConfig::get_own_replica() const {
   return *position;
 }
 
+std::string get_etcd_member_name(NodeId replica) {
+  return fmt::format("etcd-{}", get_number(replica));
+}
+
 Result<NodeConfig> load_node_config(const std::filesystem::path& path) {
   NodeConfig config;
   CATENA_RETURN_IF_ERROR(load_toml_file(path, make_schema(config)));

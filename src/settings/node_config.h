@@ -90,6 +90,9 @@ struct NodeConfig {
   [[nodiscard]] const ConfigReplica& get_own_replica() const;
 };
 
+// Returns the name of the etcd member beside a config replica, for example "etcd-2".
+std::string get_etcd_member_name(NodeId replica);
+
 Result<NodeConfig> load_node_config(const std::filesystem::path& path);
 // Returns TOML text that load_node_config maps to `config`.
 std::string format_node_config(NodeConfig config);

@@ -27,7 +27,7 @@ enum class MessageType : std::uint16_t {
   kLogRequest = 23,    // LogRequest
   kLogReply = 24,      // LogReply
   kBlockRequest = 25,  // proto::BlockRequest
-  kBlockReply = 26,    // BlockReply
+  kBlockReply = 26,    // proto::BlockReply
 
   // Storage server and config service.
   kHeartbeat = 32,          // proto::Heartbeat

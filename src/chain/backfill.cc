@@ -1,0 +1,88 @@
+#include "chain/backfill.h"
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxUnsyncedBatchCount = 4;
+
+}  // namespace
+
+void Backfill::run() {
+  if (get_log().is_full()) {
+    end(proto::GrantReport::FINISHED);
+    return;
+  }
+  fetch_cursor_ = get_log().get_cursor();
+  if (fetch_cursor_.versions.empty()) {
+    fetch_cursor_ = {get_log().get_gaps(), 0};
+  } else {
+    count_probe("chain.backfill_resumed");
+  }
+  is_last_pass_ = fetch_cursor_.next_block == 0;
+  fetch_next_batch();
+}
+
+void Backfill::fetch_next_batch() {
+  if (is_fetching_ || fetch_cursor_.next_block == kMaxVolumeBlockCount ||
+      unsynced_batch_count_ >= kMaxUnsyncedBatchCount) {
+    return;
+  }
+  is_fetching_ = true;
+  fetch({.range = {fetch_cursor_.next_block, kMaxVolumeBlockCount},
+         .versions = fetch_cursor_.versions},
+        [this](FetchedBlocks fetched) { handle_batch(std::move(fetched)); });
+}
+
+void Backfill::handle_batch(FetchedBlocks fetched) {
+  is_fetching_ = false;
+  if (fetched.covered_versions != fetch_cursor_.versions) {
+    count_probe("chain.backfill_from_partial_holder");
+  }
+  if (fetched.covered_versions.empty()) {
+    fetched.next_block = kMaxVolumeBlockCount;
+  }
+  // A pass that closes gaps is followed by another, for the gaps that it did not include.
+  is_last_pass_ = is_last_pass_ && fetched.covered_versions.empty();
+  fetch_cursor_ = {fetched.covered_versions, fetched.next_block};
+  fetched_batches_.push_back(std::move(fetched));
+  ++unsynced_batch_count_;
+  fetch_next_batch();
+  install_next_batch();
+}
+
+void Backfill::install_next_batch() {
+  if (is_installing_ || fetched_batches_.empty()) {
+    return;
+  }
+  is_installing_ = true;
+  BlockBatch& batch = fetched_batches_.front().batch;
+  const std::uint64_t byte_count = batch.blocks.data.size();
+  if (batch.extents.empty()) {
+    handle_installed(0);
+  } else {
+    install(std::move(batch), [this, byte_count] { handle_installed(byte_count); });
+  }
+}
+
+void Backfill::handle_installed(std::uint64_t copied_bytes) {
+  is_installing_ = false;
+  const BackfillCursor cursor{std::move(fetched_batches_.front().covered_versions),
+                              fetched_batches_.front().next_block};
+  fetched_batches_.pop_front();
+  get_log().advance_cursor(cursor, copied_bytes);
+  get_context().store.sync(get_lifetime().guard([this] {
+    --unsynced_batch_count_;
+    fetch_next_batch();
+  }));
+  if (cursor.next_block < kMaxVolumeBlockCount) {
+    install_next_batch();
+  } else if (is_last_pass_) {
+    end(proto::GrantReport::FINISHED);
+  } else {
+    run();
+  }
+}
+
+}  // namespace catena

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+
+#include "chain/granted_task.h"
+
+namespace catena {
+
+// Closes the gaps of a replica, as far as the source covers them.
+//
+// One pass scans the whole volume for one set of versions, which may shrink but never grows, and
+// closes exactly those gaps. The cursor is stored after each batch, so a later grant resumes it.
+class Backfill final : public GrantedTask {
+ public:
+  using GrantedTask::GrantedTask;
+
+ private:
+  void run() override;
+  void fetch_next_batch();
+  void handle_batch(FetchedBlocks fetched);
+  void install_next_batch();
+  void handle_installed(std::uint64_t copied_bytes);
+
+  BackfillCursor fetch_cursor_;
+  bool is_last_pass_ = false;
+  bool is_fetching_ = false;
+  bool is_installing_ = false;
+  std::deque<FetchedBlocks> fetched_batches_;
+  std::size_t unsynced_batch_count_ = 0;  // Fetched and not yet durable.
+};
+
+}  // namespace catena

@@ -1,0 +1,91 @@
+#include "chain/block_client.h"
+
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockReply& reply,
+                                    Buffer payload) {
+  const auto make_failure = [&] {
+    return make_error(ErrorCode::kCorruption, "peer cannot supply volume={} first_block={}",
+                      query.volume, query.range.begin);
+  };
+  if (reply.is_failed() || reply.next_block() <= query.range.begin ||
+      reply.next_block() > query.range.end) {
+    return make_failure();
+  }
+  FetchedBlocks fetched{decode_intervals(reply.covered_versions()).intersect(query.versions),
+                        reply.next_block()};
+  std::uint64_t position = query.range.begin;
+  std::uint64_t data_block_count = 0;
+  for (const proto::BlockReply::Extent& extent : reply.extents()) {
+    if (extent.first_block() < position || extent.first_block() >= query.range.end ||
+        extent.block_count() == 0 ||
+        extent.block_count() > query.range.end - extent.first_block() ||
+        extent.is_zero() > kMergedTombstone ||
+        (extent.is_zero() != kMergedTombstone && !query.versions.contains(extent.version()))) {
+      return make_failure();
+    }
+    position = extent.first_block() + extent.block_count();
+    data_block_count += extent.is_zero() == 0 ? extent.block_count() : 0;
+    fetched.batch.extents.push_back(
+        {extent.first_block(), extent.block_count(), extent.version(), extent.is_zero()});
+  }
+  if (data_block_count > kMaxTransferBlockCount ||
+      payload.size() < data_block_count * kChecksumSize) {
+    return make_failure();
+  }
+  if (!query.include_data) {
+    fetched.batch.blocks.checksums = payload.take_prefix(data_block_count * kChecksumSize);
+  } else if (auto blocks = BlockData::take_verified(payload, data_block_count * kBlockSize)) {
+    fetched.batch.blocks = std::move(*blocks);
+  } else {
+    return make_failure();
+  }
+  return fetched;
+}
+
+}  // namespace
+
+void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Completion completion) {
+  const std::uint64_t request_id = next_request_id_++;
+  proto::BlockRequest message;
+  message.set_request_id(request_id);
+  message.set_volume_id(query.volume);
+  message.set_grant_id(query.grant_id);
+  message.set_first_block(query.range.begin);
+  message.set_end_block(query.range.end);
+  *message.mutable_versions() = encode_intervals(query.versions);
+  message.set_omit_data(!query.include_data);
+  send_protobuf(transport_, peer, Lane::kBulk, MessageType::kBlockRequest, message);
+
+  Request& request = requests_.try_emplace(request_id, loop_).first->second;
+  request.peer = peer;
+  request.query = std::move(query);
+  request.completion = std::move(completion);
+  request.timer.start(timeout, [this, request_id, peer] {
+    complete(request_id, make_error(ErrorCode::kTimeout, "no blocks received from {}", peer));
+  });
+}
+
+void BlockClient::handle_reply(NodeId sender, Buffer body) {
+  const auto size = body.take_value<std::uint32_t>();
+  if (!size || *size > body.size()) {
+    return;
+  }
+  const auto reply = parse_protobuf<proto::BlockReply>(body.take_prefix(*size));
+  if (!reply) {
+    return;
+  }
+  const auto entry = requests_.find(reply->request_id());
+  if (entry != requests_.end() && entry->second.peer == sender) {
+    complete(entry->first, decode_blocks(entry->second.query, *reply, std::move(body)));
+  }
+}
+
+void BlockClient::complete(std::uint64_t request_id, Result<FetchedBlocks> result) {
+  requests_.extract(request_id).mapped().completion(std::move(result));
+}
+
+}  // namespace catena

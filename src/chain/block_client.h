@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+
+#include "io/event_loop.h"
+#include "io/transport.h"
+#include "store/store.h"
+#include "wire/chain.pb.h"
+
+namespace catena {
+
+struct BlockQuery {
+  VolumeId volume = 0;
+  std::uint64_t grant_id = 0;
+  Interval range;
+  IntervalSet versions;
+  bool include_data = true;
+};
+
+struct FetchedBlocks {
+  IntervalSet covered_versions;
+  std::uint64_t next_block = 0;
+  BlockBatch batch;
+};
+
+// Fetches committed blocks from other servers and validates the replies against the query.
+class BlockClient {
+ public:
+  // The error is kTimeout without a reply, and kCorruption if the peer cannot supply the blocks.
+  using Completion = std::move_only_function<void(Result<FetchedBlocks>)>;
+
+  BlockClient(EventLoop& loop, Transport& transport)
+      : loop_(loop), transport_(transport), next_request_id_(loop.get_random()) {}
+
+  void fetch(NodeId peer, BlockQuery query, Duration timeout, Completion completion);
+  void handle_reply(NodeId sender, Buffer body);
+
+ private:
+  struct Request {
+    explicit Request(EventLoop& loop) : timer(loop) {}
+
+    NodeId peer = NodeId::kNone;
+    BlockQuery query;
+    Completion completion;
+    Timer timer;
+  };
+
+  void complete(std::uint64_t request_id, Result<FetchedBlocks> result);
+
+  EventLoop& loop_;
+  Transport& transport_;
+  std::uint64_t next_request_id_;
+  std::map<std::uint64_t, Request> requests_;
+};
+
+}  // namespace catena

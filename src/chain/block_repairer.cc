@@ -1,0 +1,108 @@
+#include "chain/block_repairer.h"
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kFetchTimeout = 500ms;
+
+}  // namespace
+
+void BlockRepairer::repair(std::uint64_t block, Completion completion) {
+  auto [entry, is_new] = repairs_.try_emplace(block);
+  Repair& repair = entry->second;
+  repair.completions.push_back(std::move(completion));
+  if (!is_new) {
+    return;
+  }
+  repair.may_have_unreachable_copy = !log_.get_activation().retained().empty();
+  for (const proto::Member& member : log_.get_activation().members()) {
+    if (const NodeId peer{member.server()}; peer != context_.self) {
+      repair.remaining_peers.push_back(peer);
+    }
+  }
+  // The block may have been overwritten or repaired since the caller read it.
+  verify(block);
+}
+
+void BlockRepairer::read_repairing(Interval range, Store::Completion<BlockData> completion) {
+  auto handle_read = [this, range,
+                      completion = std::move(completion)](Result<ReadResult> result) mutable {
+    if (!result) {
+      completion(make_error(ErrorCode::kUnavailable, "{}", result.error().message));
+    } else if (result->damaged_blocks.empty()) {
+      completion(std::move(result->blocks));
+    } else {
+      repair(result->damaged_blocks.front(),
+             [this, range, completion = std::move(completion)](const Status& status) mutable {
+               if (status) {
+                 read_repairing(range, std::move(completion));
+               } else {
+                 completion(std::unexpected(status.error()));
+               }
+             });
+    }
+  };
+  context_.store.read(log_.get_volume(), range, lifetime_.guard(std::move(handle_read)));
+}
+
+void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
+  Repair& repair = repairs_.at(block);
+  if (repair.remaining_peers.empty()) {
+    count_probe("chain.repair_failed");
+    complete(block, make_error(repair.may_have_unreachable_copy ? ErrorCode::kUnavailable
+                                                                : ErrorCode::kCorruption,
+                               "no member supplied volume={} block={}", log_.get_volume(), block));
+    return;
+  }
+  const NodeId peer = repair.remaining_peers.back();
+  repair.remaining_peers.pop_back();
+  const BlockQuery query{.volume = log_.get_volume(),
+                         .range = {block, block + 1},
+                         .versions = {{1, log_.get_commit_index() + 1}}};
+  context_.block_client.fetch(
+      peer, query, kFetchTimeout, lifetime_.guard([this, block](Result<FetchedBlocks> fetched) {
+        if (fetched) {
+          install(block, std::move(fetched->batch));
+          return;
+        }
+        repairs_.at(block).may_have_unreachable_copy |= fetched.error().code == ErrorCode::kTimeout;
+        fetch_from_next_peer(block);
+      }));
+}
+
+void BlockRepairer::install(std::uint64_t block, BlockBatch batch) {
+  // A peer without the block may have committed an overwrite that this member has not yet.
+  if (batch.extents.empty() || context_.ledger.get_available_blocks(SpaceLimit::kPhysical) == 0) {
+    repairs_.at(block).may_have_unreachable_copy |=
+        !batch.extents.empty() || log_.find_last_overlap({block, block + 1}) != nullptr;
+    verify(block);
+    return;
+  }
+  context_.store.install(log_.get_volume(), std::move(batch), 0,
+                         lifetime_.guard([this, block](const Status&) { verify(block); }));
+}
+
+void BlockRepairer::verify(std::uint64_t block) {
+  context_.store.read(log_.get_volume(), {block, block + 1},
+                      lifetime_.guard([this, block](const Result<ReadResult>& result) {
+                        if (result && result->damaged_blocks.empty()) {
+                          count_probe("chain.block_repaired");
+                          ++context_.metrics.repaired_block_count;
+                          complete(block, {});
+                        } else {
+                          repairs_.at(block).may_have_unreachable_copy |= !result;
+                          fetch_from_next_peer(block);
+                        }
+                      }));
+}
+
+void BlockRepairer::complete(std::uint64_t block, const Status& status) {
+  auto repair = repairs_.extract(block);
+  for (Completion& completion : repair.mapped().completions) {
+    completion(status);
+  }
+}
+
+}  // namespace catena

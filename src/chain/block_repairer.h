@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "chain/context.h"
+#include "chain/replica_log.h"
+
+namespace catena {
+
+// Replaces blocks that fail their checksum with another member's copy.
+class BlockRepairer {
+ public:
+  // The error is kCorruption if no good copy exists, and kUnavailable if one may exist on a server
+  // that cannot be asked now.
+  using Completion = std::move_only_function<void(Status)>;
+
+  BlockRepairer(ChainContext& context, const ReplicaLog& log) : context_(context), log_(log) {}
+
+  void repair(std::uint64_t block, Completion completion);
+  // Like Store::read, but repairs damaged blocks first. Fails like repair.
+  void read_repairing(Interval range, Store::Completion<BlockData> completion);
+
+ private:
+  struct Repair {
+    std::vector<NodeId> remaining_peers;
+    bool may_have_unreachable_copy = false;
+    std::vector<Completion> completions;
+  };
+
+  void fetch_from_next_peer(std::uint64_t block);
+  void install(std::uint64_t block, BlockBatch batch);
+  void verify(std::uint64_t block);
+  void complete(std::uint64_t block, const Status& status);
+
+  ChainContext& context_;
+  const ReplicaLog& log_;
+  std::map<std::uint64_t, Repair> repairs_;
+  Lifetime lifetime_;
+};
+
+}  // namespace catena

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "base/lifetime.h"
+#include "base/token_bucket.h"
+#include "chain/replica.h"
+#include "wire/chain.pb.h"
+
+namespace catena {
+
+// Sends committed blocks to other servers. This is the only sender of background bytes, and it
+// sends them only under an unexpired grant and at that grant's rate.
+class BlockServer {
+ public:
+  using ReplicaLookup = std::move_only_function<Replica*(VolumeId)>;
+
+  BlockServer(ChainContext& context, ReplicaLookup find_replica)
+      : context_(context), find_replica_(std::move(find_replica)) {}
+
+  void handle_grant(const proto::Grant& grant);  // Of which this server is the source.
+  void handle_request(NodeId sender, proto::BlockRequest request);
+  // While set, grants are used at a lower rate that still meets the stated heal time.
+  void set_foreground_slow(bool is_slow) { is_foreground_slow_ = is_slow; }
+
+ private:
+  struct Request {
+    NodeId sender = NodeId::kNone;
+    proto::BlockRequest message;
+  };
+
+  struct Reply {
+    NodeId receiver = NodeId::kNone;
+    proto::BlockReply message;
+    BlockData blocks;
+  };
+
+  // One grant, or a request that arrived before its grant. It serves one request at a time.
+  struct Stream {
+    Stream(EventLoop& loop, TimePoint now)
+        : bucket(0, 0, now), expiry_timer(loop), send_timer(loop) {}
+
+    std::optional<proto::Grant> grant;
+    std::optional<Request> early_request;
+    TokenBucket bucket;
+    Timer expiry_timer;
+    Timer send_timer;
+    Lifetime request_lifetime;
+  };
+
+  using ReplyCallback = std::move_only_function<void(Reply)>;
+
+  Stream& get_stream(std::uint64_t grant_id);
+  void serve(Stream& stream, Request request);
+  void load_reply(Request request, std::uint32_t max_block_count, ReplyCallback callback);
+  void handle_scan(Request request, std::uint32_t max_block_count, IntervalSet covered_versions,
+                   Result<ScanResult> result, ReplyCallback callback);
+  void send_when_allowed(Stream& stream, Reply reply);
+  void send(const Reply& reply);
+
+  ChainContext& context_;
+  ReplicaLookup find_replica_;
+  std::map<std::uint64_t, Stream> streams_;
+  bool is_foreground_slow_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace catena

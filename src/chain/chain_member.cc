@@ -1,0 +1,131 @@
+#include "chain/chain_member.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint64_t kMaxRetryTickInterval = 8;
+constexpr Duration kIdleCreditTimeout = 1s;
+
+}  // namespace
+
+bool StallDetector::update(bool is_waiting, std::uint64_t progress, TimePoint now) {
+  if (!is_waiting || progress != progress_ || tick_count_ == 0) {
+    progress_ = progress;
+    start_time_ = now;
+    tick_count_ = is_waiting ? 1 : 0;
+    return false;
+  }
+  ++tick_count_;
+  return std::has_single_bit(tick_count_) || tick_count_ % kMaxRetryTickInterval == 0;
+}
+
+ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
+                         BlockRepairer& repairer)
+    : context_(context),
+      position_(std::move(position)),
+      log_(log),
+      replicator_(context, position_, log,
+                  [this] {
+                    if (sequencer_) {
+                      sequencer_->admit_requests();
+                    }
+                  }),
+      reader_(context, position_, log, replicator_, repairer) {
+  if (position_.is_head()) {
+    sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer);
+    handle_volume_update();
+  }
+}
+
+void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer payload) {
+  if (!sequencer_) {
+    if (get_role(sender) == Role::kGateway) {
+      count_probe("chain.write_relayed");
+      context_.transport.send(position_.members.front(), Lane::kData, MessageType::kWriteRequest,
+                              get_object_bytes(request), payload);
+    }
+    return;
+  }
+  if (!position_.has_member(request.reply_server)) {
+    request.reply_server = context_.self;
+  }
+  sequencer_->handle_request(sender, request, std::move(payload));
+  start_ticks();
+}
+
+void ChainMember::handle_read(NodeId gateway, const ReadRequest& request) {
+  reader_.handle_request(gateway, request);
+}
+
+void ChainMember::handle_progress(NodeId sender, const Progress& progress,
+                                  std::optional<Record> record) {
+  if (sender == position_.get_predecessor()) {
+    replicator_.handle_progress(progress, std::move(record));
+    start_ticks();
+  }
+}
+
+void ChainMember::handle_commit(NodeId sender, const Commit& commit) {
+  if (sender == position_.get_successor()) {
+    replicator_.handle_commit(commit);
+  }
+}
+
+void ChainMember::handle_lease_grant(NodeId sender, const Lease& lease) {
+  if (position_.has_member(sender)) {
+    reader_.handle_lease_grant(sender, lease);
+  }
+}
+
+void ChainMember::handle_volume_update() {
+  if (sequencer_ && has_waiting_writes()) {
+    sequencer_->admit_requests();
+    start_ticks();
+  }
+}
+
+bool ChainMember::handle_tick(TimePoint now) {
+  const bool is_waiting = has_waiting_writes();
+  const bool holds_credit =
+      sequencer_ && replicator_.has_requested_credit() && log_.get_records().empty();
+  if (write_stall_.update(is_waiting, log_.get_commit_index(), now)) {
+    replicator_.probe_chain();
+  }
+  // Chains that each hold part of the credit that they need would otherwise wait for each other.
+  if (idle_credit_.update(holds_credit, log_.get_commit_index(), now) &&
+      idle_credit_.get_stall_duration(now) >= kIdleCreditTimeout) {
+    replicator_.release_credit();
+    idle_credit_ = {};
+  }
+  if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_answered_count(), now)) {
+    reader_.request_leases();
+  }
+  is_ticking_ = is_waiting || holds_credit || reader_.is_waiting_for_lease();
+  return is_ticking_;
+}
+
+Duration ChainMember::get_stall_duration(TimePoint now) const {
+  return std::max(write_stall_.get_stall_duration(now), lease_stall_.get_stall_duration(now));
+}
+
+bool ChainMember::has_waiting_writes() const {
+  if (!log_.get_records().empty() || is_out_of_space()) {
+    return true;
+  }
+  return sequencer_ && (sequencer_->has_queued_requests() ||
+                        log_.get_activation().spec().attachment_sequence() >
+                            log_.get_sessions().get_counters().attachment_sequence);
+}
+
+void ChainMember::start_ticks() {
+  if (!std::exchange(is_ticking_, true)) {
+    context_.host.start_ticks(position_.volume);
+  }
+}
+
+}  // namespace catena

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "chain/reader.h"
+#include "chain/replicator.h"
+#include "chain/sequencer.h"
+
+namespace catena {
+
+// Notices that work is waiting while a progress counter stands still.
+class StallDetector {
+ public:
+  // Call once per tick. Returns whether the stalled work should be retried in this tick; the
+  // retries of one stall become less frequent.
+  bool update(bool is_waiting, std::uint64_t progress, TimePoint now);
+  // Returns zero unless the work has been waiting for at least two ticks.
+  [[nodiscard]] Duration get_stall_duration(TimePoint now) const {
+    return tick_count_ > 1 ? now - start_time_ : 0ns;
+  }
+
+ private:
+  std::uint64_t progress_ = 0;
+  std::uint64_t tick_count_ = 0;
+  TimePoint start_time_;
+};
+
+// A replica's service in one active epoch. It exists from the activation to the next seal, and is
+// not restored after a restart. Requests that it has not answered by then are resent by gateways.
+class ChainMember {
+ public:
+  ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
+              BlockRepairer& repairer);
+
+  [[nodiscard]] const ChainPosition& get_position() const { return position_; }
+
+  // The caller has checked the epoch of each message.
+  void handle_write(NodeId sender, WriteRequest request, Buffer payload);
+  void handle_read(NodeId gateway, const ReadRequest& request);
+  void handle_progress(NodeId sender, const Progress& progress, std::optional<Record> record);
+  void handle_commit(NodeId sender, const Commit& commit);
+  void handle_lease_grant(NodeId sender, const Lease& lease);
+  // Reports that the log's activation was replaced by a later record of the same epoch.
+  void handle_volume_update();
+
+  // Retries stalled work and releases idle credit. Returns whether more ticks are needed.
+  bool handle_tick(TimePoint now);
+  [[nodiscard]] Duration get_stall_duration(TimePoint now) const;
+  [[nodiscard]] bool is_out_of_space() const {
+    return !log_.is_full() && replicator_.is_short_of_space();
+  }
+
+ private:
+  [[nodiscard]] bool has_waiting_writes() const;
+  void start_ticks();
+
+  ChainContext& context_;
+  ChainPosition position_;
+  ReplicaLog& log_;
+  Replicator replicator_;
+  Reader reader_;
+  std::unique_ptr<Sequencer> sequencer_;  // Only on the head.
+
+  bool is_ticking_ = false;
+  StallDetector write_stall_;
+  StallDetector lease_stall_;
+  StallDetector idle_credit_;
+};
+
+}  // namespace catena

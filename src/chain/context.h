@@ -1,0 +1,52 @@
+#pragma once
+
+#include "base/ids.h"
+#include "chain/block_client.h"
+#include "chain/space_ledger.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+#include "store/store.h"
+#include "wire/message_type.h"
+#include "wire/server.pb.h"
+
+namespace catena {
+
+// What a replica needs from the server that hosts it.
+class ReplicaHost {
+ public:
+  virtual ~ReplicaHost() = default;
+
+  // Calls Replica::handle_tick periodically until it returns false.
+  virtual void start_ticks(VolumeId volume) = 0;
+  // Returns the next message to the config leader. It is sent once every earlier mutation of the
+  // store is durable, so a report never describes state that a crash could undo.
+  virtual proto::ServerReports& get_reports() = 0;
+  virtual void report_status(VolumeId volume) = 0;
+};
+
+struct ChainMetrics {
+  std::uint64_t appended_record_count = 0;
+  std::uint64_t appended_bytes = 0;
+  std::uint64_t read_count = 0;
+  std::uint64_t read_bytes = 0;
+  std::uint64_t sent_recovery_bytes = 0;
+  std::uint64_t received_recovery_bytes = 0;
+  std::uint64_t repaired_block_count = 0;
+};
+
+// The parts of one storage server that all of its replicas share.
+struct ChainContext {
+  NodeId self;
+  Duration lease_duration;
+  EventLoop& loop;
+  Transport& transport;
+  Store& store;
+  ReplicaHost& host;
+  TimePoint start_time = loop.get_time();
+  SpaceLedger ledger{store};
+  BlockClient block_client{loop, transport};
+  ChainMetrics metrics;
+  std::uint64_t status_sequence = 0;
+};
+
+}  // namespace catena

@@ -1,0 +1,109 @@
+#include "chain/granted_task.h"
+
+#include <limits>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr int kMaxFetchAttemptCount = 3;
+constexpr Duration kMinFetchTimeout = 1s;
+
+}  // namespace
+
+GrantedTask::GrantedTask(ChainContext& context, ReplicaLog& log, proto::Grant grant,
+                         Callback on_end)
+    : context_(context),
+      log_(log),
+      grant_(std::move(grant)),
+      on_end_(std::move(on_end)),
+      reservation_(context.ledger),
+      expiry_timer_(context.loop) {}
+
+void GrantedTask::start() {
+  if (!reservation_.try_reserve(count_blocks(grant_.reserve_bytes()),
+                                count_blocks(grant_.reserve_floor_bytes()))) {
+    count_probe("chain.reservation_refused");
+    end(proto::GrantReport::OUT_OF_SPACE);
+    return;
+  }
+  context_.transport.set_address(NodeId{grant_.source()}, grant_.source_address());
+  renew(grant_);
+  if (state_ == proto::GrantReport::RUNNING) {
+    run();
+  }
+}
+
+void GrantedTask::renew(const proto::Grant& grant) {
+  const Duration remaining = get_expiry(grant) - context_.loop.get_time();
+  if (grant.bytes_per_second() == 0) {
+    end(proto::GrantReport::FAILED);
+  } else if (state_ == proto::GrantReport::RUNNING) {
+    grant_.set_bytes_per_second(grant.bytes_per_second());
+    expiry_timer_.start(std::max(remaining, 0ns), [this] {
+      count_probe("chain.grant_expired");
+      end(proto::GrantReport::FAILED);
+    });
+  }
+}
+
+void GrantedTask::end(State state) {
+  if (state_ != proto::GrantReport::RUNNING) {
+    return;
+  }
+  state_ = state;
+  lifetime_.reset();
+  expiry_timer_.cancel();
+  reservation_.release(std::numeric_limits<std::uint64_t>::max());
+  on_end_();
+}
+
+void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBlocks)> callback,
+                        int attempt_count) {
+  query.volume = log_.get_volume();
+  query.grant_id = grant_.id();
+  const Duration timeout =
+      kMinFetchTimeout +
+      from_seconds(2.0 * kBlockSize / static_cast<double>(grant_.bytes_per_second()));
+  auto handle_result = [this, query, attempt_count,
+                        callback = std::move(callback)](Result<FetchedBlocks> fetched) mutable {
+    if (fetched) {
+      context_.metrics.received_recovery_bytes += fetched->batch.blocks.data.size();
+      callback(std::move(*fetched));
+    } else if (fetched.error().code == ErrorCode::kTimeout &&
+               attempt_count < kMaxFetchAttemptCount) {
+      fetch(std::move(query), std::move(callback), attempt_count + 1);
+    } else {
+      count_probe("chain.copy_failed");
+      end(proto::GrantReport::FAILED);
+    }
+  };
+  context_.block_client.fetch(NodeId{grant_.source()}, std::move(query), timeout,
+                              lifetime_.guard(std::move(handle_result)));
+}
+
+void GrantedTask::install(BlockBatch batch, Callback callback) {
+  const std::uint64_t block_count = batch.blocks.get_block_count();
+  if (block_count > context_.ledger.get_available_blocks(SpaceLimit::kPhysical)) {
+    end(proto::GrantReport::OUT_OF_SPACE);
+    return;
+  }
+  context_.store.install(log_.get_volume(), std::move(batch),
+                         context_.ledger.get_available_blocks(SpaceLimit::kRecovery),
+                         lifetime_.guard([this, block_count, callback = std::move(callback)](
+                                             const Status& status) mutable {
+                           if (status) {
+                             copied_bytes_ += block_count * kBlockSize;
+                             reservation_.release(block_count);
+                             callback();
+                           } else if (status.error().code == ErrorCode::kNoSpace) {
+                             count_probe("chain.copy_stopped_at_reserve");
+                             end(proto::GrantReport::OUT_OF_SPACE);
+                           } else {
+                             end(proto::GrantReport::FAILED);
+                           }
+                         }));
+}
+
+}  // namespace catena

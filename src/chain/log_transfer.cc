@@ -1,0 +1,111 @@
+#include "chain/log_transfer.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxReplySize = kMiB;
+constexpr Duration kRetryInterval = 400ms;
+constexpr int kMaxAttemptCount = 3;
+
+void append_bytes(std::vector<std::byte>& output, ByteSpan bytes) {
+  output.insert(output.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+void serve_log_request(Transport& transport, NodeId sender, const LogRequest& request,
+                       ReplicaLog& log) {
+  if (log.get_commit_index() > request.base_index || request.base_index > request.last_index ||
+      log.get_last_index() < request.last_index) {
+    return;
+  }
+  log.commit_through(request.base_index);
+  SessionTable::Encoding encoding;
+  std::vector<std::byte> body;
+  append_bytes(body, log.get_sessions().encode(encoding));
+  const LogReply reply{request.volume, request.epoch, body.size()};
+  for (const Record& record : log.get_records()) {
+    if (record.index > request.last_index || body.size() > kMaxReplySize) {
+      break;
+    }
+    if (record.index >= request.first_index) {
+      append_bytes(body, get_object_bytes(make_record_header(record)));
+      append_bytes(body, record.blocks.checksums.get_bytes());
+      append_bytes(body, record.blocks.data.get_bytes());
+    }
+  }
+  transport.send(sender, Lane::kData, MessageType::kLogReply, get_object_bytes(reply),
+                 Buffer::copy_from(body));
+}
+
+LogFetcher::LogFetcher(ChainContext& context, ReplicaLog& log, proto::Prepare prepare,
+                       Completion completion)
+    : context_(context),
+      log_(log),
+      prepare_(std::move(prepare)),
+      completion_(std::move(completion)),
+      timer_(context.loop) {
+  context_.transport.set_address(NodeId{prepare_.source()}, prepare_.source_address());
+  send_request();
+}
+
+void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body) {
+  if (sender != NodeId{prepare_.source()} || reply.state_size > body.size()) {
+    return;
+  }
+  const auto sessions = SessionTable::decode(body.take_prefix(reply.state_size).get_bytes());
+  if (!sessions) {
+    return;
+  }
+  const LogIndex previous_last_index = log_.get_last_index();
+  if (previous_last_index < prepare_.base_index()) {
+    log_.skip_to(prepare_.base_index(), *sessions);
+  }
+  const SpaceLimit limit =
+      log_.get_prepared_epoch() == 0 ? SpaceLimit::kRecovery : SpaceLimit::kPhysical;
+  while (auto record = take_record(body)) {
+    if (record->index != log_.get_last_index() + 1 || record->index > prepare_.last_index()) {
+      continue;
+    }
+    if (record->blocks.get_block_count() > context_.ledger.get_available_blocks(limit)) {
+      complete(make_error(ErrorCode::kNoSpace, "no space for record index={}", record->index));
+      return;
+    }
+    count_probe("chain.record_reconciled");
+    log_.append(std::move(*record));
+  }
+  if (log_.get_last_index() == prepare_.last_index()) {
+    complete({});
+  } else if (log_.get_last_index() > previous_last_index) {
+    attempt_count_ = 0;
+    send_request();
+  }
+}
+
+void LogFetcher::send_request() {
+  const NodeId source{prepare_.source()};
+  if (++attempt_count_ > kMaxAttemptCount) {
+    complete(make_error(ErrorCode::kTimeout, "source={} sent no records", source));
+    return;
+  }
+  const LogRequest request{
+      .volume = log_.get_volume(),
+      .epoch = prepare_.epoch(),
+      .base_index = prepare_.base_index(),
+      .first_index = std::max(log_.get_last_index(), prepare_.base_index()) + 1,
+      .last_index = prepare_.last_index()};
+  context_.transport.send(source, Lane::kData, MessageType::kLogRequest, get_object_bytes(request));
+  timer_.start(kRetryInterval, [this] { send_request(); });
+}
+
+void LogFetcher::complete(Status status) {
+  Completion completion = std::move(completion_);
+  completion(std::move(status));
+}
+
+}  // namespace catena

@@ -1,0 +1,152 @@
+#include "chain/reader.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "chain/range_map.h"
+#include "chain/replies.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxUnansweredCount = 1024;
+constexpr std::uint32_t kAllocationScanBlockCount = 1U << 16U;
+// The reader uses this share of a lease, so every clock may be 5% fast or slow.
+constexpr int kUsableLeasePercent = 90;
+
+Interval get_range(const ReadRequest& request) {
+  return {request.first_block, request.first_block + request.block_count};
+}
+
+bool is_valid(const ReadRequest& request) {
+  return request.block_count > 0 &&
+         is_valid_block_range(request.first_block, request.block_count) &&
+         (request.kind == ReadKind::kAllocation ||
+          (request.kind == ReadKind::kData && request.block_count <= kMaxTransferBlockCount));
+}
+
+}  // namespace
+
+Reader::Reader(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
+               Replicator& replicator, BlockRepairer& repairer)
+    : context_(context),
+      position_(position),
+      log_(log),
+      replicator_(replicator),
+      repairer_(repairer),
+      lease_expiries_(position.members.size(), TimePoint::min()) {
+  lease_expiries_[position.index] = TimePoint::max();
+}
+
+void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
+  if (!is_valid(request) || !log_.is_full() || unanswered_count_ >= kMaxUnansweredCount) {
+    send_read_reply(context_.transport, gateway, request,
+                    is_valid(request) ? ReplyStatus::kRetryLater : ReplyStatus::kInvalid);
+    return;
+  }
+  ++unanswered_count_;
+  if (context_.loop.get_time() >= renewal_time_) {
+    request_leases();
+  }
+  auto fetch = [this, gateway, request] {
+    if (request.kind == ReadKind::kData) {
+      fetch_data({gateway, request});
+    } else {
+      fetch_allocation({gateway, request});
+    }
+  };
+  if (const Record* overlap = log_.find_last_overlap(get_range(request))) {
+    count_probe("chain.read_waited_for_commit");
+    replicator_.wait_for_commit(overlap->index, fetch);
+  } else {
+    fetch();
+  }
+}
+
+void Reader::handle_lease_grant(NodeId sender, const Lease& lease) {
+  const auto member = std::ranges::find(position_.members, sender);
+  TimePoint& expiry = lease_expiries_[member - position_.members.begin()];
+  const Duration duration = std::clamp(Duration(lease.duration_ns), 0ns, context_.lease_duration);
+  const TimePoint now = context_.loop.get_time();
+  const TimePoint request_time = std::min(now, TimePoint(Duration(lease.request_time_ns)));
+  expiry = std::max(expiry, request_time + (duration * kUsableLeasePercent / 100));
+  valid_until_ = std::ranges::min(lease_expiries_);
+  if (now < valid_until_) {
+    for (const Read& read : std::exchange(fetched_reads_, {})) {
+      answer(read);
+    }
+  }
+}
+
+void Reader::request_leases() {
+  const TimePoint now = context_.loop.get_time();
+  renewal_time_ = now + (context_.lease_duration / 2);
+  const Lease lease{position_.volume, position_.epoch, now.time_since_epoch().count()};
+  for (const NodeId member : position_.members) {
+    if (member != context_.self) {
+      context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest,
+                              get_object_bytes(lease));
+    }
+  }
+}
+
+void Reader::fetch_data(Read read) {
+  const Interval range = get_range(read.request);
+  repairer_.read_repairing(
+      range, lifetime_.guard([this, read = std::move(read)](Result<BlockData> blocks) mutable {
+        if (blocks) {
+          read.block_count = read.request.block_count;
+          read.payload = std::move(*blocks);
+        } else {
+          read.status = get_failed_read_status(blocks.error());
+        }
+        handle_fetched(std::move(read));
+      }));
+}
+
+void Reader::fetch_allocation(Read read) {
+  ScanRequest scan = make_full_scan(get_range(read.request), false);
+  scan.max_block_count = kAllocationScanBlockCount;
+  context_.store.scan(
+      position_.volume, std::move(scan),
+      lifetime_.guard([this, read = std::move(read)](Result<ScanResult> result) mutable {
+        if (result) {
+          const IntervalSet blocks =
+              RangeMap{std::move(result->batch.extents)}.get_allocated_blocks();
+          read.block_count = result->next_block - read.request.first_block;
+          read.payload.data = Buffer::copy_from(std::as_bytes(std::span(blocks.get_intervals())));
+        } else {
+          read.status = ReplyStatus::kRetryLater;
+        }
+        handle_fetched(std::move(read));
+      }));
+}
+
+void Reader::handle_fetched(Read read) {
+  // Damage to the block map may have been found while the data was fetched.
+  if (!log_.is_full()) {
+    read = {read.gateway, read.request, ReplyStatus::kRetryLater};
+  }
+  const TimePoint now = context_.loop.get_time();
+  if (read.status == ReplyStatus::kRetryLater || now < valid_until_) {
+    answer(read);
+    return;
+  }
+  count_probe("chain.read_waited_for_lease");
+  fetched_reads_.push_back(std::move(read));
+  context_.host.start_ticks(position_.volume);
+  if (now >= renewal_time_) {
+    request_leases();
+  }
+}
+
+void Reader::answer(const Read& read) {
+  --unanswered_count_;
+  ++answered_count_;
+  ++context_.metrics.read_count;
+  context_.metrics.read_bytes += read.payload.data.size();
+  send_read_reply(context_.transport, read.gateway, read.request, read.status, read.block_count,
+                  read.payload);
+}
+
+}  // namespace catena

@@ -1,0 +1,306 @@
+#include "chain/replica.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "chain/backfill.h"
+#include "chain/scrub.h"
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kCommandMemory = 120s;
+constexpr Duration kRefusalMemory = 1s;
+constexpr Duration kMinReportedStall = 100ms;
+
+std::optional<ChainPosition> find_position(const proto::Volume& volume, NodeId self) {
+  ChainPosition position{.volume = volume.spec().id(), .epoch = volume.epoch()};
+  for (const proto::Member& member : volume.members()) {
+    position.members.push_back(NodeId{member.server()});
+  }
+  const auto entry = std::ranges::find(position.members, self);
+  if (entry == position.members.end() || position.members.size() < 2) {
+    return std::nullopt;
+  }
+  position.index = entry - position.members.begin();
+  return position;
+}
+
+}  // namespace
+
+Replica::Replica(ChainContext& context, VolumeId volume, std::optional<ReplicaLog> log)
+    : context_(context), volume_(volume), last_command_time_(context.loop.get_time()) {
+  if (log) {
+    create_log(std::move(*log));
+  }
+}
+
+void Replica::handle_seal(const proto::Seal& seal) {
+  const TimePoint now = context_.loop.get_time();
+  const Epoch prepared_epoch = log_ ? log_->get_prepared_epoch() : 0;
+  if (seal.epoch() > std::max({sealed_epoch_, prepared_epoch, deleted_epoch_})) {
+    stop_service();
+    sealed_epoch_ = seal.epoch();
+    const proto::RetainedReplica& retained = seal.retained();
+    if (log_ && retained.dropped_from_epoch() != 0 &&
+        prepared_epoch >= retained.dropped_from_epoch()) {
+      log_->commit_through(std::min(log_->get_last_index(), retained.base_index()));
+    }
+  }
+
+  proto::SealReport& report = *context_.host.get_reports().add_seals();
+  report.set_epoch(seal.epoch());
+  *report.mutable_status() = make_status();
+  report.set_first_prepared_epoch(first_prepared_epoch_);
+  std::erase_if(lease_expiries_, [now](const auto& entry) { return entry.second <= now; });
+  for (const auto& [server, expiry] : lease_expiries_) {
+    proto::LeaseExpiry& lease = *report.add_leases();
+    lease.set_server(std::to_underlying(server));
+    lease.set_remaining_ns((expiry - now).count());
+  }
+  report.set_inherited_lease_ns(
+      std::max(0ns, context_.start_time + context_.lease_duration - now).count());
+}
+
+void Replica::handle_prepare(const proto::Prepare& prepare) {
+  const Epoch epoch = prepare.epoch();
+  if (epoch == 0 || epoch != sealed_epoch_ || (log_ && log_->get_prepared_epoch() == epoch)) {
+    report_prepare(epoch, {});
+    return;
+  }
+  if (log_fetcher_) {
+    return;
+  }
+  if (!log_ && !context_.store.can_add_replica()) {
+    report_prepare(epoch, make_error(ErrorCode::kNoSpace, "no space for another replica"));
+    return;
+  }
+  if (!log_) {
+    create_log(ReplicaLog(context_.store, volume_));
+  }
+  // Records from before the last active epoch may differ from the ones that it wrote.
+  if (log_->get_prepared_epoch() < prepare.previous_epoch()) {
+    log_->discard_uncommitted();
+  }
+  if (log_->get_commit_index() > prepare.base_index() ||
+      log_->get_last_index() > prepare.last_index() ||
+      prepare.base_index() > prepare.last_index()) {
+    count_probe("chain.prepare_refused");
+    report_prepare(epoch, {});
+    return;
+  }
+  log_->commit_through(std::min(log_->get_last_index(), prepare.base_index()));
+  if (log_->get_last_index() == prepare.last_index()) {
+    complete_prepare(epoch, {});
+  } else {
+    log_fetcher_ = std::make_unique<LogFetcher>(
+        context_, *log_, prepare,
+        [this, epoch](const Status& status) { complete_prepare(epoch, status); });
+  }
+}
+
+void Replica::handle_activation(const proto::Volume& volume) {
+  auto position = find_position(volume, context_.self);
+  if (!position || !log_ || volume.epoch() != sealed_epoch_ ||
+      volume.epoch() != log_->get_prepared_epoch()) {
+    context_.host.report_status(volume_);
+    return;
+  }
+  const proto::Volume& stored = log_->get_activation();
+  const bool is_first = stored.epoch() != volume.epoch();
+  if (is_first) {
+    // Every member has stored these records, so every later epoch will contain them.
+    log_->commit_through(log_->get_last_index());
+  }
+  if (is_first ||
+      (volume.revision() > stored.revision() && volume.members_size() == stored.members_size())) {
+    log_->set_activation(volume);
+  }
+  for (const proto::Member& member : volume.members()) {
+    context_.transport.set_address(NodeId{member.server()}, member.address());
+  }
+  context_.store.sync(seal_lifetime_.guard([this, position = std::move(*position)]() mutable {
+    if (member_) {
+      member_->handle_volume_update();
+    } else {
+      member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_);
+      refusal_times_.reset();
+    }
+    context_.host.report_status(volume_);
+  }));
+}
+
+void Replica::handle_delete_order(const proto::DeleteOrder& order) {
+  if (order.epoch() >= std::max(sealed_epoch_, log_ ? log_->get_prepared_epoch() : 0)) {
+    stop_service();
+    if (task_) {
+      task_->end(proto::GrantReport::FAILED);
+    }
+    task_.reset();
+    repairer_.reset();
+    if (log_) {
+      log_.reset();
+      context_.store.remove_replica(volume_);
+    }
+    deleted_epoch_ = std::max(deleted_epoch_, order.epoch());
+    sealed_epoch_ = 0;
+    first_prepared_epoch_ = 0;
+  } else {
+    count_probe("chain.delete_order_void");
+  }
+  *context_.host.get_reports().add_completed_delete_orders() = order;
+}
+
+void Replica::handle_grant(const proto::Grant& grant) {
+  if (task_ && task_->get_grant_id() == grant.id()) {
+    task_->renew(grant);
+    report_grant(grant.id(), task_->get_state(), task_->get_copied_bytes());
+    return;
+  }
+  if (!log_ || grant.bytes_per_second() == 0) {
+    report_grant(grant.id(), proto::GrantReport::FAILED, 0);
+    return;
+  }
+  if (task_) {
+    task_->end(proto::GrantReport::FAILED);
+  }
+  Callback on_end = [this] {
+    report_grant(task_->get_grant_id(), task_->get_state(), task_->get_copied_bytes());
+  };
+  if (grant.kind() == proto::Grant::SCRUB) {
+    task_ = std::make_unique<Scrub>(context_, *log_, grant, std::move(on_end));
+  } else {
+    task_ = std::make_unique<Backfill>(context_, *log_, grant, std::move(on_end));
+  }
+  task_->start();
+}
+
+void Replica::handle_log_request(NodeId sender, const LogRequest& request) {
+  if (log_ && request.epoch == sealed_epoch_ && log_->get_activation().epoch() < request.epoch) {
+    serve_log_request(context_.transport, sender, request, *log_);
+  }
+}
+
+void Replica::handle_log_reply(NodeId sender, const LogReply& reply, Buffer body) {
+  if (log_fetcher_ && reply.epoch == sealed_epoch_) {
+    log_fetcher_->handle_reply(sender, reply, std::move(body));
+  }
+}
+
+void Replica::handle_lease_request(NodeId sender, Lease lease) {
+  const ChainMember* member = find_member(lease.epoch);
+  if (member == nullptr || !member->get_position().has_member(sender)) {
+    return;
+  }
+  lease_expiries_[sender] = context_.loop.get_time() + context_.lease_duration;
+  lease.duration_ns = context_.lease_duration.count();
+  context_.transport.send(sender, Lane::kControl, MessageType::kLeaseGrant,
+                          get_object_bytes(lease));
+}
+
+void Replica::handle_map_damage() {
+  if (!log_) {
+    return;
+  }
+  count_probe("chain.map_damaged");
+  log_->forget_coverage();
+  if (task_) {
+    task_->end(proto::GrantReport::FAILED);
+  }
+  context_.host.report_status(volume_);
+}
+
+proto::ReplicaStatus Replica::make_status() const {
+  proto::ReplicaStatus status;
+  status.set_volume_id(volume_);
+  status.set_sequence(++context_.status_sequence);
+  status.set_sealed_epoch(sealed_epoch_);
+  status.set_active_epoch(member_ ? member_->get_position().epoch : 0);
+  if (log_) {
+    const SessionTable::Counters& counters = log_->get_sessions().get_counters();
+    status.set_prepared_epoch(log_->get_prepared_epoch());
+    status.set_commit_index(log_->get_commit_index());
+    status.set_last_index(log_->get_last_index());
+    *status.mutable_gaps() = encode_intervals(log_->get_gaps());
+    status.set_used_bytes(context_.store.get_used_blocks(volume_) * kBlockSize);
+    status.set_written_bytes(counters.written_blocks * kBlockSize);
+    status.set_missing_bytes(log_->get_missing_bytes());
+    status.set_record_revision(log_->get_activation().revision());
+    status.set_attachment_sequence(counters.attachment_sequence);
+  }
+  return status;
+}
+
+bool Replica::is_obsolete(TimePoint now) const {
+  return !log_ && now - last_command_time_ > kCommandMemory;
+}
+
+void Replica::record_refusal() {
+  const TimePoint now = context_.loop.get_time();
+  refusal_times_ = {refusal_times_ ? refusal_times_->first : now, now};
+  context_.host.start_ticks(volume_);
+}
+
+bool Replica::handle_tick(TimePoint now) {
+  if (refusal_times_ && now - refusal_times_->second > kRefusalMemory) {
+    refusal_times_.reset();
+  }
+  return (member_ && member_->handle_tick(now)) || refusal_times_;
+}
+
+std::optional<proto::StalledVolume> Replica::find_stall(TimePoint now) const {
+  const Duration duration = std::max(member_ ? member_->get_stall_duration(now) : 0ns,
+                                     refusal_times_ ? now - refusal_times_->first : 0ns);
+  if (!log_ || duration < kMinReportedStall) {
+    return std::nullopt;
+  }
+  proto::StalledVolume stall;
+  stall.set_volume_id(volume_);
+  stall.set_epoch(log_->get_activation().epoch());
+  stall.set_stalled_ns(duration.count());
+  stall.set_is_out_of_space(member_ && member_->is_out_of_space());
+  return stall;
+}
+
+void Replica::create_log(ReplicaLog log) {
+  log_ = std::move(log);
+  repairer_.emplace(context_, *log_);
+}
+
+void Replica::stop_service() {
+  last_command_time_ = context_.loop.get_time();
+  seal_lifetime_.reset();
+  member_.reset();
+  log_fetcher_.reset();
+}
+
+void Replica::complete_prepare(Epoch epoch, const Status& status) {
+  log_fetcher_.reset();
+  if (status) {
+    log_->set_prepared_epoch(epoch);
+    if (first_prepared_epoch_ == 0) {
+      first_prepared_epoch_ = epoch;
+    }
+  }
+  report_prepare(epoch, status);
+}
+
+void Replica::report_prepare(Epoch epoch, const Status& status) {
+  proto::PrepareReport& report = *context_.host.get_reports().add_prepares();
+  report.set_epoch(epoch);
+  *report.mutable_status() = make_status();
+  report.set_is_source_unreachable(!status && status.error().code == ErrorCode::kTimeout);
+  report.set_is_out_of_space(!status && status.error().code == ErrorCode::kNoSpace);
+}
+
+void Replica::report_grant(std::uint64_t grant_id, GrantedTask::State state,
+                           std::uint64_t copied_bytes) {
+  proto::GrantReport& report = *context_.host.get_reports().add_grants();
+  report.set_id(grant_id);
+  report.set_state(state);
+  *report.mutable_status() = make_status();
+  report.set_copied_bytes(copied_bytes);
+}
+
+}  // namespace catena

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "chain/block_repairer.h"
+#include "chain/chain_member.h"
+#include "chain/granted_task.h"
+#include "chain/log_transfer.h"
+
+namespace catena {
+
+// One volume on one server: its part in chain changes, and the owner of everything that works on
+// its stored state. A Replica without a log stores nothing and only remembers a seal or a deletion.
+//
+// A seal is not persisted. That is safe because a process serves an epoch only after it has itself
+// been sealed for it and has prepared it, and it refuses a seal for an epoch that is already
+// prepared on its disk.
+class Replica {
+ public:
+  Replica(ChainContext& context, VolumeId volume, std::optional<ReplicaLog> log = std::nullopt);
+
+  // Commands of the config leader. Each is idempotent and adds its report to the host's.
+  void handle_seal(const proto::Seal& seal);
+  void handle_prepare(const proto::Prepare& prepare);
+  void handle_activation(const proto::Volume& volume);
+  void handle_delete_order(const proto::DeleteOrder& order);
+  void handle_grant(const proto::Grant& grant);  // Of which this server is the destination.
+
+  void handle_log_request(NodeId sender, const LogRequest& request);
+  void handle_log_reply(NodeId sender, const LogReply& reply, Buffer body);
+  void handle_lease_request(NodeId sender, Lease lease);
+  void handle_map_damage();
+
+  // Returns null unless the replica serves `epoch`.
+  [[nodiscard]] ChainMember* find_member(Epoch epoch) const {
+    return member_ && member_->get_position().epoch == epoch ? member_.get() : nullptr;
+  }
+  [[nodiscard]] bool is_active() const { return member_ != nullptr; }
+  // Both return null if nothing is stored.
+  [[nodiscard]] const ReplicaLog* find_log() const { return log_ ? &*log_ : nullptr; }
+  [[nodiscard]] BlockRepairer* find_repairer() { return repairer_ ? &*repairer_ : nullptr; }
+  [[nodiscard]] proto::ReplicaStatus make_status() const;
+  // Returns whether the object can be dropped: it stores nothing and had no recent command.
+  [[nodiscard]] bool is_obsolete(TimePoint now) const;
+
+  // Records that a request for the stored epoch could not be served, which is reported as a stall.
+  void record_refusal();
+  // Returns whether more ticks are needed.
+  bool handle_tick(TimePoint now);
+  // Returns nullopt unless guest I/O has been waiting. Does not set unreachable_servers.
+  [[nodiscard]] std::optional<proto::StalledVolume> find_stall(TimePoint now) const;
+
+ private:
+  void create_log(ReplicaLog log);
+  void stop_service();
+  void complete_prepare(Epoch epoch, const Status& status);
+  void report_prepare(Epoch epoch, const Status& status);
+  void report_grant(std::uint64_t grant_id, GrantedTask::State state, std::uint64_t copied_bytes);
+
+  ChainContext& context_;
+  VolumeId volume_;
+  std::optional<ReplicaLog> log_;
+  std::optional<BlockRepairer> repairer_;
+
+  Epoch sealed_epoch_ = 0;
+  Epoch deleted_epoch_ = 0;
+  Epoch first_prepared_epoch_ = 0;
+  TimePoint last_command_time_;
+  std::map<NodeId, TimePoint> lease_expiries_;  // Of the leases that this process granted.
+  std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.
+
+  std::unique_ptr<LogFetcher> log_fetcher_;
+  std::unique_ptr<ChainMember> member_;
+  std::unique_ptr<GrantedTask> task_;
+  Lifetime seal_lifetime_;  // Ends with the next seal or deletion.
+};
+
+}  // namespace catena

@@ -1,0 +1,164 @@
+#include "chain/replica_log.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/probe.h"
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+// These limits keep the metadata within the store's 4 KiB.
+constexpr std::size_t kMaxIntervalCount = 64;
+constexpr int kMaxStoredRetainedCount = 16;
+
+}  // namespace
+
+ReplicaLog::ReplicaLog(Store& store, VolumeId volume, proto::ReplicaMetadata metadata)
+    : store_(&store),
+      volume_(volume),
+      metadata_(std::move(metadata)),
+      gaps_(decode_intervals(metadata_.gaps())) {}
+
+ReplicaLog::ReplicaLog(Store& store, VolumeId volume) : ReplicaLog(store, volume, {}) {
+  store_metadata();
+}
+
+std::optional<ReplicaLog> ReplicaLog::load(Store& store, RecoveredReplica recovered) {
+  proto::ReplicaMetadata metadata;
+  auto sessions = SessionTable::decode(to_bytes(recovered.commit_state));
+  if (!sessions || !metadata.ParseFromString(recovered.metadata)) {
+    return std::nullopt;
+  }
+  ReplicaLog log(store, recovered.volume, std::move(metadata));
+  log.commit_index_ = recovered.commit_index;
+  log.sessions_ = std::move(*sessions);
+  // A crash inside skip_to can leave a gap that the commit index never reached.
+  log.gaps_ = log.gaps_.intersect({{1, log.commit_index_ + 1}});
+  for (Record& record : recovered.uncommitted_records) {
+    log.uncommitted_blocks_ += record.blocks.get_block_count();
+    log.records_.push_back(std::move(record));
+  }
+  return log;
+}
+
+const Record* ReplicaLog::find_last_overlap(Interval range) const {
+  for (const Record& record : std::views::reverse(records_)) {
+    if (record.get_range().overlaps(range)) {
+      return &record;
+    }
+  }
+  return nullptr;
+}
+
+void ReplicaLog::append(Record record) {
+  CATENA_CHECK(record.index == get_last_index() + 1, "volume={} index={} last_index={}", volume_,
+               record.index, get_last_index());
+  store_->append(volume_, record);
+  uncommitted_blocks_ += record.blocks.get_block_count();
+  records_.push_back(std::move(record));
+}
+
+void ReplicaLog::commit_through(LogIndex index) {
+  CATENA_CHECK(index <= get_last_index(), "volume={} index={} last_index={}", volume_, index,
+               get_last_index());
+  if (index <= commit_index_) {
+    return;
+  }
+  for (; commit_index_ < index; ++commit_index_) {
+    sessions_.apply(records_.front());
+    uncommitted_blocks_ -= records_.front().blocks.get_block_count();
+    records_.pop_front();
+  }
+  store_commit_index();
+}
+
+void ReplicaLog::discard_uncommitted() {
+  if (!records_.empty()) {
+    count_probe("chain.uncommitted_records_discarded");
+    store_->discard_uncommitted(volume_);
+    records_.clear();
+    uncommitted_blocks_ = 0;
+  }
+}
+
+void ReplicaLog::skip_to(LogIndex index, const SessionTable& sessions) {
+  count_probe(is_full() ? "chain.gap_created" : "chain.second_gap_created");
+  commit_through(get_last_index());
+  const std::uint64_t missed_blocks =
+      sessions.get_counters().written_blocks - sessions_.get_counters().written_blocks;
+  gaps_.add({commit_index_ + 1, index + 1});
+  metadata_.set_missing_bytes(get_missing_bytes() + (missed_blocks * kBlockSize));
+  store_metadata();
+  commit_index_ = index;
+  sessions_ = sessions;
+  store_commit_index();
+}
+
+void ReplicaLog::set_prepared_epoch(Epoch epoch) {
+  metadata_.set_prepared_epoch(epoch);
+  store_metadata();
+}
+
+void ReplicaLog::set_activation(proto::Volume volume) {
+  volume.clear_delete_orders();
+  while (volume.retained_size() > kMaxStoredRetainedCount) {
+    volume.mutable_retained()->RemoveLast();
+  }
+  *metadata_.mutable_activation() = std::move(volume);
+  store_metadata();
+}
+
+IntervalSet ReplicaLog::get_coverage() const {
+  IntervalSet coverage{{1, commit_index_ + 1}};
+  coverage.remove_all(gaps_);
+  return coverage;
+}
+
+BackfillCursor ReplicaLog::get_cursor() const {
+  return {decode_intervals(metadata_.cursor_versions()), metadata_.cursor_block()};
+}
+
+void ReplicaLog::advance_cursor(BackfillCursor cursor, std::uint64_t copied_bytes) {
+  metadata_.set_missing_bytes(get_missing_bytes() - std::min(get_missing_bytes(), copied_bytes));
+  if (cursor.next_block >= kMaxVolumeBlockCount) {
+    gaps_.remove_all(cursor.versions);
+    cursor = {};
+  }
+  if (cursor.versions.get_intervals().size() > kMaxIntervalCount) {
+    cursor = {};
+  }
+  *metadata_.mutable_cursor_versions() = encode_intervals(cursor.versions);
+  metadata_.set_cursor_block(cursor.next_block);
+  store_metadata();
+}
+
+void ReplicaLog::forget_coverage() {
+  gaps_.add({1, commit_index_ + 1});
+  metadata_.set_missing_bytes(sessions_.get_counters().written_blocks * kBlockSize);
+  advance_cursor({}, 0);
+  store_->drop_damaged_pages(volume_);
+}
+
+void ReplicaLog::store_commit_index() {
+  SessionTable::Encoding encoding;
+  store_->commit(volume_, commit_index_, sessions_.encode(encoding));
+}
+
+void ReplicaLog::store_metadata() {
+  // A gap that is too large only causes more copying, so the oldest ones are joined.
+  while (gaps_.get_intervals().size() > kMaxIntervalCount) {
+    gaps_.add({gaps_.get_intervals()[0].end, gaps_.get_intervals()[1].begin});
+  }
+  if (is_full()) {
+    metadata_.clear_missing_bytes();
+  }
+  *metadata_.mutable_gaps() = encode_intervals(gaps_);
+  store_->set_metadata(volume_, metadata_.SerializeAsString());
+  if (is_full()) {
+    store_->mark_complete(volume_);
+  }
+}
+
+}  // namespace catena

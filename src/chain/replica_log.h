@@ -1,0 +1,80 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "chain/metadata.pb.h"
+#include "chain/session_table.h"
+#include "store/store.h"
+
+namespace catena {
+
+// Backfill has copied every block below `next_block` whose version is in `versions`.
+struct BackfillCursor {
+  IntervalSet versions;
+  std::uint64_t next_block = 0;
+};
+
+// The durable state of one replica, mirrored in memory. Each mutation is passed to the store at
+// once, and is durable after the next Store::sync.
+//
+// The replica covers a committed index if it holds each block of that record that no later
+// committed record has overwritten. It covers 1..commit_index except for its gaps.
+class ReplicaLog {
+ public:
+  // Creates an empty replica in the store.
+  ReplicaLog(Store& store, VolumeId volume);
+  // Returns nullopt if the stored state is malformed.
+  static std::optional<ReplicaLog> load(Store& store, RecoveredReplica recovered);
+
+  [[nodiscard]] VolumeId get_volume() const { return volume_; }
+  [[nodiscard]] LogIndex get_commit_index() const { return commit_index_; }
+  [[nodiscard]] LogIndex get_last_index() const { return commit_index_ + records_.size(); }
+  // Returns the records after the commit index.
+  [[nodiscard]] const std::deque<Record>& get_records() const { return records_; }
+  [[nodiscard]] std::uint64_t get_uncommitted_blocks() const { return uncommitted_blocks_; }
+  // Returns the last uncommitted record that overlaps `range`, or null.
+  [[nodiscard]] const Record* find_last_overlap(Interval range) const;
+  // Returns the table as of the commit index.
+  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+
+  void append(Record record);
+  // Does nothing if `index` is already committed. Requires index <= get_last_index().
+  void commit_through(LogIndex index);
+  void discard_uncommitted();
+  // Commits every record, then leaves a gap through `index`, at which the table is `sessions`.
+  void skip_to(LogIndex index, const SessionTable& sessions);
+
+  [[nodiscard]] Epoch get_prepared_epoch() const { return metadata_.prepared_epoch(); }
+  void set_prepared_epoch(Epoch epoch);
+  [[nodiscard]] const proto::Volume& get_activation() const { return metadata_.activation(); }
+  void set_activation(proto::Volume volume);
+
+  [[nodiscard]] bool is_full() const { return gaps_.empty(); }
+  [[nodiscard]] const IntervalSet& get_gaps() const { return gaps_; }
+  [[nodiscard]] IntervalSet get_coverage() const;
+  [[nodiscard]] std::uint64_t get_missing_bytes() const { return metadata_.missing_bytes(); }
+  [[nodiscard]] BackfillCursor get_cursor() const;
+  // Records that `copied_bytes` more were installed. A cursor that has passed the last block of the
+  // largest volume removes its versions from the gaps, and is cleared.
+  void advance_cursor(BackfillCursor cursor, std::uint64_t copied_bytes);
+  // Turns every committed index into a gap, then lets the store drop its unreadable map pages.
+  void forget_coverage();
+
+ private:
+  ReplicaLog(Store& store, VolumeId volume, proto::ReplicaMetadata metadata);
+
+  void store_commit_index();
+  void store_metadata();
+
+  Store* store_;
+  VolumeId volume_;
+  proto::ReplicaMetadata metadata_;
+  IntervalSet gaps_;
+  LogIndex commit_index_ = 0;
+  SessionTable sessions_;
+  std::deque<Record> records_;
+  std::uint64_t uncommitted_blocks_ = 0;
+};
+
+}  // namespace catena

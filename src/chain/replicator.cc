@@ -1,0 +1,278 @@
+#include "chain/replicator.h"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint64_t kMaxCreditDemand = 1U << 16U;
+
+struct AppendHeader {
+  Progress progress;
+  RecordHeader record;
+};
+
+}  // namespace
+
+Replicator::Replicator(ChainContext& context, const ChainPosition& position, ReplicaLog& log,
+                       Callback on_progress)
+    : context_(context),
+      position_(position),
+      log_(log),
+      on_progress_(std::move(on_progress)),
+      local_durable_index_(log.get_last_index()),
+      predecessor_durable_index_(position.is_head() ? std::numeric_limits<LogIndex>::max()
+                                                    : log.get_last_index()),
+      sent_durable_index_(log.get_last_index()),
+      credit_(context.ledger),
+      refill_timer_(context.loop) {
+  schedule_flush();
+}
+
+void Replicator::handle_progress(const Progress& progress, std::optional<Record> record) {
+  if (progress.credit_round > credit_round_) {
+    start_credit_round(progress.credit_round);
+  }
+  if (progress.credit_round == credit_round_) {
+    credit_demand_ = std::max(credit_demand_, progress.credit_demand);
+  }
+  probe_number_ = std::max(probe_number_, progress.probe_number);
+  predecessor_durable_index_ = std::max(predecessor_durable_index_, progress.durable_index);
+
+  if (record && record->index == log_.get_last_index() + 1) {
+    append(std::move(*record));
+  }
+  if (progress.last_index > log_.get_last_index()) {
+    count_probe("chain.record_missing");
+    missing_record_resend_count_ = progress.resend_count;
+    must_send_commit_ = true;
+  }
+  if (progress.needs_reply != 0) {
+    must_probe_successor_ = true;
+    must_send_commit_ = true;
+  }
+  schedule_flush();
+}
+
+void Replicator::handle_commit(const Commit& commit) {
+  if (commit.commit_index > log_.get_last_index()) {
+    return;
+  }
+  commit_through(commit.commit_index);
+  if (commit.credit_round == credit_round_ &&
+      (!successor_state_ || (commit.credit_limit >= successor_state_->credit_limit &&
+                             commit.probe_number >= successor_state_->probe_number))) {
+    successor_state_ = commit;
+  }
+  // Every message that was in flight behind a lost one asks for a resend. Only the first is obeyed.
+  if (commit.resend_index != 0 && commit.resend_count == resend_count_) {
+    count_probe("chain.records_resent");
+    ++resend_count_;
+    for (const Record& record : log_.get_records()) {
+      if (record.index >= commit.resend_index) {
+        forward(record);
+      }
+    }
+  }
+  must_send_commit_ = true;
+  schedule_flush();
+}
+
+void Replicator::probe_chain() {
+  must_probe_successor_ = true;
+  schedule_flush();
+}
+
+void Replicator::wait_for_commit(LogIndex index, Callback callback) {
+  if (index <= log_.get_commit_index()) {
+    callback();
+  } else {
+    commit_waiters_.emplace(index, std::move(callback));
+  }
+}
+
+void Replicator::append(Record record) {
+  const LogIndex index = record.index;
+  ++context_.metrics.appended_record_count;
+  context_.metrics.appended_bytes += record.blocks.data.size();
+  credit_.consume(record.blocks.get_block_count());
+  forward(record);
+  log_.append(std::move(record));
+  context_.store.sync(lifetime_.guard([this, index] {
+    local_durable_index_ = index;
+    schedule_flush();
+  }));
+}
+
+bool Replicator::has_credit(std::uint64_t block_count) const {
+  return successor_state_ &&
+         (block_count == 0 || credit_.get_consumed() + block_count <=
+                                  std::min(credit_.get_limit(), successor_state_->credit_limit));
+}
+
+void Replicator::request_credit(std::uint64_t queued_blocks) {
+  const std::uint64_t blocks = log_.get_uncommitted_blocks() + queued_blocks;
+  const auto demand =
+      static_cast<std::uint32_t>(std::min(kMaxCreditDemand, std::bit_ceil(2 * blocks)));
+  if (demand > credit_demand_) {
+    credit_demand_ = demand;
+    probe_chain();
+  }
+}
+
+void Replicator::release_credit() {
+  count_probe("chain.credit_released");
+  start_credit_round(credit_round_ + 1);
+  schedule_flush();
+}
+
+bool Replicator::may_allocate() const {
+  // A temporary member is replaced when it runs out of space, so guests never see its ENOSPC.
+  return (context_.ledger.may_allocate() || is_temporary()) &&
+         (!successor_state_ || successor_state_->may_allocate != 0);
+}
+
+bool Replicator::is_space_known(std::uint32_t probe_number) {
+  if (probe_number > probe_number_) {
+    probe_number_ = probe_number;
+    probe_chain();
+  }
+  return successor_state_ && successor_state_->probe_number >= probe_number;
+}
+
+Progress Replicator::make_progress() const {
+  return {.volume = position_.volume,
+          .epoch = position_.epoch,
+          .last_index = log_.get_last_index(),
+          .durable_index = std::min(local_durable_index_, predecessor_durable_index_),
+          .credit_round = credit_round_,
+          .credit_demand = credit_demand_,
+          .probe_number = probe_number_,
+          .resend_count = resend_count_};
+}
+
+bool Replicator::is_temporary() const {
+  return !log_.is_full() &&
+         log_.get_activation().members(static_cast<int>(position_.index)).is_temporary();
+}
+
+void Replicator::start_credit_round(std::uint32_t round) {
+  credit_round_ = round;
+  credit_demand_ = 0;
+  credit_.start_round();
+  successor_state_.reset();
+  must_probe_successor_ = true;
+  must_send_commit_ = true;
+}
+
+void Replicator::forward(const Record& record) {
+  if (position_.is_tail()) {
+    return;
+  }
+  AppendHeader header{make_progress(), make_record_header(record)};
+  header.progress.last_index = record.index;
+  sent_durable_index_ = header.progress.durable_index;
+  context_.transport.send(position_.get_successor(), Lane::kData, MessageType::kAppend,
+                          get_object_bytes(header), record.blocks.checksums, record.blocks.data);
+}
+
+void Replicator::commit_through(LogIndex index) {
+  if (index <= log_.get_commit_index()) {
+    return;
+  }
+  for (const Record& record : log_.get_records()) {
+    if (record.index > index) {
+      break;
+    }
+    if (const RecordTag tag = get_tag(record); tag.reply_server == context_.self) {
+      const WriteReply reply =
+          make_write_reply(position_.volume, position_.epoch, tag, ReplyStatus::kOk);
+      context_.transport.send(tag.gateway, Lane::kData, MessageType::kWriteReply,
+                              get_object_bytes(reply));
+    }
+  }
+  log_.commit_through(index);
+  must_send_commit_ = true;
+  while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= index) {
+    commit_waiters_.extract(commit_waiters_.begin()).mapped()();
+  }
+}
+
+void Replicator::refill_credit() {
+  SpaceLimit limit = SpaceLimit::kAllocation;
+  if (is_temporary()) {
+    limit = SpaceLimit::kRecovery;
+  } else if (log_.is_full() && !context_.ledger.may_allocate()) {
+    limit = SpaceLimit::kOverwrite;
+  }
+  if (credit_.refill(credit_demand_, log_.get_uncommitted_blocks(), limit) || credit_demand_ == 0) {
+    refill_timer_.cancel();
+    refill_backoff_.reset();
+  } else if (!refill_timer_.is_running()) {
+    count_probe("chain.credit_short");
+    refill_timer_.start(refill_backoff_.take_delay(context_.loop.get_random()), [this] {
+      must_send_commit_ = true;
+      flush();
+    });
+  }
+}
+
+void Replicator::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) {
+    context_.loop.defer(lifetime_.guard([this] {
+      is_flush_scheduled_ = false;
+      flush();
+    }));
+  }
+}
+
+void Replicator::flush() {
+  if (position_.is_tail()) {
+    commit_through(std::min(local_durable_index_, predecessor_durable_index_));
+  }
+  if (must_send_commit_ || must_probe_successor_) {
+    refill_credit();
+    on_progress_();
+  }
+  if (std::exchange(must_send_commit_, false) && !position_.is_head()) {
+    send_commit();
+  }
+  Progress progress = make_progress();
+  progress.needs_reply = std::exchange(must_probe_successor_, false) ? 1 : 0;
+  if (!position_.is_tail() &&
+      (progress.needs_reply != 0 || progress.durable_index > sent_durable_index_)) {
+    sent_durable_index_ = progress.durable_index;
+    context_.transport.send(position_.get_successor(), Lane::kData, MessageType::kProgress,
+                            get_object_bytes(progress));
+  }
+}
+
+void Replicator::send_commit() {
+  // Silence until the successor has answered tells the head that the chain is not yet complete.
+  if (!position_.is_tail() && !successor_state_) {
+    return;
+  }
+  Commit commit{.volume = position_.volume,
+                .epoch = position_.epoch,
+                .commit_index = log_.get_commit_index(),
+                .credit_limit = credit_.get_limit(),
+                .credit_round = credit_round_,
+                .probe_number = probe_number_,
+                .may_allocate = may_allocate() ? 1U : 0U};
+  if (successor_state_) {
+    commit.credit_limit = std::min(commit.credit_limit, successor_state_->credit_limit);
+    commit.probe_number = successor_state_->probe_number;
+  }
+  if (const auto resend_count = std::exchange(missing_record_resend_count_, std::nullopt)) {
+    commit.resend_index = log_.get_last_index() + 1;
+    commit.resend_count = *resend_count;
+  }
+  context_.transport.send(position_.get_predecessor(), Lane::kData, MessageType::kCommit,
+                          get_object_bytes(commit));
+}
+
+}  // namespace catena

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "base/backoff.h"
+#include "base/lifetime.h"
+#include "chain/chain_position.h"
+#include "chain/context.h"
+#include "chain/replica_log.h"
+
+namespace catena {
+
+// One member's part in cut-through replication during one epoch.
+//
+// A record is forwarded at once and persisted in parallel. `durable_index` follows it down the
+// chain, the tail commits up to that index, and the commit index and space credit return upwards.
+// Messages other than records are sent once per loop iteration, however many records it handled.
+class Replicator {
+ public:
+  // `on_progress` runs after the commit index or the credit may have changed.
+  Replicator(ChainContext& context, const ChainPosition& position, ReplicaLog& log,
+             Callback on_progress);
+
+  void handle_progress(const Progress& progress, std::optional<Record> record);
+  void handle_commit(const Commit& commit);
+  // Asks the later members for their state, which also reveals and repairs lost messages.
+  void probe_chain();
+  // Runs `callback` once `index` is committed, at once if it already is.
+  void wait_for_commit(LogIndex index, Callback callback);
+  // Returns whether this member lacks the space for the credit that the head asks for.
+  [[nodiscard]] bool is_short_of_space() const { return refill_timer_.is_running(); }
+
+  // The remaining functions are for the head.
+
+  // Persists and forwards the next record. Requires has_credit for its data blocks.
+  void append(Record record);
+  // Returns whether every member is active and has reserved space for `block_count` more blocks.
+  [[nodiscard]] bool has_credit(std::uint64_t block_count) const;
+  // Asks the members for credit for the records in flight and `queued_blocks` more.
+  void request_credit(std::uint64_t queued_blocks);
+  [[nodiscard]] bool has_requested_credit() const { return credit_demand_ > 0; }
+  // Lets the members release all but their standing credit. Requires no uncommitted record.
+  void release_credit();
+  // Returns whether every member had free capacity when it last answered.
+  [[nodiscard]] bool may_allocate() const;
+  // Returns a number for is_space_known, which tells when may_allocate is newer than this call.
+  [[nodiscard]] std::uint32_t get_space_probe() const { return probe_number_ + 1; }
+  // Sends the probe if that has not happened yet.
+  [[nodiscard]] bool is_space_known(std::uint32_t probe_number);
+
+ private:
+  [[nodiscard]] Progress make_progress() const;
+  [[nodiscard]] bool is_temporary() const;
+  void start_credit_round(std::uint32_t round);
+  void forward(const Record& record);
+  void commit_through(LogIndex index);
+  void refill_credit();
+  void schedule_flush();
+  void flush();
+  void send_commit();
+
+  ChainContext& context_;
+  const ChainPosition& position_;
+  ReplicaLog& log_;
+  Callback on_progress_;
+
+  LogIndex local_durable_index_;
+  LogIndex predecessor_durable_index_;
+  LogIndex sent_durable_index_;
+  std::multimap<LogIndex, Callback> commit_waiters_;
+
+  std::uint16_t resend_count_ = 0;
+  // Set while the predecessor must be told to resend: the resend_count of its last message.
+  std::optional<std::uint16_t> missing_record_resend_count_;
+
+  SpaceCredit credit_;
+  std::uint32_t credit_round_ = 0;
+  std::uint32_t credit_demand_ = 0;
+  std::uint32_t probe_number_ = 0;
+  std::optional<Commit> successor_state_;  // Its latest answer in this round.
+  Timer refill_timer_;
+  Backoff refill_backoff_{1ms, 100ms};
+
+  bool is_flush_scheduled_ = false;
+  bool must_probe_successor_ = true;
+  bool must_send_commit_ = true;
+  Lifetime lifetime_;
+};
+
+}  // namespace catena

@@ -1,0 +1,302 @@
+#include "chain/sequencer.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "chain/range_map.h"
+#include "chain/replies.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxQueuedRequestCount = 4 * kRequestWindow;
+constexpr std::size_t kMaxRejectionCount = 4 * kRequestWindow;
+
+bool has_valid_range(const WriteRequest& request) {
+  if (request.length == 0 || request.offset > kMaxVolumeSize ||
+      request.length > kMaxVolumeSize - request.offset) {
+    return false;
+  }
+  const bool is_aligned = (request.offset | request.length) % kBlockSize == 0;
+  if (request.operation == Operation::kZero) {
+    return is_aligned;
+  }
+  return is_aligned ? request.length <= kMaxTransferBlockCount * kBlockSize
+                    : (request.offset % kBlockSize) + request.length <= kBlockSize;
+}
+
+// Returns the verified blocks of a well-formed request.
+std::optional<BlockData> validate_request(const WriteRequest& request, Buffer payload) {
+  if (request.session_token == 0) {
+    return std::nullopt;
+  }
+  if (request.operation == Operation::kOpenSession ||
+      request.operation == Operation::kCloseSession) {
+    return BlockData{};
+  }
+  if ((request.operation != Operation::kWrite && request.operation != Operation::kZero) ||
+      request.request_number <= request.watermark ||
+      request.request_number - request.watermark > kRequestWindow || !has_valid_range(request)) {
+    return std::nullopt;
+  }
+  return BlockData::take_verified(payload,
+                                  request.operation == Operation::kWrite ? request.length : 0);
+}
+
+// Returns an empty Buffer if `record` zeroes the block.
+Buffer get_block_content(const Record& record, std::uint64_t block) {
+  return record.blocks.data.empty()
+             ? Buffer{}
+             : record.blocks.data.slice((block - record.first_block) * kBlockSize, kBlockSize);
+}
+
+// Returns no data if the result is all zeroes, so that a trim within a block never allocates.
+BlockData merge_into_block(const Buffer& content, std::size_t offset, const Buffer& sectors) {
+  Buffer block = Buffer::allocate(kBlockSize);
+  if (content.empty()) {
+    std::ranges::fill(block.get_bytes(), std::byte{0});
+  } else {
+    std::ranges::copy(content.get_bytes(), block.data());
+  }
+  std::ranges::copy(sectors.get_bytes(), block.data() + offset);
+  if (std::ranges::all_of(block.get_bytes(), [](std::byte byte) { return byte == std::byte{0}; })) {
+    return {};
+  }
+  return BlockData::compute_checksums(std::move(block));
+}
+
+}  // namespace
+
+bool Sequencer::QueuedRequest::is_sub_block() const {
+  return request.operation == Operation::kWrite && request.length < kBlockSize;
+}
+
+Interval Sequencer::QueuedRequest::get_range() const {
+  return {request.offset / kBlockSize, count_blocks(request.offset + request.length)};
+}
+
+Sequencer::Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
+                     BlockRepairer& repairer)
+    : context_(context),
+      log_(log),
+      replicator_(replicator),
+      repairer_(repairer),
+      sessions_(log.get_sessions()) {}
+
+void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffer payload) {
+  auto blocks = validate_request(request, std::move(payload));
+  if (!blocks || queue_.size() >= kMaxQueuedRequestCount) {
+    send_write_reply(context_.transport, sender, request,
+                     blocks ? ReplyStatus::kRetryLater : ReplyStatus::kInvalid);
+    return;
+  }
+  const QueuedRequest& queued = queue_.emplace_back(
+      QueuedRequest{sender, request, std::move(*blocks), replicator_.get_space_probe()});
+  queued_blocks_ += queued.blocks.get_block_count();
+  if (queued.is_sub_block()) {
+    acquire_block(queued.get_range().begin);
+  }
+  admit_requests();
+}
+
+void Sequencer::admit_requests() {
+  append_attachment();
+  while (!queue_.empty() && try_complete(queue_.front())) {
+    const QueuedRequest& queued = queue_.front();
+    if (queued.is_sub_block()) {
+      const auto entry = cached_blocks_.find(queued.get_range().begin);
+      if (--entry->second.reference_count == 0) {
+        cached_blocks_.erase(entry);
+      }
+    }
+    queued_blocks_ -= queued.blocks.get_block_count();
+    queue_.pop_front();
+    ++dequeued_count_;
+  }
+}
+
+bool Sequencer::try_complete(QueuedRequest& queued) {
+  // An answer from a chain that was never complete could precede a member's durable activation.
+  if (!replicator_.has_credit(0)) {
+    return false;
+  }
+  const WriteRequest& request = queued.request;
+  const RecordTag tag = make_tag(request);
+  if (sessions_.has_applied(tag)) {
+    answer_duplicate(queued);
+  } else if (const auto error = find_session_error(request)) {
+    reject(queued, *error);
+  } else if (request.operation == Operation::kWrite) {
+    return try_append_write(queued);
+  } else if (request.operation == Operation::kZero) {
+    append({.first_block = request.offset / kBlockSize, .block_count = request.length / kBlockSize},
+           tag);
+  } else {
+    append({}, tag);
+  }
+  return true;
+}
+
+bool Sequencer::try_append_write(QueuedRequest& queued) {
+  const Interval range = queued.get_range();
+  BlockData blocks = queued.blocks;
+  // A partial head knows neither the rest of a block nor which blocks are allocated.
+  if (!log_.is_full()) {
+    reject(queued, ReplyStatus::kRetryLater);
+    return true;
+  }
+  if (queued.is_sub_block()) {
+    const auto& content = cached_blocks_.at(range.begin).content;
+    if (!content) {
+      return false;
+    }
+    if (!*content) {
+      reject(queued, get_failed_read_status(content->error()));
+      return true;
+    }
+    blocks = merge_into_block(**content, queued.request.offset % kBlockSize, blocks.data);
+  }
+  if (!blocks.data.empty() && !replicator_.may_allocate()) {
+    if (!queued.is_overwrite) {
+      start_overwrite_lookup(queued);
+      return false;
+    }
+    if (!*queued.is_overwrite) {
+      if (!replicator_.is_space_known(queued.space_probe)) {
+        return false;
+      }
+      count_probe("chain.no_space");
+      reject(queued, ReplyStatus::kNoSpace);
+      return true;
+    }
+  }
+  if (!replicator_.has_credit(blocks.get_block_count())) {
+    replicator_.request_credit(queued_blocks_);
+    return false;
+  }
+  append({.first_block = range.begin,
+          .block_count = range.end - range.begin,
+          .blocks = std::move(blocks)},
+         make_tag(queued.request));
+  return true;
+}
+
+void Sequencer::answer_duplicate(const QueuedRequest& queued) {
+  count_probe("chain.duplicate_request");
+  const bool is_committed = log_.get_sessions().has_applied(make_tag(queued.request));
+  replicator_.wait_for_commit(
+      is_committed ? 0 : log_.get_last_index(),
+      [&transport = context_.transport, sender = queued.sender, request = queued.request] {
+        send_write_reply(transport, sender, request, ReplyStatus::kOk);
+      });
+}
+
+std::optional<ReplyStatus> Sequencer::find_session_error(const WriteRequest& request) const {
+  if (request.operation == Operation::kCloseSession) {
+    return std::nullopt;
+  }
+  if (request.operation == Operation::kOpenSession) {
+    return request.session_version == sessions_.get_counters().version
+               ? std::nullopt
+               : std::optional(ReplyStatus::kSessionMismatch);
+  }
+  const Session* session = sessions_.find_session(request.session_token);
+  if (session == nullptr || session->gateway != strip_shard(request.gateway)) {
+    return ReplyStatus::kSessionMismatch;
+  }
+  if (sessions_.is_fenced(*session)) {
+    count_probe("chain.write_fenced");
+    return ReplyStatus::kFenced;
+  }
+  const auto rejection = rejections_.find({request.request_number, request.session_token});
+  return rejection == rejections_.end() ? std::nullopt : std::optional(rejection->second);
+}
+
+void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
+  const std::pair key(queued.request.request_number, queued.request.session_token);
+  if (status != ReplyStatus::kRetryLater && status != ReplyStatus::kSessionMismatch &&
+      rejections_.emplace(key, status).second) {
+    rejection_order_.push_back(key);
+    if (rejection_order_.size() > kMaxRejectionCount) {
+      rejections_.erase(rejection_order_.front());
+      rejection_order_.pop_front();
+    }
+  }
+  send_write_reply(context_.transport, queued.sender, queued.request, status,
+                   sessions_.get_counters().version);
+}
+
+void Sequencer::append(Record record, const RecordTag& tag) {
+  record.index = log_.get_last_index() + 1;
+  set_tag(record, tag);
+  sessions_.apply(record);
+  for (auto entry = cached_blocks_.lower_bound(record.first_block);
+       entry != cached_blocks_.end() && entry->first < record.get_range().end; ++entry) {
+    entry->second.content = get_block_content(record, entry->first);
+  }
+  replicator_.append(std::move(record));
+}
+
+void Sequencer::append_attachment() {
+  const proto::VolumeSpec& spec = log_.get_activation().spec();
+  if (spec.attachment_sequence() <= sessions_.get_counters().attachment_sequence ||
+      !replicator_.has_credit(0)) {
+    return;
+  }
+  count_probe("chain.session_attached");
+  append({}, {.request_number = spec.attachment_sequence(),
+              .gateway = NodeId{spec.attached_gateway()},
+              .operation = Operation::kAttachSession});
+  replicator_.wait_for_commit(log_.get_last_index(),
+                              [this] { context_.host.report_status(log_.get_volume()); });
+}
+
+void Sequencer::acquire_block(std::uint64_t block) {
+  CachedBlock& cached = cached_blocks_[block];
+  if (++cached.reference_count > 1) {
+    return;
+  }
+  if (const Record* record = log_.find_last_overlap({block, block + 1})) {
+    cached.content = get_block_content(*record, block);
+    return;
+  }
+  cached.load_number = ++load_count_;
+  repairer_.read_repairing(
+      {block, block + 1},
+      lifetime_.guard([this, block, load_number = load_count_](const Result<BlockData>& blocks) {
+        // A record that was appended meanwhile has set a newer content.
+        const auto entry = cached_blocks_.find(block);
+        if (entry == cached_blocks_.end() || entry->second.load_number != load_number ||
+            entry->second.content) {
+          return;
+        }
+        if (!log_.is_full()) {
+          entry->second.content = make_error(ErrorCode::kUnavailable, "the replica is partial");
+        } else if (blocks) {
+          entry->second.content = blocks->data;
+        } else {
+          entry->second.content = std::unexpected(blocks.error());
+        }
+        admit_requests();
+      }));
+}
+
+void Sequencer::start_overwrite_lookup(QueuedRequest& queued) {
+  if (std::exchange(queued.is_lookup_started, true)) {
+    return;
+  }
+  count_probe("chain.overwrite_lookup");
+  const Interval range = queued.get_range();
+  const Record* overlap = log_.find_last_overlap(range);
+  auto handle_scan = [this, range, sequence = dequeued_count_](const Result<RangeMap>& map) {
+    if (sequence == dequeued_count_) {
+      queue_.front().is_overwrite = map && map->get_allocated_blocks() == IntervalSet{range};
+      admit_requests();
+    }
+  };
+  replicator_.wait_for_commit(overlap == nullptr ? 0 : overlap->index, [this, range, handle_scan] {
+    load_range_map(context_.store, log_.get_volume(), range, lifetime_.guard(handle_scan));
+  });
+}
+
+}  // namespace catena

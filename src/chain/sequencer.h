@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "chain/block_repairer.h"
+#include "chain/replicator.h"
+
+namespace catena {
+
+// The head's admission of requests into the log during one epoch: deduplication, fencing, the
+// conversion of sub-block writes into whole blocks, and ENOSPC. Requests are admitted in order of
+// arrival.
+class Sequencer {
+ public:
+  Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
+            BlockRepairer& repairer);
+
+  // `sender` is the gateway or the member that relayed the request.
+  void handle_request(NodeId sender, const WriteRequest& request, Buffer payload);
+  // Admits queued requests until one has to wait.
+  void admit_requests();
+  [[nodiscard]] bool has_queued_requests() const { return !queue_.empty(); }
+
+ private:
+  struct QueuedRequest {
+    NodeId sender = NodeId::kNone;
+    WriteRequest request;
+    BlockData blocks;
+    std::uint32_t space_probe = 0;
+    bool is_lookup_started = false;
+    std::optional<bool> is_overwrite;
+
+    [[nodiscard]] bool is_sub_block() const;
+    [[nodiscard]] Interval get_range() const;
+  };
+
+  // The content, after the last record, of a block that queued sub-block writes modify.
+  struct CachedBlock {
+    std::size_t reference_count = 0;
+    std::uint64_t load_number = 0;
+    std::optional<Result<Buffer>> content;  // An empty Buffer is a block of zeroes.
+  };
+
+  // Each returns false if the request has to wait.
+  bool try_complete(QueuedRequest& queued);
+  bool try_append_write(QueuedRequest& queued);
+
+  void answer_duplicate(const QueuedRequest& queued);
+  [[nodiscard]] std::optional<ReplyStatus> find_session_error(const WriteRequest& request) const;
+  void reject(const QueuedRequest& queued, ReplyStatus status);
+  void append(Record record, const RecordTag& tag);
+  void append_attachment();
+  void acquire_block(std::uint64_t block);
+  void start_overwrite_lookup(QueuedRequest& queued);
+
+  ChainContext& context_;
+  const ReplicaLog& log_;
+  Replicator& replicator_;
+  BlockRepairer& repairer_;
+
+  SessionTable sessions_;  // As of the last record.
+  std::deque<QueuedRequest> queue_;
+  std::uint64_t queued_blocks_ = 0;
+  std::uint64_t dequeued_count_ = 0;
+  std::map<std::uint64_t, CachedBlock> cached_blocks_;
+  std::uint64_t load_count_ = 0;
+  // Recent final errors by request number and token. A delayed copy of a failed request must not
+  // take effect after the gateway has reported the failure.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, ReplyStatus> rejections_;
+  std::deque<std::pair<std::uint64_t, std::uint64_t>> rejection_order_;
+  Lifetime lifetime_;
+};
+
+}  // namespace catena

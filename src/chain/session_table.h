@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "chain/record.h"
+
+namespace catena {
+
+// One gateway's right to write to one volume.
+struct Session {
+  NodeId gateway = NodeId::kNone;  // Without its shard.
+  std::uint32_t generation = 0;
+  std::uint64_t token = 0;
+  std::uint64_t watermark = 0;
+  // Bit `number % kRequestWindow` is set if the request `number`, above the watermark, was applied.
+  std::array<std::uint64_t, kRequestWindow / 64> applied_bits{};
+
+  [[nodiscard]] bool has_applied(std::uint64_t request_number) const;
+};
+
+// The state of a volume other than its blocks. It is a function of the log, so every member
+// computes the same table, and it is stored with the commit index.
+class SessionTable {
+ public:
+  static constexpr std::size_t kMaxSessionCount = 16;
+
+  struct Counters {
+    std::uint64_t written_blocks = 0;  // Data blocks of all records.
+    std::uint64_t attachment_sequence = 0;
+    std::uint32_t version = 0;            // Rises when a session is opened, closed or attached.
+    std::uint32_t writer_generation = 0;  // Sessions of a lower generation are fenced.
+  };
+
+  using Encoding = std::array<std::byte, sizeof(Counters) + (kMaxSessionCount * sizeof(Session))>;
+
+  // An empty input is the table of an empty log.
+  static std::optional<SessionTable> decode(ByteSpan bytes);
+  // Returns the prefix of `encoding` that it filled.
+  ByteSpan encode(Encoding& encoding) const;
+
+  void apply(const Record& record);
+
+  [[nodiscard]] const Session* find_session(std::uint64_t token) const;
+  [[nodiscard]] bool is_fenced(const Session& session) const {
+    return session.generation < counters_.writer_generation;
+  }
+  // Returns whether the effect of the request is in this table.
+  [[nodiscard]] bool has_applied(const RecordTag& tag) const;
+  [[nodiscard]] const Counters& get_counters() const { return counters_; }
+
+ private:
+  void apply_write(const RecordTag& tag);
+  Session& get_or_add_session(NodeId gateway);
+
+  Counters counters_;
+  std::vector<Session> sessions_;
+};
+
+}  // namespace catena

@@ -1,0 +1,106 @@
+#include "chain/space_ledger.h"
+
+#include <algorithm>
+
+#include "wire/grant.h"
+
+namespace catena {
+namespace {
+
+// Each new member takes this fraction of the remaining pool, so that it lasts for many volumes.
+constexpr std::uint64_t kStandingCreditDivisor = 512;
+// One volume pins at most this fraction of the available space, even if its chain stalls.
+constexpr std::uint64_t kWindowDivisor = 8;
+constexpr std::uint64_t kMaxWindowBlocks = 16 * kMiB / kBlockSize;
+
+std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) {
+  return left - std::min(left, right);
+}
+
+std::uint64_t get_limit_blocks(const SpaceUsage& usage, SpaceLimit limit) {
+  switch (limit) {
+    case SpaceLimit::kRecovery:
+      return usage.capacity_blocks * (100 - kSpaceReservePercent) / 100;
+    case SpaceLimit::kAllocation:
+      return usage.capacity_blocks + (usage.withheld_blocks / 2);
+    case SpaceLimit::kOverwrite:
+      return usage.capacity_blocks + (usage.withheld_blocks * 3 / 4);
+    case SpaceLimit::kPhysical:
+      break;
+  }
+  return usage.capacity_blocks + usage.withheld_blocks;
+}
+
+}  // namespace
+
+SpaceLedger::SpaceLedger(const Store& store)
+    : store_(store), standing_credit_pool_(store.get_space_usage().withheld_blocks / 4) {}
+
+std::uint64_t SpaceLedger::get_available_blocks(SpaceLimit limit) const {
+  const SpaceUsage usage = store_.get_space_usage();
+  return subtract_saturating(get_limit_blocks(usage, limit),
+                             usage.used_blocks + usage.uncommitted_blocks + unused_credit_);
+}
+
+bool SpaceLedger::may_allocate() const {
+  const SpaceUsage usage = store_.get_space_usage();
+  return usage.used_blocks < usage.capacity_blocks;
+}
+
+SpaceCredit::SpaceCredit(SpaceLedger& ledger)
+    : ledger_(ledger),
+      standing_(
+          std::min(ledger.standing_credit_pool_,
+                   std::clamp<std::uint64_t>(ledger.standing_credit_pool_ / kStandingCreditDivisor,
+                                             1, kMaxTransferBlockCount))) {
+  ledger_.standing_credit_pool_ -= standing_;
+}
+
+SpaceCredit::~SpaceCredit() {
+  start_round();
+  ledger_.standing_credit_pool_ += standing_;
+}
+
+void SpaceCredit::start_round() {
+  consume(unused_);
+  consumed_ = 0;
+}
+
+void SpaceCredit::consume(std::uint64_t block_count) {
+  const std::uint64_t covered = std::min(block_count, unused_);
+  unused_ -= covered;
+  ledger_.unused_credit_ -= covered;
+  consumed_ += block_count;
+}
+
+bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t uncommitted_blocks, SpaceLimit limit) {
+  const std::uint64_t available = ledger_.get_available_blocks(limit);
+  const std::uint64_t max_window = std::clamp<std::uint64_t>(
+      available / kWindowDivisor, kMaxTransferBlockCount, kMaxWindowBlocks);
+  const std::uint64_t window = std::max(standing_, std::min(demand, max_window));
+  const std::uint64_t missing = subtract_saturating(window, unused_ + uncommitted_blocks);
+  const std::uint64_t granted = std::min(missing, available);
+  unused_ += granted;
+  ledger_.unused_credit_ += granted;
+  return granted == missing;
+}
+
+bool RecoveryReservation::try_reserve(std::uint64_t block_count, std::uint64_t floor_blocks) {
+  const SpaceUsage usage = ledger_.store_.get_space_usage();
+  const std::uint64_t unavailable =
+      usage.used_blocks + ledger_.recovery_reservations_ + floor_blocks;
+  if (block_count > subtract_saturating(usage.capacity_blocks, unavailable)) {
+    return false;
+  }
+  blocks_ += block_count;
+  ledger_.recovery_reservations_ += block_count;
+  return true;
+}
+
+void RecoveryReservation::release(std::uint64_t block_count) {
+  block_count = std::min(block_count, blocks_);
+  blocks_ -= block_count;
+  ledger_.recovery_reservations_ -= block_count;
+}
+
+}  // namespace catena

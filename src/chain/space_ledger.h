@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+
+#include "store/store.h"
+
+namespace catena {
+
+// How far a write may fill the store. Each level leaves space for the ones after it.
+enum class SpaceLimit : std::uint8_t {
+  kRecovery,    // Up to the reserve of 5% of the capacity.
+  kAllocation,  // The capacity and half of the withheld blocks.
+  kOverwrite,   // The capacity and three quarters of the withheld blocks.
+  kPhysical,    // Everything; for reconciliation and for replacing blocks.
+};
+
+// The space of one store that is promised but not yet written. All amounts are blocks.
+class SpaceLedger {
+ public:
+  explicit SpaceLedger(const Store& store);
+
+  // Returns the blocks that are neither stored nor promised as credit, up to `limit`.
+  [[nodiscard]] std::uint64_t get_available_blocks(SpaceLimit limit) const;
+  // Returns whether live data is below the capacity.
+  [[nodiscard]] bool may_allocate() const;
+  [[nodiscard]] std::uint64_t get_recovery_reservations() const { return recovery_reservations_; }
+
+ private:
+  friend class RecoveryReservation;
+  friend class SpaceCredit;
+
+  const Store& store_;
+  std::uint64_t unused_credit_ = 0;
+  std::uint64_t standing_credit_pool_;
+  std::uint64_t recovery_reservations_ = 0;
+};
+
+// One member's promise to its head that it can store data records. A chain that runs on credit
+// never waits for space in the middle of a write, so a full disk cannot stall or deadlock it.
+class SpaceCredit {
+ public:
+  explicit SpaceCredit(SpaceLedger& ledger);
+  SpaceCredit(const SpaceCredit&) = delete;
+  SpaceCredit& operator=(const SpaceCredit&) = delete;
+  ~SpaceCredit();
+
+  // Withdraws the unused credit and counts from zero.
+  void start_round();
+  void consume(std::uint64_t block_count);
+  // Raises the limit until unused credit plus `uncommitted_blocks` meets `demand`, or a small
+  // standing amount without demand. Returns false if `limit` prevented that.
+  bool refill(std::uint64_t demand, std::uint64_t uncommitted_blocks, SpaceLimit limit);
+
+  // Both count from the start of the round.
+  [[nodiscard]] std::uint64_t get_consumed() const { return consumed_; }
+  [[nodiscard]] std::uint64_t get_limit() const { return consumed_ + unused_; }
+
+ private:
+  SpaceLedger& ledger_;
+  std::uint64_t standing_;
+  std::uint64_t consumed_ = 0;
+  std::uint64_t unused_ = 0;
+};
+
+// Space that is set aside for one copy. It binds other copies, but not tenants' writes.
+class RecoveryReservation {
+ public:
+  explicit RecoveryReservation(SpaceLedger& ledger) : ledger_(ledger) {}
+  RecoveryReservation(const RecoveryReservation&) = delete;
+  RecoveryReservation& operator=(const RecoveryReservation&) = delete;
+  ~RecoveryReservation() { release(blocks_); }
+
+  // Fails if free space minus all reservations would be below `floor_blocks`.
+  [[nodiscard]] bool try_reserve(std::uint64_t block_count, std::uint64_t floor_blocks);
+  // Releases at most `block_count` blocks.
+  void release(std::uint64_t block_count);
+
+ private:
+  SpaceLedger& ledger_;
+  std::uint64_t blocks_ = 0;
+};
+
+}  // namespace catena

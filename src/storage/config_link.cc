@@ -1,0 +1,133 @@
+#include "storage/config_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kHeartbeatInterval = 250ms;
+// After this much silence from the leader, heartbeats go to every config replica.
+constexpr Duration kLeaderTimeout = 600ms;
+constexpr Duration kMaxRetryAfter = 30s;
+
+Duration to_retry_delay(std::uint64_t nanoseconds) {
+  return Duration(std::min<std::uint64_t>(nanoseconds, kMaxRetryAfter.count()));
+}
+
+}  // namespace
+
+ConfigLink::ConfigLink(EventLoop& loop, Transport& transport, const StorageOptions& options,
+                       Listener& listener)
+    : loop_(loop),
+      transport_(transport),
+      options_(options),
+      listener_(listener),
+      incarnation_(loop.get_random() | 1U),
+      heartbeat_timer_(loop),
+      registration_timer_(loop) {
+  schedule_heartbeat(0ns);
+}
+
+void ConfigLink::handle_heartbeat_reply(NodeId sender, const proto::HeartbeatReply& reply) {
+  if (!reply.is_leader()) {
+    if (sender == leader_ && has_leader()) {
+      leader_deadline_ = TimePoint::min();
+      send_heartbeat();
+    }
+    return;
+  }
+  observe_leader(sender, reply.term());
+  if (sender != leader_) {
+    return;
+  }
+  if (!reply.needs_registration()) {
+    registration_timer_.cancel();
+    registration_backoff_.reset();
+  } else if (!registration_timer_.is_running() && loop_.get_time() >= next_registration_time_) {
+    schedule_registration(to_retry_delay(reply.retry_after_ns()));
+  }
+  if (reply.may_stop()) {
+    listener_.handle_stop_permission();
+  }
+}
+
+void ConfigLink::handle_registration_reply(const proto::RegistrationReply& reply) {
+  if (!reply.error().empty()) {
+    spdlog::error("registration refused: {}", reply.error());
+  } else if (reply.retry_after_ns() != 0) {
+    schedule_registration(to_retry_delay(reply.retry_after_ns()));
+  }
+}
+
+void ConfigLink::handle_connection_closed(NodeId peer, Lane lane) {
+  if (peer == leader_ && lane == Lane::kControl && has_leader()) {
+    // The leader takes a closed connection for a failure until it hears from this server again.
+    leader_deadline_ = TimePoint::min();
+    send_heartbeat();
+  }
+}
+
+void ConfigLink::observe_leader(NodeId sender, std::uint64_t term) {
+  if (sender != leader_ && has_leader() && term <= leader_term_) {
+    return;
+  }
+  if (sender != leader_ || term != leader_term_) {
+    spdlog::info("config leader is {} in term {}", sender, term);
+    next_registration_time_ = TimePoint::min();
+    registration_backoff_.reset();
+  }
+  leader_ = sender;
+  leader_term_ = term;
+  leader_deadline_ = loop_.get_time() + kLeaderTimeout;
+}
+
+void ConfigLink::send_heartbeat() {
+  const proto::Heartbeat heartbeat = make_heartbeat();
+  const bool is_broadcast = !has_leader();
+  for (const NodeId node : options_.config_nodes) {
+    // A heartbeat that queues behind an earlier one would arrive outdated.
+    if ((is_broadcast || node == leader_) &&
+        transport_.get_queued_bytes(node, Lane::kControl) < 64 * kKiB) {
+      send_protobuf(transport_, node, Lane::kControl, MessageType::kHeartbeat, heartbeat);
+    }
+  }
+}
+
+void ConfigLink::send_to_leader(MessageType type, const google::protobuf::MessageLite& message) {
+  if (leader_ != NodeId::kNone) {
+    send_protobuf(transport_, leader_, Lane::kBulk, type, message);
+  }
+}
+
+bool ConfigLink::has_leader() const { return loop_.get_time() < leader_deadline_; }
+
+void ConfigLink::schedule_heartbeat(Duration delay) {
+  heartbeat_timer_.start(delay, [this, due_time = loop_.get_time() + delay] {
+    scheduling_delay_ = std::max(scheduling_delay_ * 3 / 4, loop_.get_time() - due_time);
+    send_heartbeat();
+    schedule_heartbeat(kHeartbeatInterval);
+  });
+}
+
+void ConfigLink::schedule_registration(Duration delay) {
+  registration_timer_.start(delay, [this] {
+    next_registration_time_ =
+        loop_.get_time() + registration_backoff_.take_delay(loop_.get_random());
+    listener_.register_server();
+  });
+}
+
+proto::Heartbeat ConfigLink::make_heartbeat() {
+  proto::Heartbeat heartbeat;
+  heartbeat.set_incarnation(incarnation_);
+  heartbeat.set_clock_ns(loop_.get_time().time_since_epoch().count());
+  heartbeat.set_scheduling_delay_ns(scheduling_delay_.count());
+  listener_.fill_heartbeat(heartbeat);
+  return heartbeat;
+}
+
+}  // namespace catena

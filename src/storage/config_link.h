@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/backoff.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+#include "storage/storage_options.h"
+#include "wire/server.pb.h"
+
+namespace catena {
+
+// A storage server's heartbeats, and its knowledge of which config replica leads.
+class ConfigLink {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    // Adds the state of the server.
+    virtual void fill_heartbeat(proto::Heartbeat& heartbeat) = 0;
+    // Repeated with backoff for as long as the leader asks.
+    virtual void register_server() = 0;
+    virtual void handle_stop_permission() = 0;
+  };
+
+  ConfigLink(EventLoop& loop, Transport& transport, const StorageOptions& options,
+             Listener& listener);
+
+  void handle_heartbeat_reply(NodeId sender, const proto::HeartbeatReply& reply);
+  void handle_registration_reply(const proto::RegistrationReply& reply);
+  void handle_connection_closed(NodeId peer, Lane lane);
+  // Records that `sender` acts as the leader of `term`.
+  void observe_leader(NodeId sender, std::uint64_t term);
+  // Sends a heartbeat ahead of its schedule.
+  void send_heartbeat();
+  // Drops the message if no leader is known.
+  void send_to_leader(MessageType type, const google::protobuf::MessageLite& message);
+
+  [[nodiscard]] std::uint64_t get_incarnation() const { return incarnation_; }
+  // Returns whether a leader has answered recently.
+  [[nodiscard]] bool has_leader() const;
+
+ private:
+  void schedule_heartbeat(Duration delay);
+  void schedule_registration(Duration delay);
+  [[nodiscard]] proto::Heartbeat make_heartbeat();
+
+  EventLoop& loop_;
+  Transport& transport_;
+  const StorageOptions& options_;
+  Listener& listener_;
+  std::uint64_t incarnation_;
+
+  NodeId leader_ = NodeId::kNone;
+  std::uint64_t leader_term_ = 0;
+  TimePoint leader_deadline_ = TimePoint::min();
+  Duration scheduling_delay_ = 0ns;
+  Timer heartbeat_timer_;
+
+  Timer registration_timer_;
+  TimePoint next_registration_time_ = TimePoint::min();
+  Backoff registration_backoff_{1s, 8s};
+};
+
+}  // namespace catena

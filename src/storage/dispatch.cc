@@ -1,0 +1,161 @@
+#include "storage/dispatch.h"
+
+#include "chain/replies.h"
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+// Calls `handler` with the replica and the Header at the start of `body`, if both exist.
+template <typename Header, typename Handler>
+void dispatch_to_replica(ReplicaTable& table, Buffer& body, Handler handler) {
+  if (const auto header = body.take_value<Header>()) {
+    if (Replica* replica = table.find_replica(header->volume)) {
+      handler(*replica, *header);
+    }
+  }
+}
+
+template <typename Header>
+ChainMember* find_member(const ReplicaTable& table, const Header& header) {
+  const Replica* replica = table.find_replica(header.volume);
+  return replica == nullptr ? nullptr : replica->find_member(header.epoch);
+}
+
+// Like dispatch_to_replica, for the member that serves the header's epoch.
+template <typename Header, typename Handler>
+void dispatch_to_member(ReplicaTable& table, Buffer& body, Handler handler) {
+  if (const auto header = body.take_value<Header>()) {
+    if (ChainMember* member = find_member(table, *header)) {
+      handler(*member, *header);
+    }
+  }
+}
+
+// Returns the status for a request that this server does not serve. Tells the gateway the newer
+// chain if there is one, so that it does not depend on the config service.
+ReplyStatus refuse_request(ReplicaTable& table, NodeId sender, VolumeId volume, Epoch epoch) {
+  Replica* replica = table.find_replica(volume);
+  if (replica == nullptr || replica->find_log() == nullptr) {
+    return ReplyStatus::kRetryLater;
+  }
+  const proto::Volume& activation = replica->find_log()->get_activation();
+  if (activation.epoch() == epoch) {
+    replica->record_refusal();
+  }
+  if (activation.epoch() <= epoch) {
+    return ReplyStatus::kRetryLater;
+  }
+  if (get_role(sender) == Role::kGateway) {
+    send_protobuf(table.get_context().transport, sender, Lane::kData, MessageType::kChainUpdate,
+                  activation);
+  }
+  return ReplyStatus::kStaleEpoch;
+}
+
+void dispatch_write(ReplicaTable& table, NodeId sender, Buffer body) {
+  const auto request = body.take_value<WriteRequest>();
+  if (!request || (get_role(sender) == Role::kGateway && request->gateway != sender)) {
+    return;
+  }
+  if (ChainMember* member = find_member(table, *request)) {
+    member->handle_write(sender, *request, std::move(body));
+  } else {
+    send_write_reply(table.get_context().transport, sender, *request,
+                     refuse_request(table, sender, request->volume, request->epoch));
+  }
+}
+
+void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
+  const auto request = body.take_value<ReadRequest>();
+  if (!request) {
+    return;
+  }
+  if (ChainMember* member = find_member(table, *request)) {
+    member->handle_read(sender, *request);
+  } else {
+    send_read_reply(table.get_context().transport, sender, *request,
+                    refuse_request(table, sender, request->volume, request->epoch));
+  }
+}
+
+void relay_write_reply(ReplicaTable& table, Buffer body) {
+  if (const auto reply = body.take_value<WriteReply>();
+      reply && get_role(reply->gateway) == Role::kGateway) {
+    table.get_context().transport.send(reply->gateway, Lane::kData, MessageType::kWriteReply,
+                                       get_object_bytes(*reply));
+  }
+}
+
+void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type, Buffer body) {
+  switch (type) {
+    case MessageType::kAppend:
+    case MessageType::kProgress:
+      dispatch_to_member<Progress>(table, body, [&](ChainMember& member, const Progress& progress) {
+        member.handle_progress(sender, progress, take_record(body));
+      });
+      break;
+    case MessageType::kCommit:
+      dispatch_to_member<Commit>(table, body, [&](ChainMember& member, const Commit& commit) {
+        member.handle_commit(sender, commit);
+      });
+      break;
+    case MessageType::kLeaseRequest:
+      dispatch_to_replica<Lease>(table, body, [&](Replica& replica, const Lease& lease) {
+        replica.handle_lease_request(sender, lease);
+      });
+      break;
+    case MessageType::kLeaseGrant:
+      dispatch_to_member<Lease>(table, body, [&](ChainMember& member, const Lease& lease) {
+        member.handle_lease_grant(sender, lease);
+      });
+      break;
+    case MessageType::kLogRequest:
+      dispatch_to_replica<LogRequest>(table, body,
+                                      [&](Replica& replica, const LogRequest& request) {
+                                        replica.handle_log_request(sender, request);
+                                      });
+      break;
+    case MessageType::kLogReply:
+      dispatch_to_replica<LogReply>(table, body, [&](Replica& replica, const LogReply& reply) {
+        replica.handle_log_reply(sender, reply, std::move(body));
+      });
+      break;
+    case MessageType::kBlockRequest:
+      if (auto request = parse_protobuf<proto::BlockRequest>(body)) {
+        table.get_block_server().handle_request(sender, std::move(*request));
+      }
+      break;
+    case MessageType::kBlockReply:
+      table.get_context().block_client.handle_reply(sender, std::move(body));
+      break;
+    case MessageType::kWriteReply:
+      relay_write_reply(table, std::move(body));
+      break;
+    case MessageType::kPong:
+      table.get_peer_monitor().handle_pong(sender);
+      break;
+    default:
+      break;
+  }
+}
+
+}  // namespace
+
+void dispatch_message(ReplicaTable& table, NodeId sender, MessageType type, Buffer body) {
+  const Role role = get_role(sender);
+  if (role != Role::kGateway && role != Role::kStorage) {
+    return;
+  }
+  if (type == MessageType::kWriteRequest) {
+    dispatch_write(table, sender, std::move(body));
+  } else if (type == MessageType::kReadRequest) {
+    dispatch_read(table, sender, std::move(body));
+  } else if (type == MessageType::kPing) {
+    table.get_context().transport.send(sender, Lane::kControl, MessageType::kPong, {});
+  } else if (role == Role::kStorage) {
+    dispatch_peer_message(table, sender, type, std::move(body));
+  }
+}
+
+}  // namespace catena

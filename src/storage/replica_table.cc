@@ -1,0 +1,251 @@
+#include "storage/replica_table.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+constexpr VolumeId kServerMetadataVolume = 0;
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kMaintenanceInterval = 5s;
+constexpr Duration kSlowDiskDelay = 20ms;
+constexpr int kMaxReportedStallCount = 4096;
+
+}  // namespace
+
+ReplicaTable::ReplicaTable(EventLoop& loop, Transport& transport, Store& store,
+                           const StorageOptions& options, ConfigLink& config_link)
+    : context_{options.id, options.lease_duration, loop, transport, store, *this},
+      config_link_(config_link),
+      peer_monitor_(transport, options.failure_timeout),
+      block_server_(context_, [this](VolumeId volume) { return find_replica(volume); }),
+      tick_timer_(loop),
+      maintenance_timer_(loop) {}
+
+Status ReplicaTable::load() {
+  for (RecoveredReplica& recovered : context_.store.take_recovered_replicas()) {
+    const VolumeId volume = recovered.volume;
+    if (volume == kServerMetadataVolume && metadata_.ParseFromString(recovered.metadata)) {
+      continue;
+    }
+    auto log = ReplicaLog::load(context_.store, std::move(recovered));
+    if (!log) {
+      return make_error(ErrorCode::kCorruption, "malformed metadata of volume={}", volume);
+    }
+    add_replica(volume, std::move(log));
+    update_inventory(volume);
+  }
+  // Claims the slot before replicas can use up the metadata area.
+  context_.store.set_metadata(kServerMetadataVolume, metadata_.SerializeAsString());
+  run_maintenance();
+  return {};
+}
+
+void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& commands) {
+  if (commands.term() < metadata_.highest_term()) {
+    count_probe("storage.stale_leader_ignored");
+    return;
+  }
+  config_link_.observe_leader(sender, commands.term());
+  is_metadata_dirty_ |= commands.term() > metadata_.highest_term() ||
+                        commands.revision() > metadata_.highest_revision();
+  metadata_.set_highest_term(commands.term());
+  metadata_.set_highest_revision(std::max(metadata_.highest_revision(), commands.revision()));
+  const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
+                             !commands.delete_orders().empty();
+  if (changes_store && std::exchange(is_metadata_dirty_, false)) {
+    context_.store.set_metadata(kServerMetadataVolume, metadata_.SerializeAsString());
+  }
+
+  // An activation may share a message with the seal of the next epoch, which must come after it.
+  for (const proto::Volume& volume : commands.activations()) {
+    get_or_add_replica(volume.spec().id()).handle_activation(volume);
+  }
+  for (const proto::DeleteOrder& order : commands.delete_orders()) {
+    get_or_add_replica(order.volume_id()).handle_delete_order(order);
+    update_inventory(order.volume_id());
+  }
+  for (const proto::Seal& seal : commands.seals()) {
+    get_or_add_replica(seal.volume_id()).handle_seal(seal);
+  }
+  for (const proto::Prepare& prepare : commands.prepares()) {
+    get_or_add_replica(prepare.volume_id()).handle_prepare(prepare);
+    update_inventory(prepare.volume_id());
+  }
+  for (const proto::Grant& grant : commands.grants()) {
+    handle_grant(grant);
+  }
+  for (const VolumeId volume : commands.status_requests()) {
+    report_status(volume);
+  }
+}
+
+void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
+  const TimePoint now = context_.loop.get_time();
+  const Duration disk_delay = disk_probe_time_ ? now - *disk_probe_time_ : 0ns;
+  *heartbeat.mutable_space() = make_space_status();
+  heartbeat.set_disk_delay_ns(disk_delay.count());
+  heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
+  heartbeat.set_received_recovery_bytes(context_.metrics.received_recovery_bytes);
+  heartbeat.set_repaired_block_count(context_.metrics.repaired_block_count);
+  heartbeat.set_replica_count(stored_volumes_.size());
+  heartbeat.set_inventory_digest(inventory_digest_);
+  for (const VolumeId volume : ticking_volumes_) {
+    const Replica& replica = *find_replica(volume);
+    auto stall = replica.find_stall(now);
+    if (!stall || heartbeat.stalled_volumes_size() == kMaxReportedStallCount) {
+      continue;
+    }
+    for (const proto::Member& member : replica.find_log()->get_activation().members()) {
+      if (peer_monitor_.is_unreachable(NodeId{member.server()})) {
+        stall->add_unreachable_servers(member.server());
+      }
+    }
+    *heartbeat.add_stalled_volumes() = std::move(*stall);
+  }
+  measure_disk_delay();
+}
+
+void ReplicaTable::send_registration(proto::Registration registration, bool include_activations) {
+  registration.set_highest_revision(metadata_.highest_revision());
+  registration.set_highest_term(metadata_.highest_term());
+  *registration.mutable_space() = make_space_status();
+  for (const VolumeId volume : stored_volumes_) {
+    const Replica& replica = *find_replica(volume);
+    *registration.add_replicas() = replica.make_status();
+    if (const proto::Volume& activation = replica.find_log()->get_activation();
+        include_activations && activation.epoch() != 0) {
+      *registration.add_activations() = activation;
+    }
+  }
+  context_.store.sync(lifetime_.guard([this, registration = std::move(registration)] {
+    config_link_.send_to_leader(MessageType::kRegistration, registration);
+  }));
+}
+
+Replica* ReplicaTable::find_replica(VolumeId volume) const {
+  const auto entry = replicas_.find(volume);
+  return entry == replicas_.end() ? nullptr : entry->second;
+}
+
+bool ReplicaTable::has_active_replica() const {
+  return std::ranges::any_of(entries_,
+                             [](const auto& entry) { return entry.second.replica->is_active(); });
+}
+
+void ReplicaTable::start_ticks(VolumeId volume) {
+  ticking_volumes_.insert(volume);
+  if (!tick_timer_.is_running()) {
+    tick_timer_.start(kTickInterval, [this] { handle_tick(); });
+  }
+}
+
+proto::ServerReports& ReplicaTable::get_reports() {
+  if (!reports_) {
+    reports_.emplace().set_incarnation(config_link_.get_incarnation());
+    context_.loop.defer(lifetime_.guard([this] { send_reports(); }));
+  }
+  return *reports_;
+}
+
+void ReplicaTable::report_status(VolumeId volume) {
+  *get_reports().add_statuses() = get_or_add_replica(volume).make_status();
+}
+
+Replica& ReplicaTable::get_or_add_replica(VolumeId volume) {
+  if (!replicas_.contains(volume)) {
+    add_replica(volume, std::nullopt);
+  }
+  return *find_replica(volume);
+}
+
+void ReplicaTable::add_replica(VolumeId volume, std::optional<ReplicaLog> log) {
+  auto replica = std::make_unique<Replica>(context_, volume, std::move(log));
+  replicas_.emplace(volume, replica.get());
+  entries_.emplace(volume, Entry{std::move(replica)});
+}
+
+void ReplicaTable::update_inventory(VolumeId volume) {
+  const bool is_changed = find_replica(volume)->find_log() == nullptr
+                              ? stored_volumes_.erase(volume) > 0
+                              : stored_volumes_.insert(volume).second;
+  if (is_changed) {
+    inventory_digest_ ^= hash_volume_id(volume);
+  }
+}
+
+void ReplicaTable::handle_grant(const proto::Grant& grant) {
+  if (NodeId{grant.source()} == context_.self) {
+    block_server_.handle_grant(grant);
+  } else if (NodeId{grant.destination()} == context_.self) {
+    get_or_add_replica(grant.volume_id()).handle_grant(grant);
+  }
+}
+
+void ReplicaTable::send_reports() {
+  context_.store.sync(lifetime_.guard([this, reports = *std::exchange(reports_, std::nullopt)] {
+    config_link_.send_to_leader(MessageType::kServerReports, reports);
+  }));
+}
+
+void ReplicaTable::handle_tick() {
+  const TimePoint now = context_.loop.get_time();
+  std::set<NodeId> stalled_peers;
+  for (const VolumeId volume : std::exchange(ticking_volumes_, {})) {
+    Replica& replica = *find_replica(volume);
+    if (!replica.handle_tick(now)) {
+      continue;
+    }
+    start_ticks(volume);
+    if (replica.is_active() && replica.find_stall(now)) {
+      for (const proto::Member& member : replica.find_log()->get_activation().members()) {
+        stalled_peers.insert(NodeId{member.server()});
+      }
+    }
+  }
+  stalled_peers.erase(context_.self);
+  const bool had_stalls = std::exchange(has_stalls_, !stalled_peers.empty());
+  if (peer_monitor_.update(stalled_peers, now) || (has_stalls_ && !had_stalls)) {
+    config_link_.send_heartbeat();
+  }
+}
+
+void ReplicaTable::run_maintenance() {
+  const TimePoint now = context_.loop.get_time();
+  std::erase_if(entries_, [this, now](const auto& entry) {
+    return entry.second.replica->is_obsolete(now) && !ticking_volumes_.contains(entry.first) &&
+           replicas_.erase(entry.first) > 0;
+  });
+  for (const VolumeId volume : stored_volumes_) {
+    const std::uint64_t used_blocks = context_.store.get_used_blocks(volume);
+    if (std::exchange(entries_.at(volume).reported_used_blocks, used_blocks) != used_blocks) {
+      report_status(volume);
+    }
+  }
+  maintenance_timer_.start(kMaintenanceInterval, [this] { run_maintenance(); });
+}
+
+void ReplicaTable::measure_disk_delay() {
+  if (disk_probe_time_) {
+    return;
+  }
+  disk_probe_time_ = context_.loop.get_time();
+  context_.store.sync(lifetime_.guard([this] {
+    const TimePoint start_time = *std::exchange(disk_probe_time_, std::nullopt);
+    block_server_.set_foreground_slow(context_.loop.get_time() - start_time > kSlowDiskDelay);
+  }));
+}
+
+proto::SpaceStatus ReplicaTable::make_space_status() const {
+  const SpaceUsage usage = context_.store.get_space_usage();
+  proto::SpaceStatus status;
+  status.set_capacity_bytes(usage.capacity_blocks * kBlockSize);
+  status.set_used_bytes(usage.used_blocks * kBlockSize);
+  status.set_reserved_bytes(context_.ledger.get_recovery_reservations() * kBlockSize);
+  return status;
+}
+
+}  // namespace catena

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "chain/block_server.h"
+#include "chain/replica.h"
+#include "storage/config_link.h"
+#include "storage/peer_monitor.h"
+#include "storage/storage_options.h"
+
+namespace catena {
+
+// The replicas on one working store: it passes the config leader's commands to them, and reports
+// their state and their stalls.
+class ReplicaTable final : public ReplicaHost {
+ public:
+  ReplicaTable(EventLoop& loop, Transport& transport, Store& store, const StorageOptions& options,
+               ConfigLink& config_link);
+
+  // Creates the replicas that the store holds. Fails if their metadata is malformed.
+  Status load();
+
+  void handle_commands(NodeId sender, const proto::ServerCommands& commands);
+  void fill_heartbeat(proto::Heartbeat& heartbeat);
+  // Adds the inventory and sends `registration` once that is durable.
+  void send_registration(proto::Registration registration, bool include_activations);
+
+  // Returns null for an unknown volume.
+  [[nodiscard]] Replica* find_replica(VolumeId volume) const;
+  [[nodiscard]] bool has_active_replica() const;
+  [[nodiscard]] ChainContext& get_context() { return context_; }
+  [[nodiscard]] BlockServer& get_block_server() { return block_server_; }
+  [[nodiscard]] PeerMonitor& get_peer_monitor() { return peer_monitor_; }
+
+  void start_ticks(VolumeId volume) override;
+  proto::ServerReports& get_reports() override;
+  void report_status(VolumeId volume) override;
+
+ private:
+  struct Entry {
+    std::unique_ptr<Replica> replica;
+    std::uint64_t reported_used_blocks = 0;
+  };
+
+  Replica& get_or_add_replica(VolumeId volume);
+  void add_replica(VolumeId volume, std::optional<ReplicaLog> log);
+  void update_inventory(VolumeId volume);
+  void handle_grant(const proto::Grant& grant);
+  void send_reports();
+  void handle_tick();
+  void run_maintenance();
+  void measure_disk_delay();
+  [[nodiscard]] proto::SpaceStatus make_space_status() const;
+
+  ChainContext context_;
+  ConfigLink& config_link_;
+  PeerMonitor peer_monitor_;
+  BlockServer block_server_;
+
+  std::map<VolumeId, Entry> entries_;
+  absl::flat_hash_map<VolumeId, Replica*> replicas_;  // The same objects, for the data path.
+  std::set<VolumeId> stored_volumes_;
+  std::uint64_t inventory_digest_ = 0;
+  proto::ServerMetadata metadata_;
+  bool is_metadata_dirty_ = false;
+  std::optional<proto::ServerReports> reports_;
+
+  std::set<VolumeId> ticking_volumes_;
+  bool has_stalls_ = false;
+  Timer tick_timer_;
+  Timer maintenance_timer_;
+  std::optional<TimePoint> disk_probe_time_;  // Set while the probing sync is unfinished.
+  Lifetime lifetime_;
+};
+
+}  // namespace catena

@@ -1,0 +1,139 @@
+#include "storage/storage_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+#include "storage/dispatch.h"
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kStopTimeout = 5s;
+constexpr Duration kStopPollInterval = 20ms;
+
+}  // namespace
+
+StorageServer::StorageServer(EventLoop& loop, Transport& transport, Store* store,
+                             StorageOptions options)
+    : loop_(loop),
+      transport_(transport),
+      store_(store),
+      options_(std::move(options)),
+      config_link_(loop, transport, options_, *this),
+      stop_timer_(loop) {
+  transport_.set_handler(this);
+  if (store_ == nullptr) {
+    return;
+  }
+  store_->set_listener(this);
+  replicas_ = std::make_unique<ReplicaTable>(loop, transport, *store_, options_, config_link_);
+  if (const Status status = replicas_->load(); !status) {
+    handle_store_failure(status.error());
+  }
+}
+
+StorageServer::~StorageServer() { transport_.set_handler(nullptr); }
+
+void StorageServer::request_stop(Callback on_stopped) {
+  if (on_stopped_) {
+    return;
+  }
+  on_stopped_ = std::move(on_stopped);
+  config_link_.send_heartbeat();
+  stop_when_idle(loop_.get_time() + kStopTimeout);
+}
+
+proto::Heartbeat StorageServer::get_status() {
+  proto::Heartbeat heartbeat;
+  fill_heartbeat(heartbeat);
+  return heartbeat;
+}
+
+ChainMetrics StorageServer::get_metrics() const {
+  return replicas_ ? replicas_->get_context().metrics : ChainMetrics{};
+}
+
+void StorageServer::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buffer body) {
+  if (get_role(sender) == Role::kConfig) {
+    handle_config_message(sender, type, body);
+  } else if (replicas_) {
+    dispatch_message(*replicas_, sender, type, std::move(body));
+  }
+}
+
+void StorageServer::handle_connection_closed(NodeId peer, Lane lane) {
+  config_link_.handle_connection_closed(peer, lane);
+}
+
+void StorageServer::handle_store_failure(const Error& error) {
+  count_probe("storage.store_failed");
+  spdlog::error("the store has failed, and serves nothing until a restart: {}", error.message);
+  replicas_.reset();
+  config_link_.send_heartbeat();
+}
+
+void StorageServer::handle_map_damage(VolumeId volume) {
+  spdlog::error("the block map of volume={} is damaged; the replica becomes partial", volume);
+  if (Replica* replica = replicas_ ? replicas_->find_replica(volume) : nullptr) {
+    replica->handle_map_damage();
+  }
+}
+
+void StorageServer::fill_heartbeat(proto::Heartbeat& heartbeat) {
+  heartbeat.set_is_stopping(static_cast<bool>(on_stopped_));
+  heartbeat.set_is_disk_failed(!replicas_);
+  if (replicas_) {
+    replicas_->fill_heartbeat(heartbeat);
+  }
+}
+
+void StorageServer::handle_config_message(NodeId sender, MessageType type, const Buffer& body) {
+  if (type == MessageType::kHeartbeatReply) {
+    if (const auto reply = parse_protobuf<proto::HeartbeatReply>(body)) {
+      config_link_.handle_heartbeat_reply(sender, *reply);
+    }
+  } else if (type == MessageType::kRegistrationReply) {
+    if (const auto reply = parse_protobuf<proto::RegistrationReply>(body)) {
+      config_link_.handle_registration_reply(*reply);
+    }
+  } else if (type == MessageType::kServerCommands) {
+    const auto commands = parse_protobuf<proto::ServerCommands>(body);
+    if (!commands || commands->incarnation() != config_link_.get_incarnation()) {
+      return;
+    }
+    // A leader that rebuilds a lost config store has a term below the one on this disk.
+    if (commands->request_activations()) {
+      send_registration(true);
+    }
+    if (replicas_) {
+      replicas_->handle_commands(sender, *commands);
+    }
+  }
+}
+
+void StorageServer::send_registration(bool include_activations) {
+  proto::Registration registration;
+  registration.set_incarnation(config_link_.get_incarnation());
+  registration.set_disk_id(store_ == nullptr ? 0 : store_->get_disk_id());
+  registration.set_address(options_.address);
+  registration.set_rack(options_.rack);
+  if (replicas_) {
+    replicas_->send_registration(std::move(registration), include_activations);
+  } else {
+    config_link_.send_to_leader(MessageType::kRegistration, registration);
+  }
+}
+
+void StorageServer::stop_when_idle(TimePoint deadline) {
+  stop_timer_.start(kStopPollInterval, [this, deadline] {
+    if (may_stop_ || !replicas_ || !replicas_->has_active_replica() || !config_link_.has_leader() ||
+        loop_.get_time() >= deadline) {
+      on_stopped_();
+    } else {
+      stop_when_idle(deadline);
+    }
+  });
+}
+
+}  // namespace catena

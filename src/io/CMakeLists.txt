@@ -1,1 +1,2 @@
-catena_add_component(io DEPENDS catena_base OpenSSL::SSL PkgConfig::uring Threads::Threads)
+catena_add_component(io DEPENDS catena_base absl::node_hash_map OpenSSL::SSL PkgConfig::uring
+                     Threads::Threads)

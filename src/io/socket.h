@@ -50,8 +50,8 @@ class SocketAddress {
 Result<FileDescriptor> connect_socket(const SocketAddress& destination,
                                       const std::optional<SocketAddress>& source = std::nullopt);
 
-// Makes a TCP connection fail when its peer has acknowledged nothing for `timeout` (at least 2 s),
-// also while it is idle. Has no effect on a Unix socket.
+// Makes a TCP connection fail when its peer has acknowledged nothing for `timeout`. An idle
+// connection is probed every 20 s. Has no effect on a Unix socket.
 void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout);
 
 // Accepts connections. They are non-blocking and, for TCP, have TCP_NODELAY.

@@ -26,7 +26,7 @@ class TimerQueue {
 
  private:
   struct Slot {
-    TimerId id = 0;  // The slot's use count in the high half and its index in the low half.
+    TimerId id = 0;  // The slot's use count in the high half and its index + 1 in the low half.
     TimePoint deadline;
     Callback callback;
   };

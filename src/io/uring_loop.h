@@ -11,17 +11,15 @@
 #include "base/error.h"
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
+#include "io/ring.h"
 #include "io/timer_queue.h"
-
-struct io_uring;
-struct io_uring_sqe;
 
 namespace catena {
 
 using OperationId = std::uint64_t;  // 0 is never a valid id.
 
-// The production EventLoop, on io_uring. One iteration handles completions, timers, deferred
-// callbacks and socket output in this order, then submits and waits in one system call.
+// The production EventLoop, on io_uring. One iteration handles completions, socket input, timers,
+// deferred callbacks and socket output in this order, then submits and waits in one system call.
 //
 // A loop may be created on one thread and then used on another, but it belongs to the first thread
 // that runs it. Only `post` and `stop` are thread-safe. It must outlive everything that uses it.
@@ -42,7 +40,7 @@ class UringLoop final : public EventLoop {
   void stop();
   // Runs `callback` on the loop's thread. Thread-safe, so `callback` must not share a Buffer.
   void post(Callback callback);
-  // Runs `callback` on the loop's thread for each delivery of `signal_number` to the process.
+  // Runs `callback` on the loop's thread after a delivery of `signal_number` to any thread.
   void handle_signal(int signal_number, Callback callback);
 
   [[nodiscard]] TimePoint get_time() const override;
@@ -53,10 +51,12 @@ class UringLoop final : public EventLoop {
 
   // The remaining functions serve the sockets and disks of this component.
 
+  // Runs `callback` after the next completions and before the timers.
+  void defer_input(Callback callback) { deferred_input_.push_back(std::move(callback)); }
   // Runs `callback` once no deferred callback is left.
   void defer_output(Callback callback) { deferred_output_.push_back(std::move(callback)); }
   // Queues a copy of `request`. `completion` must own the memory that the kernel accesses.
-  OperationId start_operation(const io_uring_sqe& request, Completion completion);
+  void start_operation(const io_uring_sqe& request, Completion completion);
   // Calls `completion` with the ready poll events whenever `descriptor` signals one of `events`
   // (edge-triggered), until stop_watch.
   OperationId watch_descriptor(int descriptor, unsigned events, Completion completion);
@@ -66,24 +66,23 @@ class UringLoop final : public EventLoop {
  private:
   struct Operation;
 
-  UringLoop();
+  explicit UringLoop(std::unique_ptr<Ring> ring);
 
   Operation& allocate_operation(Completion completion);
-  void queue_request(const io_uring_sqe& request, OperationId id);
   void queue_watch(const Operation& operation);
-  void enable_ring();
-  void submit_and_wait();
-  void dispatch_completions();
-  void dispatch_completion(OperationId id, int result, bool has_more);
+  void wait_for_events();
+  void dispatch_completion(const Ring::Event& event);
   void run_deferred_callbacks();
+  static void run_callbacks(std::vector<Callback>& callbacks);
   void run_posted_callbacks();
-  void wake();
+  void destroy_callbacks();
 
-  std::unique_ptr<io_uring> ring_;
-  bool is_ring_enabled_ = false;
+  std::unique_ptr<Ring> ring_;
   std::vector<std::unique_ptr<Operation>> operations_;
   std::vector<Operation*> free_operations_;
+  std::size_t pending_operation_count_ = 0;  // Without the watches.
   TimerQueue timers_;
+  std::vector<Callback> deferred_input_;
   std::vector<Callback> deferred_;
   std::vector<Callback> deferred_output_;
   std::vector<Callback> running_;

@@ -1,0 +1,295 @@
+#include "io/stream.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/block.h"
+
+namespace catena {
+namespace {
+
+// The most that one connection reads per iteration, which keeps the loop fair.
+constexpr std::size_t kReceiveSize = 256 * kKiB;
+// Less than this is copied out of the receive buffer, so that a slice never pins more than a few
+// times the bytes that arrived with it. An awaited range of this size is received in place.
+constexpr std::size_t kLargeInputSize = 64 * kKiB;
+constexpr std::size_t kReadAheadSize = 256;
+// Below this size, a copy is cheaper than another segment.
+constexpr std::size_t kMaxCopiedOutputSize = 256;
+constexpr std::size_t kMaxSendSegmentCount = 512;
+
+// All streams of a thread share one buffer, so an idle connection holds none.
+const Buffer& get_receive_buffer() {
+  thread_local Buffer buffer;
+  if (!buffer.is_unique()) {
+    buffer = Buffer::allocate(kReceiveSize);
+  }
+  return buffer;
+}
+
+}  // namespace
+
+Stream::Stream(UringLoop& loop, FileDescriptor socket, StreamHandler& handler)
+    : Stream(loop, DetachedStream{.socket = std::move(socket)}, handler) {}
+
+Stream::Stream(UringLoop& loop, DetachedStream connection, StreamHandler& handler)
+    : loop_(loop),
+      connection_(std::move(connection)),
+      handler_(handler),
+      read_watch_(loop.watch_descriptor(connection_.socket.get(), POLLIN | POLLRDHUP,
+                                        [this](int events) { handle_poll_events(events); })) {
+  if (!connection_.input.empty()) {
+    has_unreported_input_ = true;
+    schedule_receive();
+  }
+  if (get_queued_bytes() > 0) {
+    schedule_flush();
+  }
+}
+
+Stream::~Stream() { stop_events(); }
+
+std::optional<Buffer> Stream::read(std::size_t length) {
+  if (connection_.input.size() < length) {
+    if (length != std::exchange(awaited_length_, length)) {
+      large_buffer_ = {};
+    }
+    return std::nullopt;
+  }
+  awaited_length_ = 0;
+  large_buffer_ = {};
+  return connection_.input.take(length);
+}
+
+std::size_t Stream::discard_input(std::size_t length) {
+  length = std::min(length, connection_.input.size());
+  awaited_length_ = 0;
+  large_buffer_ = {};
+  connection_.input.discard(length);
+  return length;
+}
+
+void Stream::resume_reading() {
+  if (is_paused_ && !is_closing_) {
+    is_paused_ = false;
+    has_unreported_input_ = !connection_.input.empty();
+    schedule_receive();
+  }
+}
+
+void Stream::write(const Buffer& buffer) {
+  if (buffer.size() <= kMaxCopiedOutputSize) {
+    write_copy(buffer.get_bytes());
+  } else if (*is_open_) {
+    get_write_queue().append(buffer);
+    schedule_flush();
+  }
+}
+
+void Stream::write_copy(ByteSpan bytes) {
+  if (*is_open_ && !bytes.empty()) {
+    get_write_queue().append_copy(bytes);
+    schedule_flush();
+  }
+}
+
+void Stream::close_after_flush() {
+  is_closing_ = true;
+  is_paused_ = true;
+  schedule_flush();
+}
+
+void Stream::start_tls(SslPointer ssl) {
+  connection_.tls = std::make_unique<TlsSession>(std::move(ssl));
+  const Buffer records = *read(connection_.input.size());
+  if (Status status =
+          connection_.tls->decrypt(records.get_bytes(), connection_.input, connection_.output);
+      !status) {
+    input_end_ = std::move(status.error());
+    schedule_receive();
+  }
+  schedule_flush();
+}
+
+SSL* Stream::get_ssl() const { return connection_.tls ? connection_.tls->get_ssl() : nullptr; }
+
+DetachedStream Stream::detach() {
+  stop_events();
+  connection_.input.unshare();
+  connection_.output.unshare();
+  connection_.plaintext_output.unshare();
+  return std::move(connection_);
+}
+
+void Stream::handle_poll_events(int events) {
+  is_readable_ = true;
+  has_peer_closed_ = has_peer_closed_ || (events & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
+  // One iteration may hold several events of one socket; they share a read.
+  schedule_receive();
+}
+
+void Stream::schedule_receive() {
+  if (!std::exchange(is_receive_scheduled_, true)) {
+    loop_.defer_input([this, is_open = is_open_] {
+      if (*is_open) {
+        is_receive_scheduled_ = false;
+        receive();
+      }
+    });
+  }
+}
+
+void Stream::receive() {
+  if (is_paused_) {
+    return;
+  }
+  const bool has_new_input = is_readable_ && !input_end_ && read_socket();
+  if (std::exchange(has_unreported_input_, false) || has_new_input) {
+    const std::shared_ptr<bool> is_open = is_open_;
+    handler_.handle_input();
+    if (!*is_open || is_paused_) {
+      return;
+    }
+  }
+  if (input_end_ && !has_unreported_input_) {
+    std::ignore = send_output();  // It may hold a TLS alert or a last reply.
+    close(Error(*input_end_));
+  } else if (is_readable_) {
+    schedule_receive();
+  }
+}
+
+bool Stream::read_socket() {
+  ByteQueue& input = connection_.input;
+  if (!connection_.tls && awaited_length_ >= kLargeInputSize && awaited_length_ > input.size()) {
+    return read_into_large_buffer();
+  }
+  const Buffer& buffer = get_receive_buffer();
+  const std::size_t length = receive_bytes(buffer.get_bytes());
+  if (length == 0) {
+    return false;
+  }
+  const ByteSpan received = buffer.get_bytes().first(length);
+  if (!connection_.tls) {
+    input.append(length < kLargeInputSize ? Buffer::copy_from(received) : buffer.slice(0, length));
+    return true;
+  }
+  const std::size_t previous_size = input.size();
+  if (Status status = connection_.tls->decrypt(received, input, connection_.output); !status) {
+    input_end_ = std::move(status.error());
+  }
+  if (get_queued_bytes() > 0) {
+    schedule_flush();
+  }
+  return input.size() > previous_size;
+}
+
+// Keeps the whole input as one segment at the start of large_buffer_.
+bool Stream::read_into_large_buffer() {
+  ByteQueue& input = connection_.input;
+  const std::size_t previous_size = input.size();
+  if (large_buffer_.empty()) {
+    // The spare room lets the same system call fetch the headers that follow.
+    large_buffer_ = Buffer::allocate(awaited_length_ + kReadAheadSize);
+    input.take_into(large_buffer_.get_bytes().first(previous_size));
+  } else {
+    input.discard(previous_size);
+  }
+  const std::size_t length = receive_bytes(large_buffer_.get_bytes().subspan(previous_size));
+  input.append(large_buffer_.slice(0, previous_size + length));
+  return length > 0;
+}
+
+std::size_t Stream::receive_bytes(std::span<std::byte> destination) {
+  const ssize_t length =
+      ::recv(connection_.socket.get(), destination.data(), destination.size(), MSG_DONTWAIT);
+  if (length > 0) {
+    // A short read empties the socket, but the end of input may have arrived with the data.
+    is_readable_ = std::cmp_equal(length, destination.size()) || has_peer_closed_;
+    return length;
+  }
+  is_readable_ = false;
+  if (length == 0) {
+    input_end_ = Error{ErrorCode::kUnavailable, "connection closed by the peer"};
+  } else if (errno != EAGAIN) {
+    input_end_ = make_system_error("connection failed").error();
+  }
+  return 0;
+}
+
+ByteQueue& Stream::get_write_queue() {
+  return connection_.tls ? connection_.plaintext_output : connection_.output;
+}
+
+void Stream::schedule_flush() {
+  if (write_watch_ == 0 && !std::exchange(is_flush_scheduled_, true)) {
+    loop_.defer_output([this, is_open = is_open_] {
+      if (*is_open) {
+        is_flush_scheduled_ = false;
+        flush();
+      }
+    });
+  }
+}
+
+void Stream::flush() {
+  const std::size_t previous_size = get_queued_bytes();
+  if (const Status status = send_output(); !status) {
+    close(status.error());
+    return;
+  }
+  if (!connection_.output.empty()) {
+    if (write_watch_ == 0) {
+      write_watch_ = loop_.watch_descriptor(connection_.socket.get(), POLLOUT,
+                                            [this](int /*events*/) { flush(); });
+    }
+  } else if (is_closing_) {
+    close({ErrorCode::kUnavailable, "connection closed locally"});
+    return;
+  } else {
+    loop_.stop_watch(std::exchange(write_watch_, 0));
+  }
+  if (get_queued_bytes() < previous_size) {
+    handler_.handle_output_sent();
+  }
+}
+
+// Sends until the output is empty or the socket is full.
+Status Stream::send_output() {
+  ByteQueue& output = connection_.output;
+  if (connection_.tls && !input_end_) {
+    CATENA_RETURN_IF_ERROR(connection_.tls->encrypt(connection_.plaintext_output, output));
+  }
+  while (!output.empty()) {
+    std::array<iovec, kMaxSendSegmentCount> storage;  // NOLINT(*-member-init): filled below.
+    const std::span<iovec> vectors = output.describe_segments(storage);
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t length =
+        ::sendmsg(connection_.socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (length < 0) {
+      return errno == EAGAIN ? Status() : make_system_error("connection failed");
+    }
+    output.discard(length);
+  }
+  return {};
+}
+
+void Stream::stop_events() {
+  *is_open_ = false;
+  loop_.stop_watch(std::exchange(read_watch_, 0));
+  loop_.stop_watch(std::exchange(write_watch_, 0));
+}
+
+void Stream::close(const Error& reason) {
+  stop_events();
+  // The peer learns of the close even if the handler keeps this object.
+  ::shutdown(connection_.socket.get(), SHUT_RDWR);
+  connection_.output = {};
+  connection_.plaintext_output = {};
+  handler_.handle_close(reason);
+}
+
+}  // namespace catena

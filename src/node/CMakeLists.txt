@@ -1,0 +1,1 @@
+catena_add_component(node DEPENDS catena_io catena_settings)

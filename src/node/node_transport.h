@@ -1,0 +1,19 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/socket_transport.h"
+#include "settings/node_config.h"
+
+namespace catena {
+
+// Creates the transport of the node that `config` describes, with the addresses of the config
+// replicas set. `shard` identifies the thread of a gateway.
+Result<std::unique_ptr<SocketTransport>> create_node_transport(UringLoop& loop,
+                                                               const NodeConfig& config,
+                                                               std::uint32_t shard = 0);
+
+std::vector<NodeId> get_config_nodes(const NodeConfig& config);
+
+}  // namespace catena

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/error.h"
+#include "bench/report.h"
+#include "bench/workload.h"
+
+namespace catena::bench {
+
+class Worker;
+
+struct LoadGeneratorOptions {
+  std::vector<VolumeTarget> volumes;  // Each takes one connection and so one file descriptor.
+  // Only this many bytes at the start of each volume are used. 0 means the whole volume.
+  std::uint64_t working_set_size = 0;
+  std::uint32_t thread_count = 4;
+  // A step fails when requests are outstanding and none completes for this long. Under load, this
+  // applies only after `stop_load`.
+  Duration timeout = 60s;
+};
+
+// Drives NBD volumes from its own threads and checks every read against the writes that it may
+// return under per-sector linearizability. It must be the only writer of the volumes, which may
+// hold zeros or data of earlier runs. Like QEMU, it reconnects and resends unanswered requests.
+//
+// Call the functions from one thread. All block, but the load runs between start_load and
+// stop_load, which may be repeated with different workloads.
+class LoadGenerator {
+ public:
+  // Opens every volume.
+  static Result<std::unique_ptr<LoadGenerator>> connect(const LoadGeneratorOptions& options);
+  ~LoadGenerator();
+
+  // Writes the whole working set once.
+  Failures prefill();
+  // Returns Report::start_time.
+  Result<TimePoint> start_load(const Workload& workload);
+  // Stops the arrivals and waits for the outstanding requests.
+  Report stop_load();
+  // Reads and checks every block that was written or trimmed.
+  Failures read_back();
+
+  // Assigns each volume's group for the requests that complete from now on.
+  void set_groups(const std::vector<std::uint32_t>& groups);
+  // Returns for each volume the number of distinct blocks whose write or trim was acknowledged
+  // since the previous call. The first call starts the counting and returns zeros.
+  std::vector<std::uint64_t> take_written_block_counts();
+
+ private:
+  using Step = std::function<void(Worker& worker, std::function<void()> finish)>;
+
+  explicit LoadGenerator(const LoadGeneratorOptions& options);
+
+  // Runs `step` on every worker's thread and waits until each has called `finish`.
+  void run_step(const Step& step);
+  Report collect_reports();
+
+  std::size_t volume_count_;
+  std::vector<std::unique_ptr<Worker>> workers_;  // Volume i belongs to worker i % size.
+};
+
+}  // namespace catena::bench

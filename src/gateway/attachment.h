@@ -58,6 +58,8 @@ class Attachment {
   virtual void write(std::uint64_t offset, Buffer data, Completion completion) = 0;
   // Deallocates the whole blocks of the range. All of it then reads as zero.
   virtual void zero(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
+  // Like a write of `length` zero bytes: the blocks are allocated.
+  virtual void write_zeroes(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
   virtual void query_allocation(std::uint64_t offset, std::uint64_t length,
                                 Completion completion) = 0;
 

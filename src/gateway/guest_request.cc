@@ -30,9 +30,10 @@ Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes)
   const std::uint64_t length = range.end - range.begin;
   request->remaining_range.begin = range.end;
   Fragment fragment{request, request->fragment_count++, request->kind, range};
-  if (request->kind == RequestKind::kWrite) {
+  if (!request->remaining_data.empty()) {
     fragment.payload = BlockData::compute_checksums(request->remaining_data.take_prefix(length));
-  } else if (request->kind == RequestKind::kZero && length < kBlockSize) {
+  } else if (request->kind == RequestKind::kWrite ||
+             (request->kind == RequestKind::kZero && length < kBlockSize)) {
     fragment.kind = RequestKind::kWrite;
     fragment.payload = BlockData::compute_checksums(zeroes.slice(0, length));
   } else if (request->kind == RequestKind::kRead) {

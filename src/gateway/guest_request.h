@@ -17,7 +17,7 @@ struct GuestRequest {
   VolumeAttachment* attachment = nullptr;  // Null once the request is abandoned.
   RequestKind kind = RequestKind::kRead;
   Interval remaining_range;  // The bytes that are in no fragment yet.
-  Buffer remaining_data;     // Only for kWrite.
+  Buffer remaining_data;     // Only for kWrite; empty if it writes zeroes.
   std::uint32_t fragment_count = 0;
   std::uint32_t finished_fragment_count = 0;
   IoResult result;

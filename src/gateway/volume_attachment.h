@@ -20,6 +20,7 @@ class VolumeAttachment final : public Attachment {
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void write(std::uint64_t offset, Buffer data, Completion completion) override;
   void zero(std::uint64_t offset, std::uint64_t length, Completion completion) override;
+  void write_zeroes(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void query_allocation(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void close(Callback callback) override;
 

@@ -165,6 +165,7 @@ enum class ErrorNumber : std::uint32_t {
   kIo = 5,
   kInvalid = 22,
   kNoSpace = 28,
+  kNotSupported = 95,
 };
 
 inline constexpr std::uint16_t kChunkDone = 1U << 0U;  // Bit of ChunkHeader::flags.

@@ -1,0 +1,130 @@
+#include "gateway_process/run_gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/assign_or_return.h"
+#include "base/checksum.h"
+#include "gateway_process/shard.h"
+#include "io/socket.h"
+#include "settings/data_directory.h"
+
+namespace catena {
+namespace {
+
+// Frees the connections of a client host that lost power. A paused client still acknowledges.
+constexpr Duration kDeadClientTimeout = 120s;
+
+struct Endpoint {
+  SocketAddress address;
+  bool requires_tls = false;
+};
+
+Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
+  std::vector<Endpoint> endpoints;
+  if (!settings.nbd_socket.empty()) {
+    CATENA_ASSIGN_OR_RETURN(const auto address,
+                            SocketAddress::from_unix_path(settings.nbd_socket.string()));
+    endpoints.push_back({address});
+  }
+  if (!settings.nbd_address.empty()) {
+    CATENA_ASSIGN_OR_RETURN(const auto address, SocketAddress::parse_tcp(settings.nbd_address));
+    if (!address.is_local()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "gateway.nbd_address={} has no authentication and must be a loopback "
+                        "address; use gateway.nbd_tls_address for remote clients",
+                        settings.nbd_address);
+    }
+    endpoints.push_back({address});
+  }
+  if (!settings.nbd_tls_address.empty()) {
+    CATENA_ASSIGN_OR_RETURN(const auto address, SocketAddress::parse_tcp(settings.nbd_tls_address));
+    endpoints.push_back({address, true});
+  }
+  if (endpoints.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "none of gateway.nbd_socket, gateway.nbd_address and gateway.nbd_tls_address "
+                      "is set");
+  }
+  return endpoints;
+}
+
+// The first shard runs on the calling thread, accepts every connection and receives the signals.
+class GatewayProcess {
+ public:
+  Status create_shards(const NodeConfig& config) {
+    for (std::uint32_t index = 0; index < config.gateway.thread_count; ++index) {
+      CATENA_ASSIGN_OR_RETURN(
+          shards_.emplace_back(),
+          Shard::create(config, index, [this](const std::string& name) -> nbd::Server& {
+            return *shards_[compute_crc32c(to_bytes(name)) % shards_.size()]->server;
+          }));
+    }
+    return {};
+  }
+
+  Status add_listener(const Endpoint& endpoint) {
+    CATENA_ASSIGN_OR_RETURN(
+        listeners_.emplace_back(),
+        Listener::create(*shards_.front()->loop, endpoint.address,
+                         [this, requires_tls = endpoint.requires_tls](FileDescriptor socket) {
+                           assign_connection(std::move(socket), requires_tls);
+                         }));
+    spdlog::info("serving NBD on {}{}", listeners_.back()->get_address().to_string(),
+                 endpoint.requires_tls ? " with TLS" : "");
+    return {};
+  }
+
+  void run() {
+    UringLoop& main_loop = *shards_.front()->loop;
+    for (const int signal_number : {SIGTERM, SIGINT}) {
+      main_loop.handle_signal(signal_number, [this] {
+        for (const auto& shard : shards_) {
+          shard->loop->stop();
+        }
+      });
+    }
+    std::latch stopped(std::ssize(shards_));
+    std::vector<std::jthread> threads;
+    for (const auto& shard : std::span(shards_).subspan(1)) {
+      threads.emplace_back([&shard, &stopped] { shard->run(stopped); });
+    }
+    shards_.front()->run(stopped);
+  }
+
+ private:
+  // Negotiations, and their TLS handshakes, are spread over all shards.
+  void assign_connection(FileDescriptor socket, bool requires_tls) {
+    if (requires_tls) {
+      set_dead_peer_timeout(socket, kDeadClientTimeout);
+    }
+    Shard& shard = *shards_[accepted_count_++ % shards_.size()];
+    shard.loop->post([&shard, socket = std::move(socket), requires_tls]() mutable {
+      shard.server->add_connection(std::move(socket), requires_tls);
+    });
+  }
+
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+  std::size_t accepted_count_ = 0;
+};
+
+}  // namespace
+
+Status run_gateway(const NodeConfig& config) {
+  CATENA_ASSIGN_OR_RETURN(const auto endpoints, get_endpoints(config.gateway));
+  CATENA_ASSIGN_OR_RETURN(const auto lock,
+                          DataDirectoryLock::acquire(config.data_directory, config.cluster_id,
+                                                     format_node_id(config.id)));
+  GatewayProcess process;
+  CATENA_RETURN_IF_ERROR(process.create_shards(config));
+  for (const Endpoint& endpoint : endpoints) {
+    CATENA_RETURN_IF_ERROR(process.add_listener(endpoint));
+  }
+  process.run();
+  return {};
+}
+
+}  // namespace catena

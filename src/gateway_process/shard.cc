@@ -1,0 +1,38 @@
+#include "gateway_process/shard.h"
+
+#include "base/assign_or_return.h"
+#include "node/node_transport.h"
+
+namespace catena {
+
+Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint32_t index,
+                                             nbd::Server::ServerSelector select_server) {
+  auto shard = std::make_unique<Shard>();
+  CATENA_ASSIGN_OR_RETURN(shard->loop, UringLoop::create());
+  CATENA_ASSIGN_OR_RETURN(shard->transport, create_node_transport(*shard->loop, config, index));
+  shard->gateway = std::make_unique<Gateway>(
+      *shard->loop, *shard->transport,
+      GatewayOptions{.node = make_node_id(Role::kGateway, get_number(config.id), index),
+                     .config_replicas = get_config_nodes(config),
+                     .credentials_callback = [self = shard.get()](const auto& credentials) {
+                       self->server->set_credentials(credentials);
+                     }});
+  shard->server =
+      std::make_unique<nbd::Server>(*shard->loop, *shard->gateway, std::move(select_server));
+  if (!config.gateway.nbd_tls_address.empty()) {
+    const CredentialFiles& files = config.credentials;
+    CATENA_RETURN_IF_ERROR(shard->server->initialize_tls(
+        {files.ca_file, files.certificate_file, files.private_key_file}));
+  }
+  return shard;
+}
+
+void Shard::run(std::latch& stopped) {
+  loop->run();
+  stopped.arrive_and_wait();
+  server.reset();
+  gateway.reset();
+  transport.reset();
+}
+
+}  // namespace catena

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <latch>
+#include <memory>
+
+#include "gateway/gateway.h"
+#include "io/socket_transport.h"
+#include "io/uring_loop.h"
+#include "nbd/server.h"
+#include "settings/node_config.h"
+
+namespace catena {
+
+// What one thread of a gateway owns. Shards share nothing; each volume belongs to one of them.
+struct Shard {
+  static Result<std::unique_ptr<Shard>> create(const NodeConfig& config, std::uint32_t index,
+                                               nbd::Server::ServerSelector select_server);
+
+  // Runs the loop until it is stopped. Once every shard has arrived at `stopped`, so that none
+  // refers to another, closes the connections on the thread that owns them.
+  void run(std::latch& stopped);
+
+  std::unique_ptr<UringLoop> loop;
+  std::unique_ptr<SocketTransport> transport;
+  std::unique_ptr<Gateway> gateway;
+  std::unique_ptr<nbd::Server> server;
+};
+
+}  // namespace catena

@@ -1,0 +1,1 @@
+catena_add_component(nbd DEPENDS catena_gateway OpenSSL::SSL)

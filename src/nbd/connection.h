@@ -1,0 +1,86 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "gateway/attachment.h"
+#include "io/stream.h"
+#include "nbd/negotiation.h"
+#include "nbd/reply_writer.h"
+#include "nbd/statistics.h"
+
+namespace catena::nbd {
+
+// One connection in the transmission phase. It stops reading its socket while too many requests or
+// reply bytes are outstanding.
+class Connection final : private StreamHandler {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // Called when a connection of the volume has released its attachment.
+    virtual void start_waiting_connections(VolumeId volume) = 0;
+    // Destroys the connection.
+    virtual void remove_connection(Connection* connection) = 0;
+  };
+
+  // Reads no request before start. `volume` is what the client has been told.
+  Connection(UringLoop& loop, DetachedStream stream, ClientState state, proto::VolumeSpec volume,
+             ServerStatistics& statistics, Handler& handler);
+
+  // Disconnects if `attachment` is null.
+  void start(std::unique_ptr<Attachment> attachment);
+
+  [[nodiscard]] bool has_started() const { return has_started_; }
+  // Returns whether the client has left, although not all that it sent may have been executed.
+  [[nodiscard]] bool is_disconnecting() const;
+  [[nodiscard]] VolumeId get_volume_id() const { return volume_.id(); }
+  [[nodiscard]] const ClientState& get_state() const { return state_; }
+
+ private:
+  void handle_input() override;
+  void handle_output_sent() override;
+  void handle_close(const Error& reason) override;
+  void handle_spec_changed();
+
+  [[nodiscard]] bool has_capacity() const;
+  void resume_if_possible();
+  // Returns false if it needs more input.
+  bool read_request();
+  bool read_write_payload(const Request& request);
+  [[nodiscard]] bool validate_request(const Request& request);
+  void execute_request(const Request& request, Buffer payload);
+  void execute_write_zeroes(const Request& request);
+  Attachment::Completion make_completion(const Request& request);
+  void finish_request(const Request& request, TimePoint start_time, const IoResult& result);
+  void send_error(const Request& request, ErrorNumber error, std::string_view message);
+
+  // Ends the session's use by this connection, once its requests are answered.
+  void disconnect_cleanly();
+  // Answers the requests in progress and closes the socket, keeping the session.
+  void disconnect_for_reconnect();
+  void close_stream();
+
+  UringLoop& loop_;
+  ServerStatistics& statistics_;
+  Handler& handler_;
+  ClientState state_;
+  proto::VolumeSpec volume_;
+  Stream stream_;
+  ReplyWriter writer_;
+  std::unique_ptr<Attachment> attachment_;
+
+  enum class Phase : std::uint8_t { kServing, kDraining, kClosingAttachment, kClosingStream };
+  Phase phase_ = Phase::kServing;
+  bool has_started_ = false;
+  bool is_paused_ = true;
+  bool is_stream_closed_ = false;
+  bool has_logged_fencing_ = false;
+
+  std::optional<Request> pending_write_;  // Its payload has not arrived yet.
+  std::size_t discarded_byte_count_ = 0;  // Of the payload of an oversized pending_write_.
+  std::size_t request_count_ = 0;
+  std::size_t payload_bytes_ = 0;
+};
+
+}  // namespace catena::nbd

@@ -1,0 +1,351 @@
+#include "nbd/negotiation.h"
+
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena::nbd {
+namespace {
+
+constexpr Duration kNegotiationTimeout = 30s;
+constexpr std::size_t kMaxOptionSize = 64 * kKiB;
+constexpr std::size_t kMaxQueuedOutputBytes = 64 * kKiB;
+constexpr std::size_t kMaxQuotedNameSize = 128;
+
+template <typename Value>
+std::optional<Value> take_integer(Buffer& data) {
+  return data.take_value<BigEndian<Value>>().transform(&BigEndian<Value>::get);
+}
+
+// Removes a string with a 32-bit length prefix.
+std::optional<std::string> take_string(Buffer& data) {
+  const auto length = take_integer<std::uint32_t>(data);
+  if (!length || *length > data.size() || *length > kMaxStringSize) {
+    return std::nullopt;
+  }
+  return std::string(to_string_view(data.take_prefix(*length).get_bytes()));
+}
+
+// Returns whether the queries of a meta context option include kAllocationContext, or nullopt if
+// they are malformed.
+std::optional<bool> match_allocation_context(Option option, Buffer queries) {
+  const bool is_listing = option == Option::kListMetaContext;
+  const auto query_count = take_integer<std::uint32_t>(queries);
+  if (!query_count) {
+    return std::nullopt;
+  }
+  bool is_match = is_listing && *query_count == 0;
+  for (std::uint32_t index = 0; index < *query_count; ++index) {
+    const auto query = take_string(queries);
+    if (!query) {
+      return std::nullopt;
+    }
+    is_match = is_match || *query == kAllocationContext || (is_listing && *query == "base:");
+  }
+  return queries.empty() ? std::optional(is_match) : std::nullopt;
+}
+
+bool is_valid_export_name(const std::string& name) {
+  return !name.empty() &&
+         std::ranges::all_of(name, [](char byte) { return byte >= ' ' && byte <= '~'; });
+}
+
+}  // namespace
+
+Negotiation::Negotiation(const Context& context, FileDescriptor socket, bool requires_tls)
+    : context_(context),
+      stream_(context.loop, std::move(socket), *this),
+      state_{.requires_tls = requires_tls},
+      timeout_timer_(context.loop),
+      transfer_timer_(context.loop) {
+  start_timeout();
+  stream_.write_copy(
+      get_object_bytes(Greeting{.flags = kHandshakeFixedNewstyle | kHandshakeNoZeroes}));
+}
+
+Negotiation::Negotiation(const Context& context, DetachedStream stream, ClientState state,
+                         ExportRequest request)
+    : context_(context),
+      stream_(context.loop, std::move(stream), *this),
+      state_(std::move(state)),
+      has_client_flags_(true),
+      timeout_timer_(context.loop),
+      transfer_timer_(context.loop) {
+  start_timeout();
+  look_up_export(std::move(request));
+}
+
+void Negotiation::start_timeout() {
+  timeout_timer_.start(kNegotiationTimeout, [this] { context_.handler.remove_negotiation(this); });
+}
+
+void Negotiation::handle_input() {
+  while (!is_waiting_ && stream_.get_queued_bytes() < kMaxQueuedOutputBytes) {
+    if (!(has_client_flags_ ? read_option() : read_client_flags())) {
+      return;
+    }
+  }
+  stream_.pause_reading();
+}
+
+void Negotiation::handle_output_sent() { set_waiting(is_waiting_); }
+
+void Negotiation::handle_close(const Error& /*reason*/) {
+  context_.handler.remove_negotiation(this);
+}
+
+void Negotiation::set_waiting(bool is_waiting) {
+  is_waiting_ = is_waiting;
+  if (is_waiting) {
+    stream_.pause_reading();
+  } else {
+    stream_.resume_reading();
+  }
+}
+
+void Negotiation::close_connection() {
+  is_waiting_ = true;
+  stream_.close_after_flush();
+}
+
+bool Negotiation::read_client_flags() {
+  auto input = stream_.read(sizeof(std::uint32_t));
+  if (!input) {
+    return false;
+  }
+  const std::uint32_t flags = take_integer<std::uint32_t>(*input).value();
+  has_client_flags_ = true;
+  state_.omits_padding = (flags & kHandshakeNoZeroes) != 0;
+  if ((flags & ~std::uint32_t{kHandshakeFixedNewstyle | kHandshakeNoZeroes}) != 0) {
+    close_connection();
+  }
+  return true;
+}
+
+bool Negotiation::read_option() {
+  if (!option_header_) {
+    auto input = stream_.read(sizeof(OptionHeader));
+    if (!input) {
+      return false;
+    }
+    option_header_ = input->take_value<OptionHeader>();
+  }
+  const OptionHeader header = option_header_.value();
+  const std::uint32_t length = header.length.get();
+  if (header.magic.get() != kOptionMagic) {
+    close_connection();
+    return true;
+  }
+  if (length > kMaxOptionSize) {
+    send_error(header.option.get(), OptionReplyType::kTooBig,
+               fmt::format("option length={} exceeds the limit of {}", length, kMaxOptionSize));
+    close_connection();
+    return true;
+  }
+  auto data = length == 0 ? Buffer() : stream_.read(length);
+  if (!data) {
+    return false;
+  }
+  option_header_.reset();
+  handle_option(header.option.get(), *std::move(data));
+  return true;
+}
+
+bool Negotiation::authenticate_client() {
+  if (!state_.principal && stream_.get_ssl() != nullptr) {
+    state_.principal =
+        context_.authenticator.identify_client(stream_.get_ssl(), offered_principal_);
+  }
+  return !state_.requires_tls || state_.principal;
+}
+
+void Negotiation::handle_option(Option option, Buffer data) {
+  const bool is_authenticated = authenticate_client();
+  if (option == Option::kAbort) {
+    send_reply(option, OptionReplyType::kAck);
+    close_connection();
+  } else if (!is_authenticated && stream_.get_ssl() != nullptr) {
+    count_probe("nbd.unknown_credential");
+    send_error(option, OptionReplyType::kPolicy, "the credential is unknown or revoked");
+  } else if (!is_authenticated && option != Option::kStartTls) {
+    send_error(option, OptionReplyType::kTlsRequired, "this address requires TLS");
+  } else if (option == Option::kExportName || option == Option::kInfo || option == Option::kGo) {
+    handle_export_option(option, std::move(data));
+  } else if (option == Option::kListMetaContext || option == Option::kSetMetaContext) {
+    handle_meta_context(option, std::move(data));
+  } else if (option != Option::kStartTls && option != Option::kList &&
+             option != Option::kStructuredReply) {
+    send_error(option, OptionReplyType::kUnsupported,
+               fmt::format("option={} is not supported", std::to_underlying(option)));
+  } else if (!data.empty()) {
+    send_error(option, OptionReplyType::kInvalid,
+               fmt::format("option has length={}, expected 0", data.size()));
+  } else if (option == Option::kStartTls) {
+    handle_start_tls();
+  } else if (option == Option::kList) {
+    handle_list();
+  } else {
+    state_.has_structured_replies = true;
+    send_reply(option, OptionReplyType::kAck);
+  }
+}
+
+// No other option is accepted before this one, so there is no negotiated state to reset.
+void Negotiation::handle_start_tls() {
+  if (!state_.requires_tls) {
+    send_error(Option::kStartTls, OptionReplyType::kPolicy, "this address does not offer TLS");
+  } else if (stream_.get_ssl() != nullptr) {
+    send_error(Option::kStartTls, OptionReplyType::kInvalid, "TLS is already active");
+  } else if (SslPointer ssl = context_.authenticator.create_ssl(offered_principal_)) {
+    send_reply(Option::kStartTls, OptionReplyType::kAck);
+    stream_.start_tls(std::move(ssl));
+  } else {
+    close_connection();
+  }
+}
+
+void Negotiation::handle_list() {
+  set_waiting(true);
+  context_.directory.list_volumes(
+      state_.principal ? state_.principal->credential.tenant() : "",
+      lifetime_.guard([this](Result<std::vector<proto::VolumeSpec>> volumes) {
+        set_waiting(false);
+        if (!volumes) {
+          send_error(Option::kList, OptionReplyType::kPolicy, volumes.error().message);
+          return;
+        }
+        for (const proto::VolumeSpec& volume : *volumes) {
+          const BigEndian length(static_cast<std::uint32_t>(volume.name().size()));
+          send_reply(Option::kList, OptionReplyType::kServer, get_object_bytes(length),
+                     to_bytes(volume.name()));
+        }
+        send_reply(Option::kList, OptionReplyType::kAck);
+      }));
+}
+
+void Negotiation::handle_meta_context(Option option, Buffer data) {
+  const bool is_selection = option == Option::kSetMetaContext;
+  if (is_selection) {
+    state_.allocation_export.reset();
+  }
+  const auto name = take_string(data);
+  const auto is_match = name ? match_allocation_context(option, std::move(data)) : std::nullopt;
+  if (!is_match) {
+    send_error(option, OptionReplyType::kInvalid, "the meta context queries are malformed");
+    return;
+  }
+  if (is_selection && !state_.has_structured_replies) {
+    send_error(option, OptionReplyType::kInvalid, "meta contexts require structured replies");
+    return;
+  }
+  if (*is_match) {
+    const BigEndian<std::uint32_t> context_id(is_selection ? kAllocationContextId : 0);
+    send_reply(option, OptionReplyType::kMetaContext, get_object_bytes(context_id),
+               to_bytes(kAllocationContext));
+    state_.allocation_export = is_selection ? name : state_.allocation_export;
+  }
+  send_reply(option, OptionReplyType::kAck);
+}
+
+void Negotiation::handle_export_option(Option option, Buffer data) {
+  ExportRequest request{option};
+  if (option == Option::kExportName) {
+    request.name = to_string_view(data.get_bytes());
+  } else {
+    const auto name = take_string(data);
+    const auto info_count = take_integer<std::uint16_t>(data);
+    if (!name || !info_count || data.size() != *info_count * sizeof(InfoType)) {
+      send_error(option, OptionReplyType::kInvalid, "the export request is malformed");
+      return;
+    }
+    request.name = *name;
+  }
+  if (!is_valid_export_name(request.name)) {
+    answer_export_request(request, make_error(ErrorCode::kNotFound, "invalid name"));
+  } else if (context_.handler.is_export_local(request.name)) {
+    look_up_export(std::move(request));
+  } else {
+    set_waiting(true);
+    transfer_timer_.start(0ns, [this, request = std::move(request)]() mutable {
+      context_.handler.transfer_negotiation(this, stream_.detach(), std::move(state_),
+                                            std::move(request));
+    });
+  }
+}
+
+void Negotiation::look_up_export(ExportRequest request) {
+  set_waiting(true);
+  const std::string name = request.name;
+  context_.directory.find_volume(
+      name, lifetime_.guard([this, request = std::move(request)](Result<proto::VolumeSpec> volume) {
+          set_waiting(false);
+          answer_export_request(request, std::move(volume));
+      }));
+}
+
+void Negotiation::answer_export_request(const ExportRequest& request,
+                                        Result<proto::VolumeSpec> volume) {
+  const Option option = request.option;
+  // Another tenant's volume is indistinguishable from one that does not exist.
+  if (volume && state_.principal && state_.principal->credential.tenant() != volume->tenant()) {
+    volume = make_error(ErrorCode::kNotFound, "wrong tenant");
+  }
+  if (volume && option != Option::kInfo && !context_.handler.has_connection_capacity(volume->id())) {
+    volume = make_error(ErrorCode::kUnavailable, "it has too many connections");
+  }
+  if (!volume) {
+    const bool is_missing = volume.error().code == ErrorCode::kNotFound;
+    send_error(option, is_missing ? OptionReplyType::kUnknownExport : OptionReplyType::kPolicy,
+               fmt::format("volume '{}' {}",
+                           absl::CHexEscape(request.name.substr(0, kMaxQuotedNameSize)),
+                           is_missing ? "does not exist"
+                                      : "is unavailable: " + volume.error().message));
+    return;
+  }
+  const ExportDescription description = describe_export(*volume);
+  if (option == Option::kExportName) {
+    static constexpr std::array<std::byte, kExportNamePaddingSize> kPadding{};
+    stream_.write_copy(get_object_bytes(description));
+    stream_.write_copy(state_.omits_padding ? ByteSpan() : kPadding);
+  } else {
+    const BlockSizeInfo sizes{
+        .minimum = kSectorSize, .preferred = kBlockSize, .maximum = kMaxPayloadSize};
+    send_reply(option, OptionReplyType::kInfo,
+               get_object_bytes(ExportInfo{.description = description}));
+    send_reply(option, OptionReplyType::kInfo, get_object_bytes(sizes));
+    send_reply(option, OptionReplyType::kAck);
+  }
+  if (option != Option::kInfo) {
+    context_.handler.start_transmission(this, stream_.detach(), std::move(state_), *volume);
+  }
+}
+
+ExportDescription Negotiation::describe_export(const proto::VolumeSpec& volume) const {
+  unsigned flags = kExportHasFlags | kExportCanMultiConnection | kExportSendCache;
+  flags |= volume.is_read_only() ? kExportReadOnly
+                                 : kExportSendFlush | kExportSendFua | kExportSendTrim |
+                                       kExportSendWriteZeroes | kExportSendFastZero;
+  flags |= state_.has_structured_replies ? kExportSendDontFragment : 0;
+  return {volume.size_bytes(), static_cast<std::uint16_t>(flags)};
+}
+
+void Negotiation::send_reply(Option option, OptionReplyType type, ByteSpan first, ByteSpan second) {
+  stream_.write_copy(get_object_bytes(
+      OptionReplyHeader{.option = option,
+                        .type = type,
+                        .length = static_cast<std::uint32_t>(first.size() + second.size())}));
+  stream_.write_copy(first);
+  stream_.write_copy(second);
+}
+
+void Negotiation::send_error(Option option, OptionReplyType type, std::string_view message) {
+  if (option == Option::kExportName) {
+    close_connection();  // This option has no error reply.
+  } else {
+    send_reply(option, type, to_bytes(message));
+  }
+}
+
+}  // namespace catena::nbd

@@ -1,0 +1,121 @@
+#include "nbd/server.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena::nbd {
+namespace {
+
+constexpr std::size_t kMaxConnectionsPerVolume = 128;
+// While this many negotiations are open, new remote clients are refused.
+constexpr std::size_t kMaxNegotiationCount = 4096;
+
+}  // namespace
+
+Server::Server(UringLoop& loop, VolumeDirectory& directory, ServerSelector select_server)
+    : loop_(loop), directory_(directory), select_server_(std::move(select_server)) {}
+
+template <typename... Arguments>
+void Server::add_negotiation(Arguments&&... arguments) {
+  auto negotiation =
+      std::make_unique<Negotiation>(Negotiation::Context{loop_, directory_, authenticator_, *this},
+                                    std::forward<Arguments>(arguments)...);
+  Negotiation* key = negotiation.get();
+  negotiations_.emplace(key, std::move(negotiation));
+}
+
+void Server::add_connection(FileDescriptor socket, bool requires_tls) {
+  if (requires_tls && negotiations_.size() >= kMaxNegotiationCount) {
+    count_probe("nbd.too_many_negotiations");
+    return;
+  }
+  add_negotiation(std::move(socket), requires_tls);
+}
+
+bool Server::is_revoked(const ClientState& state) const {
+  return state.principal && authenticator_.is_revoked(*state.principal);
+}
+
+void Server::set_credentials(const proto::GatewayUpdate::Credentials& credentials) {
+  authenticator_.set_credentials(credentials);
+  absl::erase_if(negotiations_,
+                 [this](const auto& entry) { return is_revoked(entry.second->get_state()); });
+  std::vector<Connection*> revoked;
+  for (const auto& [volume, connections] : connections_) {
+    for (const auto& connection : connections) {
+      if (is_revoked(connection->get_state())) {
+        revoked.push_back(connection.get());
+      }
+    }
+  }
+  for (Connection* connection : revoked) {
+    count_probe("nbd.connection_revoked");
+    remove_connection(connection);
+  }
+}
+
+bool Server::is_export_local(const std::string& name) const {
+  return &select_server_(name) == this;
+}
+
+bool Server::has_connection_capacity(VolumeId volume) const {
+  const auto entry = connections_.find(volume);
+  return entry == connections_.end() || entry->second.size() < kMaxConnectionsPerVolume;
+}
+
+void Server::transfer_negotiation(Negotiation* negotiation, DetachedStream stream,
+                                  ClientState state, ExportRequest request) {
+  remove_negotiation(negotiation);
+  Server& target = select_server_(request.name);
+  target.loop_.post([&target, stream = std::move(stream), state = std::move(state),
+                     request = std::move(request)]() mutable {
+    if (!target.is_revoked(state)) {
+      target.add_negotiation(std::move(stream), std::move(state), std::move(request));
+    }
+  });
+}
+
+void Server::start_transmission(Negotiation* negotiation, DetachedStream stream, ClientState state,
+                                const proto::VolumeSpec& volume) {
+  remove_negotiation(negotiation);
+  Connection::Handler& handler = *this;
+  connections_[volume.id()].push_back(std::make_unique<Connection>(
+      loop_, std::move(stream), std::move(state), volume, statistics_, handler));
+  ++statistics_.connection_count;
+  start_waiting_connections(volume.id());
+}
+
+void Server::remove_negotiation(Negotiation* negotiation) { negotiations_.erase(negotiation); }
+
+// A client that reconnects may have left unread writes in its previous socket. They must not run
+// after its new writes, so a connection starts only when no earlier one is disconnecting.
+void Server::start_waiting_connections(VolumeId volume) {
+  const ConnectionList& connections = connections_.at(volume);
+  if (connections.back()->has_started()) {
+    return;
+  }
+  for (auto connection = connections.begin(); connection != connections.end(); ++connection) {
+    if (!(*connection)->has_started()) {
+      (*connection)->start(directory_.attach_volume(volume));
+    }
+    if (std::next(connection) != connections.end() && (*connection)->is_disconnecting()) {
+      count_probe("nbd.wait_for_previous_connection");
+      return;
+    }
+  }
+}
+
+void Server::remove_connection(Connection* connection) {
+  const VolumeId volume = connection->get_volume_id();
+  ConnectionList& connections = connections_.at(volume);
+  connections.erase(std::ranges::find(connections, connection, &std::unique_ptr<Connection>::get));
+  --statistics_.connection_count;
+  if (connections.empty()) {
+    connections_.erase(volume);
+  } else {
+    start_waiting_connections(volume);
+  }
+}
+
+}  // namespace catena::nbd

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "gateway/volume_directory.h"
+#include "nbd/authenticator.h"
+#include "nbd/connection.h"
+#include "nbd/negotiation.h"
+#include "nbd/statistics.h"
+
+namespace catena::nbd {
+
+// The NBD connections of one thread.
+class Server final : private Negotiation::Handler, private Connection::Handler {
+ public:
+  // Returns the server, possibly on another thread, whose directory holds the named export.
+  using ServerSelector = std::function<Server&(const std::string& export_name)>;
+
+  Server(UringLoop& loop, VolumeDirectory& directory, ServerSelector select_server);
+
+  // Must succeed before a connection that requires TLS is added.
+  Status initialize_tls(const CertificateFiles& files) {
+    return authenticator_.initialize_tls(files);
+  }
+  // Closes the connections of credentials that are no longer included.
+  void set_credentials(const proto::GatewayUpdate::Credentials& credentials);
+  // A client without TLS may open every volume.
+  void add_connection(FileDescriptor socket, bool requires_tls);
+
+  [[nodiscard]] const ServerStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  using ConnectionList = std::vector<std::unique_ptr<Connection>>;
+
+  [[nodiscard]] bool is_export_local(const std::string& name) const override;
+  [[nodiscard]] bool has_connection_capacity(VolumeId volume) const override;
+  void transfer_negotiation(Negotiation* negotiation, DetachedStream stream, ClientState state,
+                            ExportRequest request) override;
+  void start_transmission(Negotiation* negotiation, DetachedStream stream, ClientState state,
+                          const proto::VolumeSpec& volume) override;
+  void remove_negotiation(Negotiation* negotiation) override;
+  void start_waiting_connections(VolumeId volume) override;
+  void remove_connection(Connection* connection) override;
+
+  template <typename... Arguments>
+  void add_negotiation(Arguments&&... arguments);
+  [[nodiscard]] bool is_revoked(const ClientState& state) const;
+
+  UringLoop& loop_;
+  VolumeDirectory& directory_;
+  ServerSelector select_server_;
+  Authenticator authenticator_;
+  ServerStatistics statistics_;
+  absl::flat_hash_map<Negotiation*, std::unique_ptr<Negotiation>> negotiations_;
+  absl::flat_hash_map<VolumeId, ConnectionList> connections_;  // Oldest first.
+};
+
+}  // namespace catena::nbd

@@ -1,0 +1,80 @@
+#include "admin/api_handler.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <openssl/crypto.h>
+
+#include <utility>
+
+#include "admin/api_routes.h"
+#include "admin/openapi.h"
+
+namespace catena {
+namespace {
+
+HttpResponse encode_outcome(const AdminOutcome& outcome, const HttpRequest& request) {
+  if (outcome.result) {
+    return encode_api_response(*outcome.result, get_header(request.headers, "accept"));
+  }
+  HttpResponse response = encode_api_error(outcome.result.error());
+  if (outcome.result.error().code == ErrorCode::kUnavailable && !outcome.leader_address.empty()) {
+    response.status = 307;
+    response.headers.erase("retry-after");
+    response.headers["location"] = "https://" + outcome.leader_address + request.target;
+  }
+  return response;
+}
+
+}  // namespace
+
+void ApiHandler::operator()(const HttpRequest& request, HttpServer::Responder respond) const {
+  if (std::optional<HttpResponse> response = answer_locally(request)) {
+    respond([response = std::move(*response)] { return response; });
+    return;
+  }
+  Result<admin::Request> decoded = decode_api_request(request);
+  if (!decoded) {
+    respond([error = decoded.error()] { return encode_api_error(error); });
+    return;
+  }
+  backend_(std::move(*decoded),
+           [request, respond = std::move(respond)](AdminOutcome outcome) mutable {
+             respond([request = std::move(request), outcome = std::move(outcome)] {
+               return encode_outcome(outcome, request);
+             });
+           });
+}
+
+// A browser sends the token as a Basic password, also with requests that another site causes. So
+// that scheme only reads.
+bool ApiHandler::is_authorized(const HttpRequest& request) const {
+  auto [scheme, token] = std::pair<std::string, std::string>(
+      absl::StrSplit(get_header(request.headers, "authorization"), absl::MaxSplits(' ', 1)));
+  absl::AsciiStrToLower(&scheme);
+  if (std::string user_and_password; scheme == "basic" && request.method == "GET" &&
+                                     absl::Base64Unescape(token, &user_and_password)) {
+    token = user_and_password.substr(user_and_password.find(':') + 1);
+  } else if (scheme != "bearer") {
+    return false;
+  }
+  return token.size() == admin_token_.size() &&
+         CRYPTO_memcmp(token.data(), admin_token_.data(), token.size()) == 0;
+}
+
+std::optional<HttpResponse> ApiHandler::answer_locally(const HttpRequest& request) const {
+  if (!is_authorized(request)) {
+    HttpResponse response =
+        encode_api_error({ErrorCode::kPermissionDenied, "the admin token is missing or wrong"});
+    response.status = 401;
+    response.headers["www-authenticate"] =
+        R"(Basic realm="Catena: the password is the admin token")";
+    return response;
+  }
+  if (request.method == "GET" && request.target == "/v1/openapi.json") {
+    return HttpResponse{200, {{"content-type", kJsonMediaType}}, format_openapi_description()};
+  }
+  return std::nullopt;
+}
+
+}  // namespace catena

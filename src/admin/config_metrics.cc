@@ -1,0 +1,125 @@
+#include "admin/config_metrics.h"
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+namespace catena {
+namespace {
+
+using ClusterStatus = admin::ClusterStatus;
+
+void write_volume_metrics(const ClusterStatus::Volumes& volumes, MetricsWriter& writer) {
+  for (const auto& [health, count] : {std::pair{"healthy", volumes.healthy()},
+                                      {"degraded", volumes.degraded()},
+                                      {"unavailable", volumes.unavailable()},
+                                      {"creating", volumes.creating()}}) {
+    writer.add_gauge("volumes", "Volumes by health.", count, {{"health", health}});
+  }
+  for (int index = 0; index < volumes.by_copy_count_size(); ++index) {
+    writer.add_gauge("volumes_by_copies", "Volumes by reachable full copies; 3 includes more.",
+                     volumes.by_copy_count(index), {{"copies", std::to_string(index)}});
+  }
+  writer.add_gauge("temporary_members", "Chain members that hold only new writes.",
+                   volumes.temporary_members());
+  writer.add_gauge("retained_replicas", "Replicas that were dropped from a chain and are kept.",
+                   volumes.retained_replicas());
+  writer.add_gauge("pending_deletions", "Delete orders that are not confirmed.",
+                   volumes.pending_deletions());
+}
+
+void write_server_metrics(const ClusterStatus& status, MetricsWriter& writer) {
+  for (const auto& [state, count] : {std::pair{"up", status.servers().up()},
+                                     {"unreachable", status.servers().unreachable()},
+                                     {"draining", status.servers().draining()},
+                                     {"maintenance", status.servers().maintenance()}}) {
+    writer.add_gauge("servers", "Storage servers by state. The states overlap.", count,
+                     {{"state", state}});
+  }
+  for (const admin::ServerInfo& server : status.server_list()) {
+    if (server.mode() == "removed") {
+      continue;
+    }
+    const MetricLabels labels{{"server", server.id()}, {"rack", server.rack()}};
+    MetricLabels state_labels = labels;
+    state_labels.insert(state_labels.end(), {{"state", server.state()}, {"mode", server.mode()}});
+    writer.add_gauge("server_state", "Names the state and mode of a server.", 1, state_labels);
+    writer.add_gauge("server_capacity_bytes", "Capacity of a server.", server.capacity_bytes(),
+                     labels);
+    writer.add_gauge("server_used_bytes", "Live data on a server.", server.used_bytes(), labels);
+    writer.add_counter("server_repaired_blocks_total", "Damaged blocks that a server repaired.",
+                       server.repaired_block_count(), labels);
+  }
+}
+
+void write_space_metrics(const ClusterStatus::Space& space, MetricsWriter& writer) {
+  writer.add_gauge("space_capacity_bytes", "Capacity of the zone.", space.capacity_bytes());
+  writer.add_gauge("space_used_bytes", "Live data on all replicas.", space.used_bytes());
+  writer.add_gauge("space_reserved_bytes", "Space reserved for copies.", space.reserved_bytes());
+  writer.add_gauge("space_lowest_free_ratio", "Free share of the fullest reachable server.",
+                   space.lowest_free_fraction());
+}
+
+void write_recovery_metrics(const ClusterStatus::Recovery& recovery, MetricsWriter& writer) {
+  writer.add_counter("recovery_copied_bytes_total", "Backfill payload.", recovery.copied_bytes());
+  writer.add_counter("recovery_new_copies_total", "Full copies that were started.",
+                     recovery.new_copies_started());
+  writer.add_gauge("recovery_remaining_bytes", "Data to be copied.", recovery.remaining_bytes());
+  writer.add_gauge("recovery_grants", "Running copies.", recovery.active_grants());
+  writer.add_gauge("recovery_granted_bytes_per_second", "Bandwidth of the running copies.",
+                   recovery.granted_bandwidth());
+  writer.add_gauge("recovery_budget_bytes_per_second", "The zone's recovery budget.",
+                   recovery.zone_bandwidth());
+  writer.add_gauge("recovery_paused", "1 if recovery is paused.", recovery.paused() ? 1 : 0);
+  writer.add_gauge("recovery_correlated_fault", "1 during a correlated fault.",
+                   recovery.correlated_fault() ? 1 : 0);
+  writer.add_gauge("recovery_blocked_volumes", "Volumes whose next copy fits on no server.",
+                   recovery.volumes_blocked_on_space());
+  writer.add_gauge("recovery_needed_capacity_bytes", "Capacity that the blocked volumes need.",
+                   recovery.needed_capacity_bytes());
+  if (recovery.has_heal_deadline()) {
+    writer.add_gauge("recovery_heal_deadline_timestamp_seconds", "The published heal deadline.",
+                     recovery.heal_deadline());
+  }
+}
+
+void write_leader_metrics(const ClusterStatus::Config& config, MetricsWriter& writer) {
+  writer.add_gauge("config_term", "Rises with each leadership.", config.term());
+  writer.add_gauge("config_revision", "Rises with each commit.", config.revision());
+  writer.add_gauge("config_rolled_back", "1 if the metadata store was lost or rolled back.",
+                   config.rolled_back() ? 1 : 0);
+  writer.add_gauge("chain_changes", "Unfinished chain changes.", config.running_chain_changes(),
+                   {{"state", "running"}});
+  writer.add_gauge("chain_changes", "Unfinished chain changes.", config.queued_chain_changes(),
+                   {{"state", "queued"}});
+  writer.add_counter("chain_changes_completed_total", "Completed chain changes.",
+                     config.completed_chain_changes());
+  writer.add_counter("config_requests_total", "Requests to the replica.", config.requests());
+  writer.add_counter("config_shed_requests_total", "Requests answered with a retry-after.",
+                     config.shed_requests());
+}
+
+}  // namespace
+
+void collect_config_metrics(ConfigService& service, NodeId self, MetricsWriter& writer) {
+  writer.add_gauge("config_is_leader", "1 if this replica is the leader.",
+                   service.get_leader() == self ? 1 : 0);
+  admin::Request request;
+  request.mutable_get_status()->set_include_servers(true);
+  // The service answers a status request before it returns.
+  const auto response = std::make_shared<std::optional<Result<admin::Response>>>();
+  service.handle_admin_request(
+      request, [response](Result<admin::Response> result) { *response = std::move(result); });
+  if (!*response || !**response) {
+    return;
+  }
+  const ClusterStatus& status = (**response)->status();
+  write_volume_metrics(status.volumes(), writer);
+  write_server_metrics(status, writer);
+  write_space_metrics(status.space(), writer);
+  write_recovery_metrics(status.recovery(), writer);
+  write_leader_metrics(status.config(), writer);
+}
+
+}  // namespace catena

@@ -1,0 +1,97 @@
+#include "admin/run_config.h"
+
+#include <spdlog/spdlog.h>
+
+#include <chrono>
+#include <csignal>
+#include <utility>
+
+#include "admin/admin_token.h"
+#include "admin/api_handler.h"
+#include "admin/config_metrics.h"
+#include "base/assign_or_return.h"
+#include "config/config_service.h"
+#include "etcd/etcd_client.h"
+#include "etcd/etcd_store.h"
+#include "etcd/membership.h"
+#include "metrics/metrics_server.h"
+#include "node/node_transport.h"
+#include "recovery/settings.h"
+#include "settings/data_directory.h"
+
+namespace catena {
+namespace {
+
+Result<ConfigOptions> make_service_options(const NodeConfig& config) {
+  RecoverySettings settings;
+  for (const auto& [key, value] : config.recovery_settings) {
+    CATENA_RETURN_IF_ERROR(set_recovery_setting(settings, key, value));
+  }
+  ConfigOptions options{.self = config.id,
+                        .settings = config.recovery_settings,
+                        .failure_timeout = config.failure_timeout,
+                        .get_unix_time = [] {
+                          return to_seconds(std::chrono::system_clock::now().time_since_epoch());
+                        }};
+  for (const ConfigReplica& replica : config.config_replicas) {
+    if (replica.id != config.id) {
+      options.peers.push_back(replica.id);
+    }
+  }
+  return options;
+}
+
+std::string get_leader_address(const NodeConfig& config, NodeId leader) {
+  for (const ConfigReplica& replica : config.config_replicas) {
+    if (replica.id == leader && leader != config.id) {
+      return replica.admin_address;
+    }
+  }
+  return {};
+}
+
+Result<std::unique_ptr<HttpServer>> start_admin_api(const NodeConfig& config, UringLoop& loop,
+                                                    ConfigService& service) {
+  CATENA_ASSIGN_OR_RETURN(std::string token, load_admin_token(config.credentials.admin_token_file));
+  const auto backend = [&](admin::Request request, ApiHandler::OutcomeCallback callback) {
+    loop.post([&, request = std::move(request), callback = std::move(callback)]() mutable {
+      service.handle_admin_request(
+          request, [&, callback = std::move(callback)](Result<admin::Response> result) mutable {
+            callback({std::move(result), get_leader_address(config, service.get_leader())});
+          });
+    });
+  };
+  return HttpServer::start(config.get_own_replica().admin_address, get_tls_files(config),
+                           ApiHandler(std::move(token), backend));
+}
+
+}  // namespace
+
+Status run_config(const NodeConfig& config) {
+  CATENA_ASSIGN_OR_RETURN(ConfigOptions options, make_service_options(config));
+  CATENA_ASSIGN_OR_RETURN(const DataDirectoryLock lock,
+                          DataDirectoryLock::acquire(config.data_directory, config.cluster_id,
+                                                     format_node_id(config.id)));
+  CATENA_ASSIGN_OR_RETURN(const auto loop, UringLoop::create());
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    loop->handle_signal(signal_number, [&] { loop->stop(); });
+  }
+  CATENA_ASSIGN_OR_RETURN(const auto transport, create_node_transport(*loop, config));
+  CATENA_ASSIGN_OR_RETURN(const auto store, EtcdStore::create(config, [&](Callback callback) {
+                            loop->post(std::move(callback));
+                          }));
+  ConfigService service(*loop, *transport, *store, std::move(options));
+  CATENA_ASSIGN_OR_RETURN(const auto promotion_thread, start_learner_promotion(config));
+  CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(config, *loop, service));
+  const auto collect = [&](MetricsWriter& writer) {
+    collect_config_metrics(service, config.id, writer);
+  };
+  CATENA_ASSIGN_OR_RETURN(const auto metrics, start_metrics_server(config.metrics_address,
+                                                                   config.id, {{&*loop, collect}}));
+  spdlog::info("{} listens at {}; admin API at https://{}", config.id, config.listen_address,
+               api->get_address());
+  loop->run();
+  return {};
+}
+
+}  // namespace catena

@@ -1,0 +1,128 @@
+#include <absl/strings/str_join.h>
+#include <absl/time/time.h>
+
+#include <cmath>
+
+#include "admin/command_support.h"
+#include "base/units.h"
+
+namespace catena {
+namespace {
+
+using ClusterStatus = admin::ClusterStatus;
+
+// Joins the counts that are not zero, for example "5 up, 1 unreachable".
+std::string format_counts(std::initializer_list<std::pair<std::uint64_t, const char*>> counts) {
+  std::vector<std::string> parts;
+  for (const auto& [count, label] : counts) {
+    if (count != 0) {
+      parts.push_back(fmt::format("{} {}", count, label));
+    }
+  }
+  return parts.empty() ? "none" : absl::StrJoin(parts, ", ");
+}
+
+std::uint64_t count_volumes_with(const ClusterStatus::Volumes& volumes, int copy_count) {
+  return copy_count < volumes.by_copy_count_size() ? volumes.by_copy_count(copy_count) : 0;
+}
+
+std::string describe_safety(const ClusterStatus& status) {
+  const ClusterStatus::Volumes& volumes = status.volumes();
+  if (status.config().rolled_back()) {
+    return "UNKNOWN: the metadata store is behind the storage servers";
+  }
+  if (volumes.unavailable() > 0) {
+    return fmt::format("UNAVAILABLE: {} cannot serve I/O",
+                       format_count(volumes.unavailable(), "volume"));
+  }
+  if (const std::uint64_t count = count_volumes_with(volumes, 1); count > 0) {
+    return fmt::format("AT RISK: {} with one reachable copy", format_count(count, "volume"));
+  }
+  if (const std::uint64_t count = count_volumes_with(volumes, 2); count > 0) {
+    return fmt::format("safe, with less redundancy: {} with two reachable copies",
+                       format_count(count, "volume"));
+  }
+  return "safe: every volume has three copies";
+}
+
+std::string describe_space(const ClusterStatus::Space& space) {
+  return fmt::format("{} of {} used, {} reserved; the fullest server has {:.0f}% free",
+                     format_size(space.used_bytes()), format_size(space.capacity_bytes()),
+                     format_size(space.reserved_bytes()),
+                     std::floor(100 * space.lowest_free_fraction()));
+}
+
+std::string describe_deadline(double deadline, double now) {
+  const std::string distance =
+      format_duration(std::chrono::seconds(std::llround(std::abs(deadline - now))));
+  return fmt::format(
+      "{} ({})",
+      absl::FormatTime("%Y-%m-%d %H:%M:%S UTC", absl::FromUnixSeconds(std::llround(deadline)),
+                       absl::UTCTimeZone()),
+      deadline >= now ? "in " + distance : "MISSED by " + distance);
+}
+
+std::string describe_recovery(const ClusterStatus& status) {
+  const ClusterStatus::Recovery& recovery = status.recovery();
+  std::string text = "idle";
+  if (recovery.paused()) {
+    text = "PAUSED; continue with `catena recovery resume`";
+  } else if (recovery.active_grants() > 0) {
+    text = fmt::format(
+        "{} at {}/s of a {}/s budget, {} left", format_count(recovery.active_grants(), "transfer"),
+        format_size(recovery.granted_bandwidth()), format_size(recovery.zone_bandwidth()),
+        format_size(recovery.remaining_bytes()));
+  } else if (status.volumes().degraded() > 0 && status.servers().unreachable() > 0) {
+    text = "waiting for unreachable servers to return";
+  }
+  return recovery.correlated_fault() ? text + " (correlated fault)" : text;
+}
+
+void print_status(const admin::Request& /*request*/, const admin::Response& response) {
+  const ClusterStatus& status = response.status();
+  const ClusterStatus::Volumes& volumes = status.volumes();
+  const ClusterStatus::Servers& servers = status.servers();
+  const ClusterStatus::Recovery& recovery = status.recovery();
+  std::vector<TableRow> rows{
+      {"Data:", describe_safety(status)},
+      {"Volumes:", format_counts({{volumes.healthy(), "healthy"},
+                                  {volumes.degraded(), "degraded"},
+                                  {volumes.unavailable(), "unavailable"},
+                                  {volumes.creating(), "being created"}})},
+      {"Servers:", format_counts({{servers.up(), "up"},
+                                  {servers.unreachable(), "unreachable"},
+                                  {servers.draining(), "draining"},
+                                  {servers.maintenance(), "in maintenance"}})},
+      {"Space:", describe_space(status.space())},
+      {"Recovery:", describe_recovery(status)},
+  };
+  if (recovery.has_heal_deadline()) {
+    rows.push_back({"Healed by:", describe_deadline(recovery.heal_deadline(), status.time())});
+  }
+  if (recovery.volumes_blocked_on_space() > 0) {
+    rows.push_back(
+        {"Blocked:", fmt::format("{} until {} of capacity is added",
+                                 format_count(recovery.volumes_blocked_on_space(), "volume"),
+                                 format_size(recovery.needed_capacity_bytes()))});
+  }
+  rows.push_back({"Config:", fmt::format("leader {}, term {}", status.config().leader(),
+                                         status.config().term())});
+  for (const ClusterStatus::Problem& problem : status.problems()) {
+    rows.push_back(
+        {"Problem:", (problem.volume().empty() ? "" : problem.volume() + ": ") + problem.reason()});
+    if (!problem.command().empty()) {
+      rows.push_back({"", "Run: " + problem.command()});
+    }
+  }
+  print_table(rows);
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& program) {
+  const AdminCommand command(program, "status", "Say whether data is safe and what recovery does");
+  command.request->mutable_get_status();
+  command.set_printer(print_status);
+}
+
+}  // namespace catena

@@ -1,0 +1,223 @@
+#include <absl/strings/str_join.h>
+
+#include "admin/command_support.h"
+#include "base/assign_or_return.h"
+#include "base/units.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kBulkTimeout = 10min;
+constexpr const char* kNameHelp = "Name of the volume";
+
+std::string format_member(const admin::ChainMemberInfo& member) {
+  std::string text = member.server();
+  if (member.state() != "full") {
+    text += member.temporary() ? "(temporary)" : "(partial)";
+  }
+  return member.reachable() ? text : text + "(unreachable)";
+}
+
+std::string format_chain(const admin::VolumeInfo& volume) {
+  return absl::StrJoin(volume.chain(), " > ", [](std::string* text, const auto& member) {
+    *text += format_member(member);
+  });
+}
+
+std::string format_limits(const admin::VolumeInfo& volume) {
+  std::vector<std::string> limits;
+  if (volume.iops_limit() != 0) {
+    limits.push_back(fmt::format("{} IOPS", volume.iops_limit()));
+  }
+  if (volume.bandwidth_limit() != 0) {
+    limits.push_back(format_size(volume.bandwidth_limit()) + "/s");
+  }
+  if (limits.empty()) {
+    return "none";
+  }
+  return fmt::format("{}, burst {} s", absl::StrJoin(limits, ", "), volume.burst_seconds());
+}
+
+void print_volume(const admin::Request& /*request*/, const admin::Response& response) {
+  const admin::VolumeInfo& volume = response.volume();
+  print_table({
+      {"Name:", volume.name()},
+      {"Tenant:", volume.tenant()},
+      {"Size:",
+       fmt::format("{}, {} used{}", format_size(volume.size_bytes()),
+                   format_size(volume.used_bytes()), volume.read_only() ? ", read-only" : "")},
+      {"Health:", fmt::format("{}, reachable copies: {}", volume.health(), volume.copy_count())},
+      {"Chain:", fmt::format("{} (epoch {})", format_chain(volume), volume.epoch())},
+      {"Retained:", join_names(volume.retained())},
+      {"Limits:", format_limits(volume)},
+      {"Attached:", join_names(volume.attached_gateways())},
+  });
+}
+
+template <typename Request>
+void add_limit_options(const AdminCommand& command, Request* request) {
+  command.add_count_option(
+      "--iops-limit", [=](std::uint64_t value) { request->set_iops_limit(value); },
+      "Requests per second; 0 is unlimited");
+  command.add_size_option(
+      "--bandwidth-limit", [=](std::uint64_t value) { request->set_bandwidth_limit(value); },
+      "Bytes per second, for example 100M; 0 is unlimited");
+  command.add_count_option(
+      "--burst-seconds", [=](std::uint64_t value) { request->set_burst_seconds(value); },
+      "How long unused allowance accumulates");
+  command.app.add_flag_function(
+      "--read-only,!--read-write", [=](std::int64_t count) { request->set_read_only(count > 0); },
+      "Whether the export refuses writes");
+}
+
+template <typename Request>
+void add_volume_count_option(const AdminCommand& command, Request* request) {
+  const auto set_count = [=](std::uint64_t value) {
+    if (value == 0) {
+      throw CLI::ValidationError("--count", "0 is not a positive integer");
+    }
+    request->set_count(value);
+  };
+  command.add_count_option("--count", set_count, "Applies to NAME0 to NAME<N-1> instead of NAME");
+}
+
+std::string format_names(const std::string& name, std::uint64_t count) {
+  return count == 0
+             ? "volume " + name
+             : fmt::format("{0}, {1}0 to {1}{2}", format_count(count, "volume"), name, count - 1);
+}
+
+void add_create_command(CLI::App& group) {
+  const AdminCommand command(group, "create", "Create thin volumes");
+  auto* create = command.request->mutable_create_volume();
+  command.add_argument("name", create->mutable_name(), kNameHelp);
+  command
+      .add_size_option(
+          "--size", [=](std::uint64_t value) { create->set_size_bytes(value); },
+          "Size, for example 20G")
+      ->required();
+  add_volume_count_option(command, create);
+  command.app.add_option("--tenant", *create->mutable_tenant(), "Owner; \"default\" if omitted");
+  add_limit_options(command, create);
+  command.set_printer(
+      [=](const auto&, const auto&) {
+        fmt::print("Created {} ({})\n", format_names(create->name(), create->count()),
+                   format_size(create->size_bytes()));
+      },
+      kBulkTimeout);
+}
+
+Status list_volumes(const CommandContext& context, admin::Request& request) {
+  JsonListPrinter json;
+  std::vector<TableRow> rows{{"NAME", "TENANT", "SIZE", "USED", "HEALTH", "COPIES", "CHAIN"}};
+  do {
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+    for (const admin::VolumeInfo& volume : response.volume_list().volumes()) {
+      if (context.is_json) {
+        json.add_element(volume);
+      } else {
+        rows.push_back({volume.name(), volume.tenant(), format_size(volume.size_bytes()),
+                        format_size(volume.used_bytes()), volume.health(),
+                        std::to_string(volume.copy_count()), format_chain(volume)});
+      }
+    }
+    request.mutable_list_volumes()->set_after_name(response.volume_list().next_after_name());
+  } while (!request.list_volumes().after_name().empty());
+  context.is_json ? json.print() : print_table(rows);
+  return {};
+}
+
+void add_list_command(CLI::App& group) {
+  const AdminCommand command(group, "list", "List volumes");
+  auto* list = command.request->mutable_list_volumes();
+  command.app.add_option("--tenant", *list->mutable_tenant(), "Only this tenant's volumes");
+  command.app.add_flag_callback(
+      "--unhealthy", [=] { list->set_unhealthy_only(true); }, "Only volumes that are not healthy");
+  command.set_action(list_volumes);
+}
+
+void add_show_command(CLI::App& group) {
+  const AdminCommand command(group, "show", "Show a volume and its chain");
+  command.add_argument("name", command.request->mutable_show_volume()->mutable_name(), kNameHelp);
+  command.set_printer(print_volume);
+}
+
+void add_resize_command(CLI::App& group) {
+  const AdminCommand command(group, "resize", "Grow a volume, also while it is in use");
+  auto* update = command.request->mutable_update_volume();
+  command.add_argument("name", update->mutable_name(), kNameHelp);
+  command
+      .add_size_option(
+          "size,--size", [=](std::uint64_t value) { update->set_size_bytes(value); }, "New size")
+      ->required();
+  command.set_printer(print_volume);
+}
+
+void add_update_command(CLI::App& group) {
+  const AdminCommand command(group, "update", "Set the limits of a volume or make it read-only");
+  auto* update = command.request->mutable_update_volume();
+  command.add_argument("name", update->mutable_name(), kNameHelp);
+  add_limit_options(command, update);
+  command.set_printer(print_volume);
+}
+
+void add_delete_command(CLI::App& group) {
+  const AdminCommand command(group, "delete", "Delete volumes and their data");
+  auto* deletion = command.request->mutable_delete_volume();
+  command.add_argument("name", deletion->mutable_name(), kNameHelp);
+  add_volume_count_option(command, deletion);
+  command.app.add_flag_callback(
+      "--force", [=] { deletion->set_force(true); }, "Also if an NBD client is connected");
+  command.set_printer([=](const auto&, const auto&) {
+    fmt::print("Deleted {}\n", format_names(deletion->name(), deletion->count()));
+  });
+}
+
+void add_attach_command(CLI::App& group) {
+  const AdminCommand command(group, "attach",
+                             "Give a volume to a gateway and fence every other writer");
+  auto* attach = command.request->mutable_attach_volume();
+  command.add_argument("name", attach->mutable_name(), kNameHelp);
+  command.add_argument("gateway,--gateway", attach->mutable_gateway(), "For example gateway-1");
+  command.set_printer([=](const auto&, const auto&) {
+    fmt::print("Volume {} now belongs to {}\n", attach->name(), attach->gateway());
+  });
+}
+
+void add_explain_command(CLI::App& group) {
+  const AdminCommand command(group, "explain", "Say why a volume is stalled or waiting");
+  command.add_argument("name", command.request->mutable_explain_volume()->mutable_name(),
+                       kNameHelp);
+  command.set_printer([](const auto&, const admin::Response& response) {
+    const admin::VolumeExplanation& explanation = response.explanation();
+    print_table({{"Health:", explanation.volume().health()},
+                 {"Chain:", format_chain(explanation.volume())},
+                 {"Reason:", explanation.reason()},
+                 {"Action:", explanation.command().empty() ? "none" : explanation.command()}});
+  });
+}
+
+void add_confirm_command(CLI::App& group) {
+  const AdminCommand command(group, "confirm",
+                             "Resume a stalled volume from one restarted server. If that server's "
+                             "disk is an old copy, the later writes are lost");
+  auto* confirm = command.request->mutable_confirm_witness();
+  command.add_argument("name", confirm->mutable_name(), kNameHelp);
+  command.add_argument("server,--server", confirm->mutable_server(), "For example storage-3");
+  command.set_printer([=](const auto&, const auto&) {
+    fmt::print("Volume {} resumes from {}\n", confirm->name(), confirm->server());
+  });
+}
+
+}  // namespace
+
+void add_volume_commands(CLI::App& program) {
+  CLI::App& group = get_command_group(program, "volume", "Manage volumes");
+  for (const auto add_command : {add_create_command, add_list_command, add_show_command,
+                                 add_resize_command, add_update_command, add_delete_command,
+                                 add_attach_command, add_explain_command, add_confirm_command}) {
+    add_command(group);
+  }
+}
+
+}  // namespace catena

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/error.h"
+#include "config/metadata_store.h"
+#include "http/client.h"
+#include "settings/node_config.h"
+
+namespace catena {
+
+using Revision = std::uint64_t;
+
+struct EtcdEntry {
+  std::string key;
+  std::string value;          // Empty for an absent or deleted key.
+  Revision mod_revision = 0;  // 0 for an absent key.
+};
+
+struct EtcdRange {
+  Revision revision = 0;  // The store's current revision.
+  std::vector<EtcdEntry> entries;
+  bool has_more = false;
+};
+
+struct EtcdMember {
+  std::uint64_t id = 0;
+  std::string name;
+  std::string peer_url;
+  bool has_started = false;  // It has published itself, which precedes serving any client.
+  bool is_learner = false;
+};
+
+// Holds if `key` has `value` or, if that is absent, was last changed at `mod_revision`.
+struct EtcdCondition {
+  std::string key;
+  std::optional<std::string> value;
+  Revision mod_revision = 0;
+};
+
+TlsFiles get_tls_files(const NodeConfig& config);
+
+// A blocking client of etcd's v3 JSON gateway. A call makes one attempt at one member, and after an
+// error the next call goes to the next member. Not thread-safe, except for `interrupt`.
+class EtcdClient {
+ public:
+  // Receives one or more whole revisions and returns whether to continue.
+  using EventHandler = std::function<bool(std::vector<EtcdEntry>)>;
+
+  // Starts with the member beside the config replica `config.id`.
+  static Result<EtcdClient> create(const NodeConfig& config);
+
+  // Reads at most `limit` keys from `begin` up to but excluding `end`, or the key `begin` if `end`
+  // is empty. A `revision` of 0 makes a linearizable read of the current content.
+  Result<EtcdRange> read_range(const std::string& begin, const std::string& end, Revision revision,
+                               std::size_t limit, Duration timeout);
+  // Applies `changes` if `condition` holds. Returns the resulting value of the condition's key,
+  // which is empty if the key is absent. After an error the changes may or may not take effect.
+  Result<std::string> transact(const EtcdCondition& condition, const MetadataBatch& changes,
+                               Duration timeout);
+  // Delivers the changes of all keys from `start_revision` on, until `handler` returns false or the
+  // member is silent for `timeout`. Fails with kFailedPrecondition if the member has compacted
+  // `start_revision` or has not reached its predecessor.
+  Status watch(Revision start_revision, Duration timeout, const EventHandler& handler);
+
+  Result<std::vector<EtcdMember>> list_members();
+  // Asks the member at `peer_address`, which answers there even while it has no quorum.
+  Result<std::vector<EtcdMember>> list_members_of_peer(const std::string& peer_address);
+  Status add_learner(const std::string& peer_url);
+  Status promote_learner(std::uint64_t member_id);
+  Status remove_member(std::uint64_t member_id);
+  // Returns the Raft leader's member id, or 0 if there is none.
+  Result<std::uint64_t> get_raft_leader();
+  // Must be sent to the Raft leader.
+  Status move_raft_leader(std::uint64_t member_id);
+
+  // Directs the next call to the member at `client_address`.
+  void select_member(const std::string& client_address);
+  // Makes the running call, or else the next one, fail.
+  void interrupt() { http_.interrupt(); }
+
+ private:
+  EtcdClient(HttpClient http, std::vector<std::string> addresses);
+
+  Result<std::string> post(const std::string& path, std::string body, Duration timeout,
+                           const HttpClient::BodyHandler& body_handler = {});
+  void select_next_member();
+
+  HttpClient http_;
+  std::vector<std::string> addresses_;  // The first receives the next call.
+};
+
+}  // namespace catena

@@ -1,0 +1,422 @@
+#include "etcd/etcd_store.h"
+
+#include <absl/random/random.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <utility>
+
+#include "base/assign_or_return.h"
+#include "base/background_thread.h"
+#include "etcd/etcd_client.h"
+
+namespace catena {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr const char* kLeaderKey = "leader";
+constexpr std::string_view kDataPrefix = "data/";
+constexpr const char* kDataEnd = "data0";  // The first key after every key with kDataPrefix.
+
+constexpr Duration kRenewInterval = 250ms;
+// How long the leader key must be unchanged before a replica campaigns.
+constexpr Duration kLeaderTimeout = 1200ms;
+constexpr Duration kSuspectedLeaderTimeout = 400ms;
+constexpr Duration kCampaignStagger = 40ms;  // Per replica, so that campaigns seldom collide.
+constexpr Duration kCampaignRetryDelay = 100ms;
+
+// The first attempts are short so that a hung member costs less than kLeaderTimeout.
+constexpr std::array<Duration, 5> kCommitTimeouts{400ms, 400ms, 400ms, 1s, 2s};
+constexpr Duration kCommitDeadline = 4s;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMinReadTimeout = 600ms;
+constexpr Duration kMaxReadTimeout = 5s;
+constexpr Duration kPageTimeout = 10s;
+constexpr std::size_t kPageKeyCount = 10'000;
+constexpr Duration kLogInterval = 10s;
+
+NodeId parse_leader(const std::string& value) {
+  return parse_node_id(value.substr(0, value.find(' '))).value_or(NodeId::kNone);
+}
+
+MetadataChange convert_entry(EtcdEntry entry) {
+  return {entry.key.substr(kDataPrefix.size()),
+          entry.value.empty() ? std::nullopt : std::optional(std::move(entry.value))};
+}
+
+}  // namespace
+
+// The reader thread delivers the snapshot, the changes and the election result in revision order.
+// The writer thread campaigns, renews and commits.
+class EtcdStore::Implementation {
+ public:
+  Implementation(const NodeConfig& config, Executor executor, EtcdClient reader, EtcdClient writer)
+      : self_(config.id),
+        stagger_(kCampaignStagger * (&config.get_own_replica() - config.config_replicas.data())),
+        executor_(std::move(executor)),
+        reader_(std::move(reader)),
+        writer_(std::move(writer)) {}
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+
+  ~Implementation() {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    end_attempt();
+    writer_.interrupt();
+  }
+
+  void start(MetadataObserver* observer) {
+    observer_ = observer;
+    resign();
+    reader_thread_ = start_background_thread([this] { run_reader(); });
+    writer_thread_ = start_background_thread([this] { run_writer(); });
+  }
+
+  void commit(MetadataBatch changes, CommitCallback callback) {
+    const std::lock_guard lock(mutex_);
+    commits_.push_back({attempt_, std::move(changes), std::move(callback)});
+    changed_.notify_all();
+  }
+
+  void resign() {
+    const std::lock_guard lock(mutex_);
+    end_attempt();
+    attempt_ = std::make_shared<Attempt>();
+    attempt_->token = fmt::format("{} {:x}", self_, absl::Uniform<std::uint64_t>(absl::BitGen()));
+  }
+
+  void suspect_leader(NodeId leader) {
+    const std::lock_guard lock(mutex_);
+    if (attempt_ && parse_leader(attempt_->leader.value) == leader) {
+      attempt_->is_leader_suspected = true;
+      changed_.notify_all();
+    }
+  }
+
+ private:
+  enum class Phase : std::uint8_t { kLoading, kFollowing, kLeading, kEnded };
+
+  // The state from one snapshot to the end of the leadership that follows it. Guarded by `mutex_`.
+  struct Attempt {
+    [[nodiscard]] std::string get_leader_value(std::uint64_t sequence) const {
+      return fmt::format("{} {}", token, sequence);
+    }
+
+    std::string token;  // Constant.
+    Phase phase = Phase::kLoading;
+    bool is_abandoned = false;  // Only the observer's thread writes it.
+    EtcdEntry leader;
+    Clock::time_point leader_change_time;
+    Clock::time_point last_write_time;
+    bool is_leader_suspected = false;
+    std::optional<NodeId> announced_leader;
+    std::uint64_t commit_count = 0;  // Only the writer thread uses it.
+  };
+  using AttemptPointer = std::shared_ptr<Attempt>;
+
+  struct Commit {
+    AttemptPointer attempt;
+    MetadataBatch changes;
+    CommitCallback callback;  // Empty for a renewal.
+  };
+
+  // Requires `mutex_`.
+  void end_attempt() {
+    if (attempt_) {
+      attempt_->phase = Phase::kEnded;
+      attempt_->is_abandoned = true;
+      reader_.interrupt();
+    }
+    changed_.notify_all();
+  }
+
+  void notify_observer(const AttemptPointer& attempt, Callback callback) {
+    executor_([attempt, callback = std::move(callback)]() mutable {
+      if (!attempt->is_abandoned) {
+        callback();
+      }
+    });
+  }
+
+  bool is_in_phase(const AttemptPointer& attempt, Phase phase) {
+    const std::lock_guard lock(mutex_);
+    return attempt->phase == phase;
+  }
+
+  void run_reader() {
+    Duration timeout = kMinReadTimeout;
+    Clock::time_point next_log_time = Clock::now() + kLogInterval;
+    std::unique_lock lock(mutex_);
+    while (!is_stopping_) {
+      const AttemptPointer attempt = attempt_;
+      const Phase phase = attempt->phase;
+      if (phase != Phase::kLoading && phase != Phase::kFollowing) {
+        changed_.wait(lock);
+        continue;
+      }
+      lock.unlock();
+      const Revision old_revision = revision_;
+      const auto start_time = Clock::now();
+      const Status status =
+          phase == Phase::kLoading ? load_snapshot(attempt, timeout) : watch(attempt, timeout);
+      lock.lock();
+      if (status || revision_ != old_revision) {
+        timeout = kMinReadTimeout;
+        continue;
+      }
+      if (Clock::now() >= next_log_time) {
+        next_log_time = Clock::now() + kLogInterval;
+        spdlog::warn("cannot read the metadata store: {}", status.error().message);
+      }
+      // Only a slow member raises the timeout. One that is down or has no quorum fails at once.
+      if (Clock::now() >= start_time + timeout) {
+        timeout = std::min(timeout * 3 / 2, kMaxReadTimeout);
+      }
+      changed_.wait_for(lock, kRetryDelay);
+    }
+  }
+
+  Status load_snapshot(const AttemptPointer& attempt, Duration timeout) {
+    CATENA_ASSIGN_OR_RETURN(EtcdRange head, reader_.read_range(kLeaderKey, "", 0, 1, timeout));
+    MetadataBatch entries;
+    std::string begin(kDataPrefix);
+    for (bool has_more = true; has_more;) {
+      CATENA_ASSIGN_OR_RETURN(EtcdRange page, reader_.read_range(begin, kDataEnd, head.revision,
+                                                                 kPageKeyCount, kPageTimeout));
+      has_more = page.has_more;
+      for (EtcdEntry& entry : page.entries) {
+        begin = entry.key + '\0';
+        entries.push_back(convert_entry(std::move(entry)));
+      }
+    }
+    revision_ = head.revision;
+    leader_ = head.entries.empty() ? EtcdEntry{} : std::move(head.entries.front());
+    notify_observer(attempt, [this, entries = std::move(entries)]() mutable {
+      observer_->handle_snapshot(std::move(entries));
+    });
+    publish_leader(attempt);
+    return {};
+  }
+
+  // Starts at the last change of the leader key that was seen, instead of after it. If that change
+  // does not recur, the store was replaced by another one with the same revision numbers.
+  Status watch(const AttemptPointer& attempt, Duration timeout) {
+    bool is_verified = leader_.mod_revision == 0;
+    bool has_diverged = false;
+    const auto handle_events = [&](std::vector<EtcdEntry> events) {
+      is_verified = is_verified || std::ranges::any_of(events, [&](const EtcdEntry& event) {
+                      return event.mod_revision == leader_.mod_revision &&
+                             event.key == kLeaderKey && event.value == leader_.value;
+                    });
+      has_diverged = !is_verified;
+      return is_verified && deliver_events(attempt, std::move(events));
+    };
+    Status status =
+        reader_.watch(is_verified ? revision_ + 1 : leader_.mod_revision, timeout, handle_events);
+    if (has_diverged || (!status && status.error().code == ErrorCode::kFailedPrecondition)) {
+      const std::lock_guard lock(mutex_);
+      if (attempt->phase == Phase::kFollowing) {
+        attempt->phase = Phase::kLoading;
+      }
+    }
+    return status;
+  }
+
+  // Returns whether to keep watching. A leader does not watch its own commits.
+  bool deliver_events(const AttemptPointer& attempt, std::vector<EtcdEntry> events) {
+    const Revision old_revision = revision_;
+    MetadataBatch changes;
+    for (EtcdEntry& event : events) {
+      if (event.mod_revision <= old_revision) {
+        continue;
+      }
+      revision_ = event.mod_revision;
+      if (event.key == kLeaderKey) {
+        leader_ = std::move(event);
+      } else if (event.key.starts_with(kDataPrefix)) {
+        changes.push_back(convert_entry(std::move(event)));
+      }
+    }
+    if (!changes.empty()) {
+      notify_observer(attempt, [this, changes = std::move(changes)]() mutable {
+        observer_->handle_changes(std::move(changes));
+      });
+    }
+    if (leader_.mod_revision > old_revision) {
+      publish_leader(attempt);
+    }
+    return is_in_phase(attempt, Phase::kFollowing);
+  }
+
+  // Passes `leader_` to the writer thread and the observer.
+  void publish_leader(const AttemptPointer& attempt) {
+    const std::lock_guard lock(mutex_);
+    if (attempt->phase == Phase::kEnded) {
+      return;
+    }
+    attempt->leader = leader_;
+    attempt->leader_change_time = Clock::now();
+    attempt->is_leader_suspected = false;
+    changed_.notify_all();
+    if (leader_.value == attempt->get_leader_value(0)) {
+      attempt->phase = Phase::kLeading;
+      attempt->announced_leader = self_;
+      notify_observer(attempt, [this] { observer_->handle_elected(); });
+    } else {
+      attempt->phase = Phase::kFollowing;
+      announce_leader(attempt, parse_leader(leader_.value));
+    }
+  }
+
+  // Requires `mutex_`. A value that names this replica is left from one of its earlier attempts.
+  void announce_leader(const AttemptPointer& attempt, NodeId leader) {
+    leader = leader == self_ ? NodeId::kNone : leader;
+    if (std::exchange(attempt->announced_leader, leader) != leader) {
+      notify_observer(attempt, [this, leader] { observer_->handle_leader_changed(leader); });
+    }
+  }
+
+  // Requires `mutex_`. Returns when to campaign or to renew.
+  [[nodiscard]] Clock::time_point get_next_write_time(const Attempt& attempt) const {
+    if (attempt.phase == Phase::kLeading) {
+      return attempt.last_write_time + kRenewInterval;
+    }
+    if (attempt.phase != Phase::kFollowing) {
+      return Clock::now() + 1h;
+    }
+    const NodeId leader = parse_leader(attempt.leader.value);
+    Duration timeout = attempt.is_leader_suspected ? kSuspectedLeaderTimeout : kLeaderTimeout;
+    if (leader == NodeId::kNone || leader == self_) {
+      timeout = 0s;
+    }
+    return std::max(attempt.leader_change_time + timeout + stagger_,
+                    attempt.last_write_time + kCampaignRetryDelay);
+  }
+
+  void run_writer() {
+    std::unique_lock lock(mutex_);
+    while (!is_stopping_) {
+      const AttemptPointer attempt = attempt_;
+      if (!commits_.empty()) {
+        Commit commit = std::move(commits_.front());
+        commits_.pop_front();
+        execute_commit(std::move(commit), lock);
+      } else if (const auto time = get_next_write_time(*attempt); Clock::now() < time) {
+        changed_.wait_until(lock, time);
+      } else if (attempt->phase == Phase::kLeading) {
+        execute_commit({attempt, {}, {}}, lock);
+      } else {
+        campaign(*attempt, lock);
+      }
+    }
+  }
+
+  // The result is ignored: the reader thread sees a success after every earlier commit.
+  void campaign(Attempt& attempt, std::unique_lock<std::mutex>& lock) {
+    const EtcdCondition condition{kLeaderKey, std::nullopt, attempt.leader.mod_revision};
+    lock.unlock();
+    std::ignore = writer_.transact(condition, {{kLeaderKey, attempt.get_leader_value(0)}},
+                                   kCommitTimeouts.front());
+    lock.lock();
+    attempt.last_write_time = Clock::now();
+  }
+
+  void execute_commit(Commit commit, std::unique_lock<std::mutex>& lock) {
+    const AttemptPointer& attempt = commit.attempt;
+    attempt->last_write_time = Clock::now();
+    lock.unlock();
+    Status status = write_with_retries(attempt, std::move(commit.changes));
+    lock.lock();
+    if (!status && attempt->phase == Phase::kLeading) {
+      spdlog::warn("{} lost the leadership: {}", self_, status.error().message);
+      attempt->phase = Phase::kEnded;
+      announce_leader(attempt, NodeId::kNone);
+    }
+    if (commit.callback) {
+      executor_([is_alive = std::weak_ptr(is_alive_), callback = std::move(commit.callback),
+                 status = std::move(status)]() mutable {
+        if (!is_alive.expired()) {
+          callback(std::move(status));
+        }
+      });
+    }
+  }
+
+  Status write_with_retries(const AttemptPointer& attempt, MetadataBatch changes) {
+    const EtcdCondition condition{kLeaderKey, attempt->get_leader_value(attempt->commit_count)};
+    const std::string next_value = attempt->get_leader_value(++attempt->commit_count);
+    for (MetadataChange& change : changes) {
+      change.key.insert(0, kDataPrefix);
+    }
+    changes.push_back({kLeaderKey, next_value});
+    const auto start_time = Clock::now();
+    std::size_t timeout_index = 0;
+    while (is_in_phase(attempt, Phase::kLeading)) {
+      const Duration timeout = kCommitTimeouts.at(timeout_index);
+      const auto send_time = Clock::now();
+      const Result<std::string> value = writer_.transact(condition, changes, timeout);
+      if (value == next_value) {
+        return {};
+      }
+      if (value) {
+        return make_error(ErrorCode::kTimeout, "the leader key changed to \"{}\"", *value);
+      }
+      if (Clock::now() >= start_time + kCommitDeadline) {
+        return make_error(ErrorCode::kTimeout, "commit failed: {}", value.error().message);
+      }
+      if (Clock::now() >= send_time + timeout) {
+        timeout_index = std::min(timeout_index + 1, kCommitTimeouts.size() - 1);
+      }
+      std::this_thread::sleep_until(send_time + kRetryDelay);
+    }
+    return make_error(ErrorCode::kTimeout, "{} is no longer the leader", self_);
+  }
+
+  const NodeId self_;
+  const Duration stagger_;
+  const Executor executor_;
+  const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
+  MetadataObserver* observer_ = nullptr;
+
+  // Only the reader thread uses these.
+  EtcdClient reader_;
+  Revision revision_ = 0;  // Everything up to this revision has been delivered.
+  EtcdEntry leader_;
+
+  EtcdClient writer_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  AttemptPointer attempt_;
+  std::deque<Commit> commits_;
+  bool is_stopping_ = false;
+
+  std::jthread reader_thread_;
+  std::jthread writer_thread_;
+};
+
+Result<std::unique_ptr<EtcdStore>> EtcdStore::create(const NodeConfig& config, Executor executor) {
+  CATENA_ASSIGN_OR_RETURN(EtcdClient reader, EtcdClient::create(config));
+  CATENA_ASSIGN_OR_RETURN(EtcdClient writer, EtcdClient::create(config));
+  return std::unique_ptr<EtcdStore>(new EtcdStore(std::make_unique<Implementation>(
+      config, std::move(executor), std::move(reader), std::move(writer))));
+}
+
+EtcdStore::EtcdStore(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+EtcdStore::~EtcdStore() = default;
+
+void EtcdStore::start(MetadataObserver* observer) { implementation_->start(observer); }
+void EtcdStore::commit(MetadataBatch changes, CommitCallback callback) {
+  implementation_->commit(std::move(changes), std::move(callback));
+}
+void EtcdStore::resign() { implementation_->resign(); }
+void EtcdStore::suspect_leader(NodeId leader) { implementation_->suspect_leader(leader); }
+
+}  // namespace catena

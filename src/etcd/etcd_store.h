@@ -1,0 +1,38 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "config/metadata_store.h"
+#include "io/event_loop.h"
+#include "settings/node_config.h"
+
+namespace catena {
+
+// The MetadataStore on etcd. It uses every key of the etcd cluster.
+//
+// One key, "leader", holds "<replica> <nonce> <sequence>". Every commit compares that value and
+// advances the sequence, which fences earlier leaders and makes a commit safe to repeat after a
+// timeout. An idle leader commits empty batches, and a replica whose watch shows no commit for a
+// while replaces the value. See journal/etcd-store.md.
+class EtcdStore final : public MetadataStore {
+ public:
+  // Runs a callback on the observer's thread. Must be thread-safe.
+  using Executor = std::function<void(Callback)>;
+
+  static Result<std::unique_ptr<EtcdStore>> create(const NodeConfig& config, Executor executor);
+  ~EtcdStore() override;
+
+  void start(MetadataObserver* observer) override;
+  void commit(MetadataBatch changes, CommitCallback callback) override;
+  void resign() override;
+  void suspect_leader(NodeId leader) override;
+
+ private:
+  class Implementation;
+  explicit EtcdStore(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace catena

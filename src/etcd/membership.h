@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/error.h"
+#include "settings/node_config.h"
+
+// Keeps a member with an empty or old disk from harming the etcd cluster. A founding member has
+// the name of its config replica, and one that joined later has "<replica>.<member id>".
+namespace catena {
+
+struct JoinPlan {
+  std::string name;
+  std::vector<std::string> members;  // "<name>=<peer URL>" for every member.
+  bool is_new_cluster = false;
+};
+
+std::string get_peer_url(const ConfigReplica& replica);
+
+// For a member without data. Blocks until the running cluster has accepted it in place of its
+// predecessor, or until every other member has said that it has no data either.
+Result<JoinPlan> wait_until_joinable(const NodeConfig& config);
+
+// For a member with data. Returns false if the running cluster has replaced the member `name`.
+Result<bool> prepare_member_restart(const NodeConfig& config, const std::string& name);
+
+// Starts a thread that promotes each learner to a voter once it has caught up.
+Result<std::jthread> start_learner_promotion(const NodeConfig& config);
+
+}  // namespace catena

@@ -1,0 +1,113 @@
+#include "etcd/run_etcd.h"
+
+#include <absl/strings/str_join.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/assign_or_return.h"
+#include "base/file.h"
+#include "etcd/etcd_client.h"
+#include "etcd/membership.h"
+#include "io/socket.h"
+#include "settings/data_directory.h"
+
+namespace catena {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path get_store_directory(const NodeConfig& config) {
+  return config.etcd_data_directory / "store";
+}
+
+Result<JoinPlan> prepare_data_directory(const NodeConfig& config) {
+  const fs::path name_file = config.etcd_data_directory / "member-name";
+  const Result<std::string> name = read_file(name_file);
+  std::error_code error;
+  if (fs::exists(get_store_directory(config) / "member" / "wal", error)) {
+    if (!name) {
+      return std::unexpected(name.error());
+    }
+    CATENA_ASSIGN_OR_RETURN(const bool is_member, prepare_member_restart(config, *name));
+    if (is_member) {
+      return JoinPlan{*name, {fmt::format("{}={}", *name, get_peer_url(config.get_own_replica()))}};
+    }
+    spdlog::warn("etcd member {} was replaced; discarding its data in {}", *name,
+                 get_store_directory(config).string());
+  }
+  fs::remove_all(get_store_directory(config), error);
+  if (error) {
+    return make_system_error("remove " + get_store_directory(config).string(), error.value());
+  }
+  CATENA_ASSIGN_OR_RETURN(JoinPlan plan, wait_until_joinable(config));
+  CATENA_RETURN_IF_ERROR(write_file_durably(name_file, plan.name, kPublicFileMode));
+  return plan;
+}
+
+Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const JoinPlan& plan) {
+  const ConfigReplica& replica = config.get_own_replica();
+  const TlsFiles tls = get_tls_files(config);
+  // etcd binds only to numeric addresses.
+  CATENA_ASSIGN_OR_RETURN(const auto client, SocketAddress::parse_tcp(replica.etcd_client_address));
+  CATENA_ASSIGN_OR_RETURN(const auto peer, SocketAddress::parse_tcp(replica.etcd_peer_address));
+  std::vector<std::string> arguments{
+      "etcd",
+      "--name=" + plan.name,
+      "--data-dir=" + get_store_directory(config).string(),
+      "--initial-cluster=" + absl::StrJoin(plan.members, ","),
+      fmt::format("--initial-cluster-state={}", plan.is_new_cluster ? "new" : "existing"),
+      fmt::format("--initial-cluster-token=catena-{:x}", config.cluster_id),
+      "--listen-client-urls=https://" + client.to_string(),
+      "--advertise-client-urls=https://" + replica.etcd_client_address,
+      "--listen-peer-urls=https://" + peer.to_string(),
+      "--initial-advertise-peer-urls=" + get_peer_url(replica),
+      "--pre-vote",
+      "--heartbeat-interval=50",
+      "--election-timeout=500",
+      // A commit also writes and reads the leader key.
+      fmt::format("--max-txn-ops={}", kMaxCommitChangeCount + 2),
+      fmt::format("--max-request-bytes={}", 2 * kMaxCommitBytes),
+      fmt::format("--quota-backend-bytes={}", 8 * kGiB),
+      "--auto-compaction-mode=periodic",
+      "--auto-compaction-retention=1m",
+      "--snapshot-count=10000",
+      "--experimental-backend-bbolt-freelist-type=map",
+      "--logger=zap",
+      "--log-level=warn",
+      // Otherwise a peer must connect from an address in its certificate, which rules out
+      // multi-homed hosts. The cluster's CA signs the certificates of config replicas only.
+      "--experimental-peer-skip-client-san-verification",
+  };
+  for (const char* prefix : {"--", "--peer-"}) {
+    arguments.push_back(fmt::format("{}client-cert-auth", prefix));
+    arguments.push_back(fmt::format("{}trusted-ca-file={}", prefix, tls.ca_certificate.string()));
+    arguments.push_back(fmt::format("{}cert-file={}", prefix, tls.certificate.string()));
+    arguments.push_back(fmt::format("{}key-file={}", prefix, tls.private_key.string()));
+  }
+  return arguments;
+}
+
+}  // namespace
+
+Status run_etcd(const NodeConfig& config) {
+  CATENA_ASSIGN_OR_RETURN(const DataDirectoryLock lock,
+                          DataDirectoryLock::acquire(config.etcd_data_directory, config.cluster_id,
+                                                     get_etcd_member_name(config.id)));
+  CATENA_ASSIGN_OR_RETURN(const JoinPlan plan, prepare_data_directory(config));
+  CATENA_ASSIGN_OR_RETURN(std::vector<std::string> arguments, make_arguments(config, plan));
+  std::vector<char*> pointers;
+  pointers.reserve(arguments.size() + 1);
+  for (std::string& argument : arguments) {
+    pointers.push_back(argument.data());
+  }
+  pointers.push_back(nullptr);
+  lock.keep_across_exec();
+  execvp(pointers.front(), pointers.data());
+  return make_system_error("cannot run etcd (Debian package etcd-server)");
+}
+
+}  // namespace catena

@@ -1,0 +1,162 @@
+#include "http/client.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/host_name_verification.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <limits>
+#include <utility>
+
+#include "base/block.h"
+#include "http/asio_support.h"
+
+namespace catena {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+
+constexpr Duration kMaxConnectTimeout = 1s;
+constexpr std::size_t kReadBufferBytes = 64 * kKiB;
+
+}  // namespace
+
+class HttpClient::Implementation {
+ public:
+  Implementation() {
+    tls_context_.set_verify_mode(asio::ssl::verify_peer);
+    buffer_.reserve(kReadBufferBytes);
+  }
+
+  Status load_files(const TlsFiles& tls) { return load_tls_files(tls_context_, tls); }
+
+  Result<HttpResponse> send(const std::string& address, const HttpRequest& request,
+                            Duration timeout, const BodyHandler& body_handler) {
+    if (!std::exchange(is_reusable_, false) || address != address_ || is_closed_by_server()) {
+      CATENA_RETURN_IF_ERROR(connect(address, std::min(timeout, kMaxConnectTimeout)));
+    }
+    CATENA_RETURN_IF_ERROR(write_request(request, timeout));
+    return read_response(timeout, body_handler);
+  }
+
+  void interrupt() {
+    asio::post(context_, [this] {
+      if (stream_) {
+        stream_->next_layer().close();
+      }
+    });
+  }
+
+ private:
+  // Starts an asynchronous operation and waits until it completes or `timeout` passes.
+  template <typename Operation>
+  Status run_operation(Duration timeout, ErrorCode code, Operation start_operation) {
+    beast::error_code result;
+    stream_->next_layer().expires_after(timeout);
+    start_operation([&result](beast::error_code error, auto...) { result = error; });
+    context_.restart();
+    context_.run();
+    if (result) {
+      return make_error(code, "{}: {}", address_,
+                        result == beast::error::timeout ? "timed out" : result.message());
+    }
+    return {};
+  }
+
+  // An idle connection becomes readable only when the server closes it.
+  bool is_closed_by_server() {
+    pollfd descriptor{stream_->next_layer().socket().native_handle(), POLLIN, 0};
+    return poll(&descriptor, 1, 0) != 0;
+  }
+
+  Status connect(const std::string& address, Duration timeout) {
+    address_ = address;
+    const auto [host, port] = split_host_and_port(address);
+    auto endpoint = resolve_endpoint(context_, host, port);
+    CATENA_RETURN_IF_ERROR(endpoint);
+    buffer_.clear();
+    stream_ = std::make_unique<TlsStream>(context_, tls_context_);
+    stream_->set_verify_callback(asio::ssl::host_name_verification(host));
+    CATENA_RETURN_IF_ERROR(run_operation(timeout, ErrorCode::kUnavailable, [&](auto completion) {
+      stream_->next_layer().async_connect(*endpoint, completion);
+    }));
+    beast::error_code error;
+    std::ignore = stream_->next_layer().socket().set_option(asio::ip::tcp::no_delay(true), error);
+    Status status = run_operation(timeout, ErrorCode::kUnavailable, [&](auto completion) {
+      stream_->async_handshake(asio::ssl::stream_base::client, completion);
+    });
+    const auto verification = SSL_get_verify_result(stream_->native_handle());
+    if (!status && verification != X509_V_OK) {
+      return make_error(ErrorCode::kPermissionDenied, "the certificate of {} is not trusted: {}",
+                        address, X509_verify_cert_error_string(verification));
+    }
+    return status;
+  }
+
+  Status write_request(const HttpRequest& request, Duration timeout) {
+    beast::http::request<beast::http::string_body> message;
+    message.method_string(request.method);
+    message.target(request.target);
+    message.set(beast::http::field::host, address_);
+    for (const auto& [name, value] : request.headers) {
+      message.set(name, value);
+    }
+    message.body() = request.body;
+    message.prepare_payload();
+    return run_operation(timeout, ErrorCode::kTimeout, [&](auto completion) {
+      beast::http::async_write(*stream_, message, completion);
+    });
+  }
+
+  Result<HttpResponse> read_response(Duration timeout, const BodyHandler& body_handler) {
+    beast::http::response_parser<beast::http::string_body> parser;
+    parser.body_limit(std::numeric_limits<std::uint64_t>::max());
+    std::string& body = parser.get().body();
+    for (bool should_continue = true; should_continue && !parser.is_done();) {
+      CATENA_RETURN_IF_ERROR(run_operation(timeout, ErrorCode::kTimeout, [&](auto completion) {
+        beast::http::async_read_some(*stream_, buffer_, parser, completion);
+      }));
+      if (body_handler && !body.empty()) {
+        should_continue = body_handler(body);
+        body.clear();
+      }
+    }
+    is_reusable_ = parser.is_done() && parser.keep_alive();
+    return HttpResponse{parser.get().result_int(), convert_headers(parser.get()), std::move(body)};
+  }
+
+  using TlsStream = asio::ssl::stream<beast::tcp_stream>;
+
+  asio::io_context context_{1};
+  asio::ssl::context tls_context_{asio::ssl::context::tlsv13_client};
+  std::unique_ptr<TlsStream> stream_;
+  beast::flat_buffer buffer_;
+  std::string address_;
+  bool is_reusable_ = false;
+};
+
+Result<HttpClient> HttpClient::create(const TlsFiles& tls) {
+  auto implementation = std::make_unique<Implementation>();
+  CATENA_RETURN_IF_ERROR(implementation->load_files(tls));
+  return HttpClient(std::move(implementation));
+}
+
+HttpClient::HttpClient(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+HttpClient::HttpClient(HttpClient&&) noexcept = default;
+HttpClient& HttpClient::operator=(HttpClient&&) noexcept = default;
+HttpClient::~HttpClient() = default;
+
+Result<HttpResponse> HttpClient::send(const std::string& address, const HttpRequest& request,
+                                      Duration timeout, const BodyHandler& body_handler) {
+  return implementation_->send(address, request, timeout, body_handler);
+}
+
+void HttpClient::interrupt() { implementation_->interrupt(); }
+
+}  // namespace catena

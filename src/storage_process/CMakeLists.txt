@@ -1,1 +1,1 @@
-catena_add_component(storage_process DEPENDS catena_node catena_storage)
+catena_add_component(storage_process DEPENDS catena_metrics catena_node catena_storage)

@@ -7,9 +7,11 @@
 
 #include "base/assign_or_return.h"
 #include "io/file_disk.h"
+#include "metrics/metrics_server.h"
 #include "node/node_transport.h"
 #include "settings/data_directory.h"
 #include "storage/storage_server.h"
+#include "storage_process/storage_metrics.h"
 #include "store/open.h"
 
 namespace catena {
@@ -85,6 +87,10 @@ Status run_storage(const NodeConfig& config) {
                         .config_nodes = get_config_nodes(config),
                         .lease_duration = config.lease_duration,
                         .failure_timeout = config.failure_timeout});
+  const MetricsSource metrics{
+      loop.get(), [&server](MetricsWriter& writer) { write_storage_metrics(server, writer); }};
+  CATENA_ASSIGN_OR_RETURN(const auto metrics_server,
+                          start_metrics_server(config.metrics_address, config.id, {metrics}));
   for (const int signal_number : {SIGTERM, SIGINT}) {
     loop->handle_signal(signal_number, [&] { server.request_stop([&] { loop->stop(); }); });
   }

@@ -1,0 +1,1 @@
+catena_add_component(storage_testing DEPENDS catena_sim_runtime catena_storage catena_store_testing)

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/runtime/process.h"
+#include "storage/storage_server.h"
+#include "store/open.h"
+#include "store/testing/memory_disk.h"
+
+namespace catena {
+
+// Storage servers on simulated disks, with one volume. The test plays the config leader and the
+// gateway. Servers are named by their numbers. Each function runs the simulation until its answer
+// arrives; an optional result is empty if none arrives within two seconds.
+class ScriptedChain {
+ public:
+  static constexpr VolumeId kVolume = 1;
+  static constexpr std::uint64_t kCapacityBlocks = 1000;
+
+  explicit ScriptedChain(std::uint32_t server_count);
+
+  sim::World& get_world() { return world_; }
+  sim::Network& get_network() { return network_; }
+  static NodeId get_node(std::uint32_t server) { return make_node_id(Role::kStorage, server); }
+  Store& get_store(std::uint32_t server) { return *servers_.at(server).store; }
+  MemoryDisk& get_disk(std::uint32_t server) { return *servers_.at(server).disk; }
+  // Cuts the power and starts the server again.
+  void restart(std::uint32_t server);
+  // Flips a bit in every disk block that is filled with `fill`.
+  void corrupt_block(std::uint32_t server, char fill);
+
+  // Runs a whole chain change, in which only `members` are sealed.
+  void change_chain(const std::vector<std::uint32_t>& members);
+  proto::SealReport seal(std::uint32_t server, Epoch epoch);
+  proto::ReplicaStatus get_status(std::uint32_t server);
+  void delete_replica(std::uint32_t server, Epoch epoch);
+  // Sends a grant with a new id and waits for the destination to report its end.
+  proto::GrantReport run_grant(std::uint32_t source, std::uint32_t destination,
+                               std::uint64_t bytes_per_second, Duration duration,
+                               proto::Grant::Kind kind = proto::Grant::BACKFILL);
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+
+  void open_session();
+  // Returns a request with the next number.
+  WriteRequest make_request(Operation operation, std::uint64_t offset, std::uint64_t length);
+  // Sends `request` in the current epoch, with a payload that is filled with `fill`.
+  std::optional<ReplyStatus> send_write(WriteRequest request, char fill, std::uint32_t server);
+  std::optional<ReplyStatus> write_block(std::uint64_t block, char fill);
+  // Returns the content of the block, or else the status.
+  std::optional<std::expected<std::string, ReplyStatus>> read_block(std::uint32_t server,
+                                                                    std::uint64_t block,
+                                                                    Epoch epoch = 0);
+
+ private:
+  struct Server {
+    DiskImage image;
+    std::unique_ptr<sim::Process> process;
+    std::unique_ptr<MemoryDisk> disk;
+    std::unique_ptr<Store> store;
+    std::unique_ptr<StorageServer> server;
+  };
+
+  struct Mailbox final : TransportHandler {
+    void handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) override;
+    void handle_connection_closed(NodeId /*peer*/, Lane /*lane*/) override {}
+
+    std::map<std::pair<NodeId, MessageType>, std::vector<Buffer>> messages;
+  };
+
+  void start(std::uint32_t server, bool should_format);
+  // Returns the first message after the last call of send_commands or of a gateway function.
+  std::optional<Buffer> receive(std::uint32_t server, MessageType type, Duration timeout = 2s);
+  void send_commands(std::uint32_t server, proto::ServerCommands commands);
+  // Waits for the first reports that satisfy `is_expected`.
+  proto::ServerReports wait_for_reports(
+      std::uint32_t server, const std::function<bool(const proto::ServerReports&)>& is_expected);
+  void prepare(const std::vector<std::uint32_t>& members, Epoch previous_epoch);
+
+  sim::World world_{1};
+  sim::Network network_{world_};
+  Mailbox mailbox_;
+  sim::Process leader_;
+  sim::Process gateway_;
+  std::map<std::uint32_t, Server> servers_;
+
+  Epoch epoch_ = 0;
+  std::vector<std::uint32_t> members_;
+  std::map<std::uint32_t, proto::RetainedReplica> retained_;
+  std::uint64_t request_count_ = 0;
+  std::uint64_t grant_count_ = 0;
+};
+
+}  // namespace catena

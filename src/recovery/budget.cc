@@ -1,0 +1,90 @@
+#include "recovery/budget.h"
+
+#include <algorithm>
+
+#include "wire/grant.h"
+
+namespace catena::recovery {
+namespace {
+
+std::int64_t get_second(TimePoint time) { return time.time_since_epoch() / 1s; }
+
+}  // namespace
+
+std::uint64_t get_smallest_budget(const RecoverySettings& settings) {
+  return std::min({settings.zone_bandwidth, settings.rack_bandwidth, settings.server_bandwidth});
+}
+
+std::uint64_t BudgetAccount::get_available_rate(std::uint64_t budget, TimePoint now) const {
+  const std::int64_t age = get_second(now) - peak_second_;
+  const std::uint64_t recent_burst_bytes =
+      std::max(age <= 1 ? peak_burst_bytes_[0] : 0, age == 0 ? peak_burst_bytes_[1] : 0);
+  const std::uint64_t unused = subtract_saturating(budget, rate_ + burst_bytes_);
+  return std::min(subtract_saturating(unused, get_grant_burst_bytes(unused)),
+                  subtract_saturating(budget, rate_ + recent_burst_bytes));
+}
+
+void BudgetAccount::add_grant(std::uint64_t rate) {
+  rate_ += rate;
+  burst_bytes_ += get_grant_burst_bytes(rate);
+  ++grant_count_;
+}
+
+void BudgetAccount::remove_grant(std::uint64_t rate, TimePoint now) {
+  const std::int64_t second = get_second(now);
+  if (second != peak_second_) {
+    peak_burst_bytes_ = {0, second == peak_second_ + 1 ? peak_burst_bytes_[0] : 0};
+    peak_second_ = second;
+  }
+  peak_burst_bytes_[0] = std::max(peak_burst_bytes_[0], burst_bytes_);
+  rate_ -= rate;
+  burst_bytes_ -= get_grant_burst_bytes(rate);
+  --grant_count_;
+}
+
+Route BandwidthLedger::make_route(ServerIndex source, ServerIndex destination) const {
+  return {source, destination, zone_.get_server(source).rack, zone_.get_server(destination).rack};
+}
+
+std::array<BandwidthLedger::Charge, 5> BandwidthLedger::list_charges(const Route& route) {
+  rack_accounts_.resize(zone_.get_rack_count());
+  server_accounts_.resize(zone_.get_servers().size());
+  const RecoverySettings& settings = zone_.settings;
+  return {{{&zone_account_, settings.zone_bandwidth},
+           {&rack_accounts_[route.source_rack].outbound, settings.rack_bandwidth},
+           {&rack_accounts_[route.destination_rack].inbound, settings.rack_bandwidth},
+           {&server_accounts_[route.source].outbound, settings.server_bandwidth},
+           {&server_accounts_[route.destination].inbound, settings.server_bandwidth}}};
+}
+
+std::uint64_t BandwidthLedger::get_available_rate(const Route& route) {
+  std::uint64_t rate = zone_.settings.zone_bandwidth;
+  for (const auto [account, budget] : list_charges(route)) {
+    rate = std::min(rate, account->get_available_rate(budget, zone_.now));
+  }
+  return rate;
+}
+
+std::uint64_t BandwidthLedger::get_available_zone_rate() const {
+  return zone_account_.get_available_rate(zone_.settings.zone_bandwidth, zone_.now);
+}
+
+std::size_t BandwidthLedger::get_server_grant_count(const Route& route) {
+  server_accounts_.resize(zone_.get_servers().size());
+  return std::max(server_accounts_[route.source].outbound.get_grant_count(),
+                  server_accounts_[route.destination].inbound.get_grant_count());
+}
+
+void BandwidthLedger::add_grant(const Route& route, std::uint64_t rate) {
+  for (const Charge& charge : list_charges(route)) {
+    charge.account->add_grant(rate);
+  }
+}
+
+void BandwidthLedger::remove_grant(const Route& route, std::uint64_t rate) {
+  for (const Charge& charge : list_charges(route)) {
+    charge.account->remove_grant(rate, zone_.now);
+  }
+}
+
+}  // namespace catena::recovery

@@ -1,0 +1,237 @@
+#include "recovery/change_queue.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena::recovery {
+namespace {
+
+// A change that waits for a witness or an operator stops counting against the in-flight limit.
+constexpr Duration kInFlightTimeout = 10s;
+// A failed placement visits every server, so their number per call is bounded.
+constexpr std::size_t kMaxBusyCount = 16;
+constexpr std::size_t kMaxBlockedCount = 128;
+constexpr std::size_t kMaxRequestsPerCall = 2048;
+
+Urgency get_urgency(const Volume& volume, const VolumePlan& plan) {
+  // A copy that is under way counts, so that each volume gets a second copy before any gets a
+  // third.
+  return std::min(std::max<std::size_t>(volume.copy_count, plan.targets.size()), kCopyCount);
+}
+
+}  // namespace
+
+void VolumeQueue::insert(VolumeId id, Priority priority) {
+  const auto known = priorities_.find(id);
+  if (known == priorities_.end() || known->second.urgency != priority.urgency) {
+    erase(id);
+    priorities_.emplace(id, priority);
+    entries_.emplace(priority, id);
+  }
+}
+
+void VolumeQueue::erase(VolumeId id) {
+  if (const auto node = priorities_.extract(id)) {
+    entries_.erase({node.mapped(), id});
+  }
+}
+
+std::optional<VolumeQueue::Entry> VolumeQueue::find_next(const std::optional<Entry>& cursor) const {
+  const auto next = cursor ? entries_.upper_bound(*cursor) : entries_.begin();
+  return next == entries_.end() ? std::nullopt : std::optional(*next);
+}
+
+void ChangeQueue::update_volume(const Volume& volume, const VolumePlan& plan) {
+  if (plan.change) {
+    changes_.insert(volume.id,
+                    make_priority(zone_, std::min<Urgency>(volume.copy_count, kCopyCount), 0));
+  } else {
+    changes_.erase(volume.id);
+  }
+  if (plan.new_copy_count == 0) {
+    new_copies_.erase(volume.id);
+    set_blocked(volume.id, std::nullopt);
+  } else if (blocked_volumes_.contains(volume.id)) {
+    set_blocked(volume.id, volume.used_bytes);
+  } else {
+    new_copies_.insert(volume.id,
+                       make_priority(zone_, get_urgency(volume, plan), volume.used_bytes));
+  }
+}
+
+void ChangeQueue::remove_volume(VolumeId id) {
+  changes_.erase(id);
+  new_copies_.erase(id);
+  set_blocked(id, std::nullopt);
+  finish_change(id);
+}
+
+void ChangeQueue::finish_change(VolumeId id) {
+  if (const auto node = in_flight_.extract(id)) {
+    in_flight_window_bytes_ -= node.mapped().window_bytes;
+  }
+}
+
+void ChangeQueue::set_blocked(VolumeId id, std::optional<std::uint64_t> bytes) {
+  if (const auto node = blocked_volumes_.extract(id)) {
+    blocked_bytes_ -= node.mapped();
+  }
+  if (bytes) {
+    blocked_volumes_.emplace(id, *bytes);
+    blocked_bytes_ += *bytes;
+  }
+}
+
+void ChangeQueue::retry_blocked_volumes() {
+  std::uint64_t headroom = 0;
+  for (const Server& server : zone_.get_servers()) {
+    if (server.accepts_new_replicas()) {
+      headroom = std::max(headroom, server.get_headroom(kNewCopyFloorPercent));
+    }
+  }
+  headroom = std::min(headroom, hold_down_.get_copy_allowance());
+  for (const auto& [id, bytes] : blocked_volumes_) {
+    const Volume* volume = bytes <= headroom && headroom > 0 ? zone_.find_volume(id) : nullptr;
+    if (volume != nullptr) {
+      new_copies_.insert(
+          id, make_priority(zone_, get_urgency(*volume, plan_volume(zone_, *volume)), bytes));
+    }
+  }
+}
+
+std::vector<ChainRequest> ChangeQueue::schedule() {
+  absl::erase_if(in_flight_, [&](const auto& entry) {
+    const bool is_expired = zone_.now >= entry.second.start_time + kInFlightTimeout;
+    in_flight_window_bytes_ -= is_expired ? entry.second.window_bytes : 0;
+    return is_expired;
+  });
+  if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
+    admit_new_copies();
+  }
+  for (std::size_t count = 0; count < kMaxRequestsPerCall && has_capacity(); ++count) {
+    const auto entry = changes_.find_next(std::nullopt);
+    if (!entry) {
+      break;
+    }
+    changes_.erase(entry->second);
+    // A volume that is changing or has changed is planned again in any case.
+    Volume* volume = zone_.find_volume(entry->second);
+    if (volume != nullptr && !volume->is_changing && !volume->is_dirty) {
+      const VolumePlan plan = plan_volume(zone_, *volume);
+      if (plan.change) {
+        request_change(*volume, make_chain(zone_, *volume, plan.members), *plan.change);
+      } else {
+        zone_.refresh_volume(*volume);
+      }
+    }
+  }
+  return std::exchange(requests_, {});
+}
+
+void ChangeQueue::admit_new_copies() {
+  const std::uint64_t window_bytes = zone_.settings.zone_bandwidth * (kAdmissionWindow / 1s);
+  std::size_t busy_count = 0;
+  std::size_t blocked_count = 0;
+  for (auto entry = new_copies_.find_next(std::nullopt);
+       entry && has_capacity() && requests_.size() < kMaxRequestsPerCall &&
+       busy_count < kMaxBusyCount && blocked_count < kMaxBlockedCount;
+       entry = new_copies_.find_next(entry)) {
+    if (in_flight_window_bytes_ + copies_.get_backlog_bytes(entry->first.urgency) >= window_bytes) {
+      break;
+    }
+    Volume* volume = zone_.find_volume(entry->second);
+    if (volume != nullptr && (volume->is_changing || volume->is_dirty)) {
+      continue;
+    }
+    const AdmissionResult result =
+        volume != nullptr ? admit_new_copy(*volume) : AdmissionResult::kDone;
+    const bool is_blocked = result == AdmissionResult::kBlocked;
+    set_blocked(entry->second, is_blocked ? std::optional(volume->used_bytes) : std::nullopt);
+    blocked_count += is_blocked ? 1 : 0;
+    if (result == AdmissionResult::kBusy) {
+      ++busy_count;
+    } else {
+      new_copies_.erase(entry->second);
+    }
+  }
+  if (busy_count == kMaxBusyCount) {
+    next_admission_time_ = zone_.now + (kAdmissionWindow / 20);
+  }
+}
+
+ChangeQueue::AdmissionResult ChangeQueue::admit_new_copy(Volume& volume) {
+  VolumePlan plan = plan_volume(zone_, volume);
+  if (plan.new_copy_count == 0) {
+    return AdmissionResult::kDone;
+  }
+  const ServerIndex destination = choose_destination(volume, plan);
+  if (destination == kNoServer && volume.move_source != kNoServer) {
+    volume.move_source = kNoServer;
+    zone_.refresh_volume(volume);
+    return AdmissionResult::kDone;
+  }
+  if (destination == kNoServer) {
+    count_probe("recovery.blocked_on_space");
+    return AdmissionResult::kBlocked;
+  }
+  if (placement_.is_busy(zone_.get_server(destination))) {
+    return AdmissionResult::kBusy;
+  }
+
+  // The new member takes over from the temporary ones, of which it may be one.
+  const auto [first, last] = std::ranges::remove_if(plan.members, [&](const Replica* member) {
+    return member->server == destination || (member->is_temporary && !volume.is_full(*member));
+  });
+  plan.members.erase(first, last);
+  PlannedChain members = make_chain(zone_, volume, plan.members);
+  members.push_back({.server = zone_.get_server(destination).view.id});
+  request_change(volume, std::move(members), ChangeReason::kNewCopy);
+  const std::uint64_t window_bytes = get_window_bytes(zone_.settings, volume.used_bytes);
+  in_flight_[volume.id].window_bytes = window_bytes;
+  in_flight_window_bytes_ += window_bytes;
+  hold_down_.consume_copy_allowance(volume.used_bytes);
+  zone_.add_joining_replica(volume, destination);
+  ++new_copy_count_;
+  return AdmissionResult::kDone;
+}
+
+ServerIndex ChangeQueue::choose_destination(const Volume& volume, const VolumePlan& plan) {
+  if (volume.used_bytes > hold_down_.get_copy_allowance()) {
+    return kNoServer;
+  }
+  const PlacementRequest request = make_new_copy_request(volume, plan);
+  if (volume.move_source != kNoServer && volume.move_destination != kNoServer) {
+    const bool is_eligible =
+        placement_.is_eligible(zone_.get_server(volume.move_destination), request);
+    return is_eligible ? volume.move_destination : kNoServer;
+  }
+  for (const Replica* member : plan.members) {
+    const Server& server = zone_.get_server(member->server);
+    if (member->is_temporary && placement_.is_eligible(server, request) &&
+        (volume.is_full(*member) ||
+         (!placement_.is_busy(server) &&
+          placement_.count_rack_conflicts(server, request.peers) == 0))) {
+      count_probe("recovery.convert_temporary_member");
+      return member->server;
+    }
+  }
+  return placement_.choose_server(request);
+}
+
+void ChangeQueue::request_change(Volume& volume, PlannedChain members, ChangeReason reason) {
+  requests_.push_back({volume.id, std::move(members), reason});
+  changes_.erase(volume.id);
+  finish_change(volume.id);
+  in_flight_[volume.id] = {.start_time = zone_.now};
+  zone_.set_changing(volume, true);
+}
+
+void ChangeQueue::add_to_status(RecoveryStatus& status) const {
+  status.blocked_volume_count = blocked_volumes_.size();
+  status.blocked_bytes = blocked_bytes_;
+  status.waiting_copy_count += new_copies_.size();
+  status.new_copies_started = new_copy_count_;
+}
+
+}  // namespace catena::recovery

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "recovery/copy_queue.h"
+#include "recovery/heal_deadline.h"
+#include "recovery/hold_down.h"
+#include "recovery/placement.h"
+#include "recovery/planner.h"
+#include "recovery/zone.h"
+
+namespace catena::recovery {
+
+// A set of volumes in priority order.
+class VolumeQueue {
+ public:
+  using Entry = std::pair<Priority, VolumeId>;
+
+  // A queued volume keeps its position unless its urgency changes.
+  void insert(VolumeId id, Priority priority);
+  void erase(VolumeId id);
+  // Returns the first entry, or the first one after `cursor`.
+  [[nodiscard]] std::optional<Entry> find_next(const std::optional<Entry>& cursor) const;
+  [[nodiscard]] std::size_t size() const { return entries_.size(); }
+
+ private:
+  absl::btree_set<Entry> entries_;
+  absl::flat_hash_map<VolumeId, Priority> priorities_;
+};
+
+// Requests the chain changes that plans call for, within the in-flight limit. A new copy is placed
+// only shortly before there is bandwidth for it.
+class ChangeQueue {
+ public:
+  ChangeQueue(Zone& zone, Placement& placement, HoldDown& hold_down, const CopyQueue& copies)
+      : zone_(zone), placement_(placement), hold_down_(hold_down), copies_(copies) {}
+
+  void update_volume(const Volume& volume, const VolumePlan& plan);
+  void remove_volume(VolumeId id);
+  // Frees the volume's share of the in-flight limit.
+  void finish_change(VolumeId id);
+  // Queues the blocked volumes for which a server may now have space.
+  void retry_blocked_volumes();
+  std::vector<ChainRequest> schedule();
+
+  [[nodiscard]] const BlockedVolumes& get_blocked_volumes() const { return blocked_volumes_; }
+  [[nodiscard]] bool is_idle() const { return changes_.size() + new_copies_.size() == 0; }
+  void add_to_status(RecoveryStatus& status) const;
+
+ private:
+  struct InFlightChange {
+    TimePoint start_time;
+    std::uint64_t window_bytes = 0;
+  };
+  enum class AdmissionResult : std::uint8_t { kDone, kBlocked, kBusy };
+
+  void admit_new_copies();
+  AdmissionResult admit_new_copy(Volume& volume);
+  ServerIndex choose_destination(const Volume& volume, const VolumePlan& plan);
+  void request_change(Volume& volume, PlannedChain members, ChangeReason reason);
+  void set_blocked(VolumeId id, std::optional<std::uint64_t> bytes);
+  [[nodiscard]] bool has_capacity() const {
+    return in_flight_.size() < zone_.settings.max_chain_changes;
+  }
+
+  Zone& zone_;
+  Placement& placement_;
+  HoldDown& hold_down_;
+  const CopyQueue& copies_;
+
+  VolumeQueue changes_;
+  VolumeQueue new_copies_;
+  BlockedVolumes blocked_volumes_;
+  std::uint64_t blocked_bytes_ = 0;
+  absl::btree_map<VolumeId, InFlightChange> in_flight_;
+  std::uint64_t in_flight_window_bytes_ = 0;
+  std::vector<ChainRequest> requests_;
+  TimePoint next_admission_time_;
+  std::uint64_t new_copy_count_ = 0;
+};
+
+}  // namespace catena::recovery

@@ -1,0 +1,496 @@
+#include "recovery/copy_queue.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/probe.h"
+#include "wire/grant.h"
+
+namespace catena::recovery {
+namespace {
+
+constexpr Duration kRenewalInterval = 1s;
+constexpr Duration kRaiseInterval = 100ms;
+constexpr Duration kReportTimeout = 10s;
+// A server's clock may run this much slower than the leader's over kGrantDuration.
+constexpr Duration kExpiryMargin = 100ms;
+// The time for which a grant holds its rate without using it: delivery, report and scheduling.
+constexpr Duration kGrantOverhead = 100ms;
+constexpr Duration kMaxPreferredDuration = 4s;
+
+constexpr std::size_t kMaxZoneGrantCount = 4096;
+constexpr std::size_t kMaxServerGrantCount = 32;
+constexpr std::size_t kHeadScanCount = 256;
+constexpr std::size_t kCursorScanCount = 1024;
+constexpr std::uint32_t kMaxFailureCount = 4;
+constexpr Duration kFailedReplicaExclusion = 30s;
+constexpr std::uint64_t kScrubShareDivisor = 10;
+constexpr double kSizePenaltyFactor = 4;
+
+bool is_scrub(proto::Grant::Kind kind) { return kind == proto::Grant::SCRUB; }
+
+}  // namespace
+
+Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes) {
+  if (!zone.settings.is_priority_enabled) {
+    return {std::max<Urgency>(urgency, kCopyCount), zone.now};
+  }
+  const double seconds =
+      static_cast<double>(bytes) / static_cast<double>(get_smallest_budget(zone.settings));
+  return {urgency, zone.now + from_seconds(kSizePenaltyFactor * seconds)};
+}
+
+std::uint64_t get_window_bytes(const RecoverySettings& settings, std::uint64_t bytes) {
+  return std::min<std::uint64_t>(std::max(bytes, kBlockSize),
+                                 get_smallest_budget(settings) * (kAdmissionWindow / 1s));
+}
+
+CopyQueue::CopyQueue(Zone& zone, std::uint64_t term, TimePoint first_grant_time)
+    : zone_(zone),
+      ledger_(zone),
+      next_grant_id_((term << 40U) + 1),
+      first_grant_time_(first_grant_time) {}
+
+void CopyQueue::set_backfills(VolumeId volume_id, const ReplicaList& destinations) {
+  const Volume* volume = zone_.find_volume(volume_id);
+  absl::InlinedVector<Key, 4> obsolete_keys;
+  for (auto entry = copies_.lower_bound({volume_id});
+       entry != copies_.end() && entry->first.volume_id == volume_id; ++entry) {
+    const auto& [key, copy] = *entry;
+    // A destination can report that it is full before it reports that its grant has finished.
+    const Replica* replica = volume != nullptr ? volume->find_replica(key.destination) : nullptr;
+    const bool is_finishing = copy.grant_id != 0 && replica != nullptr &&
+                              volume->is_full(*replica) && zone_.is_present(*replica);
+    const bool is_needed = is_scrub(key.kind)
+                               ? volume != nullptr
+                               : std::ranges::count(destinations, replica) > 0 || is_finishing;
+    if (!is_needed) {
+      obsolete_keys.push_back(key);
+    }
+  }
+  for (const Key& key : obsolete_keys) {
+    remove_copy(key);
+  }
+  for (const Replica* destination : destinations) {
+    add_or_update_copy({volume_id, destination->server}, *volume, *destination);
+  }
+}
+
+void CopyQueue::add_scrub(const Volume& volume) {
+  for (const Replica& replica : volume.replicas) {
+    if (volume.is_full(replica)) {
+      add_or_update_copy({volume.id, replica.server, proto::Grant::SCRUB}, volume, replica);
+    }
+  }
+}
+
+void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume,
+                                   const Replica& destination) {
+  const auto [entry, is_new] = copies_.try_emplace(key);
+  Copy& copy = entry->second;
+  if (is_scrub(key.kind)) {
+    scrub_count_ += is_new ? 1 : 0;
+    copy.expected_bytes = volume.used_bytes;
+  } else {
+    const std::uint64_t bytes = volume.get_remaining_bytes(destination);
+    remaining_bytes_ += bytes - std::exchange(copy.remaining_bytes, bytes);
+    const double ratio = std::min(recent_copied_bytes_ / recent_bound_bytes_, 1.0);
+    copy.expected_bytes = std::max(volume.get_allocation_bytes(destination),
+                                   static_cast<std::uint64_t>(ratio * static_cast<double>(bytes)));
+  }
+  const Priority priority = make_priority(
+      zone_, is_scrub(key.kind) ? kScrubUrgency : std::min<Urgency>(volume.copy_count, kCopyCount),
+      copy.expected_bytes);
+  if (!is_new && priority.urgency == copy.priority.urgency) {
+    return;
+  }
+  if (!is_new && copy.grant_id == 0) {
+    dequeue(key, copy);
+  }
+  copy.priority = priority;
+  if (copy.grant_id == 0) {
+    enqueue(key, copy);
+  }
+}
+
+void CopyQueue::remove_copy(const Key& key) {
+  const auto entry = copies_.find(key);
+  Copy& copy = entry->second;
+  if (copy.grant_id != 0) {
+    cancel_grant(copy.grant_id);
+  } else {
+    dequeue(key, copy);
+  }
+  remaining_bytes_ -= copy.remaining_bytes;
+  scrub_count_ -= is_scrub(key.kind) ? 1 : 0;
+  copies_.erase(entry);
+}
+
+void CopyQueue::enqueue(const Key& key, Copy& copy) {
+  copy.grant_id = 0;
+  copy.window_bytes = get_window_bytes(zone_.settings, copy.expected_bytes);
+  waiting_window_bytes_[copy.priority.urgency] += copy.window_bytes;
+  waiting_.emplace(copy.priority, key);
+}
+
+void CopyQueue::dequeue(const Key& key, Copy& copy) {
+  waiting_window_bytes_[copy.priority.urgency] -= std::exchange(copy.window_bytes, 0);
+  waiting_.erase({copy.priority, key});
+}
+
+void CopyQueue::suspend_all() {
+  for (const auto& [id, grant] : grants_) {
+    if (!grant.is_cancelled) {
+      suspend_grant(id);
+    }
+  }
+}
+
+void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& report) {
+  const auto entry = grants_.find(report.id());
+  if (entry == grants_.end() || entry->second.route.destination != server) {
+    return;
+  }
+  Grant& grant = entry->second;
+  const Key key = grant.key;
+  const std::uint64_t new_bytes = subtract_saturating(report.copied_bytes(), grant.copied_bytes);
+  grant.copied_bytes += new_bytes;
+  copied_bytes_ += is_scrub(key.kind) ? 0 : new_bytes;
+  grant.report_time = zone_.now;
+  if (report.state() == proto::GrantReport::RUNNING || grant.is_cancelled) {
+    return;
+  }
+
+  const bool is_finished = report.state() == proto::GrantReport::FINISHED;
+  const bool is_complete = is_finished && report.status().gaps().empty() && !is_scrub(key.kind);
+  Copy& copy = copies_.at(key);
+  if (is_complete) {
+    constexpr double kDecay = 0.99;
+    recent_copied_bytes_ =
+        (recent_copied_bytes_ * kDecay) + static_cast<double>(grant.copied_bytes);
+    recent_bound_bytes_ =
+        (recent_bound_bytes_ * kDecay) + static_cast<double>(grant.initial_remaining_bytes);
+  } else if (!is_scrub(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
+    record_failure(grant, copy, report.state() == proto::GrantReport::OUT_OF_SPACE);
+  }
+  // A renewal that crosses the report could restart unfinished work, so the grant keeps its budget.
+  if (is_complete || !grant.is_renewed) {
+    release_grant(report.id());
+  } else {
+    cancel_grant(report.id());
+  }
+  enqueue(key, copy);
+  if (is_complete || is_scrub(key.kind)) {
+    scrubbed_replica_count_ += is_finished && is_scrub(key.kind) ? 1 : 0;
+    remove_copy(key);
+  }
+}
+
+void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_space) {
+  count_probe(is_out_of_space ? "recovery.grant_out_of_space" : "recovery.grant_failed");
+  copy.failure_count = grant.copied_bytes > 0 ? 1 : copy.failure_count + 1;
+  copy.failed_source = grant.route.source;
+  copy.retry_time = zone_.now + (125ms * (1U << std::min(copy.failure_count, 6U)));
+  // A destination that keeps failing is replaced. Running out of space is the less likely to pass.
+  Volume* volume = zone_.find_volume(grant.key.volume_id);
+  Replica* replica = volume != nullptr ? volume->find_replica(grant.key.destination) : nullptr;
+  if (replica != nullptr && copy.failure_count >= kMaxFailureCount * (is_out_of_space ? 1 : 2)) {
+    count_probe("recovery.destination_abandoned");
+    replica->exclusion_end = zone_.now + kFailedReplicaExclusion;
+    zone_.refresh_volume(*volume);
+  }
+}
+
+std::vector<proto::Grant> CopyQueue::schedule() {
+  renew_grants();
+  is_zone_exhausted_ = true;
+  if (!zone_.settings.is_paused && zone_.now >= first_grant_time_) {
+    raise_rates(false);
+    start_grants();
+    preempt_grants();
+    if (!is_zone_exhausted_) {
+      raise_rates(true);
+    }
+  }
+  return std::exchange(messages_, {});
+}
+
+void CopyQueue::renew_grants() {
+  std::vector<std::uint64_t> expired_ids;
+  for (auto& [id, grant] : grants_) {
+    if (grant.is_cancelled) {
+      if (zone_.now >= grant.send_time + kGrantDuration + kExpiryMargin) {
+        expired_ids.push_back(id);
+      }
+    } else if (zone_.now >= grant.send_time + kRenewalInterval) {
+      if (zone_.now < grant.report_time + kReportTimeout &&
+          zone_.get_server(grant.route.source).is_up() &&
+          zone_.get_server(grant.route.destination).is_up()) {
+        grant.is_renewed = true;
+        send_grant(id, grant);
+      } else {
+        count_probe("recovery.grant_abandoned");
+        suspend_grant(id);
+      }
+    }
+  }
+  for (const std::uint64_t id : expired_ids) {
+    release_grant(id);
+  }
+}
+
+// A rate is never lowered, because the source may miss the message.
+void CopyQueue::raise_rates(bool is_beyond_preferred) {
+  for (auto& [id, grant] : grants_) {
+    const bool is_limited = !is_beyond_preferred || is_scrub(grant.key.kind);
+    if (grant.is_cancelled || (is_limited && grant.rate >= grant.preferred_rate) ||
+        zone_.now < grant.send_time + kRaiseInterval) {
+      continue;
+    }
+    const std::uint64_t spare_rate = ledger_.get_available_rate(grant.route);
+    if (spare_rate < std::max(grant.rate / 32, kBlockSize)) {
+      continue;
+    }
+    const std::uint64_t rate = is_limited ? std::min(grant.rate + spare_rate, grant.preferred_rate)
+                                          : grant.rate + spare_rate;
+    scrub_rate_ += is_scrub(grant.key.kind) ? rate - grant.rate : 0;
+    ledger_.remove_grant(grant.route, std::exchange(grant.rate, rate));
+    ledger_.add_grant(grant.route, rate);
+    grant.is_renewed = true;
+    send_grant(id, grant);
+  }
+}
+
+// Suspends long copies that hold a budget for which a more urgent or much smaller copy waits.
+void CopyQueue::preempt_grants() {
+  if (waiting_.empty() || zone_.now < next_preemption_time_ ||
+      !zone_.settings.is_priority_enabled) {
+    return;
+  }
+  next_preemption_time_ = zone_.now + kGrantDuration + kRenewalInterval;
+  const auto is_outranked = [&](const Copy& running, const Copy& waiting) {
+    return waiting.priority.urgency < running.priority.urgency ||
+           (waiting.priority.urgency == running.priority.urgency &&
+            waiting.expected_bytes < running.expected_bytes / 64);
+  };
+  std::vector<std::uint64_t> long_grant_ids;
+  for (const auto& [id, grant] : grants_) {
+    if (!grant.is_cancelled &&
+        copies_.at(grant.key).expected_bytes / grant.rate > 4 * (kGrantDuration / 1s)) {
+      long_grant_ids.push_back(id);
+    }
+  }
+  std::size_t scan_count = 0;
+  for (auto entry = waiting_.begin(); entry != waiting_.end() && scan_count < kHeadScanCount / 8;
+       ++entry, ++scan_count) {
+    const Copy& waiting = copies_.at(entry->second);
+    const Volume* volume = zone_.find_volume(entry->second.volume_id);
+    if (volume == nullptr || waiting.failure_count > 0) {
+      continue;
+    }
+    const auto victim = std::ranges::find_if(long_grant_ids, [&](std::uint64_t id) {
+      const Grant& grant = grants_.at(id);
+      const Replica* source = volume->find_replica(grant.route.source);
+      const bool is_competing = is_zone_exhausted_ ||
+                                grant.route.destination == entry->second.destination ||
+                                (source != nullptr && volume->is_full(*source));
+      return is_competing && is_outranked(copies_.at(grant.key), waiting);
+    });
+    if (victim != long_grant_ids.end()) {
+      count_probe("recovery.grant_preempted");
+      const WaitingEntry current = *entry;
+      suspend_grant(*victim);
+      long_grant_ids.erase(victim);
+      entry = waiting_.find(current);
+    }
+  }
+}
+
+// The head of the queue is examined on each call. A cursor visits the rest, so that copies that
+// wait for one busy server do not leave the budgets of the other servers unused.
+void CopyQueue::start_grants() {
+  WaitingEntry head_cursor({.virtual_time = TimePoint::min()}, {});
+  is_zone_exhausted_ = !start_grants_from(head_cursor, kHeadScanCount);
+  if (!is_zone_exhausted_ && waiting_.upper_bound(head_cursor) != waiting_.end()) {
+    if (scan_cursor_ < head_cursor || waiting_.upper_bound(scan_cursor_) == waiting_.end()) {
+      scan_cursor_ = head_cursor;
+    }
+    is_zone_exhausted_ = !start_grants_from(scan_cursor_, kCursorScanCount);
+    if (is_zone_exhausted_) {
+      scan_cursor_ = head_cursor;
+    }
+  }
+}
+
+// Returns false if the zone's budget ran out.
+bool CopyQueue::start_grants_from(WaitingEntry& cursor, std::size_t max_count) {
+  for (std::size_t count = 0; count < max_count; ++count) {
+    const auto entry = waiting_.upper_bound(cursor);
+    if (entry == waiting_.end()) {
+      break;
+    }
+    cursor = *entry;
+    const StartResult result = start_grant(cursor.second, copies_.at(cursor.second));
+    if (result == StartResult::kZoneExhausted) {
+      return false;
+    }
+    if (result == StartResult::kObsolete) {
+      remove_copy(cursor.second);
+    }
+  }
+  return true;
+}
+
+CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
+  const RecoverySettings& settings = zone_.settings;
+  const std::uint64_t preferred_rate = get_preferred_rate(key, copy.expected_bytes);
+  const std::uint64_t min_rate = std::min(preferred_rate, get_smallest_budget(settings) / 16);
+  if (ledger_.get_available_zone_rate() < min_rate ||
+      (grants_.size() >= kMaxZoneGrantCount && !settings.is_reflex_enabled)) {
+    return StartResult::kZoneExhausted;
+  }
+  const bool is_scrub_share_used =
+      is_scrub(key.kind) && scrub_rate_ + min_rate > settings.zone_bandwidth / kScrubShareDivisor;
+  if (zone_.now < copy.retry_time || is_scrub_share_used) {
+    return StartResult::kSkipped;
+  }
+  const Volume* volume = zone_.find_volume(key.volume_id);
+  const Replica* destination = volume != nullptr ? volume->find_replica(key.destination) : nullptr;
+  if (volume != nullptr && volume->is_changing) {
+    return StartResult::kSkipped;
+  }
+  if (destination == nullptr || !volume->is_active(*destination) ||
+      !zone_.is_present(*destination) || volume->is_full(*destination) != is_scrub(key.kind) ||
+      (is_scrub(key.kind) && volume->copy_count < kMinMemberCount)) {
+    return StartResult::kObsolete;
+  }
+  const std::optional<Route> route = choose_route(*volume, *destination, key, copy);
+  const std::uint64_t rate =
+      route ? std::min(ledger_.get_available_rate(*route), preferred_rate) : 0;
+  if (!route || rate < min_rate) {
+    return StartResult::kSkipped;
+  }
+
+  dequeue(key, copy);
+  copy.grant_id = next_grant_id_++;
+  ledger_.add_grant(*route, rate);
+  scrub_rate_ += is_scrub(key.kind) ? rate : 0;
+  const std::uint64_t reserve_bytes =
+      is_scrub(key.kind) ? 0 : volume->get_allocation_bytes(*destination);
+  const std::uint64_t floor_bytes =
+      zone_.get_server(key.destination).get_floor_bytes(volume->get_floor_percent(*destination));
+  Grant& grant =
+      grants_[copy.grant_id] = {.key = key,
+                                .route = *route,
+                                .rate = rate,
+                                .preferred_rate = preferred_rate,
+                                .reserve_bytes = reserve_bytes,
+                                .reserve_floor_bytes = reserve_bytes > 0 ? floor_bytes : 0,
+                                .initial_remaining_bytes = copy.remaining_bytes,
+                                .report_time = zone_.now};
+  send_grant(copy.grant_id, grant);
+  return StartResult::kStarted;
+}
+
+// Prefers the source with the most spare bandwidth, and avoids the one that failed last.
+std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica& destination,
+                                             const Key& key, const Copy& copy) {
+  const ReplicaList sources = find_backfill_sources(zone_, volume, destination);
+  std::optional<Route> best_route;
+  std::uint64_t best_rate = 0;
+  for (const Replica* source : sources) {
+    const Route route = ledger_.make_route(source->server, key.destination);
+    if ((source->server == copy.failed_source && sources.size() > 1) ||
+        (ledger_.get_server_grant_count(route) >= kMaxServerGrantCount &&
+         !zone_.settings.is_reflex_enabled)) {
+      continue;
+    }
+    if (const std::uint64_t rate = ledger_.get_available_rate(route); rate > best_rate) {
+      best_rate = rate;
+      best_route = route;
+    }
+  }
+  return best_route;
+}
+
+// A grant of rate r for s bytes occupies r plus one block of burst, for s / r + kGrantOverhead. The
+// product is lowest at r = sqrt(s * block / overhead). See journal/recovery-grants.md.
+std::uint64_t CopyQueue::get_preferred_rate(const Key& key, std::uint64_t bytes) const {
+  const RecoverySettings& settings = zone_.settings;
+  const auto size = static_cast<double>(std::max(bytes, kBlockSize));
+  const auto efficient_rate =
+      static_cast<std::uint64_t>(std::max(std::sqrt(size * kBlockSize / to_seconds(kGrantOverhead)),
+                                          size / to_seconds(kMaxPreferredDuration)));
+  // Below this rate the limits on the number of grants would bind before any budget does.
+  const std::uint64_t free_rate =
+      std::min(settings.zone_bandwidth / kMaxZoneGrantCount,
+               get_smallest_budget(settings) / (2 * kMaxServerGrantCount));
+  const std::uint64_t budget = get_smallest_budget(settings);
+  return std::min(std::max(efficient_rate, free_rate),
+                  is_scrub(key.kind) ? budget / kScrubShareDivisor : budget);
+}
+
+void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
+  proto::Grant& message = messages_.emplace_back();
+  message.set_id(id);
+  message.set_kind(grant.key.kind);
+  message.set_volume_id(grant.key.volume_id);
+  message.set_source(std::to_underlying(zone_.get_server(grant.route.source).view.id));
+  message.set_destination(std::to_underlying(zone_.get_server(grant.route.destination).view.id));
+  if (!grant.is_cancelled) {
+    grant.send_time = zone_.now;
+    message.set_bytes_per_second(grant.rate);
+    message.set_reserve_bytes(grant.reserve_bytes);
+    message.set_reserve_floor_bytes(grant.reserve_floor_bytes);
+  }
+}
+
+void CopyQueue::cancel_grant(std::uint64_t id) {
+  Grant& grant = grants_.at(id);
+  grant.is_cancelled = true;
+  send_grant(id, grant);
+}
+
+void CopyQueue::suspend_grant(std::uint64_t id) {
+  cancel_grant(id);
+  const Key key = grants_.at(id).key;
+  Copy& copy = copies_.at(key);
+  copy.priority = make_priority(zone_, copy.priority.urgency, copy.expected_bytes);
+  enqueue(key, copy);
+}
+
+void CopyQueue::release_grant(std::uint64_t id) {
+  const auto entry = grants_.find(id);
+  ledger_.remove_grant(entry->second.route, entry->second.rate);
+  scrub_rate_ -= is_scrub(entry->second.key.kind) ? entry->second.rate : 0;
+  grants_.erase(entry);
+}
+
+std::uint64_t CopyQueue::get_backlog_bytes(Urgency urgency) const {
+  const auto urgent_bytes = std::span(waiting_window_bytes_).first(urgency + 1);
+  return is_zone_exhausted_
+             ? std::accumulate(urgent_bytes.begin(), urgent_bytes.end(), std::uint64_t{0})
+             : 0;
+}
+
+std::optional<std::pair<ServerIndex, std::uint64_t>> CopyQueue::find_grant(
+    VolumeId volume_id, ServerIndex destination) const {
+  const auto entry = copies_.find({volume_id, destination});
+  if (entry == copies_.end() || entry->second.grant_id == 0) {
+    return std::nullopt;
+  }
+  const Grant& grant = grants_.at(entry->second.grant_id);
+  return std::pair(grant.route.source, grant.rate);
+}
+
+void CopyQueue::add_to_status(RecoveryStatus& status) const {
+  status.running_grant_count = copies_.size() - waiting_.size();
+  status.granted_bytes_per_second = ledger_.get_zone_account().get_granted_rate();
+  status.waiting_copy_count += waiting_.size();
+  status.remaining_bytes += remaining_bytes_;
+  status.copied_bytes = copied_bytes_;
+  status.scrubbed_replica_count = scrubbed_replica_count_;
+}
+
+}  // namespace catena::recovery

@@ -1,0 +1,142 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "recovery/budget.h"
+#include "recovery/planner.h"
+#include "recovery/zone.h"
+
+namespace catena::recovery {
+
+// Lower goes first: the number of full copies up to kCopyCount, or kScrubUrgency.
+using Urgency = std::uint8_t;
+inline constexpr Urgency kScrubUrgency = kCopyCount + 1;
+
+// Orders work by urgency, then by its arrival time plus a penalty in proportion to its size. Small
+// copies therefore go first, and a large one is passed only for a bounded time.
+struct Priority {
+  Urgency urgency = 0;
+  TimePoint virtual_time;
+
+  auto operator<=>(const Priority&) const = default;
+};
+Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes);
+
+// Returns the bytes that one copy of `bytes` can transfer within kAdmissionWindow.
+std::uint64_t get_window_bytes(const RecoverySettings& settings, std::uint64_t bytes);
+
+struct CopyKey {
+  VolumeId volume_id = 0;
+  ServerIndex destination = 0;
+  proto::Grant::Kind kind = proto::Grant::BACKFILL;
+
+  auto operator<=>(const CopyKey&) const = default;
+};
+
+// Turns backfills and scrubs into grants that stay within the budgets.
+class CopyQueue {
+ public:
+  // No grant is issued before `first_grant_time`.
+  CopyQueue(Zone& zone, std::uint64_t term, TimePoint first_grant_time);
+
+  // Makes the backfills of a volume equal to `destinations`, and cancels the others.
+  void set_backfills(VolumeId volume_id, const ReplicaList& destinations);
+  void add_scrub(const Volume& volume);
+  // Cancels every grant. The copies wait for new ones.
+  void suspend_all();
+  void handle_report(ServerIndex server, const proto::GrantReport& report);
+  // Returns the grants to start, renew and cancel.
+  std::vector<proto::Grant> schedule();
+
+  // Returns get_window_bytes summed over the copies that wait for the zone's budget and are at
+  // least as urgent as `urgency`.
+  [[nodiscard]] std::uint64_t get_backlog_bytes(Urgency urgency) const;
+  [[nodiscard]] std::size_t get_scrub_count() const { return scrub_count_; }
+  [[nodiscard]] std::size_t get_backfill_count() const { return copies_.size() - scrub_count_; }
+  // Returns the source and the rate of a running backfill.
+  [[nodiscard]] std::optional<std::pair<ServerIndex, std::uint64_t>> find_grant(
+      VolumeId volume_id, ServerIndex destination) const;
+  void add_to_status(RecoveryStatus& status) const;
+
+ private:
+  using Key = CopyKey;
+  struct Copy {
+    Priority priority;
+    std::uint64_t remaining_bytes = 0;  // Upper bound.
+    std::uint64_t expected_bytes = 0;
+    std::uint64_t window_bytes = 0;  // Its share of waiting_window_bytes_.
+    std::uint64_t grant_id = 0;      // 0 while it waits.
+    TimePoint retry_time;
+    std::uint32_t failure_count = 0;
+    ServerIndex failed_source = kNoServer;
+  };
+  struct Grant {
+    Key key;
+    Route route;
+    std::uint64_t rate = 0;
+    std::uint64_t preferred_rate = 0;
+    std::uint64_t reserve_bytes = 0;
+    std::uint64_t reserve_floor_bytes = 0;
+    std::uint64_t initial_remaining_bytes = 0;
+    std::uint64_t copied_bytes = 0;
+    TimePoint send_time;
+    TimePoint report_time;
+    bool is_renewed = false;
+    bool is_cancelled = false;  // It keeps its budget until it has expired.
+  };
+  using WaitingEntry = std::pair<Priority, Key>;
+  enum class StartResult : std::uint8_t { kStarted, kSkipped, kZoneExhausted, kObsolete };
+
+  void add_or_update_copy(const Key& key, const Volume& volume, const Replica& destination);
+  void remove_copy(const Key& key);
+  void enqueue(const Key& key, Copy& copy);
+  void dequeue(const Key& key, Copy& copy);
+  void record_failure(const Grant& grant, Copy& copy, bool is_out_of_space);
+
+  void renew_grants();
+  void raise_rates(bool is_beyond_preferred);
+  void preempt_grants();
+  void start_grants();
+  bool start_grants_from(WaitingEntry& cursor, std::size_t max_count);
+  StartResult start_grant(const Key& key, Copy& copy);
+  std::optional<Route> choose_route(const Volume& volume, const Replica& destination,
+                                    const Key& key, const Copy& copy);
+  [[nodiscard]] std::uint64_t get_preferred_rate(const Key& key, std::uint64_t bytes) const;
+  void send_grant(std::uint64_t id, Grant& grant);
+  void cancel_grant(std::uint64_t id);
+  void suspend_grant(std::uint64_t id);
+  void release_grant(std::uint64_t id);
+
+  Zone& zone_;
+  BandwidthLedger ledger_;
+  std::uint64_t next_grant_id_;
+  TimePoint first_grant_time_;
+  TimePoint next_preemption_time_;
+
+  absl::btree_map<Key, Copy> copies_;
+  absl::btree_set<WaitingEntry> waiting_;
+  absl::btree_map<std::uint64_t, Grant> grants_;
+  std::vector<proto::Grant> messages_;
+  WaitingEntry scan_cursor_;
+  bool is_zone_exhausted_ = true;
+
+  std::array<std::uint64_t, kScrubUrgency + 1> waiting_window_bytes_{};
+  std::size_t scrub_count_ = 0;
+  std::uint64_t scrub_rate_ = 0;
+  std::uint64_t remaining_bytes_ = 0;
+  std::uint64_t copied_bytes_ = 0;
+  std::uint64_t scrubbed_replica_count_ = 0;
+  // Decaying sums over finished backfills. Overwrites make the upper bound exceed the bytes copied.
+  double recent_copied_bytes_ = 1;
+  double recent_bound_bytes_ = 1;
+};
+
+}  // namespace catena::recovery

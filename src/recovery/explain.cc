@@ -1,0 +1,81 @@
+#include "recovery/explain.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "recovery/planner.h"
+
+namespace catena::recovery {
+namespace {
+
+std::string explain_backfill(const Zone& zone, const CopyQueue& copies, const Volume& volume,
+                             const Replica& destination) {
+  const NodeId node = zone.get_server(destination.server).view.id;
+  const std::string size = format_size(volume.get_remaining_bytes(destination));
+  if (const auto grant = copies.find_grant(volume.id, destination.server)) {
+    return fmt::format("copying at most {} from {} to {} at {}/s", size,
+                       zone.get_server(grant->first).view.id, node, format_size(grant->second));
+  }
+  return fmt::format("{} needs at most {} and waits for the recovery bandwidth budget", node, size);
+}
+
+std::string explain_hold_down(const HoldDown& hold_down, const Server& server, TimePoint now) {
+  if (server.view.is_reachable) {
+    return fmt::format("{} is held down after repeated failures and rejoins afterwards",
+                       server.view.id);
+  }
+  if (server.view.is_in_maintenance) {
+    return fmt::format("{} is in maintenance and is not replaced", server.view.id);
+  }
+  const Duration delay = std::chrono::ceil<std::chrono::seconds>(
+      std::max<Duration>(hold_down.get_replacement_time(server) - now, 0s));
+  return fmt::format(
+      "{0} is unreachable and is replaced in {1}{2}; if it will not return, run `catena server "
+      "remove {0}`",
+      server.view.id, format_duration(delay),
+      hold_down.is_correlated() ? " because the fault is correlated" : "");
+}
+
+}  // namespace
+
+std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const CopyQueue& copies,
+                           const BlockedVolumes& blocked_volumes, VolumeId id, TimePoint now) {
+  const Volume* volume = zone.find_volume(id);
+  if (volume == nullptr || volume->epoch == 0) {
+    return "the volume has no active chain yet";
+  }
+  if (volume->is_changing) {
+    return "a chain change is in progress";
+  }
+  const VolumePlan plan = plan_volume(zone, *volume);
+  if (zone.settings.is_paused && (plan.new_copy_count > 0 || !plan.backfills.empty())) {
+    return "the volume needs a copy, but recovery is paused; run `catena recovery resume`";
+  }
+  if (const auto blocked = blocked_volumes.find(id); blocked != blocked_volumes.end()) {
+    return fmt::format(
+        "no other server has {} free above the {}% floor for a new copy{}; run `catena server add` "
+        "or delete volumes",
+        format_size(blocked->second), kNewCopyFloorPercent,
+        hold_down.is_correlated() ? ", within half of the zone's headroom" : "");
+  }
+  if (!plan.backfills.empty()) {
+    return explain_backfill(zone, copies, *volume, *plan.backfills.front());
+  }
+  if (plan.change) {
+    return "a chain change is queued";
+  }
+  if (plan.new_copy_count > 0) {
+    return fmt::format("a new copy of {} waits for the recovery bandwidth budget",
+                       format_size(volume->used_bytes));
+  }
+  if (volume->copy_count == 0) {
+    return "no reachable servers together hold all of its data; start the servers of its replicas";
+  }
+  if (!plan.awaited.empty()) {
+    return explain_hold_down(hold_down, zone.get_server(plan.awaited.front()->server), now);
+  }
+  return volume->is_healthy ? "the volume has three full copies"
+                            : "a superfluous replica waits to be deleted";
+}
+
+}  // namespace catena::recovery

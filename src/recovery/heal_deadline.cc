@@ -1,0 +1,157 @@
+#include "recovery/heal_deadline.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "recovery/planner.h"
+
+namespace catena::recovery {
+namespace {
+
+constexpr Duration kFixedAllowance = 30s;
+constexpr double kTransferFactor = 1.25;
+// The estimate waits for the statuses that follow a change of servers, but not for a quiet zone.
+constexpr Duration kSettleDelay = 1s;
+constexpr Duration kMaxSettleDelay = 5s;
+constexpr std::size_t kVolumesPerUpdate = 2000;
+// The time that a chain change occupies one of RecoverySettings::max_chain_changes.
+constexpr double kChangeSeconds = 0.25;
+
+}  // namespace
+
+bool HealDeadline::has_work() const {
+  return zone_.get_unsettled_volumes().size() > blocked_volumes_.size();
+}
+
+std::optional<TimePoint> HealDeadline::get_deadline() const {
+  return has_work() && !zone_.settings.is_paused ? deadline_ : std::nullopt;
+}
+
+void HealDeadline::reset() {
+  deadline_.reset();
+  estimate_.reset();
+  outdated_time_.reset();
+}
+
+void HealDeadline::update() {
+  if (topology_version_ != zone_.get_topology_version()) {
+    topology_version_ = zone_.get_topology_version();
+    topology_time_ = zone_.now;
+    is_outdated_ = true;
+  }
+  if (!has_work()) {
+    reset();
+    return;
+  }
+  if (!estimate_ && (is_outdated_ || !deadline_)) {
+    outdated_time_ = outdated_time_.value_or(zone_.now);
+    if (deadline_ &&
+        zone_.now < std::min(topology_time_ + kSettleDelay, *outdated_time_ + kMaxSettleDelay)) {
+      return;
+    }
+    // A first estimate is published at once, and replaced when the statuses have arrived.
+    is_outdated_ = !deadline_;
+    topology_time_ = zone_.now;
+    outdated_time_.reset();
+    estimate_ = {.hold_down_end = zone_.now};
+  }
+  if (!estimate_) {
+    return;
+  }
+  estimate_->outbound_bytes.resize(zone_.get_servers().size());
+  estimate_->inbound_bytes.resize(zone_.get_servers().size());
+  const auto& volume_ids = zone_.get_unsettled_volumes();
+  auto id = volume_ids.upper_bound(estimate_->cursor);
+  for (std::size_t count = 0; id != volume_ids.end() && count < kVolumesPerUpdate; ++id, ++count) {
+    estimate_->cursor = *id;
+    add_volume(*zone_.find_volume(*id), *estimate_);
+  }
+  if (id == volume_ids.end()) {
+    deadline_ = estimate_->hold_down_end + kFixedAllowance +
+                from_seconds(kTransferFactor * get_transfer_seconds(*estimate_));
+    estimate_.reset();
+  }
+}
+
+void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
+  if (volume.epoch == 0) {
+    return;
+  }
+  const VolumePlan plan = plan_volume(zone_, volume);
+  const auto add_copy = [&](std::uint64_t byte_count, ServerIndex destination) {
+    const auto bytes = static_cast<double>(byte_count);
+    (destination == kNoServer ? estimate.unplaced_bytes : estimate.inbound_bytes[destination]) +=
+        bytes;
+    estimate.largest_copy_bytes = std::max(estimate.largest_copy_bytes, bytes);
+    if (const auto grant = copies_.find_grant(volume.id, destination)) {
+      estimate.outbound_bytes[grant->first] += bytes;
+      return;
+    }
+    for (const Replica* source : plan.members) {
+      if (volume.copy_count == 0 || volume.is_full(*source)) {
+        estimate.outbound_bytes[source->server] += bytes / std::max<double>(volume.copy_count, 1);
+      }
+    }
+  };
+  for (const Replica* target : plan.targets) {
+    if (!volume.is_full(*target)) {
+      add_copy(volume.get_remaining_bytes(*target), target->server);
+    }
+  }
+  const std::size_t missing_count = kCopyCount - plan.targets.size();
+  for (std::size_t count = 0; count < missing_count; ++count) {
+    add_copy(volume.used_bytes, kNoServer);
+  }
+  estimate.change_count += missing_count + (plan.change ? 1 : 0);
+  for (const Replica* replica : plan.awaited) {
+    const Server& server = zone_.get_server(replica->server);
+    if (missing_count > 0 && !server.view.is_reachable) {
+      estimate.hold_down_end =
+          std::max(estimate.hold_down_end, hold_down_.get_replacement_time(server));
+    }
+  }
+  for (const Replica& replica : volume.replicas) {
+    if (!replica.is_member() && zone_.is_present(replica) &&
+        std::ranges::count(plan.targets, &replica) == 0) {
+      estimate.reclaimable_bytes += static_cast<double>(replica.used_bytes);
+    }
+  }
+}
+
+// Assigns the new copies to the servers in proportion to their headroom. What exceeds the zone's
+// headroom is blocked, and is not part of the deadline.
+void HealDeadline::spread_unplaced_bytes(Estimate& estimate) const {
+  const auto headroom = static_cast<double>(zone_.get_total_headroom());
+  const double bytes = std::min(estimate.unplaced_bytes, headroom + estimate.reclaimable_bytes);
+  for (const Server& server : zone_.get_servers()) {
+    if (server.accepts_new_replicas() && headroom > 0) {
+      estimate.inbound_bytes[server.index] +=
+          bytes * static_cast<double>(server.get_headroom(kNewCopyFloorPercent)) / headroom;
+    }
+  }
+}
+
+double HealDeadline::get_transfer_seconds(Estimate& estimate) const {
+  const RecoverySettings& settings = zone_.settings;
+  spread_unplaced_bytes(estimate);
+  const auto divide = [](double bytes, std::uint64_t rate) {
+    return bytes / static_cast<double>(rate);
+  };
+  double seconds = kChangeSeconds *
+                   divide(static_cast<double>(estimate.change_count), settings.max_chain_changes);
+  for (const std::vector<double>* server_bytes :
+       {&estimate.outbound_bytes, &estimate.inbound_bytes}) {
+    std::vector<double> rack_bytes(zone_.get_rack_count());
+    double zone_bytes = 0;
+    for (const Server& server : zone_.get_servers()) {
+      const double bytes = (*server_bytes)[server.index];
+      seconds = std::max({seconds, divide(bytes, settings.server_bandwidth),
+                          divide(rack_bytes[server.rack] += bytes, settings.rack_bandwidth),
+                          divide(zone_bytes += bytes, settings.zone_bandwidth)});
+    }
+  }
+  // One copy has one source, and the largest may start last.
+  return seconds + divide(estimate.largest_copy_bytes, get_smallest_budget(settings));
+}
+
+}  // namespace catena::recovery

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "recovery/copy_queue.h"
+#include "recovery/hold_down.h"
+#include "recovery/zone.h"
+
+namespace catena::recovery {
+
+// Volumes that need a copy for which no server has space, with the bytes of that copy.
+using BlockedVolumes = absl::btree_map<VolumeId, std::uint64_t>;
+
+// Publishes 30 s + the remaining hold-down + 1.25 x the transfer time at the binding budget. The
+// estimate is made once per change of servers or settings, over several calls to `update`.
+class HealDeadline {
+ public:
+  HealDeadline(const Zone& zone, const HoldDown& hold_down, const CopyQueue& copies,
+               const BlockedVolumes& blocked_volumes)
+      : zone_(zone), hold_down_(hold_down), copies_(copies), blocked_volumes_(blocked_volumes) {}
+
+  void update();
+  void reset();
+  [[nodiscard]] std::optional<TimePoint> get_deadline() const;
+
+ private:
+  struct Estimate {
+    VolumeId cursor = 0;
+    std::vector<double> outbound_bytes;  // By server.
+    std::vector<double> inbound_bytes;
+    double unplaced_bytes = 0;  // Of new copies whose destination is not chosen yet.
+    double largest_copy_bytes = 0;
+    double reclaimable_bytes = 0;
+    std::uint64_t change_count = 0;
+    TimePoint hold_down_end;
+  };
+
+  [[nodiscard]] bool has_work() const;
+  void add_volume(const Volume& volume, Estimate& estimate) const;
+  void spread_unplaced_bytes(Estimate& estimate) const;
+  [[nodiscard]] double get_transfer_seconds(Estimate& estimate) const;
+
+  const Zone& zone_;
+  const HoldDown& hold_down_;
+  const CopyQueue& copies_;
+  const BlockedVolumes& blocked_volumes_;
+
+  std::optional<TimePoint> deadline_;
+  std::optional<Estimate> estimate_;
+  bool is_outdated_ = false;
+  std::uint64_t topology_version_ = 0;
+  TimePoint topology_time_;
+  std::optional<TimePoint> outdated_time_;
+};
+
+}  // namespace catena::recovery

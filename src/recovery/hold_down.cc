@@ -1,0 +1,88 @@
+#include "recovery/hold_down.h"
+
+#include <algorithm>
+#include <limits>
+#include <vector>
+
+#include "base/probe.h"
+
+namespace catena::recovery {
+namespace {
+
+constexpr std::size_t kCorrelatedPercent = 10;
+
+}  // namespace
+
+bool HoldDown::detect_correlation() const {
+  struct Counts {
+    std::size_t total = 0;
+    std::size_t unreachable = 0;
+  };
+  Counts zone_counts;
+  std::vector<Counts> rack_counts(std::max<std::size_t>(zone_.get_rack_count(), 1));
+  for (const Server& server : zone_.get_servers()) {
+    const bool is_planned_outage = server.view.is_in_maintenance && !server.view.is_reachable;
+    if (server.view.is_lost || server.is_overdue || is_planned_outage) {
+      continue;
+    }
+    for (Counts* counts : {&zone_counts, &rack_counts[server.rack]}) {
+      ++counts->total;
+      counts->unreachable += server.view.is_reachable ? 0 : 1;
+    }
+  }
+  // The failure of one server is independent, however small the zone or its rack.
+  const auto is_rack_down = [](Counts rack) {
+    return rack.unreachable > 1 && rack.unreachable == rack.total;
+  };
+  return (zone_counts.unreachable > 1 &&
+          zone_counts.unreachable * 100 > zone_counts.total * kCorrelatedPercent) ||
+         std::ranges::any_of(rack_counts, is_rack_down);
+}
+
+TimePoint HoldDown::get_replacement_time(const Server& server) const {
+  const RecoverySettings& settings = zone_.settings;
+  const TimePoint correlated_time = server.reachability_time + settings.correlated_replace_delay;
+  if (is_correlated_) {
+    return correlated_time;
+  }
+  // The last servers to return from a long correlated fault get a hold-down of their own.
+  const TimePoint independent_time = server.reachability_time + settings.replace_delay;
+  if (!last_correlated_time_) {
+    return independent_time;
+  }
+  return std::max(independent_time,
+                  std::min(correlated_time, *last_correlated_time_ + settings.replace_delay));
+}
+
+void HoldDown::update() {
+  const bool was_correlated = std::exchange(is_correlated_, detect_correlation());
+  if (is_correlated_) {
+    last_correlated_time_ = zone_.now;
+    if (!was_correlated) {
+      count_probe("recovery.correlated_fault");
+      consumed_bytes_ = 0;
+    }
+    allowance_bytes_ = (zone_.get_total_headroom() + consumed_bytes_) / 2;
+  }
+  for (Server& server : zone_.get_servers()) {
+    const bool is_replaceable = !server.view.is_reachable && !server.view.is_in_maintenance;
+    const bool is_overdue =
+        is_replaceable && (server.is_overdue || zone_.now >= get_replacement_time(server));
+    const bool is_overdue_for_single_copy =
+        is_replaceable && zone_.now >= server.reachability_time + zone_.settings.single_copy_delay;
+    if (is_overdue != server.is_overdue ||
+        is_overdue_for_single_copy != server.is_overdue_for_single_copy) {
+      server.is_overdue = is_overdue;
+      server.is_overdue_for_single_copy = is_overdue_for_single_copy;
+      zone_.refresh_volumes_of(server);
+    }
+  }
+}
+
+std::uint64_t HoldDown::get_copy_allowance() const {
+  return is_correlated_ && !zone_.settings.is_reflex_enabled
+             ? subtract_saturating(allowance_bytes_, consumed_bytes_)
+             : std::numeric_limits<std::uint64_t>::max();
+}
+
+}  // namespace catena::recovery

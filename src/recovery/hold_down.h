@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "recovery/zone.h"
+
+namespace catena::recovery {
+
+// Decides when an unreachable server is replaced, and whether the fault is correlated.
+class HoldDown {
+ public:
+  explicit HoldDown(Zone& zone) : zone_(zone) {}
+
+  // Updates Server::is_overdue and Server::is_overdue_for_single_copy. Visits every server.
+  void update();
+
+  [[nodiscard]] bool is_correlated() const { return is_correlated_; }
+  // Returns when the replicas of an unreachable server are replaced if nothing changes.
+  [[nodiscard]] TimePoint get_replacement_time(const Server& server) const;
+
+  // During a correlated fault, new copies may use half of the headroom that the zone had.
+  [[nodiscard]] std::uint64_t get_copy_allowance() const;
+  void consume_copy_allowance(std::uint64_t bytes) {
+    consumed_bytes_ += is_correlated_ ? bytes : 0;
+  }
+
+ private:
+  [[nodiscard]] bool detect_correlation() const;
+
+  Zone& zone_;
+  bool is_correlated_ = false;
+  std::optional<TimePoint> last_correlated_time_;
+  std::uint64_t allowance_bytes_ = 0;
+  std::uint64_t consumed_bytes_ = 0;
+};
+
+}  // namespace catena::recovery

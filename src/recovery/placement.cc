@@ -1,0 +1,171 @@
+#include "recovery/placement.h"
+
+#include <algorithm>
+#include <iterator>
+#include <limits>
+
+#include "wire/grant.h"
+
+namespace catena::recovery {
+namespace {
+
+constexpr std::size_t kSampleCount = 8;
+constexpr double kRackConflictCost = 1000;
+constexpr double kBusyCost = 100;
+constexpr double kExtraLinkCost = 0.25;
+constexpr double kMemberRatioCost = 0.5;  // Thin volumes are empty when they are placed.
+
+}  // namespace
+
+double get_usage(const Server& server) {
+  return static_cast<double>(server.view.used_bytes + server.inbound_bytes) /
+         static_cast<double>(std::max<std::uint64_t>(server.view.capacity_bytes, 1));
+}
+
+Result<PlannedChain> Placement::place_volume() {
+  PlacementRequest request{.floor_percent = kSpaceReservePercent};
+  while (request.peers.size() < kCopyCount) {
+    const ServerIndex server = choose_server(request);
+    if (server != kNoServer) {
+      request.peers.push_back(server);
+      continue;
+    }
+    const auto available_count = static_cast<std::size_t>(
+        std::ranges::count_if(zone_.get_servers(), &Server::accepts_new_replicas));
+    if (available_count < kCopyCount) {
+      return make_error(ErrorCode::kUnavailable,
+                        "a volume needs {} servers, but only {} are available", kCopyCount,
+                        available_count);
+    }
+    return make_error(ErrorCode::kNoSpace,
+                      "a volume needs {} servers above the {}% space reserve, but only {} are",
+                      kCopyCount, kSpaceReservePercent, request.peers.size());
+  }
+
+  ServerList& servers = request.peers;
+  std::swap(servers.front(), *std::ranges::min_element(servers, {}, [&](ServerIndex index) {
+              return zone_.get_server(index).head_count;
+            }));
+  if (zone_.get_server(servers[1]).tail_count < zone_.get_server(servers[2]).tail_count) {
+    std::swap(servers[1], servers[2]);
+  }
+  PlannedChain chain;
+  for (const ServerIndex index : servers) {
+    chain.push_back({.server = zone_.get_server(index).view.id});
+  }
+  return chain;
+}
+
+ServerIndex Placement::choose_server(const PlacementRequest& request) {
+  ServerIndex best_server = kNoServer;
+  double best_cost = std::numeric_limits<double>::infinity();
+  const auto consider_server = [&](const Server& server) {
+    if (!is_eligible(server, request)) {
+      return;
+    }
+    if (const double cost = get_cost(server, request); cost < best_cost) {
+      best_cost = cost;
+      best_server = server.index;
+    }
+  };
+  if (zone_.get_servers().size() > 2 * kSampleCount) {
+    for (const ServerIndex index : sample_candidates(request.peers)) {
+      consider_server(zone_.get_server(index));
+    }
+    const double unavoidable_cost =
+        has_unused_rack(request.peers)
+            ? 0
+            : kRackConflictCost *
+                  static_cast<double>(request.peers.size() / zone_.get_rack_count());
+    if (best_cost < unavoidable_cost + kBusyCost) {
+      return best_server;
+    }
+  }
+  std::ranges::for_each(zone_.get_servers(), consider_server);
+  return best_server;
+}
+
+// Returns random servers, neighbors of the first peer, and the neighbors that the first two peers
+// have in common.
+std::vector<ServerIndex> Placement::sample_candidates(const ServerList& peers) {
+  std::vector<ServerIndex> candidates;
+  const std::size_t server_count = zone_.get_servers().size();
+  for (std::size_t count = 0; count < kSampleCount; ++count) {
+    candidates.push_back(random_() % server_count);
+  }
+  if (peers.empty()) {
+    return candidates;
+  }
+  const auto& neighbors = zone_.get_server(peers[0]).neighbors;
+  for (std::size_t count = 0; count < kSampleCount && !neighbors.empty(); ++count) {
+    const auto neighbor = neighbors.lower_bound(random_() % server_count);
+    candidates.push_back((neighbor == neighbors.end() ? neighbors.begin() : neighbor)->first);
+  }
+  if (peers.size() > 1) {
+    std::vector<std::pair<ServerIndex, std::uint32_t>> common;
+    const auto get_server = [](const auto& entry) { return entry.first; };
+    std::ranges::set_intersection(neighbors, zone_.get_server(peers[1]).neighbors,
+                                  std::back_inserter(common), {}, get_server, get_server);
+    std::ranges::transform(common, std::back_inserter(candidates), get_server);
+  }
+  return candidates;
+}
+
+bool Placement::is_eligible(const Server& server, const PlacementRequest& request) const {
+  const Replica* replica =
+      request.volume != nullptr ? request.volume->find_replica(server.index) : nullptr;
+  const std::uint64_t bytes =
+      subtract_saturating(request.bytes, replica != nullptr ? replica->used_bytes : 0);
+  const bool is_earmarked_for_other =
+      server.earmarked_volume != 0 && request.bytes > 0 &&
+      (request.volume == nullptr || request.volume->id != server.earmarked_volume);
+  return server.get_headroom(request.floor_percent) >= std::max<std::uint64_t>(bytes, kBlockSize) &&
+         !is_earmarked_for_other && is_admissible(server, request);
+}
+
+bool Placement::is_admissible(const Server& server, const PlacementRequest& request) const {
+  if (!server.accepts_new_replicas() || std::ranges::count(request.peers, server.index) > 0 ||
+      std::ranges::count(request.excluded, server.view.id) > 0) {
+    return false;
+  }
+  const Replica* replica =
+      request.volume != nullptr ? request.volume->find_replica(server.index) : nullptr;
+  if (replica == nullptr || zone_.is_destroyed(*replica)) {
+    return true;
+  }
+  return zone_.now >= replica->exclusion_end &&
+         (replica->is_temporary || replica->role == ReplicaRole::kUnrecorded);
+}
+
+bool Placement::is_busy(const Server& server) const {
+  return static_cast<double>(server.inbound_bytes) >
+         static_cast<double>(zone_.settings.server_bandwidth) * to_seconds(kAdmissionWindow);
+}
+
+std::size_t Placement::count_rack_conflicts(const Server& server, const ServerList& peers) const {
+  return std::ranges::count(peers, server.rack,
+                            [&](ServerIndex peer) { return zone_.get_server(peer).rack; });
+}
+
+bool Placement::has_unused_rack(const ServerList& peers) const {
+  return zone_.get_rack_count() > peers.size() || zone_.get_rack_count() == 0;
+}
+
+double Placement::get_cost(const Server& server, const PlacementRequest& request) const {
+  double cost =
+      (kRackConflictCost * static_cast<double>(count_rack_conflicts(server, request.peers))) +
+      (request.bytes > 0 && is_busy(server) ? kBusyCost : 0);
+  double load = get_usage(server) + (kMemberRatioCost * zone_.get_member_ratio(server));
+  for (const ServerIndex index : request.peers) {
+    const Server& peer = zone_.get_server(index);
+    const double fullness =
+        static_cast<double>(std::max(peer.neighbors.size(), server.neighbors.size())) /
+        static_cast<double>(zone_.settings.max_neighbors);
+    if (fullness >= 1 && !peer.neighbors.contains(server.index)) {
+      load += kExtraLinkCost * fullness;
+    }
+  }
+  return cost + std::min(load, kBusyCost / 2);
+}
+
+}  // namespace catena::recovery

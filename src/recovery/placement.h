@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <random>
+#include <span>
+
+#include "base/error.h"
+#include "recovery/zone.h"
+
+namespace catena::recovery {
+
+// New copies are admitted this far ahead of the bandwidth that will carry them, which hides the
+// latency of their chain changes.
+inline constexpr Duration kAdmissionWindow = 2s;
+
+using ServerList = absl::InlinedVector<ServerIndex, 4>;
+
+struct PlacementRequest {
+  const Volume* volume = nullptr;  // Null for a new volume.
+  ServerList peers;                // The other servers of the future chain.
+  std::span<const NodeId> excluded;
+  std::uint64_t bytes = 0;
+  std::uint64_t floor_percent = kNewCopyFloorPercent;
+};
+
+// Chooses servers by, in this order: distinct racks, an idle inbound budget, and the sum of load
+// and of a penalty for links beyond RecoverySettings::max_neighbors.
+class Placement {
+ public:
+  Placement(const Zone& zone, std::uint64_t seed) : zone_(zone), random_(seed) {}
+
+  Result<PlannedChain> place_volume();
+  // Returns kNoServer if no server is eligible.
+  ServerIndex choose_server(const PlacementRequest& request);
+
+  [[nodiscard]] bool is_eligible(const Server& server, const PlacementRequest& request) const;
+  // Whether the server could take the replica if it had the space.
+  [[nodiscard]] bool is_admissible(const Server& server, const PlacementRequest& request) const;
+  // Whether the copies to the server already fill the admission window.
+  [[nodiscard]] bool is_busy(const Server& server) const;
+  [[nodiscard]] std::size_t count_rack_conflicts(const Server& server,
+                                                 const ServerList& peers) const;
+
+ private:
+  [[nodiscard]] double get_cost(const Server& server, const PlacementRequest& request) const;
+  [[nodiscard]] bool has_unused_rack(const ServerList& peers) const;
+  std::vector<ServerIndex> sample_candidates(const ServerList& peers);
+
+  const Zone& zone_;
+  std::mt19937_64 random_;
+};
+
+// Returns the used and inbound bytes of `server` as a fraction of its capacity.
+double get_usage(const Server& server);
+
+}  // namespace catena::recovery

@@ -1,0 +1,311 @@
+#include "recovery/planner.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/probe.h"
+#include "wire/grant.h"
+
+namespace catena::recovery {
+namespace {
+
+// A temporary member starts above the reserve, so that it can take writes for a while.
+constexpr std::uint64_t kTemporaryFloorPercent = kSpaceReservePercent + 1;
+
+bool contains(const ReplicaList& list, const Replica& replica) {
+  return std::ranges::find(list, &replica) != list.end();
+}
+
+template <typename Predicate>
+ReplicaList select_replicas(const Volume& volume, Predicate predicate) {
+  ReplicaList selected;
+  for (const Replica& replica : volume.replicas) {
+    if (predicate(replica)) {
+      selected.push_back(&replica);
+    }
+  }
+  return selected;
+}
+
+bool has_room_to_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
+  return zone.get_server(replica.server).get_headroom(volume.get_floor_percent(replica)) >=
+         volume.get_allocation_bytes(replica);
+}
+
+// Whether `replica` is retained and its server can take part in a chain change.
+bool is_joinable(const Zone& zone, const Replica& replica) {
+  return replica.role == ReplicaRole::kRetained && zone.is_present(replica) &&
+         !zone.get_server(replica.server).view.is_held_down && zone.now >= replica.exclusion_end;
+}
+
+bool can_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
+  return zone.settings.is_replica_reuse_enabled && !replica.is_temporary &&
+         is_joinable(zone, replica) && has_room_to_rejoin(zone, volume, replica);
+}
+
+// Sorts by the bytes left to copy. Only a replica that was dropped as a full member may displace a
+// partial member, so two partial replicas cannot displace each other in turn.
+void sort_by_remaining_bytes(const Volume& volume, ReplicaList& replicas) {
+  std::ranges::sort(replicas, {}, [&](const Replica* replica) {
+    return std::tuple(!volume.is_full(*replica),
+                      !replica->is_member() && !replica->is_recorded_full,
+                      volume.get_remaining_bytes(*replica), replica);
+  });
+}
+
+ReplicaList choose_targets(const Zone& zone, const Volume& volume) {
+  ReplicaList targets = select_replicas(volume, [&](const Replica& replica) {
+    if (zone.is_leaving(volume, replica)) {
+      return false;
+    }
+    if (!replica.is_member()) {
+      return can_rejoin(zone, volume, replica);
+    }
+    return zone.is_present(replica) && !replica.is_temporary &&
+           (volume.is_full(replica) || zone.now >= replica.exclusion_end);
+  });
+  sort_by_remaining_bytes(volume, targets);
+  targets.resize(std::min(targets.size(), kCopyCount));
+  return targets;
+}
+
+ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
+  return select_replicas(volume, [&](const Replica& replica) {
+    const Server& server = zone.get_server(replica.server);
+    const bool is_retained = replica.role == ReplicaRole::kRetained;
+    if ((!replica.is_member() && !is_retained) || replica.is_temporary ||
+        zone.is_destroyed(replica) || zone.is_leaving(volume, replica)) {
+      return false;
+    }
+    return server.view.is_reachable ? is_retained && server.view.is_held_down : !server.is_overdue;
+  });
+}
+
+// With no full member, every reachable holder joins, so that backfill can merge them.
+void add_holders_to_merge(const Zone& zone, const Volume& volume, ReplicaList& members,
+                          std::span<const NodeId> excluded) {
+  ReplicaList holders = select_replicas(volume, [&](const Replica& replica) {
+    return is_joinable(zone, replica) && !contains(members, replica) &&
+           std::ranges::count(excluded, zone.get_server(replica.server).view.id) == 0;
+  });
+  sort_by_remaining_bytes(volume, holders);
+  for (const Replica* holder : holders) {
+    if (members.size() < kMaxMemberCount) {
+      members.push_back(holder);
+    }
+  }
+}
+
+ReplicaList choose_members(const Zone& zone, const Volume& volume, const ReplicaList& targets) {
+  if (volume.copy_count == 0) {
+    ReplicaList members = select_replicas(volume, [&](const Replica& replica) {
+      return replica.is_member() && zone.is_present(replica);
+    });
+    if (!members.empty()) {
+      add_holders_to_merge(zone, volume, members, {});
+    }
+    return members;
+  }
+  ReplicaList members = targets;
+  auto full_count = static_cast<std::size_t>(std::ranges::count_if(
+      targets, [&](const Replica* replica) { return volume.is_full(*replica); }));
+  for (const Replica& replica : volume.replicas) {
+    if (volume.is_full(replica) && zone.is_present(replica) && !contains(members, replica) &&
+        full_count < kCopyCount) {
+      members.push_back(&replica);
+      ++full_count;
+    }
+  }
+  for (const Replica& replica : volume.replicas) {
+    const bool is_available = replica.is_member() && zone.is_present(replica);
+    if (members.size() < kMinMemberCount && is_available && !contains(members, replica)) {
+      members.push_back(&replica);
+    }
+  }
+  return members;
+}
+
+std::optional<ChangeReason> choose_change(const Zone& zone, const Volume& volume,
+                                          const VolumePlan& plan) {
+  if (plan.members.size() < kMinMemberCount) {
+    return std::nullopt;
+  }
+  if (!std::ranges::all_of(plan.members, &Replica::is_member)) {
+    return ChangeReason::kRejoin;
+  }
+  bool has_absent_member = false;
+  for (const Replica& replica : volume.replicas) {
+    if (!replica.is_member() || contains(plan.members, replica)) {
+      continue;
+    }
+    if (!contains(plan.awaited, replica) || plan.targets.size() == kCopyCount) {
+      return ChangeReason::kDropMember;
+    }
+    has_absent_member = true;
+  }
+  // An idle chain waits for its absent member, unless that would delay a backfill.
+  const bool has_partial_member = plan.members.size() > volume.copy_count;
+  if (has_absent_member && !has_partial_member) {
+    return std::nullopt;
+  }
+  const bool is_head_partial = volume.copy_count > 0 && !volume.is_full(volume.replicas.front());
+  const bool needs_reactivation =
+      is_head_partial || std::ranges::any_of(plan.members, [&](const Replica* member) {
+        return !volume.is_active(*member);
+      });
+  return needs_reactivation ? std::optional(ChangeReason::kReactivate) : std::nullopt;
+}
+
+std::size_t count_new_copies(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
+  const std::size_t deficit =
+      subtract_saturating(kCopyCount, plan.targets.size() + plan.awaited.size());
+  const bool is_single_copy_overdue =
+      plan.targets.size() == 1 && volume.copy_count == 1 &&
+      std::ranges::all_of(plan.awaited, [&](const Replica* replica) {
+        return zone.get_server(replica->server).is_overdue_for_single_copy;
+      });
+  return std::max<std::size_t>(deficit, is_single_copy_overdue ? 1 : 0);
+}
+
+// Implements the condition for deleting a replica of a live volume: two members of the active
+// epoch have reported that they are full. A former copy is kept until all three have.
+ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
+  const auto confirmed_count =
+      static_cast<std::size_t>(std::ranges::count_if(plan.members, [&](const Replica* member) {
+        return volume.is_active(*member) && volume.is_full(*member);
+      }));
+  if (confirmed_count < kMinMemberCount || plan.change) {
+    return {};
+  }
+  return select_replicas(volume, [&](const Replica& replica) {
+    if (replica.is_member() || replica.role == ReplicaRole::kDeleting ||
+        zone.is_destroyed(replica)) {
+      return false;
+    }
+    if (replica.is_temporary || replica.role == ReplicaRole::kUnrecorded) {
+      return true;
+    }
+    if (contains(plan.awaited, replica) && plan.targets.size() < kCopyCount) {
+      return false;
+    }
+    // A reachable replica that is not a target holds space that the volume's new copy may need.
+    const bool is_superseded = zone.is_present(replica) &&
+                               (!replica.is_recorded_full || plan.targets.size() < kCopyCount) &&
+                               !zone.is_leaving(volume, replica);
+    return confirmed_count >= kCopyCount || is_superseded;
+  });
+}
+
+}  // namespace
+
+ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
+                                  const Replica& destination) {
+  return select_replicas(volume, [&](const Replica& source) {
+    if (&source == &destination || !volume.is_active(source) || !zone.is_present(source)) {
+      return false;
+    }
+    if (volume.copy_count > 0) {
+      return volume.is_full(source);
+    }
+    IntervalSet covered = destination.gaps;
+    covered.remove_all(source.gaps);
+    return !covered.empty();
+  });
+}
+
+VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
+  VolumePlan plan;
+  plan.targets = choose_targets(zone, volume);
+  plan.awaited = find_awaited_replicas(zone, volume);
+  plan.members = choose_members(zone, volume, plan.targets);
+  plan.change = choose_change(zone, volume, plan);
+  plan.new_copy_count = volume.copy_count > 0 ? count_new_copies(zone, volume, plan) : 0;
+  plan.deletions = choose_deletions(zone, volume, plan);
+  // Partial holders with no permanent member among them are merged into the head.
+  const bool is_merging_temporaries = volume.copy_count == 0 && plan.targets.empty();
+  for (const Replica* member : plan.members) {
+    const bool is_destination =
+        contains(plan.targets, *member) || (is_merging_temporaries && member == plan.members[0]);
+    if (is_destination && volume.is_active(*member) && !volume.is_full(*member) &&
+        !find_backfill_sources(zone, volume, *member).empty()) {
+      plan.backfills.push_back(member);
+    }
+  }
+  return plan;
+}
+
+PlacementRequest make_new_copy_request(const Volume& volume, const VolumePlan& plan) {
+  PlacementRequest request{.volume = &volume, .bytes = volume.used_bytes};
+  for (const ReplicaList* list : {&plan.targets, &plan.awaited}) {
+    for (const Replica* replica : *list) {
+      request.peers.push_back(replica->server);
+    }
+  }
+  return request;
+}
+
+PlannedChain make_chain(const Zone& zone, const Volume& volume, ReplicaList members) {
+  std::ranges::sort(members, {}, [&](const Replica* replica) {
+    return std::tuple(!volume.is_full(*replica), replica->is_temporary, replica);
+  });
+  PlannedChain chain;
+  for (const Replica* member : members) {
+    chain.push_back({zone.get_server(member->server).view.id, member->is_temporary});
+  }
+  return chain;
+}
+
+Result<PlannedChain> plan_urgent_chain(const Zone& zone, Placement& placement, const Volume& volume,
+                                       std::span<const NodeId> survivors,
+                                       std::span<const NodeId> excluded) {
+  const auto is_listed = [&](std::span<const NodeId> nodes, const Replica& replica) {
+    return std::ranges::count(nodes, zone.get_server(replica.server).view.id) > 0;
+  };
+  ReplicaList members = select_replicas(volume, [&](const Replica& replica) {
+    return replica.is_member() && is_listed(survivors, replica);
+  });
+  const bool is_new_volume = volume.epoch == 0;
+  if (!is_new_volume && std::ranges::none_of(members, [&](const Replica* member) {
+        return volume.is_full(*member);
+      })) {
+    count_probe("recovery.merge_holders");
+    add_holders_to_merge(zone, volume, members, excluded);
+  }
+  for (const Replica& replica : volume.replicas) {
+    if (members.size() < kMinMemberCount && can_rejoin(zone, volume, replica) &&
+        !contains(members, replica) && !is_listed(excluded, replica)) {
+      members.push_back(&replica);
+    }
+  }
+
+  PlannedChain chain = make_chain(zone, volume, members);
+  PlacementRequest request{.volume = &volume, .excluded = excluded};
+  for (const Replica* member : members) {
+    request.peers.push_back(member->server);
+  }
+  const bool may_add =
+      is_new_volume || (zone.settings.is_temporary_member_enabled && !chain.empty());
+  while (may_add && chain.size() < (is_new_volume ? kCopyCount : kMinMemberCount)) {
+    request.floor_percent = kTemporaryFloorPercent;
+    ServerIndex server = placement.choose_server(request);
+    if (server == kNoServer) {
+      request.floor_percent = kSpaceReservePercent;
+      server = placement.choose_server(request);
+    }
+    if (server == kNoServer) {
+      break;
+    }
+    count_probe("recovery.add_urgent_member");
+    request.peers.push_back(server);
+    chain.push_back({zone.get_server(server).view.id, !is_new_volume});
+  }
+  if (chain.size() < kMinMemberCount) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} of the {} members that a chain needs are reachable, and no other server "
+                      "can take its writes",
+                      chain.size(), kMinMemberCount);
+  }
+  return chain;
+}
+
+}  // namespace catena::recovery

@@ -1,0 +1,261 @@
+#include "recovery/rebalancer.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "recovery/planner.h"
+
+namespace catena::recovery {
+namespace {
+
+constexpr std::size_t kMaxMoveCount = 256;
+constexpr std::size_t kMaxServerMoveCount = 8;
+constexpr std::size_t kMaxAttemptCount = 512;  // Pairs of servers per call.
+constexpr std::size_t kMaxEarmarkAttemptCount = 16;
+// A volume that makes its servers fail cannot be moved through the zone faster than this.
+constexpr Duration kMoveInterval = 10min;
+constexpr Duration kMinUptime = 10s;
+constexpr double kLowMemberRatio = 0.85;
+constexpr double kHighUsage = 1 - (static_cast<double>(kNewCopyFloorPercent) / 100);
+constexpr double kMinUsageGap = 0.1;
+
+ServerList list_other_members(const Volume& volume, ServerIndex source) {
+  ServerList servers;
+  for (const Replica& replica : volume.replicas) {
+    if (replica.server != source) {
+      servers.push_back(replica.server);
+    }
+  }
+  return servers;
+}
+
+}  // namespace
+
+void Rebalancer::update() {
+  absl::erase_if(next_move_times_, [&](const auto& entry) { return entry.second <= zone_.now; });
+  absl::erase_if(moves_, [&](const auto& entry) {
+    const Volume* volume = zone_.find_volume(entry.first);
+    return volume == nullptr || volume->move_source == kNoServer;
+  });
+  projections_.assign(zone_.get_servers().size(), {});
+  for (const auto& [id, move] : moves_) {
+    const Volume& volume = *zone_.find_volume(id);
+    Projection& source = projections_[move.source];
+    source.bytes -= static_cast<std::int64_t>(move.bytes);
+    source.member_count -= volume.find_replica(move.source)->is_member() ? 1 : 0;
+    ++source.move_count;
+    if (move.destination != kNoServer) {
+      const Replica* replica = volume.find_replica(move.destination);
+      Projection& destination = projections_[move.destination];
+      destination.bytes += replica == nullptr ? static_cast<std::int64_t>(move.bytes) : 0;
+      destination.member_count += replica == nullptr || !replica->is_member() ? 1 : 0;
+      ++destination.move_count;
+    }
+  }
+}
+
+double Rebalancer::get_projected_usage(const Server& server, std::int64_t added_bytes) const {
+  return get_usage(server) + (static_cast<double>(projections_[server.index].bytes + added_bytes) /
+                              static_cast<double>(server.view.capacity_bytes));
+}
+
+double Rebalancer::get_projected_ratio(const Server& server, int added_member_count) const {
+  return zone_.get_member_ratio(server,
+                                projections_[server.index].member_count + added_member_count);
+}
+
+bool Rebalancer::is_movable(const Volume& volume, const Server& source) const {
+  return volume.is_healthy && !volume.is_changing && volume.move_source == kNoServer &&
+         volume.replicas.size() == kCopyCount && volume.find_replica(source.index)->is_member() &&
+         !next_move_times_.contains(volume.id);
+}
+
+void Rebalancer::balance_servers() {
+  std::vector<const Server*> servers;
+  for (const Server& server : zone_.get_servers()) {
+    if (server.accepts_new_replicas() && server.view.capacity_bytes > 0 &&
+        zone_.now >= server.reachability_time + kMinUptime) {
+      servers.push_back(&server);
+    }
+  }
+  std::ranges::stable_sort(servers, std::greater(), [&](const Server* server) {
+    return get_projected_usage(*server) + (get_projected_ratio(*server) / 2);
+  });
+  const bool has_full_server = std::ranges::any_of(
+      servers, [&](const Server* server) { return get_projected_usage(*server) > kHighUsage; });
+  std::size_t attempt_count = 0;
+  for (auto destination = servers.rbegin(); destination != servers.rend(); ++destination) {
+    const Projection& projection = projections_[(*destination)->index];
+    for (const Server* source : servers) {
+      const bool needs_members = get_projected_ratio(**destination, 1) <= kLowMemberRatio;
+      if (source == *destination || projection.move_count >= kMaxServerMoveCount ||
+          (!needs_members && !has_full_server)) {
+        break;
+      }
+      const bool is_overfull =
+          get_projected_usage(*source) >
+          std::max(kHighUsage, get_projected_usage(**destination) + kMinUsageGap);
+      const bool has_spare_members = needs_members && get_projected_ratio(*source) > 1;
+      if (projections_[source->index].move_count >= kMaxServerMoveCount ||
+          (!is_overfull && !has_spare_members)) {
+        continue;
+      }
+      if (moves_.size() >= kMaxMoveCount || ++attempt_count > kMaxAttemptCount) {
+        return;
+      }
+      move_one_replica(*source, **destination);
+    }
+  }
+}
+
+// A move must not make the destination fuller than the source was, or reduce rack diversity.
+bool Rebalancer::is_improvement(const Volume& volume, const Server& source,
+                                const Server& destination) const {
+  const auto bytes = static_cast<std::int64_t>(volume.used_bytes);
+  const double source_usage = get_projected_usage(source);
+  const double usage = get_projected_usage(destination, bytes);
+  const bool is_balanced = source_usage > kHighUsage
+                               ? bytes > 0 && usage <= get_projected_usage(source, -bytes)
+                               : usage <= source_usage + (kMinUsageGap / 10);
+  if (!is_balanced || usage >= kHighUsage) {
+    return false;
+  }
+  const PlacementRequest request{.volume = &volume,
+                                 .peers = list_other_members(volume, source.index),
+                                 .bytes = volume.used_bytes};
+  return placement_.is_eligible(destination, request) &&
+         placement_.count_rack_conflicts(destination, request.peers) <=
+             placement_.count_rack_conflicts(source, request.peers);
+}
+
+// Of the first few candidates, moves the one that adds the fewest neighbors to the destination.
+void Rebalancer::move_one_replica(const Server& source, const Server& destination) {
+  constexpr std::size_t kMaxCandidateCount = 16;
+  Volume* best_volume = nullptr;
+  std::ptrdiff_t best_link_count = -1;
+  std::size_t candidate_count = 0;
+  for (const VolumeId id : source.volumes) {
+    Volume& volume = *zone_.find_volume(id);
+    if (!is_movable(volume, source) || !is_improvement(volume, source, destination)) {
+      continue;
+    }
+    const std::ptrdiff_t link_count = std::ranges::count_if(
+        list_other_members(volume, source.index),
+        [&](ServerIndex peer) { return destination.neighbors.contains(peer); });
+    if (link_count > best_link_count) {
+      best_link_count = link_count;
+      best_volume = &volume;
+    }
+    if (++candidate_count == kMaxCandidateCount) {
+      break;
+    }
+  }
+  if (best_volume != nullptr) {
+    start_move(*best_volume, source.index, destination.index);
+  }
+}
+
+void Rebalancer::make_room(const BlockedVolumes& blocked_volumes) {
+  std::uint64_t earmarked_bytes = 0;
+  absl::btree_set<VolumeId> earmarked_volumes;
+  for (Server& server : zone_.get_servers()) {
+    const auto blocked = blocked_volumes.find(server.earmarked_volume);
+    if (blocked == blocked_volumes.end() || !server.accepts_new_replicas()) {
+      server.earmarked_volume = 0;
+      continue;
+    }
+    earmarked_bytes += blocked->second;
+    earmarked_volumes.insert(blocked->first);
+    empty_server(server, blocked->second);
+  }
+  // Moves only redistribute headroom. Half of it is assumed to be too fragmented to use.
+  const std::uint64_t usable_bytes = zone_.get_total_headroom() / 2;
+  auto blocked = blocked_volumes.upper_bound(blocked_cursor_);
+  for (std::size_t count = 0; blocked != blocked_volumes.end() && count < kMaxEarmarkAttemptCount;
+       ++blocked, ++count) {
+    const auto [id, bytes] = *blocked;
+    blocked_cursor_ = id;
+    const Volume* volume = zone_.find_volume(id);
+    if (volume != nullptr && !earmarked_volumes.contains(id) && moves_.size() < kMaxMoveCount &&
+        earmarked_bytes + bytes <= usable_bytes) {
+      earmark_server(*volume, bytes);
+      earmarked_bytes += bytes;
+    }
+  }
+  if (blocked == blocked_volumes.end()) {
+    blocked_cursor_ = 0;
+  }
+}
+
+void Rebalancer::earmark_server(const Volume& volume, std::uint64_t bytes) {
+  const PlacementRequest request = make_new_copy_request(volume, plan_volume(zone_, volume));
+  const auto get_rank = [&](const Server& server) {
+    return std::pair(placement_.count_rack_conflicts(server, request.peers),
+                     ~server.get_headroom(kNewCopyFloorPercent));
+  };
+  Server* best_server = nullptr;
+  for (Server& server : zone_.get_servers()) {
+    const std::uint64_t usable_bytes =
+        server.view.capacity_bytes - server.get_floor_bytes(kNewCopyFloorPercent);
+    if (server.earmarked_volume == 0 && usable_bytes >= bytes &&
+        placement_.is_admissible(server, request) &&
+        (best_server == nullptr || get_rank(server) < get_rank(*best_server))) {
+      best_server = &server;
+    }
+  }
+  if (best_server != nullptr) {
+    count_probe("recovery.make_room");
+    best_server->earmarked_volume = volume.id;
+  }
+}
+
+// Gives up the server if no replica on it can move.
+void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
+  const Projection& projection = projections_[server.index];
+  const auto has_room = [&] {
+    return get_projected_usage(server, static_cast<std::int64_t>(needed_bytes)) < kHighUsage;
+  };
+  if (has_room() || projection.move_count >= kMaxServerMoveCount) {
+    return;
+  }
+  std::vector<Volume*> volumes;
+  for (const VolumeId id : server.volumes) {
+    Volume* volume = zone_.find_volume(id);
+    if (is_movable(*volume, server) && volume->used_bytes > 0 &&
+        volume->used_bytes < needed_bytes) {
+      volumes.push_back(volume);
+    }
+  }
+  std::ranges::stable_sort(volumes, std::greater(), &Volume::used_bytes);
+  for (Volume* volume : volumes) {
+    if (has_room() || projection.move_count >= kMaxServerMoveCount) {
+      return;
+    }
+    if (placement_.choose_server({.volume = volume,
+                                  .peers = list_other_members(*volume, server.index),
+                                  .bytes = volume->used_bytes}) != kNoServer) {
+      start_move(*volume, server.index, kNoServer);
+    }
+  }
+  if (projection.move_count == 0) {
+    server.earmarked_volume = 0;
+  }
+}
+
+void Rebalancer::start_move(Volume& volume, ServerIndex source, ServerIndex destination) {
+  count_probe("recovery.move");
+  volume.move_source = source;
+  volume.move_destination = destination;
+  moves_[volume.id] = {source, destination, volume.used_bytes};
+  next_move_times_[volume.id] = zone_.now + kMoveInterval;
+  for (const auto& [server, sign] : {std::pair(source, -1), std::pair(destination, 1)}) {
+    if (server != kNoServer) {
+      projections_[server].bytes += sign * static_cast<std::int64_t>(volume.used_bytes);
+      projections_[server].member_count += sign;
+      ++projections_[server].move_count;
+    }
+  }
+  zone_.refresh_volume(volume);
+}
+
+}  // namespace catena::recovery

@@ -1,0 +1,320 @@
+#include "recovery/scheduler.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <random>
+
+#include "recovery/change_queue.h"
+#include "recovery/copy_queue.h"
+#include "recovery/explain.h"
+#include "recovery/heal_deadline.h"
+#include "recovery/hold_down.h"
+#include "recovery/placement.h"
+#include "recovery/planner.h"
+#include "recovery/rebalancer.h"
+#include "recovery/zone.h"
+
+namespace catena {
+namespace {
+
+using recovery::Replica;
+using recovery::Volume;
+using recovery::VolumePlan;
+
+constexpr std::size_t kVolumesPerCall = 2000;
+constexpr Duration kHoldDownInterval = 100ms;
+constexpr Duration kMaintenanceInterval = 1s;
+// The members of a new epoch have this long to report it before they count as restarted.
+constexpr Duration kActivationDelay = 1s;
+constexpr Duration kDeletionTimeout = 5s;
+constexpr Duration kInitialChangeDelay = 250ms;
+constexpr Duration kMaxChangeDelay = 8s;
+constexpr std::size_t kMaxPeriodicScrubCount = 256;
+
+}  // namespace
+
+class RecoveryScheduler::Implementation {
+ public:
+  Implementation(const RecoverySettings& settings, std::uint64_t term, TimePoint now)
+      : zone(settings, now),
+        placement(zone, term),
+        // The extra second keeps the bursts of both leaders' grants in separate windows.
+        copies(zone, term, term > 1 ? now + kGrantDuration + 1s : now),
+        // Each leader starts elsewhere, so that frequent elections leave no volume unscrubbed.
+        scrub_cursor_(std::mt19937_64(term)()) {}
+
+  RecoveryDecisions schedule(bool may_change_chains) {
+    if (zone.now >= next_hold_down_time_) {
+      next_hold_down_time_ = zone.now + kHoldDownInterval;
+      hold_down.update();
+    }
+    if (zone.now >= next_maintenance_time_) {
+      next_maintenance_time_ = zone.now + kMaintenanceInterval;
+      run_maintenance();
+    }
+    fire_timers();
+    RecoveryDecisions decisions;
+    for (std::size_t count = 0; count < kVolumesPerCall; ++count) {
+      const VolumeId id = zone.take_dirty_volume();
+      if (id == 0) {
+        break;
+      }
+      apply_plan(id, decisions);
+    }
+    decisions.grants = copies.schedule();
+    if (may_change_chains) {
+      decisions.chain_requests = changes.schedule();
+    }
+    deadline.update();
+    return decisions;
+  }
+
+  // A change that ends without a new epoch is retried with exponential backoff.
+  void finish_change(const Volume& volume) {
+    changes.finish_change(volume.id);
+    if (volume.epoch != volume.epoch_before_change) {
+      retries_.erase(volume.id);
+      return;
+    }
+    Retry& retry = retries_[volume.id];
+    retry.delay = std::clamp(retry.delay * 2, kInitialChangeDelay, kMaxChangeDelay);
+    retry.time = zone.now + retry.delay;
+  }
+
+  recovery::Zone zone;
+  recovery::Placement placement;
+  recovery::HoldDown hold_down{zone};
+  recovery::CopyQueue copies;
+  recovery::ChangeQueue changes{zone, placement, hold_down, copies};
+  recovery::HealDeadline deadline{zone, hold_down, copies, changes.get_blocked_volumes()};
+
+ private:
+  struct Retry {
+    Duration delay{};
+    TimePoint time;
+  };
+
+  void fire_timers() {
+    while (!timers_.empty() && timers_.begin()->first <= zone.now) {
+      if (Volume* volume = zone.find_volume(timers_.begin()->second)) {
+        zone.refresh_volume(*volume);
+      }
+      timers_.erase(timers_.begin());
+    }
+  }
+
+  void apply_plan(VolumeId id, RecoveryDecisions& decisions) {
+    Volume* volume = zone.find_volume(id);
+    if (volume == nullptr) {
+      copies.set_backfills(id, {});
+      changes.remove_volume(id);
+      retries_.erase(id);
+      return;
+    }
+    if (volume->is_changing || volume->epoch == 0) {
+      return;
+    }
+    VolumePlan plan = plan_volume(zone, *volume);
+    copies.set_backfills(id, plan.backfills);
+    request_statuses(*volume, plan, decisions);
+    for (const Replica* replica : plan.deletions) {
+      decisions.deletions.push_back({id, zone.get_server(replica->server).view.id});
+      volume->find_replica(replica->server)->exclusion_end = zone.now + kDeletionTimeout;
+    }
+    for (const Replica& replica : volume->replicas) {
+      if (replica.exclusion_end > zone.now) {
+        timers_.emplace(replica.exclusion_end, id);
+      }
+    }
+    if (const TimePoint time = get_earliest_change_time(*volume, plan); time > zone.now) {
+      timers_.emplace(time, id);
+      plan.change.reset();
+      plan.new_copy_count = 0;
+    }
+    changes.update_volume(*volume, plan);
+  }
+
+  [[nodiscard]] TimePoint get_earliest_change_time(const Volume& volume,
+                                                   const VolumePlan& plan) const {
+    const auto retry = retries_.find(volume.id);
+    const TimePoint time = retry != retries_.end() ? retry->second.time : zone.now;
+    return plan.change == ChangeReason::kReactivate
+               ? std::max(time, volume.epoch_time + kActivationDelay)
+               : time;
+  }
+
+  // Overwrites are not reported unasked, and the heal deadline needs to know how much a returning
+  // replica has missed.
+  void request_statuses(Volume& volume, const VolumePlan& plan,
+                        RecoveryDecisions& decisions) const {
+    if (plan.change == ChangeReason::kRejoin &&
+        zone.now >= volume.status_request_time + kMaxChangeDelay) {
+      volume.status_request_time = zone.now;
+      const auto* source = std::ranges::find_if(plan.members, &Replica::is_member);
+      if (source != plan.members.end()) {
+        decisions.status_requests.push_back(
+            {volume.id, zone.get_server((*source)->server).view.id});
+      }
+    }
+  }
+
+  void run_maintenance() {
+    changes.retry_blocked_volumes();
+    rebalancer_.update();
+    if (zone.settings.is_paused || hold_down.is_correlated()) {
+      return;
+    }
+    rebalancer_.make_room(changes.get_blocked_volumes());
+    if (zone.get_unsettled_volumes().size() > changes.get_blocked_volumes().size()) {
+      return;
+    }
+    if (zone.settings.is_rebalance_enabled && changes.get_blocked_volumes().empty()) {
+      rebalancer_.balance_servers();
+    }
+    queue_periodic_scrubs();
+  }
+
+  void queue_periodic_scrubs() {
+    const VolumeId id_count = zone.get_highest_volume_id();
+    if (zone.settings.scrub_interval == 0s || id_count == 0) {
+      return;
+    }
+    scrub_credit_ =
+        std::min(scrub_credit_ + (static_cast<double>(id_count) * to_seconds(kMaintenanceInterval) /
+                                  to_seconds(zone.settings.scrub_interval)),
+                 static_cast<double>(std::min<VolumeId>(id_count, kVolumesPerCall)));
+    while (scrub_credit_ >= 1 && copies.get_scrub_count() < kMaxPeriodicScrubCount) {
+      scrub_credit_ -= 1;
+      scrub_cursor_ = (scrub_cursor_ % id_count) + 1;
+      if (const Volume* volume = zone.find_volume(scrub_cursor_)) {
+        copies.add_scrub(*volume);
+      }
+    }
+  }
+
+  recovery::Rebalancer rebalancer_{zone, placement};
+  absl::btree_set<std::pair<TimePoint, VolumeId>> timers_;  // When to plan a volume again.
+  absl::flat_hash_map<VolumeId, Retry> retries_;
+  TimePoint next_hold_down_time_;
+  TimePoint next_maintenance_time_;
+  VolumeId scrub_cursor_;
+  double scrub_credit_ = 0;
+};
+
+RecoveryScheduler::RecoveryScheduler(const RecoverySettings& settings, std::uint64_t term,
+                                     TimePoint now)
+    : implementation_(std::make_unique<Implementation>(settings, term, now)) {}
+
+RecoveryScheduler::~RecoveryScheduler() = default;
+
+void RecoveryScheduler::set_settings(const RecoverySettings& settings) {
+  recovery::Zone& zone = implementation_->zone;
+  const RecoverySettings previous =
+      std::exchange(zone.settings, resolve_recovery_settings(settings));
+  const RecoverySettings& current = zone.settings;
+  if (current == previous) {
+    return;
+  }
+  if (current.is_paused || current.zone_bandwidth < previous.zone_bandwidth ||
+      current.rack_bandwidth < previous.rack_bandwidth ||
+      current.server_bandwidth < previous.server_bandwidth) {
+    implementation_->copies.suspend_all();
+  }
+  implementation_->deadline.reset();
+}
+
+void RecoveryScheduler::update_server(const ServerView& server, TimePoint now) {
+  implementation_->zone.now = now;
+  implementation_->zone.update_server(server);
+}
+
+void RecoveryScheduler::replace_inventory(
+    NodeId server, const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& replicas) {
+  implementation_->zone.replace_inventory(server, replicas);
+}
+
+void RecoveryScheduler::update_replica(NodeId server, const proto::ReplicaStatus& status) {
+  implementation_->zone.update_replica(server, status);
+}
+
+void RecoveryScheduler::handle_grant_report(NodeId server, const proto::GrantReport& report,
+                                            TimePoint now) {
+  implementation_->zone.now = now;
+  implementation_->copies.handle_report(implementation_->zone.find_server(server), report);
+  update_replica(server, report.status());
+}
+
+void RecoveryScheduler::update_volume(const proto::Volume& volume) {
+  implementation_->zone.update_volume(volume);
+}
+
+void RecoveryScheduler::set_changing(VolumeId volume_id, bool is_changing) {
+  Volume* volume = implementation_->zone.find_volume(volume_id);
+  if (volume != nullptr && volume->is_changing != is_changing) {
+    if (!is_changing) {
+      implementation_->finish_change(*volume);
+    }
+    implementation_->zone.set_changing(*volume, is_changing);
+  }
+}
+
+Result<PlannedChain> RecoveryScheduler::place_volume() {
+  return implementation_->placement.place_volume();
+}
+
+Result<PlannedChain> RecoveryScheduler::plan_urgent_chain(VolumeId volume_id,
+                                                          std::span<const NodeId> survivors,
+                                                          std::span<const NodeId> excluded) {
+  const Volume* volume = implementation_->zone.find_volume(volume_id);
+  if (volume == nullptr) {
+    return make_error(ErrorCode::kNotFound, "volume {} does not exist", volume_id);
+  }
+  return recovery::plan_urgent_chain(implementation_->zone, implementation_->placement, *volume,
+                                     survivors, excluded);
+}
+
+void RecoveryScheduler::request_scrub(VolumeId volume_id) {
+  if (const Volume* volume = implementation_->zone.find_volume(volume_id)) {
+    implementation_->copies.add_scrub(*volume);
+  }
+}
+
+RecoveryDecisions RecoveryScheduler::schedule(TimePoint now, bool may_change_chains) {
+  implementation_->zone.now = now;
+  return implementation_->schedule(may_change_chains);
+}
+
+RecoveryStatus RecoveryScheduler::get_status() const {
+  RecoveryStatus status = implementation_->zone.get_counts();
+  implementation_->copies.add_to_status(status);
+  implementation_->changes.add_to_status(status);
+  status.is_correlated_fault = implementation_->hold_down.is_correlated();
+  status.heal_deadline = implementation_->deadline.get_deadline();
+  return status;
+}
+
+bool RecoveryScheduler::is_healthy(VolumeId volume_id) const {
+  const Volume* volume = implementation_->zone.find_volume(volume_id);
+  return volume != nullptr && volume->is_healthy;
+}
+
+std::vector<BlockedVolume> RecoveryScheduler::list_blocked_volumes(std::size_t max_count) const {
+  std::vector<BlockedVolume> volumes;
+  for (const auto& [id, bytes] : implementation_->changes.get_blocked_volumes()) {
+    if (volumes.size() == max_count) {
+      break;
+    }
+    volumes.push_back({id, bytes});
+  }
+  return volumes;
+}
+
+std::string RecoveryScheduler::explain_volume(VolumeId volume_id, TimePoint now) const {
+  return recovery::explain_volume(implementation_->zone, implementation_->hold_down,
+                                  implementation_->copies,
+                                  implementation_->changes.get_blocked_volumes(), volume_id, now);
+}
+
+}  // namespace catena

@@ -1,0 +1,394 @@
+#include "recovery/zone.h"
+
+#include <algorithm>
+#include <span>
+#include <tuple>
+#include <utility>
+
+#include "wire/grant.h"
+
+namespace catena::recovery {
+namespace {
+
+auto get_state(const ServerView& view) {
+  return std::tie(view.disk_id, view.is_reachable, view.is_lost, view.is_draining,
+                  view.is_in_maintenance, view.is_held_down);
+}
+
+std::uint64_t get_usable_capacity(const ServerView& view) {
+  return view.is_lost || view.is_draining ? 0 : view.capacity_bytes;
+}
+
+void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
+  replica.has_status = true;
+  replica.sequence = status.sequence();
+  replica.prepared_epoch = status.prepared_epoch();
+  replica.active_epoch = status.active_epoch();
+  replica.commit_index = status.commit_index();
+  replica.used_bytes = status.used_bytes();
+  replica.written_bytes = status.written_bytes();
+  replica.missing_bytes = status.missing_bytes();
+  replica.gaps = {};
+  for (const proto::IndexInterval& gap : status.gaps()) {
+    replica.gaps.add({gap.begin(), gap.end()});
+  }
+}
+
+bool is_obsolete(const Replica& replica) {
+  return replica.role == ReplicaRole::kUnrecorded && !replica.is_joining &&
+         replica.prepared_epoch == 0;
+}
+
+}  // namespace
+
+const Replica* Volume::find_replica(ServerIndex server) const {
+  const auto* found = std::ranges::find(replicas, server, &Replica::server);
+  return found == replicas.end() ? nullptr : found;
+}
+
+Replica* Volume::find_replica(ServerIndex server) {
+  auto* found = std::ranges::find(replicas, server, &Replica::server);
+  return found == replicas.end() ? nullptr : found;
+}
+
+bool Volume::is_full(const Replica& replica) const {
+  if (!replica.is_member()) {
+    return false;
+  }
+  return replica.has_status ? replica.prepared_epoch >= epoch && replica.gaps.empty()
+                            : replica.is_recorded_full;
+}
+
+std::uint64_t Volume::get_remaining_bytes(const Replica& replica) const {
+  if (is_full(replica)) {
+    return 0;
+  }
+  std::uint64_t bytes = replica.missing_bytes;
+  if (!is_active(replica)) {
+    bytes += subtract_saturating(written_bytes, replica.written_bytes);
+  }
+  return std::clamp(bytes, get_allocation_bytes(replica), used_bytes);
+}
+
+std::uint64_t Volume::get_floor_percent(const Replica& replica) const {
+  const bool is_new_copy = get_allocation_bytes(replica) > used_bytes / 2;
+  return is_new_copy ? kNewCopyFloorPercent : kSpaceReservePercent;
+}
+
+Zone::Zone(const RecoverySettings& initial_settings, TimePoint start_time)
+    : settings(resolve_recovery_settings(initial_settings)), now(start_time) {}
+
+void Zone::update_server(const ServerView& view) {
+  Server& server = servers_[find_or_add_server(view.id)];
+  const bool is_state_changed = get_state(server.view) != get_state(view);
+  if (server.view.is_reachable != view.is_reachable) {
+    server.reachability_time = now;
+    server.is_overdue = false;
+    server.is_overdue_for_single_copy = false;
+  }
+  if (server.view.rack != view.rack || rack_indexes_.empty()) {
+    server.rack = rack_indexes_.try_emplace(view.rack, rack_indexes_.size()).first->second;
+  }
+  capacity_bytes_ += get_usable_capacity(view) - get_usable_capacity(server.view);
+  server.view = view;
+  if (is_state_changed) {
+    ++topology_version_;
+    refresh_volumes_of(server);
+  }
+}
+
+void Zone::update_volume(const proto::Volume& record) {
+  const VolumeId id = record.spec().id();
+  if (record.is_deleted()) {
+    if (Volume* volume = find_volume(id)) {
+      remove_volume(*volume);
+    }
+    return;
+  }
+  const auto [entry, is_new] = volumes_.try_emplace(id);
+  Volume& volume = entry->second;
+  if (!is_new) {
+    count_chain(volume, -1);
+    count_volume(volume, -1);
+  }
+  volume.id = id;
+  highest_volume_id_ = std::max(highest_volume_id_, id);
+  if (std::exchange(volume.epoch, record.epoch()) != record.epoch()) {
+    volume.epoch_time = now;
+  }
+  replace_replicas(volume, record);
+  const Replica* moved = volume.find_replica(volume.move_source);
+  if (moved == nullptr || moved->role == ReplicaRole::kDeleting) {
+    volume.move_source = kNoServer;
+  }
+  count_chain(volume, 1);
+  count_volume(volume, 1);
+  refresh_volume(volume);
+}
+
+void Zone::replace_replicas(Volume& volume, const proto::Volume& record) {
+  const Volume previous = volume;
+  volume.replicas.clear();
+  const auto add_replica = [&](std::uint32_t node, ReplicaRole role, std::uint64_t disk_id,
+                               bool is_full, bool is_temporary) {
+    const ServerIndex server = find_or_add_server(NodeId{node});
+    if (volume.find_replica(server) != nullptr) {
+      return;
+    }
+    const Replica* known = previous.find_replica(server);
+    if (known == nullptr) {
+      servers_[server].volumes.insert(volume.id);
+    }
+    Replica& replica = volume.replicas.emplace_back(known != nullptr ? *known : Replica{server});
+    replica.role = role;
+    replica.disk_id = disk_id;
+    replica.is_recorded_full = is_full;
+    replica.is_temporary = is_temporary;
+  };
+  for (const proto::Member& member : record.members()) {
+    add_replica(member.server(), ReplicaRole::kMember, member.disk_id(), member.is_full(),
+                member.is_temporary());
+  }
+  for (const proto::DeleteOrder& order : record.delete_orders()) {
+    add_replica(order.server(), ReplicaRole::kDeleting, 0, false, false);
+  }
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    add_replica(retained.server(), ReplicaRole::kRetained, retained.disk_id(), retained.was_full(),
+                retained.was_temporary());
+  }
+  for (const Replica& replica : previous.replicas) {
+    if (volume.find_replica(replica.server) != nullptr) {
+      continue;
+    }
+    if (replica.role == ReplicaRole::kUnrecorded) {
+      volume.replicas.push_back(replica);
+    } else {
+      servers_[replica.server].volumes.erase(volume.id);
+    }
+  }
+}
+
+void Zone::remove_volume(Volume& volume) {
+  const VolumeId id = volume.id;
+  count_chain(volume, -1);
+  count_volume(volume, -1);
+  for (const Replica& replica : volume.replicas) {
+    servers_[replica.server].volumes.erase(id);
+  }
+  mark_dirty(volume);
+  unsettled_volumes_.erase(id);
+  volumes_.erase(id);
+}
+
+void Zone::update_replica(NodeId node, const proto::ReplicaStatus& status) {
+  Volume* volume = find_volume(status.volume_id());
+  if (volume == nullptr) {
+    return;
+  }
+  Replica& replica = find_or_add_replica(*volume, find_or_add_server(node));
+  if (status.sequence() >= replica.sequence) {
+    apply_status(replica, status);
+    refresh_volume(*volume);
+  }
+}
+
+void Zone::replace_inventory(
+    NodeId node, const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& statuses) {
+  const Server& server = servers_[find_or_add_server(node)];
+  for (const VolumeId id : server.volumes) {
+    apply_status(*find_volume(id)->find_replica(server.index), {});
+  }
+  for (const proto::ReplicaStatus& status : statuses) {
+    if (Volume* volume = find_volume(status.volume_id())) {
+      apply_status(find_or_add_replica(*volume, server.index), status);
+    }
+  }
+  ++topology_version_;
+  refresh_volumes_of(server);
+}
+
+void Zone::add_joining_replica(Volume& volume, ServerIndex server) {
+  find_or_add_replica(volume, server).is_joining = true;
+  refresh_volume(volume);
+}
+
+void Zone::set_changing(Volume& volume, bool is_changing) {
+  volume.is_changing = is_changing;
+  if (is_changing) {
+    volume.epoch_before_change = volume.epoch;
+  } else {
+    for (Replica& replica : volume.replicas) {
+      replica.is_joining = false;
+    }
+  }
+  refresh_volume(volume);
+}
+
+void Zone::refresh_volume(Volume& volume) {
+  count_volume(volume, -1);
+  for (auto* replica = volume.replicas.begin(); replica != volume.replicas.end();) {
+    if (is_obsolete(*replica)) {
+      servers_[replica->server].volumes.erase(volume.id);
+      replica = volume.replicas.erase(replica);
+    } else {
+      ++replica;
+    }
+  }
+  derive_volume_state(volume);
+  count_volume(volume, 1);
+
+  const bool is_draining = std::ranges::any_of(volume.replicas, [&](const Replica& replica) {
+    return servers_[replica.server].view.is_draining && !is_destroyed(replica);
+  });
+  const bool is_rebalancing = volume.move_source != kNoServer && volume.copy_count >= kCopyCount;
+  if (is_draining || (!volume.is_healthy && !is_rebalancing && volume.epoch != 0)) {
+    unsettled_volumes_.insert(volume.id);
+  } else {
+    unsettled_volumes_.erase(volume.id);
+  }
+  mark_dirty(volume);
+}
+
+void Zone::derive_volume_state(Volume& volume) const {
+  std::size_t active_copy_count = 0;
+  std::size_t replica_count = 0;
+  std::uint64_t present_used_bytes = 0;
+  volume.copy_count = 0;
+  volume.temporary_count = 0;
+  for (const Replica& replica : volume.replicas) {
+    const bool is_written_off = is_destroyed(replica) || servers_[replica.server].is_overdue;
+    replica_count += replica.is_member() || !is_written_off ? 1 : 0;
+    volume.temporary_count += replica.is_member() && replica.is_temporary ? 1 : 0;
+    volume.written_bytes = std::max(volume.written_bytes, replica.written_bytes);
+    if (volume.is_full(replica) && is_present(replica)) {
+      ++volume.copy_count;
+      active_copy_count += volume.is_active(replica) && !replica.is_temporary ? 1 : 0;
+      present_used_bytes = std::max(present_used_bytes, replica.used_bytes);
+    }
+  }
+  volume.is_healthy =
+      volume.epoch != 0 && active_copy_count == kCopyCount && replica_count == kCopyCount;
+  if (volume.copy_count > 0) {
+    volume.used_bytes = present_used_bytes;
+  }
+  for (Replica& replica : volume.replicas) {
+    if (volume.copy_count == 0) {
+      volume.used_bytes = std::max(volume.used_bytes, replica.used_bytes);
+    }
+    const bool is_filling = replica.is_joining || (replica.is_member() && !replica.is_temporary &&
+                                                   !volume.is_full(replica) && is_present(replica));
+    replica.inbound_bytes =
+        is_filling && volume.copy_count > 0 ? volume.get_allocation_bytes(replica) : 0;
+  }
+}
+
+void Zone::refresh_volumes_of(const Server& server) {
+  // refresh_volume may remove the volume from server.volumes.
+  for (const VolumeId id : std::vector(server.volumes.begin(), server.volumes.end())) {
+    refresh_volume(*find_volume(id));
+  }
+}
+
+void Zone::mark_dirty(Volume& volume) {
+  if (!std::exchange(volume.is_dirty, true)) {
+    dirty_volumes_.push_back(volume.id);
+  }
+}
+
+VolumeId Zone::take_dirty_volume() {
+  if (dirty_volumes_.empty()) {
+    return 0;
+  }
+  const VolumeId id = dirty_volumes_.front();
+  dirty_volumes_.pop_front();
+  if (Volume* volume = find_volume(id)) {
+    volume->is_dirty = false;
+  }
+  return id;
+}
+
+// The counters are unsigned, and adding a `sign` of -1 to them subtracts by wrapping around.
+void Zone::count_chain(const Volume& volume, int sign) {
+  const auto members = std::span(volume.replicas.begin(),
+                                 std::ranges::find_if_not(volume.replicas, &Replica::is_member));
+  if (members.empty()) {
+    return;
+  }
+  servers_[members.front().server].head_count += sign;
+  servers_[members.back().server].tail_count += sign;
+  for (const Replica& member : members) {
+    Server& server = servers_[member.server];
+    server.member_count += sign;
+    member_count_ += sign;
+    for (const Replica& other : members) {
+      if (&other != &member && (server.neighbors[other.server] += sign) == 0) {
+        server.neighbors.erase(other.server);
+      }
+    }
+  }
+}
+
+void Zone::count_volume(const Volume& volume, int sign) {
+  const auto factor = static_cast<std::uint64_t>(sign);
+  counts_.volume_count += factor;
+  counts_.healthy_volume_count += volume.is_healthy ? factor : 0;
+  counts_.volume_counts_by_copies[std::min<std::size_t>(volume.copy_count, kCopyCount)] += factor;
+  counts_.temporary_member_count += factor * volume.temporary_count;
+  for (const Replica& replica : volume.replicas) {
+    servers_[replica.server].inbound_bytes += factor * replica.inbound_bytes;
+  }
+}
+
+Volume* Zone::find_volume(VolumeId id) {
+  const auto found = volumes_.find(id);
+  return found == volumes_.end() ? nullptr : &found->second;
+}
+
+const Volume* Zone::find_volume(VolumeId id) const {
+  const auto found = volumes_.find(id);
+  return found == volumes_.end() ? nullptr : &found->second;
+}
+
+ServerIndex Zone::find_server(NodeId node) const {
+  const auto found = server_indexes_.find(node);
+  return found == server_indexes_.end() ? kNoServer : found->second;
+}
+
+ServerIndex Zone::find_or_add_server(NodeId node) {
+  const auto [entry, is_new] = server_indexes_.try_emplace(node, servers_.size());
+  if (is_new) {
+    servers_.push_back({.view = {.id = node}, .index = entry->second, .reachability_time = now});
+  }
+  return entry->second;
+}
+
+Replica& Zone::find_or_add_replica(Volume& volume, ServerIndex server) {
+  if (Replica* replica = volume.find_replica(server)) {
+    return *replica;
+  }
+  servers_[server].volumes.insert(volume.id);
+  return volume.replicas.emplace_back(Replica{server});
+}
+
+bool Zone::is_destroyed(const Replica& replica) const {
+  const ServerView& view = servers_[replica.server].view;
+  return view.is_lost ||
+         (view.disk_id != 0 && replica.disk_id != 0 && view.disk_id != replica.disk_id);
+}
+
+double Zone::get_member_ratio(const Server& server, int added_member_count) const {
+  const double share = static_cast<double>(server.view.capacity_bytes) /
+                       static_cast<double>(std::max<std::uint64_t>(capacity_bytes_, 1));
+  return (static_cast<double>(server.member_count) + added_member_count) /
+         std::max(share * static_cast<double>(member_count_), 1.0);
+}
+
+std::uint64_t Zone::get_total_headroom() const {
+  std::uint64_t bytes = 0;
+  for (const Server& server : servers_) {
+    bytes += server.accepts_new_replicas() ? server.get_headroom(kNewCopyFloorPercent) : 0;
+  }
+  return bytes;
+}
+
+}  // namespace catena::recovery

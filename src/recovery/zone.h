@@ -1,0 +1,197 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <deque>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "base/interval_set.h"
+#include "recovery/settings.h"
+#include "recovery/types.h"
+
+namespace catena::recovery {
+
+using ServerIndex = std::uint32_t;
+using RackIndex = std::uint32_t;
+inline constexpr ServerIndex kNoServer = std::numeric_limits<ServerIndex>::max();
+
+// A new copy leaves at least this share of its server's capacity free.
+inline constexpr std::uint64_t kNewCopyFloorPercent = 8;
+
+constexpr std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) {
+  return left > right ? left - right : 0;
+}
+
+struct Server {
+  ServerView view;
+  ServerIndex index = kNoServer;
+  RackIndex rack = 0;
+  TimePoint reachability_time;  // When view.is_reachable last changed.
+  bool is_overdue = false;      // Unreachable for longer than its hold-down.
+  bool is_overdue_for_single_copy = false;
+
+  std::uint64_t inbound_bytes = 0;  // What its partial and joining members have yet to allocate.
+  std::uint32_t member_count = 0;
+  std::uint32_t head_count = 0;
+  std::uint32_t tail_count = 0;
+  absl::btree_map<ServerIndex, std::uint32_t> neighbors;  // To the number of shared chains.
+  absl::btree_set<VolumeId> volumes;                      // Those with a Replica on this server.
+  VolumeId earmarked_volume = 0;  // If not 0, the server is being emptied to take this volume.
+
+  [[nodiscard]] bool is_up() const { return view.is_reachable && !view.is_lost; }
+  [[nodiscard]] bool accepts_new_replicas() const {
+    return is_up() && !view.is_draining && !view.is_in_maintenance && !view.is_held_down;
+  }
+  [[nodiscard]] std::uint64_t get_floor_bytes(std::uint64_t floor_percent) const {
+    return ((view.capacity_bytes * floor_percent) + 99) / 100;
+  }
+  // Returns the bytes that can be allocated, after inbound_bytes, before the floor is reached.
+  [[nodiscard]] std::uint64_t get_headroom(std::uint64_t floor_percent) const {
+    return subtract_saturating(view.capacity_bytes,
+                               view.used_bytes + inbound_bytes + get_floor_bytes(floor_percent));
+  }
+};
+
+enum class ReplicaRole : std::uint8_t { kMember, kRetained, kDeleting, kUnrecorded };
+
+struct Replica {
+  ServerIndex server = kNoServer;
+  ReplicaRole role = ReplicaRole::kUnrecorded;
+  bool is_temporary = false;
+  bool is_recorded_full = false;
+  bool is_joining = false;  // The destination of a new copy whose chain change is in progress.
+  bool has_status = false;
+  std::uint64_t disk_id = 0;
+  TimePoint exclusion_end;  // Until then its deletion is pending, or its copy has kept failing.
+  std::uint64_t inbound_bytes = 0;  // Its share of Server::inbound_bytes.
+
+  std::uint64_t sequence = 0;
+  Epoch prepared_epoch = 0;
+  Epoch active_epoch = 0;
+  LogIndex commit_index = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t written_bytes = 0;
+  std::uint64_t missing_bytes = 0;
+  IntervalSet gaps;
+
+  [[nodiscard]] bool is_member() const { return role == ReplicaRole::kMember; }
+};
+
+struct Volume {
+  VolumeId id = 0;
+  Epoch epoch = 0;
+  absl::InlinedVector<Replica, kCopyCount> replicas;  // One per server; members first, in order.
+  TimePoint epoch_time;                               // When this leader learned of `epoch`.
+  TimePoint status_request_time = TimePoint::min();
+  bool is_changing = false;
+  Epoch epoch_before_change = 0;
+  bool is_dirty = false;
+  ServerIndex move_source = kNoServer;       // The member that the rebalancer wants to replace.
+  ServerIndex move_destination = kNoServer;  // kNoServer leaves the choice to the placement.
+
+  // Derived by Zone.
+  bool is_healthy = false;
+  std::uint8_t copy_count = 0;  // Full members on reachable servers.
+  std::uint8_t temporary_count = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t written_bytes = 0;
+
+  [[nodiscard]] const Replica* find_replica(ServerIndex server) const;
+  [[nodiscard]] Replica* find_replica(ServerIndex server);
+  [[nodiscard]] bool is_full(const Replica& replica) const;
+  [[nodiscard]] bool is_active(const Replica& replica) const {
+    return replica.is_member() && replica.active_epoch == epoch;
+  }
+  // Returns the space that `replica` needs in order to become full.
+  [[nodiscard]] std::uint64_t get_allocation_bytes(const Replica& replica) const {
+    return subtract_saturating(used_bytes, replica.used_bytes);
+  }
+  // Returns an upper bound on the bytes that `replica` must receive in order to become full.
+  [[nodiscard]] std::uint64_t get_remaining_bytes(const Replica& replica) const;
+  // Returns the share of free space that the backfill of `replica` must leave.
+  [[nodiscard]] std::uint64_t get_floor_percent(const Replica& replica) const;
+};
+
+// The scheduler's model of the servers and volumes, with the aggregates that its decisions need.
+class Zone {
+ public:
+  Zone(const RecoverySettings& initial_settings, TimePoint start_time);
+
+  RecoverySettings settings;  // Resolved.
+  TimePoint now;              // Of the latest call that gave the time.
+
+  void update_server(const ServerView& view);
+  void update_volume(const proto::Volume& record);
+  void update_replica(NodeId node, const proto::ReplicaStatus& status);
+  void replace_inventory(NodeId node,
+                         const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& statuses);
+  void add_joining_replica(Volume& volume, ServerIndex server);
+  void set_changing(Volume& volume, bool is_changing);
+  // Recomputes the derived state of `volume` and queues it for planning.
+  void refresh_volume(Volume& volume);
+  void refresh_volumes_of(const Server& server);
+  // Returns the next queued volume id, which may have been deleted, or 0.
+  VolumeId take_dirty_volume();
+
+  [[nodiscard]] Volume* find_volume(VolumeId id);
+  [[nodiscard]] const Volume* find_volume(VolumeId id) const;
+  [[nodiscard]] ServerIndex find_server(NodeId node) const;
+  [[nodiscard]] std::deque<Server>& get_servers() { return servers_; }
+  [[nodiscard]] const std::deque<Server>& get_servers() const { return servers_; }
+  [[nodiscard]] Server& get_server(ServerIndex index) { return servers_[index]; }
+  [[nodiscard]] const Server& get_server(ServerIndex index) const { return servers_[index]; }
+
+  // Whether the replica's disk has been replaced, or its server is lost.
+  [[nodiscard]] bool is_destroyed(const Replica& replica) const;
+  [[nodiscard]] bool is_present(const Replica& replica) const {
+    return servers_[replica.server].view.is_reachable && !is_destroyed(replica);
+  }
+  [[nodiscard]] bool is_leaving(const Volume& volume, const Replica& replica) const {
+    return servers_[replica.server].view.is_draining || volume.move_source == replica.server;
+  }
+  // Returns the member count of `server` relative to its share by capacity.
+  [[nodiscard]] double get_member_ratio(const Server& server, int added_member_count = 0) const;
+  [[nodiscard]] std::uint64_t get_total_headroom() const;
+
+  [[nodiscard]] std::size_t get_rack_count() const { return rack_indexes_.size(); }
+  [[nodiscard]] VolumeId get_highest_volume_id() const { return highest_volume_id_; }
+  // Unhealthy or on a draining server, and not merely being rebalanced.
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_unsettled_volumes() const {
+    return unsettled_volumes_;
+  }
+  // Rises when a server is added or its state, other than its space, changes.
+  [[nodiscard]] std::uint64_t get_topology_version() const { return topology_version_; }
+  // Only the volume and temporary member counts are set.
+  [[nodiscard]] const RecoveryStatus& get_counts() const { return counts_; }
+
+ private:
+  ServerIndex find_or_add_server(NodeId node);
+  Replica& find_or_add_replica(Volume& volume, ServerIndex server);
+  void replace_replicas(Volume& volume, const proto::Volume& record);
+  void remove_volume(Volume& volume);
+  void count_chain(const Volume& volume, int sign);
+  void count_volume(const Volume& volume, int sign);
+  void derive_volume_state(Volume& volume) const;
+  void mark_dirty(Volume& volume);
+
+  std::deque<Server> servers_;
+  absl::flat_hash_map<NodeId, ServerIndex> server_indexes_;
+  absl::flat_hash_map<std::string, RackIndex> rack_indexes_;
+  absl::node_hash_map<VolumeId, Volume> volumes_;
+  absl::btree_set<VolumeId> unsettled_volumes_;
+  std::deque<VolumeId> dirty_volumes_;
+  RecoveryStatus counts_;
+  VolumeId highest_volume_id_ = 0;
+  std::uint64_t member_count_ = 0;
+  std::uint64_t capacity_bytes_ = 0;  // Of the servers that are neither lost nor draining.
+  std::uint64_t topology_version_ = 0;
+};
+
+}  // namespace catena::recovery

@@ -96,9 +96,14 @@ Status write_file_durably(const std::filesystem::path& path, std::string_view co
                           mode_t mode) {
   CATENA_ASSIGN_OR_RETURN(const std::string temporary_path,
                           write_temporary_file(path, content, mode));
-  CATENA_RETURN_IF_ERROR(flush_path(temporary_path));
-  CATENA_RETURN_IF_ERROR(rename_file(temporary_path, path));
-  return flush_path(std::filesystem::absolute(path).parent_path());
+  return rename_file_durably(temporary_path, path);
+}
+
+Status rename_file_durably(const std::filesystem::path& source,
+                           const std::filesystem::path& destination) {
+  CATENA_RETURN_IF_ERROR(flush_path(source));
+  CATENA_RETURN_IF_ERROR(rename_file(source, destination));
+  return flush_path(std::filesystem::absolute(destination).parent_path());
 }
 
 Status write_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {

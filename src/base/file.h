@@ -20,6 +20,9 @@ Result<std::string> read_file(const std::filesystem::path& path);
 Status write_file_durably(const std::filesystem::path& path, std::string_view content, mode_t mode);
 // Replaces the file atomically, and leaves flushing to the caller.
 Status write_file(const std::filesystem::path& path, std::string_view content, mode_t mode);
+// Flushes `source` and then replaces `destination` with it.
+Status rename_file_durably(const std::filesystem::path& source,
+                           const std::filesystem::path& destination);
 // Creates `path` and its missing parents. If `path` is new, only its owner can access it.
 Status create_private_directory(const std::filesystem::path& path);
 

@@ -13,7 +13,7 @@ import pytest
 from cluster import Cluster
 
 CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
-CRASH_PATTERN = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
+CRASH_PATTERN = re.compile(r": check '.*' failed: |Sanitizer|runtime error:|terminate called")
 
 
 @pytest.hookimpl(hookwrapper=True)

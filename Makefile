@@ -1,0 +1,69 @@
+# The entry points for users and CI. Each target first installs the Debian 12 packages it lacks.
+
+BUILD_PACKAGES := g++ cmake ninja-build pkgconf protobuf-compiler libprotobuf-dev libabsl-dev \
+	libboost1.81-dev libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libspdlog-dev \
+	libssl-dev libtomlplusplus-dev liburing-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev
+RUN_PACKAGES := etcd-server qemu-utils
+LINT_PACKAGES := git clang-format-19 clang-tidy-19 flake8 mypy shellcheck
+TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist python3-libnbd \
+	libnbd-bin fio qemu-system-x86 busybox-static e2fsprogs nftables iproute2 spin
+DEB_PACKAGES := dpkg-dev file
+
+INSTALL_PACKAGES := scripts/install-packages.sh
+# One job for each core, but at most one for each GiB of memory.
+JOBS ?= $(shell awk -v cores="$$(nproc)" \
+	'/MemTotal/ { limit = int($$2 / 1048576) + 1; print cores < limit ? cores : limit }' /proc/meminfo)
+# An integration test runs a cluster of about ten processes.
+TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
+
+.NOTPARALLEL:
+.PHONY: build run stop test unit-test integration-test lint deb configure build-all clean
+
+build: configure
+	cmake --build build --parallel $(JOBS) --target catena
+
+run: build
+	$(INSTALL_PACKAGES) $(RUN_PACKAGES)
+	scripts/run-demo.sh build/catena run
+
+stop:
+	build/catena dev down --dir run
+
+test: lint unit-test integration-test
+
+unit-test: build-all
+	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure
+
+integration-test: build-all
+	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES) $(DEB_PACKAGES)
+	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --durations 10
+
+lint: build-all
+	$(INSTALL_PACKAGES) $(LINT_PACKAGES)
+	@$(MAKE) --no-print-directory run-linters
+
+# A separate target, so that the file lists are expanded after git is installed.
+.PHONY: run-linters
+run-linters:
+	@clang-format-19 --dry-run --Werror $(call list_files,'*.cc' '*.h')
+	/usr/bin/flake8 $(call list_files,'*.py')
+	/usr/bin/mypy $(call list_files,'*.py' ':!*test_*.py' ':!tests/')
+	shellcheck $(call list_files,'*.sh' '*.bash') .ci/run
+	run-clang-tidy-19 -p build -j $(JOBS) -quiet '^(?!.*\.pb\.cc$$)' >build/clang-tidy.log 2>&1 || \
+		{ grep -A4 -E '(error|warning): ' build/clang-tidy.log; exit 1; }
+
+deb: build
+	$(INSTALL_PACKAGES) $(DEB_PACKAGES)
+	cd build && cpack
+
+configure:
+	$(INSTALL_PACKAGES) $(BUILD_PACKAGES)
+	test -f build/build.ninja || cmake -S . -B build -G Ninja
+
+build-all: configure
+	cmake --build build --parallel $(JOBS)
+
+clean:
+	rm -rf build

@@ -1,0 +1,136 @@
+#include <memory>
+
+#include "admin/admin_client.h"
+#include "base/assign_or_return.h"
+#include "cli/commands.h"
+#include "command/command.h"
+#include "deploy/cluster_secrets.h"
+#include "deploy/deployment.h"
+#include "deploy/local_cluster.h"
+#include "deploy/process.h"
+
+namespace catena {
+namespace {
+
+struct AddServerOptions {
+  std::string id;
+  std::string inventory_file;
+  std::string rack;
+  std::uint32_t count = 1;
+  std::uint64_t capacity_bytes = 0;
+};
+
+Status apply_inventory(const std::filesystem::path& inventory_file,
+                       const std::filesystem::path& directory) {
+  CATENA_ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(inventory_file));
+  if (LocalCluster::open(directory)) {
+    return make_error(ErrorCode::kFailedPrecondition, "'{}' holds a cluster of `catena dev up`",
+                      directory.string());
+  }
+  CATENA_ASSIGN_OR_RETURN(const FileDescriptor lock, wait_for_directory_lock(directory));
+  CATENA_ASSIGN_OR_RETURN(const std::vector<PlannedNode> nodes,
+                          write_deployment(inventory, directory));
+  for (const PlannedNode& node : nodes) {
+    if (node.is_new) {
+      fmt::print("Added {} on {}\n", node.config.id, node.host_name);
+    }
+  }
+  fmt::print(
+      "Copy {} to /etc/catena on each host and start its nodes.\n  export CATENA_CLUSTER={}\n",
+      (directory / kHostsDirectoryName / "HOST").string(),
+      quote_for_shell(std::filesystem::absolute(directory / kClusterFileName)));
+  return {};
+}
+
+Status readmit_server(const ClusterConfig& cluster, const std::string& id) {
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  admin::Request request;
+  request.mutable_add_server()->set_server(id);
+  CATENA_RETURN_IF_ERROR(client.call(request));
+  fmt::print("{}\n", id);
+  return {};
+}
+
+Status add_server(const ClusterConfig& cluster, const AddServerOptions& options) {
+  if (!options.id.empty()) {
+    return readmit_server(cluster, options.id);
+  }
+  if (!options.inventory_file.empty()) {
+    return apply_inventory(options.inventory_file, cluster.directory);
+  }
+  Result<LocalCluster> local_cluster = LocalCluster::open(cluster.directory);
+  if (!local_cluster && local_cluster.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is not a local cluster: add the server to the inventory and pass "
+                      "--inventory FILE",
+                      cluster.directory.string());
+  }
+  CATENA_RETURN_IF_ERROR(local_cluster);
+  CATENA_ASSIGN_OR_RETURN(
+      const std::vector<std::string> ids,
+      local_cluster->add_servers(options.count, options.rack, options.capacity_bytes));
+  fmt::print("{}\n", fmt::join(ids, "\n"));
+  return {};
+}
+
+void add_init_command(CLI::App& program) {
+  const auto inventory_file = std::make_shared<std::string>();
+  const auto directory = std::make_shared<std::string>();
+  CLI::App& command = *program.add_subcommand(
+      "init", "Write each host's configuration and credentials from an inventory");
+  command.add_option("INVENTORY", *inventory_file, "A TOML file of hosts and racks")->required();
+  command.add_option("--dir", *directory, "The output directory; an existing one is updated")
+      ->type_name("DIR")
+      ->required();
+  set_action(command,
+             [inventory_file, directory] { return apply_inventory(*inventory_file, *directory); });
+}
+
+void add_server_add_command(CLI::App& program) {
+  const auto options = std::make_shared<AddServerOptions>();
+  CLI::App& command = *get_command_group(program, "server", "")
+                           .add_subcommand("add", "Add storage servers, or readmit one");
+  CLI::Option* id =
+      command.add_option("NODE_ID", options->id, "Readmit this drained or removed server");
+  CLI::Option* inventory =
+      command
+          .add_option("--inventory", options->inventory_file, "Add the new nodes of this inventory")
+          ->type_name("FILE")
+          ->excludes(id);
+  for (CLI::Option* option :
+       {command.add_option("--count", options->count, "Local cluster: servers to start; default 1")
+            ->check(CLI::Range(1, static_cast<int>(LocalCluster::kMaxNodeCount)).description("")),
+        command.add_option("--rack", options->rack, "Local cluster: default the smallest rack"),
+        add_size_option(command, "--capacity", options->capacity_bytes,
+                        "Local cluster: default that of `dev up`")}) {
+    option->excludes(id)->excludes(inventory);
+  }
+  set_cluster_action(
+      command, [options](const ClusterConfig& cluster) { return add_server(cluster, *options); });
+}
+
+void add_certificate_command(CLI::App& program) {
+  const auto identity = std::make_shared<std::string>();
+  const auto directory = std::make_shared<std::string>();
+  CLI::App& command =
+      *get_command_group(program, "tenant", "")
+           .add_subcommand("certificate", "Issue an X.509 client certificate for NBD over TLS");
+  command.add_option("IDENTITY", *identity, "The identity of a tenant's credential")->required();
+  command.add_option("--dir", *directory, "The output directory, for QEMU or libnbd")
+      ->type_name("DIR")
+      ->required();
+  set_cluster_action(command, [identity, directory](const ClusterConfig& cluster) -> Status {
+    CATENA_ASSIGN_OR_RETURN(const ClusterSecrets secrets, load_cluster_secrets(cluster.directory));
+    return write_tenant_certificate(secrets, *identity, *directory);
+  });
+}
+
+}  // namespace
+
+void add_deployment_commands(CLI::App& program) {
+  add_init_command(program);
+  add_server_add_command(program);
+  add_certificate_command(program);
+}
+
+}  // namespace catena

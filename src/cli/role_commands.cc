@@ -1,0 +1,57 @@
+#include <array>
+#include <memory>
+
+#include "admin/run_config.h"
+#include "base/assign_or_return.h"
+#include "cli/commands.h"
+#include "command/command.h"
+#include "etcd/run_etcd.h"
+#include "gateway_process/run_gateway.h"
+#include "storage_process/run_storage.h"
+
+namespace catena {
+namespace {
+
+struct RoleCommand {
+  const char* name;
+  const char* description;
+  Role role;
+  Status (*run)(const NodeConfig&);
+};
+
+constexpr std::array<RoleCommand, 4> kRoleCommands = {{
+    {"storage", "Run a storage server", Role::kStorage, run_storage},
+    {"gateway", "Run an NBD gateway", Role::kGateway, run_gateway},
+    {"config", "Run a config replica, or manage the config service", Role::kConfig, run_config},
+    {"etcd", "Run the etcd member of a config replica", Role::kConfig, run_etcd},
+}};
+
+Status run_role(const RoleCommand& command, const std::filesystem::path& path) {
+  if (path.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "`catena {}` requires --config FILE",
+                      command.name);
+  }
+  CATENA_ASSIGN_OR_RETURN(const NodeConfig config, load_node_config(path));
+  if (get_role(config.id) != command.role) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' configures {}, which `catena {}` cannot run", path.string(), config.id,
+                      command.name);
+  }
+  return command.run(config);
+}
+
+}  // namespace
+
+void add_role_commands(CLI::App& program) {
+  for (const RoleCommand& role : kRoleCommands) {
+    CLI::App& command = get_command_group(program, role.name, "");
+    command.description(role.description)->require_subcommand(0, 1);
+    const auto path = std::make_shared<std::string>();
+    command.add_option("--config", *path, "The node's configuration file")->type_name("FILE");
+    set_action(command, [&command, &role, path] {
+      return command.get_subcommands().empty() ? run_role(role, *path) : Status{};
+    });
+  }
+}
+
+}  // namespace catena

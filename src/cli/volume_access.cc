@@ -1,0 +1,70 @@
+#include "cli/volume_access.h"
+
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+
+#include "base/assign_or_return.h"
+
+namespace catena {
+
+NbdServer NbdServer::from_address(const std::string& address) {
+  const std::size_t colon = address.rfind(':');
+  return {
+      .host = std::string(absl::StripSuffix(absl::StripPrefix(address.substr(0, colon), "["), "]")),
+      .port = address.substr(colon + 1)};
+}
+
+Result<GatewayEndpoint> find_gateway(const ClusterConfig& cluster, const std::string& id) {
+  const auto gateway = std::ranges::find_if(cluster.gateways, [&](const GatewayEndpoint& entry) {
+    if (!id.empty()) {
+      return format_node_id(entry.id) == id;
+    }
+    std::error_code error;
+    return cluster.gateways.size() == 1 || entry.nbd_socket.empty() ||
+           is_socket(entry.nbd_socket, error);
+  });
+  if (gateway != cluster.gateways.end()) {
+    return *gateway;
+  }
+  if (id.empty()) {
+    return make_error(ErrorCode::kNotFound,
+                      "none of the cluster's {} gateways runs on this host: pass --gateway NODE_ID",
+                      cluster.gateways.size());
+  }
+  return make_error(ErrorCode::kNotFound, "unknown gateway '{}'", id);
+}
+
+Result<NbdServer> get_local_server(const GatewayEndpoint& gateway) {
+  if (!gateway.nbd_socket.empty()) {
+    return NbdServer{.socket_path = gateway.nbd_socket};
+  }
+  if (!gateway.nbd_address.empty()) {
+    return NbdServer::from_address(gateway.nbd_address);
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "{} has neither nbd_socket nor nbd_address",
+                    gateway.id);
+}
+
+nlohmann::ordered_json make_nbd_options(const NbdServer& server, const std::string& volume,
+                                        int reconnect_delay_seconds) {
+  using Json = nlohmann::ordered_json;
+  return {
+      {"driver", "nbd"},
+      {"server", server.socket_path.empty() ? Json{{"type", "inet"},
+                                                   {"host", server.host},
+                                                   {"port", server.port},
+                                                   {"keep-alive", true}}
+                                            : Json{{"type", "unix"}, {"path", server.socket_path}}},
+      {"export", volume},
+      {"reconnect-delay", reconnect_delay_seconds}};
+}
+
+Result<admin::VolumeInfo> get_volume(AdminClient& client, const std::string& name) {
+  admin::Request request;
+  request.mutable_show_volume()->set_name(name);
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
+  return response.volume();
+}
+
+}  // namespace catena

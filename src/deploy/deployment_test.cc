@@ -1,0 +1,123 @@
+#include "deploy/deployment.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/block.h"
+#include "base/file.h"
+#include "base/testing/temporary_directory.h"
+#include "deploy/cluster_secrets.h"
+
+namespace catena {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+Inventory make_inventory() {
+  Inventory inventory{.defaults = {.capacity_bytes = kGiB}};
+  for (const std::string name : {"a", "b", "c"}) {
+    inventory.hosts.push_back({.name = name,
+                               .address = name + ".example",
+                               .rack = "rack-" + name,
+                               .has_config_replica = true,
+                               .server_count = 1});
+  }
+  inventory.hosts.push_back(
+      {.name = "d", .address = "192.0.2.4", .rack = "rack-d", .devices = {"/dev/x", "/dev/y"}});
+  inventory.hosts.push_back({.name = "e", .address = "2001:db8::5", .gateway_count = 2});
+  return inventory;
+}
+
+class DeploymentTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(apply_inventory(), ""); }
+
+  // Returns the error message, or an empty string.
+  std::string apply_inventory() {
+    const auto nodes = write_deployment(inventory_, directory_.get_path());
+    return nodes ? "" : nodes.error().message;
+  }
+
+  Result<NodeConfig> load_node(const std::string& host, const std::string& node) {
+    return load_node_config(directory_.get_path() / "hosts" / host / node / kNodeFileName);
+  }
+
+  std::string read_host_files(const std::string& host) {
+    std::string content;
+    for (const auto& entry :
+         std::filesystem::recursive_directory_iterator(directory_.get_path() / "hosts" / host)) {
+      content += entry.is_regular_file() ? read_file(entry.path()).value() : "";
+    }
+    return content;
+  }
+
+  TemporaryDirectory directory_;
+  Inventory inventory_ = make_inventory();
+};
+
+TEST_F(DeploymentTest, NodesOfOneHostGetDistinctAddresses) {
+  EXPECT_EQ(load_node("d", "storage-4").value().listen_address, "192.0.2.4:7500");
+  EXPECT_EQ(load_node("d", "storage-5").value().listen_address, "192.0.2.4:7502");
+  EXPECT_EQ(load_node("e", "gateway-2").value().gateway.nbd_tls_address, "[2001:db8::5]:7413");
+  EXPECT_EQ(load_node("e", "gateway-2").value().gateway.nbd_address, "");
+  EXPECT_EQ(load_node("b", "config-2").value().data_directory, "/var/lib/catena/config-2");
+}
+
+TEST_F(DeploymentTest, HostHoldsOnlyTheSecretsOfItsRoles) {
+  const ClusterSecrets secrets = load_cluster_secrets(directory_.get_path()).value();
+  EXPECT_THAT(read_host_files("a"), HasSubstr(secrets.admin_token));
+  EXPECT_THAT(read_host_files("a"), Not(HasSubstr(secrets.control_authority.private_key)));
+  EXPECT_THAT(read_host_files("d"), HasSubstr(format_secret(secrets.cluster_secret)));
+  EXPECT_THAT(read_host_files("d"), Not(HasSubstr(secrets.admin_token)));
+  for (const std::string& text :
+       {format_secret(secrets.cluster_secret), secrets.admin_token,
+        secrets.control_authority.certificate, secrets.nbd_authority.private_key}) {
+    EXPECT_THAT(read_host_files("e"), Not(HasSubstr(text)));
+  }
+}
+
+TEST_F(DeploymentTest, IdsFollowDevicesAndAreNotReused) {
+  const std::uint64_t cluster_id = load_node("d", "storage-5").value().cluster_id;
+  inventory_.hosts[3].devices = {"/dev/z", "/dev/y"};
+  std::ranges::reverse(inventory_.hosts);
+  ASSERT_EQ(apply_inventory(), "");
+
+  EXPECT_FALSE(load_node("d", "storage-4"));
+  EXPECT_EQ(load_node("d", "storage-5").value().storage.device, "/dev/y");
+  EXPECT_EQ(load_node("d", "storage-6").value().storage.device, "/dev/z");
+  EXPECT_EQ(load_node("a", "storage-1").value().cluster_id, cluster_id);
+}
+
+TEST_F(DeploymentTest, ReplacementConfigReplicaTakesTheFreedId) {
+  inventory_.hosts[1].has_config_replica = false;
+  inventory_.hosts[3].has_config_replica = true;
+  ASSERT_EQ(apply_inventory(), "");
+
+  EXPECT_FALSE(load_node("b", "config-2"));
+  EXPECT_EQ(load_node("d", "config-2").value().get_own_replica().address, "192.0.2.4:7400");
+}
+
+TEST_F(DeploymentTest, InvalidInventoryIsRefusedAndChangesNothing) {
+  const std::string files = read_host_files("a");
+  const auto expect_error = [&](const char* expected) {
+    EXPECT_THAT(apply_inventory(), HasSubstr(expected));
+    EXPECT_EQ(read_host_files("a"), files);
+    inventory_ = make_inventory();
+  };
+  inventory_.hosts[1].name = "a";
+  expect_error("duplicate host name 'a'");
+  inventory_.hosts[1].address = "a.example";
+  expect_error("hosts 'a' and 'b' both use a.example:74");
+  inventory_.hosts[1].has_config_replica = false;
+  expect_error("expected 3 or 5 config replicas");
+  inventory_.hosts[3].rack = "";
+  expect_error("host 'd': missing key 'rack'");
+  inventory_.settings["settings.recovery.zone_bandwith"] = "1G";
+  expect_error("recovery.zone_bandwith");
+  inventory_.settings["settings.listen_address"] = "a:1";
+  expect_error("'listen_address' cannot be the same on all nodes");
+}
+
+}  // namespace
+}  // namespace catena

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "deploy/inventory.h"
+#include "settings/node_config.h"
+
+namespace catena {
+
+// Binds a node id to a slot of a host, so that ids survive edits of the inventory.
+struct NodeAssignment {
+  NodeId id = NodeId::kNone;
+  std::string host_name;
+  std::string slot;  // "config", "gateway N", "server N" or a device path.
+};
+
+struct PlannedNode {
+  std::string host_name;
+  std::string host_address;
+  NodeConfig config;  // Without a cluster id. Paths are relative to the configuration file.
+  bool is_new = false;
+};
+
+// Returns the configuration of every node of a valid `inventory`, and adds new nodes to
+// `assignments`. Storage and gateway ids are never reused. A new config replica takes the id of the
+// one that it replaces.
+Result<std::vector<PlannedNode>> plan_nodes(const Inventory& inventory,
+                                            std::vector<NodeAssignment>& assignments);
+
+}  // namespace catena

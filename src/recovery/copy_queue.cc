@@ -449,6 +449,7 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
 void CopyQueue::cancel_grant(std::uint64_t id) {
   Grant& grant = grants_.at(id);
   grant.is_cancelled = true;
+  scrub_rate_ -= is_scrub(grant.key.kind) ? grant.rate : 0;
   send_grant(id, grant);
 }
 
@@ -462,8 +463,9 @@ void CopyQueue::suspend_grant(std::uint64_t id) {
 
 void CopyQueue::release_grant(std::uint64_t id) {
   const auto entry = grants_.find(id);
-  ledger_.remove_grant(entry->second.route, entry->second.rate);
-  scrub_rate_ -= is_scrub(entry->second.key.kind) ? entry->second.rate : 0;
+  const Grant& grant = entry->second;
+  ledger_.remove_grant(grant.route, grant.rate);
+  scrub_rate_ -= is_scrub(grant.key.kind) && !grant.is_cancelled ? grant.rate : 0;
   grants_.erase(entry);
 }
 

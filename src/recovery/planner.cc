@@ -125,8 +125,7 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const Replica
   return members;
 }
 
-std::optional<ChangeReason> choose_change(const Zone& zone, const Volume& volume,
-                                          const VolumePlan& plan) {
+std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan& plan) {
   if (plan.members.size() < kMinMemberCount) {
     return std::nullopt;
   }
@@ -218,7 +217,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
   plan.targets = choose_targets(zone, volume);
   plan.awaited = find_awaited_replicas(zone, volume);
   plan.members = choose_members(zone, volume, plan.targets);
-  plan.change = choose_change(zone, volume, plan);
+  plan.change = choose_change(volume, plan);
   plan.new_copy_count = volume.copy_count > 0 ? count_new_copies(zone, volume, plan) : 0;
   plan.deletions = choose_deletions(zone, volume, plan);
   // Partial holders with no permanent member among them are merged into the head.

@@ -1,0 +1,3 @@
+catena_add_component(recovery_simulation DEPENDS catena_recovery)
+add_executable(recovery_heal_times heal_times_main.cc)
+target_link_libraries(recovery_heal_times PRIVATE catena_recovery_simulation CLI11::CLI11)

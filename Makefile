@@ -1,7 +1,7 @@
 # The entry points for users and CI. Each target first installs the Debian 12 packages it lacks.
 
 BUILD_PACKAGES := g++ cmake ninja-build pkgconf protobuf-compiler libprotobuf-dev libabsl-dev \
-	libboost1.81-dev libcli11-dev libcpp-httplib-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libspdlog-dev \
+	libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libspdlog-dev \
 	libssl-dev libtomlplusplus-dev liburing-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev
 RUN_PACKAGES := etcd-server qemu-utils
 LINT_PACKAGES := git clang-format-19 clang-tidy-19 flake8 mypy shellcheck

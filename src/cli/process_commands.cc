@@ -122,6 +122,10 @@ void add_node_commands(CLI::App& group, NodeLoader load) {
 
 Status start_local_cluster(const std::string& directory, const LocalClusterOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::configure(directory, options));
+  if (cluster.get_nodes().back().config.storage.sparse_file) {
+    fmt::print(
+        "The store files are sparse: first writes are slower, and the file system may fill.\n");
+  }
   CATENA_RETURN_IF_ERROR(cluster.start());
   fmt::print("The cluster serves I/O.\n  export CATENA_CLUSTER={}\n",
              quote_for_shell(cluster.get_cluster_file()));

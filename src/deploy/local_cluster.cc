@@ -94,7 +94,7 @@ Status check_node_count(std::uint64_t node_count) {
   return {};
 }
 
-Inventory create_inventory(LocalClusterOptions& options) {
+Inventory create_inventory(const std::filesystem::path& directory, LocalClusterOptions& options) {
   options.server_count = options.server_count != 0 ? options.server_count : kDefaultServerCount;
   options.rack_count = options.rack_count != 0 ? options.rack_count : kDefaultRackCount;
   options.gateway_count = std::max(options.gateway_count, 1U);
@@ -104,6 +104,10 @@ Inventory create_inventory(LocalClusterOptions& options) {
                                    .data_directory = "../../data",
                                    .base_port = pick_random(11000, 30000),
                                    .nbd_loopback = true}};
+  if (inventory.defaults.capacity_bytes >
+      std::filesystem::space(directory).available / 2 / options.server_count) {
+    inventory.settings[std::string(kSettingsPrefix) + "storage.sparse_file"] = "true";
+  }
   for (std::uint32_t index = 0; index < kConfigReplicaCount; ++index) {
     Host& host = add_host(inventory, "config");
     host.has_config_replica = true;
@@ -182,7 +186,7 @@ Result<LocalCluster> LocalCluster::configure(const std::filesystem::path& direct
                       "'{}' holds a cluster that `catena dev up` did not create",
                       directory.string());
   } else {
-    cluster.inventory_ = create_inventory(resolved_options);
+    cluster.inventory_ = create_inventory(directory, resolved_options);
   }
   CATENA_RETURN_IF_ERROR(apply_options(resolved_options, cluster.inventory_));
   CATENA_RETURN_IF_ERROR(cluster.write_configuration());

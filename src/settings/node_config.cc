@@ -43,6 +43,7 @@ Schema make_schema(NodeConfig& config) {
                   {"storage.capacity", bind_size(config.storage.capacity_bytes)},
                   {"storage.device", bind_path(config.storage.device)},
                   {"storage.buffered_io", bind_boolean(config.storage.buffered_io)},
+                  {"storage.sparse_file", bind_boolean(config.storage.sparse_file)},
                   {"gateway.nbd_socket", bind_path(gateway.nbd_socket)},
                   {"gateway.nbd_address", bind_address(gateway.nbd_address)},
                   {"gateway.nbd_tls_address", bind_address(gateway.nbd_tls_address)},

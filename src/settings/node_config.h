@@ -44,6 +44,10 @@ struct StorageSettings {
   // Writes through the page cache instead of O_DIRECT. Slower, and just as durable. For file
   // systems without O_DIRECT, and for power-loss tests on virtual machines.
   bool buffered_io = false;
+  // Creates the store file without writing it, so it starts at once and takes space only as it
+  // fills. Off because the first write of each block is slower, and because the server fails when
+  // the file system fills. Turn it on for local clusters only (journal/local-clusters.md).
+  bool sparse_file = false;
 
   bool operator==(const StorageSettings&) const = default;
 };

@@ -7,8 +7,10 @@
 
 #include "base/assign_or_return.h"
 #include "base/checksum.h"
+#include "gateway_process/gateway_metrics.h"
 #include "gateway_process/shard.h"
 #include "io/socket.h"
+#include "metrics/metrics_server.h"
 #include "settings/data_directory.h"
 
 namespace catena {
@@ -77,6 +79,18 @@ class GatewayProcess {
     return {};
   }
 
+  [[nodiscard]] std::vector<MetricsSource> get_metrics_sources() const {
+    std::vector<MetricsSource> sources;
+    sources.reserve(shards_.size());
+    for (const auto& shard : shards_) {
+      sources.push_back({shard->loop.get(), [&shard](MetricsWriter& writer) {
+                           write_gateway_metrics(writer, shard->gateway->get_statistics(),
+                                                 shard->server->get_statistics());
+                         }});
+    }
+    return sources;
+  }
+
   void run() {
     UringLoop& main_loop = *shards_.front()->loop;
     for (const int signal_number : {SIGTERM, SIGINT}) {
@@ -123,6 +137,9 @@ Status run_gateway(const NodeConfig& config) {
   for (const Endpoint& endpoint : endpoints) {
     CATENA_RETURN_IF_ERROR(process.add_listener(endpoint));
   }
+  CATENA_ASSIGN_OR_RETURN(
+      const auto metrics_server,
+      start_metrics_server(config.metrics_address, config.id, process.get_metrics_sources()));
   process.run();
   return {};
 }

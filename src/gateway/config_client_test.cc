@@ -1,0 +1,76 @@
+#include <gmock/gmock.h>
+
+#include "gateway/gateway_fixture.h"
+
+namespace catena {
+namespace {
+
+class ConfigClientTest : public GatewayFixture {
+ protected:
+  // Returns the replicas that were told of the attachment since the last call.
+  std::vector<NodeId> take_subscribed_replicas() {
+    std::vector<NodeId> replicas;
+    for (const auto& [replica, request] : std::exchange(config_requests_, {})) {
+      if (!request.subscriptions().empty() && !request.attached_volume_ids().empty()) {
+        replicas.push_back(replica);
+      }
+    }
+    return replicas;
+  }
+};
+
+TEST_F(ConfigClientTest, UnknownNameIsNotFound) {
+  EXPECT_EQ(find_volume("other").error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(ConfigClientTest, FollowerThatLacksANewVolumeIsAskedAgain) {
+  leader_ = NodeId::kNone;
+  Timer creation_timer(world_.get_loop());
+  creation_timer.start(300ms, [this] { record_.mutable_spec()->set_name("new"); });
+  EXPECT_TRUE(find_volume("new"));
+}
+
+TEST_F(ConfigClientTest, OnlyCachedVolumesAreFoundDuringAnOutage) {
+  ASSERT_TRUE(find_volume("disk"));
+  silent_replicas_ = {kFirstReplica, kSecondReplica};
+  run_for(5min);
+  EXPECT_NE(attach_volume(), nullptr);
+  EXPECT_EQ(find_volume("other").error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(ConfigClientTest, SubscribesAgainAfterAFailoverAndOnReturningToTheLeader) {
+  const auto attachment = attach_with_session();
+  run_for(2s);
+  take_subscribed_replicas();
+
+  silent_replicas_ = {kFirstReplica};
+  transport_.unconnected_peers = {kFirstReplica};
+  run_for(2s);
+  EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kSecondReplica));
+
+  silent_replicas_.clear();
+  transport_.unconnected_peers.clear();
+  run_for(2s);
+  EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kFirstReplica));
+}
+
+TEST_F(ConfigClientTest, SubscribesAgainWhenTheReplicaHasLostItsState) {
+  const auto attachment = attach_with_session();
+  run_for(2s);
+  take_subscribed_replicas();
+  ++subscription_id_;
+  run_for(3s);
+  EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kFirstReplica));
+}
+
+TEST_F(ConfigClientTest, EvictsAVolumeOnlyAfterItsLastAttachment) {
+  auto attachment = attach_with_session();
+  world_.run_for(2h);
+  EXPECT_NE(gateway_.attach_volume(kVolume), nullptr);
+  attachment.reset();
+  world_.run_for(2h);
+  EXPECT_EQ(gateway_.attach_volume(kVolume), nullptr);
+}
+
+}  // namespace
+}  // namespace catena

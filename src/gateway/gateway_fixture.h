@@ -1,0 +1,241 @@
+#pragma once
+
+// A Gateway whose peers are played by the test, which sees every message and chooses every reply.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "base/checksum.h"
+#include "gateway/gateway.h"
+#include "sim/runtime/world.h"
+#include "wire/client_messages.h"
+#include "wire/codec.h"
+
+namespace catena {
+
+class RecordingTransport final : public Transport {
+ public:
+  struct Message {
+    NodeId peer;
+    MessageType type;
+    Buffer body;
+  };
+
+  void set_handler(TransportHandler* new_handler) override { handler = new_handler; }
+  void set_address(NodeId /*peer*/, std::string_view /*address*/) override {}
+  void send(NodeId peer, Lane /*lane*/, MessageType type, ByteSpan header, const Buffer& first,
+            const Buffer& second) override {
+    messages.push_back({peer, type, concatenate(header, first, second)});
+  }
+  bool connect(NodeId peer, Lane /*lane*/) override { return !unconnected_peers.contains(peer); }
+  void disconnect(NodeId /*peer*/) override {}
+  [[nodiscard]] std::size_t get_queued_bytes(NodeId /*peer*/, Lane /*lane*/) const override {
+    return queued_bytes;
+  }
+
+  static Buffer concatenate(ByteSpan header, const Buffer& first = {}, const Buffer& second = {}) {
+    std::string body(to_string_view(header));
+    body.append(to_string_view(first.get_bytes())).append(to_string_view(second.get_bytes()));
+    return Buffer::copy_from(to_bytes(body));
+  }
+
+  std::vector<Message> take_messages(MessageType type) {
+    const auto taken = std::ranges::stable_partition(
+        messages, [type](const Message& message) { return message.type != type; });
+    std::vector<Message> result(taken.begin(), taken.end());
+    messages.erase(taken.begin(), taken.end());
+    return result;
+  }
+
+  TransportHandler* handler = nullptr;
+  std::vector<Message> messages;
+  std::set<NodeId> unconnected_peers;
+  std::size_t queued_bytes = 0;
+};
+
+template <typename Request>
+struct SentRequest : Request {
+  NodeId server;
+  Buffer payload;
+};
+
+class GatewayFixture : public testing::Test {
+ protected:
+  using SentWrite = SentRequest<WriteRequest>;
+  using SentRead = SentRequest<ReadRequest>;
+
+  static constexpr NodeId kHead = make_node_id(Role::kStorage, 1);
+  static constexpr NodeId kMiddle = make_node_id(Role::kStorage, 2);
+  static constexpr NodeId kTail = make_node_id(Role::kStorage, 3);
+  static constexpr NodeId kFirstReplica = make_node_id(Role::kConfig, 1);
+  static constexpr NodeId kSecondReplica = make_node_id(Role::kConfig, 2);
+  static constexpr VolumeId kVolume = 7;
+
+  GatewayFixture() {
+    record_.mutable_spec()->set_id(kVolume);
+    record_.mutable_spec()->set_name("disk");
+    record_.mutable_spec()->set_size_bytes(kGiB);
+    set_chain({kHead, kMiddle, kTail});
+  }
+
+  void set_chain(std::initializer_list<NodeId> servers) {
+    record_.set_epoch(record_.epoch() + 1);
+    record_.clear_members();
+    for (const NodeId server : servers) {
+      proto::Member& member = *record_.add_members();
+      member.set_server(std::to_underlying(server));
+      member.set_is_full(true);
+    }
+  }
+
+  void push_record() {
+    record_.set_revision(record_.revision() + 1);
+    proto::GatewayUpdate update;
+    *update.add_volumes() = record_;
+    send_update(kFirstReplica, update);
+  }
+
+  void send_update(NodeId replica, const proto::GatewayUpdate& update) const {
+    transport_.handler->handle_message(replica, Lane::kBulk, MessageType::kGatewayUpdate,
+                                       Buffer::copy_from(to_bytes(update.SerializeAsString())));
+  }
+
+  // Advances the time. The config replicas record every request, and answer unless they are silent.
+  void run_for(Duration duration) {
+    for (; duration > 0ns; duration -= 1ms) {
+      world_.run_for(1ms);
+      for (const auto& message : transport_.take_messages(MessageType::kGatewayRequest)) {
+        const auto request = parse_protobuf<proto::GatewayRequest>(message.body).value();
+        config_requests_.emplace_back(message.peer, request);
+        if (!silent_replicas_.contains(message.peer)) {
+          answer_config_request(message.peer, request);
+        }
+      }
+    }
+  }
+
+  void answer_config_request(NodeId replica, const proto::GatewayRequest& request) {
+    proto::GatewayUpdate update;
+    update.set_request_id(request.request_id());
+    update.set_leader(std::to_underlying(leader_));
+    update.set_subscription_id(subscription_id_);
+    for (const std::string& name : request.lookup_names()) {
+      if (name == record_.spec().name()) {
+        *update.add_volumes() = record_;
+      } else {
+        update.add_unknown_names(name);
+      }
+    }
+    send_update(replica, update);
+  }
+
+  Result<proto::VolumeSpec> find_volume(const std::string& name) {
+    std::optional<Result<proto::VolumeSpec>> result;
+    gateway_.find_volume(name, [&](Result<proto::VolumeSpec> spec) { result = std::move(spec); });
+    while (!result) {
+      run_for(1ms);
+    }
+    return *result;
+  }
+
+  std::unique_ptr<Attachment> attach_volume() {
+    return gateway_.attach_volume(find_volume("disk").value().id());
+  }
+
+  std::unique_ptr<Attachment> attach_with_session() {
+    auto attachment = attach_volume();
+    reply_to(take_write());
+    return attachment;
+  }
+
+  template <typename Request>
+  std::vector<SentRequest<Request>> take_requests(MessageType type) {
+    std::vector<SentRequest<Request>> requests;
+    for (auto& message : transport_.take_messages(type)) {
+      const auto request = message.body.template take_value<Request>().value();
+      requests.push_back({request, message.peer, message.body});
+    }
+    return requests;
+  }
+  std::vector<SentWrite> take_writes() {
+    return take_requests<WriteRequest>(MessageType::kWriteRequest);
+  }
+  std::vector<SentRead> take_reads() {
+    return take_requests<ReadRequest>(MessageType::kReadRequest);
+  }
+  template <typename Request>
+  static Request get_only_request(const std::vector<Request>& requests) {
+    EXPECT_EQ(requests.size(), 1);
+    return requests.at(0);
+  }
+  SentWrite take_write() { return get_only_request(take_writes()); }
+  SentRead take_read() { return get_only_request(take_reads()); }
+
+  void reply_to(const SentWrite& write, ReplyStatus status = ReplyStatus::kOk,
+                std::uint64_t session_version = 0) const {
+    const WriteReply reply{.volume = write.volume,
+                           .epoch = write.epoch,
+                           .session_token = write.session_token,
+                           .request_number = write.request_number,
+                           .gateway = write.gateway,
+                           .operation = write.operation,
+                           .status = status,
+                           .session_version = session_version};
+    transport_.handler->handle_message(write.reply_server, Lane::kData, MessageType::kWriteReply,
+                                       Buffer::copy_from(get_object_bytes(reply)));
+  }
+
+  void reply_to(const SentRead& read, ReplyStatus status, const BlockData& blocks = {}) const {
+    const ReadReply reply{read.volume, read.epoch, read.request_id, read.block_count, status};
+    transport_.handler->handle_message(
+        read.server, Lane::kData, MessageType::kReadReply,
+        RecordingTransport::concatenate(get_object_bytes(reply), blocks.checksums, blocks.data));
+  }
+
+  static Buffer make_data(std::size_t size, char fill = 'x') {
+    return Buffer::copy_from(to_bytes(std::string(size, fill)));
+  }
+
+  Attachment::Completion record_result() {
+    return [this](IoResult result) { results_.push_back(std::move(result)); };
+  }
+
+  void write_blocks(Attachment& attachment, std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      attachment.write(index * kBlockSize, make_data(kBlockSize), record_result());
+    }
+  }
+
+  [[nodiscard]] std::vector<IoStatus> get_statuses() const {
+    std::vector<IoStatus> statuses(results_.size());
+    std::ranges::transform(results_, statuses.begin(), &IoResult::status);
+    return statuses;
+  }
+
+  std::vector<proto::StalledVolume> take_stall_reports() {
+    std::vector<proto::StalledVolume> reports;
+    for (const auto& [replica, request] : std::exchange(config_requests_, {})) {
+      reports.insert(reports.end(), request.stalled_volumes().begin(),
+                     request.stalled_volumes().end());
+    }
+    return reports;
+  }
+
+  sim::World world_{1};
+  RecordingTransport transport_;
+  Gateway gateway_{world_.get_loop(),
+                   transport_,
+                   {make_node_id(Role::kGateway, 1), {kFirstReplica, kSecondReplica}}};
+  proto::Volume record_;
+  NodeId leader_ = kFirstReplica;
+  std::uint64_t subscription_id_ = 1;
+  std::set<NodeId> silent_replicas_;
+  std::vector<std::pair<NodeId, proto::GatewayRequest>> config_requests_;
+  std::vector<IoResult> results_;
+};
+
+}  // namespace catena

@@ -1,0 +1,176 @@
+#include <gmock/gmock.h>
+
+#include "gateway/gateway_fixture.h"
+
+namespace catena {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class RequestWindowTest : public GatewayFixture {
+ protected:
+  SentWrite wait_for_write() {
+    std::vector<SentWrite> writes;
+    for (int step = 0; step < 2000 && writes.empty(); ++step) {
+      run_for(1ms);
+      writes = take_writes();
+    }
+    return get_only_request(writes);
+  }
+
+  std::unique_ptr<Attachment> attachment_ = attach_with_session();
+};
+
+TEST_F(RequestWindowTest, TailAcknowledgesOnlyWhileItIsConnected) {
+  write_blocks(*attachment_, 1);
+  const SentWrite write = take_write();
+  EXPECT_EQ(std::pair(write.server, write.reply_server), std::pair(kHead, kTail));
+
+  transport_.unconnected_peers = {kTail};
+  write_blocks(*attachment_, 1);
+  EXPECT_EQ(take_write().reply_server, kHead);
+}
+
+TEST_F(RequestWindowTest, NewEpochResendsEverythingAtOnce) {
+  write_blocks(*attachment_, 3);
+  const auto old_writes = take_writes();
+  set_chain({kMiddle, kTail});
+  push_record();
+
+  const auto writes = take_writes();
+  ASSERT_THAT(writes, SizeIs(3));
+  EXPECT_THAT(writes, Each(Field(&SentWrite::server, kMiddle)));
+  reply_to(old_writes[0], ReplyStatus::kNoSpace);
+  reply_to(old_writes[1]);
+  reply_to(writes[2], ReplyStatus::kFenced);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk, IoStatus::kFenced));
+}
+
+TEST_F(RequestWindowTest, FailedResentWriteIsBelowTheWatermarkOfLaterWrites) {
+  write_blocks(*attachment_, 2);
+  take_writes();
+  set_chain({kMiddle, kTail});
+  push_record();
+  const auto writes = take_writes();
+  reply_to(writes[1], ReplyStatus::kNoSpace);
+
+  write_blocks(*attachment_, 1);
+  EXPECT_THAT(take_writes(), IsEmpty());
+  reply_to(writes[0]);
+  EXPECT_EQ(take_write().watermark, 2);
+}
+
+TEST_F(RequestWindowTest, TimeoutsProbeEachRouteWithOneWriteAndKeepTheOneThatWorks) {
+  write_blocks(*attachment_, 10);
+  take_writes();
+  const SentWrite first_probe = wait_for_write();
+  EXPECT_EQ(std::pair(first_probe.server, first_probe.reply_server), std::pair(kHead, kHead));
+  const SentWrite second_probe = wait_for_write();
+  EXPECT_EQ(std::pair(second_probe.server, second_probe.reply_server), std::pair(kMiddle, kMiddle));
+
+  reply_to(second_probe);
+  write_blocks(*attachment_, 1);
+  run_for(200ms);
+  const auto writes = take_writes();
+  EXPECT_GE(writes.size(), 9);
+  EXPECT_THAT(writes, Each(Field(&SentWrite::server, kMiddle)));
+}
+
+TEST_F(RequestWindowTest, RefusedWritesFollowASuccessfulProbe) {
+  write_blocks(*attachment_, 10);
+  for (const SentWrite& write : take_writes()) {
+    reply_to(write, ReplyStatus::kRetryLater);
+  }
+  run_for(1ms);
+  EXPECT_THAT(take_stall_reports(), SizeIs(1));
+
+  reply_to(wait_for_write(), ReplyStatus::kRetryLater);
+  reply_to(wait_for_write());
+  EXPECT_THAT(take_writes(), SizeIs(9));
+}
+
+TEST_F(RequestWindowTest, ClosedConnectionResendsAndReportsAtOnce) {
+  write_blocks(*attachment_, 2);
+  take_writes();
+  transport_.handler->handle_connection_closed(kHead, Lane::kData);
+  const auto writes = take_writes();
+  EXPECT_THAT(writes, SizeIs(2));
+  EXPECT_THAT(writes, Each(Field(&SentWrite::server, kMiddle)));
+
+  run_for(1ms);
+  const auto reports = take_stall_reports();
+  ASSERT_THAT(reports, SizeIs(1));
+  EXPECT_THAT(reports[0].unreachable_servers(), ElementsAre(std::to_underlying(kHead)));
+}
+
+TEST_F(RequestWindowTest, ReportsOnlyTheMemberThatAnswersNoPing) {
+  write_blocks(*attachment_, 1);
+  const auto answer_pings_for = [this](Duration duration) {
+    for (; duration > 0ns; duration -= 10ms) {
+      run_for(10ms);
+      for (const auto& ping : transport_.take_messages(MessageType::kPing)) {
+        if (ping.peer != kMiddle) {
+          transport_.handler->handle_message(ping.peer, Lane::kControl, MessageType::kPong, {});
+        }
+      }
+    }
+  };
+  answer_pings_for(100ms);
+  EXPECT_THAT(take_stall_reports(), IsEmpty());
+  answer_pings_for(900ms);
+  const auto reports = take_stall_reports();
+  ASSERT_THAT(reports, SizeIs(3));
+  EXPECT_THAT(reports.back().unreachable_servers(), IsEmpty());
+  answer_pings_for(300ms);
+  EXPECT_THAT(take_stall_reports().back().unreachable_servers(),
+              ElementsAre(std::to_underlying(kMiddle)));
+}
+
+TEST_F(RequestWindowTest, SendsNothingIntoALongTransportQueue) {
+  write_blocks(*attachment_, 1);
+  take_writes();
+  transport_.queued_bytes = 16 * kMiB;
+  write_blocks(*attachment_, 1);
+  run_for(2s);
+  EXPECT_THAT(take_writes(), IsEmpty());
+
+  transport_.queued_bytes = 0;
+  run_for(60ms);
+  EXPECT_THAT(take_writes(), SizeIs(2));
+}
+
+TEST_F(RequestWindowTest, DiscardsAReadReplyFromAnOlderEpoch) {
+  attachment_->read(512, 512, record_result());
+  const SentRead old_read = take_read();
+  set_chain({kHead, kMiddle});
+  push_record();
+  reply_to(old_read, ReplyStatus::kOk, BlockData::compute_checksums(make_data(kBlockSize, 'o')));
+  EXPECT_THAT(results_, IsEmpty());
+
+  reply_to(take_read(), ReplyStatus::kOk, BlockData::compute_checksums(make_data(kBlockSize, 'n')));
+  ASSERT_THAT(results_, SizeIs(1));
+  EXPECT_EQ(to_string_view(results_[0].data.at(0).get_bytes()), std::string(512, 'n'));
+}
+
+TEST_F(RequestWindowTest, ReadFailsOnlyWhenEveryFullMemberIsDamaged) {
+  record_.mutable_members(2)->set_is_full(false);
+  push_record();
+  attachment_->read(0, kBlockSize, record_result());
+
+  const SentRead first = take_read();
+  BlockData corrupt = BlockData::compute_checksums(make_data(kBlockSize));
+  corrupt.data = make_data(kBlockSize, 'y');
+  reply_to(first, ReplyStatus::kOk, corrupt);
+  EXPECT_THAT(results_, IsEmpty());
+  const SentRead second = take_read();
+  EXPECT_EQ(std::set({first.server, second.server}), std::set({kHead, kMiddle}));
+  reply_to(second, ReplyStatus::kDamaged);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kDamaged));
+}
+
+}  // namespace
+}  // namespace catena

@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include "gateway/gateway_fixture.h"
+
+namespace catena {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+using VolumeClientTest = GatewayFixture;
+
+template <typename Write>
+auto get_operations(const std::vector<Write>& writes) {
+  std::vector<std::tuple<Operation, std::uint64_t, std::uint64_t>> operations;
+  operations.reserve(writes.size());
+  for (const Write& write : writes) {
+    operations.emplace_back(write.operation, write.offset, write.length);
+  }
+  return operations;
+}
+
+TEST_F(VolumeClientTest, SplitsAWriteIntoPartialAndWholeBlocks) {
+  const auto attachment = attach_with_session();
+  attachment->write(3584, make_data(512 + (65 * kBlockSize) + 1024), record_result());
+
+  auto writes = take_writes();
+  EXPECT_THAT(get_operations(writes),
+              ElementsAre(FieldsAre(Operation::kWrite, 3584, 512),
+                          FieldsAre(Operation::kWrite, kBlockSize, 64 * kBlockSize),
+                          FieldsAre(Operation::kWrite, 65 * kBlockSize, kBlockSize),
+                          FieldsAre(Operation::kWrite, 66 * kBlockSize, 1024)));
+  for (SentWrite& write : writes) {
+    EXPECT_THAT(results_, IsEmpty());
+    EXPECT_TRUE(BlockData::take_verified(write.payload, write.length));
+    reply_to(write);
+  }
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk));
+}
+
+TEST_F(VolumeClientTest, ZeroesPartialBlocksWithWrites) {
+  const auto attachment = attach_with_session();
+  attachment->zero(512, 1000 * kBlockSize, record_result());
+
+  const auto writes = take_writes();
+  EXPECT_THAT(get_operations(writes),
+              ElementsAre(FieldsAre(Operation::kWrite, 512, 3584),
+                          FieldsAre(Operation::kZero, kBlockSize, 999 * kBlockSize),
+                          FieldsAre(Operation::kWrite, 1000 * kBlockSize, 512)));
+  EXPECT_EQ(to_string_view(writes.back().payload.get_bytes()).substr(kChecksumSize),
+            std::string(512, '\0'));
+}
+
+TEST_F(VolumeClientTest, RefusesInvalidRangesWithoutSendingThem) {
+  const auto attachment = attach_with_session();
+  attachment->read(100, 512, record_result());
+  attachment->read(0, 0, record_result());
+  attachment->zero(kGiB - 512, 1024, record_result());
+  attachment->zero(~std::uint64_t{511}, 1024, record_result());
+  EXPECT_THAT(results_, IsEmpty());
+
+  run_for(1ms);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kInvalid, IoStatus::kInvalid,
+                                          IoStatus::kOutOfRange, IoStatus::kOutOfRange));
+  EXPECT_THAT(take_reads(), IsEmpty());
+  EXPECT_THAT(take_writes(), IsEmpty());
+}
+
+TEST_F(VolumeClientTest, HoldsWritesButNotReadsUntilTheSessionIsOpen) {
+  const auto attachment = attach_volume();
+  write_blocks(*attachment, 1);
+  attachment->read(0, 512, record_result());
+  EXPECT_THAT(take_reads(), SizeIs(1));
+
+  const SentWrite first = take_write();
+  EXPECT_EQ(first.operation, Operation::kOpenSession);
+  reply_to(first, ReplyStatus::kSessionMismatch, 5);
+  const SentWrite second = take_write();
+  EXPECT_EQ(second.session_version, 5);
+  reply_to(first);
+  EXPECT_THAT(take_writes(), IsEmpty());
+
+  reply_to(second);
+  const SentWrite write = take_write();
+  EXPECT_EQ(write.session_token, second.session_token);
+  EXPECT_EQ(write.request_number, 1);
+}
+
+TEST_F(VolumeClientTest, ReadOnlyVolumeGetsNoSession) {
+  record_.mutable_spec()->set_is_read_only(true);
+  const auto attachment = attach_volume();
+  write_blocks(*attachment, 1);
+  run_for(1ms);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kReadOnly));
+  EXPECT_THAT(take_writes(), IsEmpty());
+}
+
+TEST_F(VolumeClientTest, ClosesTheSessionAfterTheLastAttachmentHasDrained) {
+  const auto first = attach_with_session();
+  const auto second = attach_volume();
+  int closed_count = 0;
+  write_blocks(*second, 1);
+  const SentWrite write = take_write();
+  first->close([&] { ++closed_count; });
+  second->close([&] { ++closed_count; });
+  run_for(1ms);
+  EXPECT_EQ(closed_count, 1);
+  EXPECT_THAT(take_writes(), IsEmpty());
+
+  reply_to(write);
+  run_for(1ms);
+  EXPECT_EQ(closed_count, 2);
+  const SentWrite close = take_write();
+  EXPECT_EQ(close.operation, Operation::kCloseSession);
+
+  const auto third = attach_volume();
+  EXPECT_THAT(take_writes(), IsEmpty());
+  reply_to(close);
+  EXPECT_EQ(take_write().operation, Operation::kOpenSession);
+}
+
+TEST_F(VolumeClientTest, AbruptCloseKeepsTheSessionAndDrainsItsWritesFirst) {
+  auto attachment = attach_with_session();
+  write_blocks(*attachment, kRequestWindow + 10);
+  const auto abandoned = take_writes();
+  EXPECT_THAT(abandoned, SizeIs(kRequestWindow));
+  attachment.reset();
+
+  attachment = attach_volume();
+  write_blocks(*attachment, 1);
+  for (const SentWrite& write : abandoned) {
+    EXPECT_THAT(take_writes(), IsEmpty());
+    reply_to(write);
+  }
+  EXPECT_THAT(results_, IsEmpty());
+  const SentWrite write = take_write();
+  EXPECT_EQ(write.session_token, abandoned.front().session_token);
+  EXPECT_EQ(write.watermark, kRequestWindow);
+}
+
+TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
+  const auto attachment = attach_with_session();
+  write_blocks(*attachment, kRequestWindow + 1);
+  const auto writes = take_writes();
+  for (const SentWrite& write : std::span(writes).subspan(1)) {
+    reply_to(write);
+  }
+  EXPECT_THAT(take_writes(), IsEmpty());
+  reply_to(writes.front());
+  EXPECT_EQ(take_write().request_number, kRequestWindow + 1);
+}
+
+TEST_F(VolumeClientTest, CompletionMayDestroyTheAttachment) {
+  auto attachment = attach_with_session();
+  attachment->zero(0, kBlockSize, [&](const IoResult&) { attachment.reset(); });
+  write_blocks(*attachment, 1);
+  for (const SentWrite& write : take_writes()) {
+    reply_to(write);
+  }
+  EXPECT_EQ(attachment, nullptr);
+  EXPECT_THAT(results_, IsEmpty());
+}
+
+TEST_F(VolumeClientTest, DeletionFailsSentAndWaitingRequests) {
+  const auto attachment = attach_with_session();
+  attachment->write(0, make_data(16 * kMiB), record_result());
+  write_blocks(*attachment, 1);
+  attachment->read(0, 512, record_result());
+
+  record_.set_is_deleted(true);
+  push_record();
+  run_for(1ms);
+  EXPECT_EQ(get_statuses(), std::vector(3, IoStatus::kDeleted));
+  EXPECT_EQ(gateway_.attach_volume(kVolume), nullptr);
+}
+
+TEST_F(VolumeClientTest, IopsLimitAllowsABurstAndThenItsRate) {
+  record_.mutable_spec()->set_iops_limit(10);
+  record_.mutable_spec()->set_burst_seconds(2);
+  const auto attachment = attach_with_session();
+  write_blocks(*attachment, 100);
+  std::size_t write_count = 0;
+  for (int step = 0; step < 300; ++step) {
+    for (const SentWrite& write : take_writes()) {
+      reply_to(write);
+      ++write_count;
+    }
+    EXPECT_NEAR(write_count, 20.5 + (step * 0.1), 1);
+    run_for(10ms);
+  }
+  EXPECT_THAT(take_stall_reports(), IsEmpty());
+}
+
+TEST_F(VolumeClientTest, ReadsAndWritesShareTheBandwidthLimit) {
+  record_.mutable_spec()->set_bandwidth_limit(100 * kBlockSize);
+  const auto attachment = attach_with_session();
+  write_blocks(*attachment, 100);
+  for (int index = 0; index < 100; ++index) {
+    attachment->read(0, kBlockSize, record_result());
+  }
+  take_writes();
+  run_for(200ms);
+  EXPECT_NEAR(take_writes().size(), 10, 1);
+  EXPECT_NEAR(take_reads().size(), 10, 1);
+}
+
+}  // namespace
+}  // namespace catena

@@ -1,0 +1,57 @@
+#include "gateway_process/gateway_metrics.h"
+
+#include <algorithm>
+#include <array>
+
+namespace catena {
+namespace {
+
+using nbd::Command;
+using nbd::ErrorNumber;
+
+constexpr std::array kCommandNames = {
+    std::pair(Command::kRead, "read"), std::pair(Command::kWrite, "write"),
+    std::pair(Command::kTrim, "trim"), std::pair(Command::kWriteZeroes, "write_zeroes"),
+    std::pair(Command::kBlockStatus, "block_status")};
+
+constexpr std::array kErrorNames = {
+    std::pair(ErrorNumber::kPermission, "EPERM"), std::pair(ErrorNumber::kIo, "EIO"),
+    std::pair(ErrorNumber::kInvalid, "EINVAL"), std::pair(ErrorNumber::kNoSpace, "ENOSPC"),
+    std::pair(ErrorNumber::kNotSupported, "ENOTSUP")};
+
+void write_request_metrics(MetricsWriter& writer, const nbd::ServerStatistics& server) {
+  std::array<double, nbd::kLatencyBounds.size()> bounds{};
+  std::ranges::transform(nbd::kLatencyBounds, bounds.begin(), to_seconds);
+  for (const auto& [command, name] : kCommandNames) {
+    const nbd::CommandStatistics& statistics = server.commands[std::to_underlying(command)];
+    writer.add_histogram("gateway_request_seconds", "Latency of successful NBD requests.", bounds,
+                         statistics.latency_counts, to_seconds(statistics.total_latency),
+                         {{"command", name}});
+    writer.add_counter("gateway_request_bytes_total", "Length of successful NBD requests.",
+                       static_cast<double>(statistics.byte_count), {{"command", name}});
+  }
+  for (const auto& [error, name] : kErrorNames) {
+    const auto entry = server.error_counts.find(error);
+    writer.add_counter("gateway_errors_total", "NBD requests that were answered with an error.",
+                       entry == server.error_counts.end() ? 0 : static_cast<double>(entry->second),
+                       {{"error", name}});
+  }
+}
+
+}  // namespace
+
+void write_gateway_metrics(MetricsWriter& writer, const GatewayStatistics& gateway,
+                           const nbd::ServerStatistics& server) {
+  write_request_metrics(writer, server);
+  writer.add_gauge("gateway_connections", "NBD connections that have opened a volume.",
+                   static_cast<double>(server.connection_count));
+  writer.add_gauge("gateway_attached_volumes", "Volumes that have an NBD client.",
+                   static_cast<double>(gateway.attached_volume_count));
+  writer.add_gauge("gateway_stalled_volumes", "Volumes whose I/O waits for their chain.",
+                   static_cast<double>(gateway.stalled_volume_count));
+  writer.add_counter("gateway_resent_messages_total",
+                     "Requests to storage servers that were sent again.",
+                     static_cast<double>(gateway.resent_message_count));
+}
+
+}  // namespace catena

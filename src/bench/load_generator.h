@@ -12,6 +12,7 @@
 namespace catena::bench {
 
 class Worker;
+struct WorkerThread;
 
 struct LoadGeneratorOptions {
   std::vector<VolumeTarget> volumes;  // Each takes one connection and so one file descriptor.
@@ -51,16 +52,19 @@ class LoadGenerator {
   std::vector<std::uint64_t> take_written_block_counts();
 
  private:
-  using Step = std::function<void(Worker& worker, std::function<void()> finish)>;
+  using Step = void (Worker::*)(std::function<void()> finish);
+  using Visitor = std::function<void(Worker& worker, std::size_t thread_index)>;
 
-  explicit LoadGenerator(const LoadGeneratorOptions& options);
+  explicit LoadGenerator(std::size_t volume_count);
 
-  // Runs `step` on every worker's thread and waits until each has called `finish`.
-  void run_step(const Step& step);
+  // Starts `step` on every worker and waits until each has called `finish`.
+  void run_step(Step step);
+  // Runs `visitor` on every worker's thread and waits until it has returned.
+  void visit_workers(const Visitor& visitor);
   Report collect_reports();
 
   std::size_t volume_count_;
-  std::vector<std::unique_ptr<Worker>> workers_;  // Volume i belongs to worker i % size.
+  std::vector<std::unique_ptr<WorkerThread>> threads_;  // Volume i belongs to thread i % size.
 };
 
 }  // namespace catena::bench

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/commands.h"
+#include "bench/commands.h"
 #include "cli/commands.h"
 #include "command/command.h"
 
@@ -52,6 +53,7 @@ int main(int argument_count, char** arguments) {
   catena::add_deployment_commands(program);
   catena::add_role_commands(program);
   catena::add_fsck_command(program);
+  catena::add_bench_commands(program);
 
   try {
     program.parse(argument_count, arguments);

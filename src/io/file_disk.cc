@@ -118,7 +118,8 @@ struct FileDisk::File : std::enable_shared_from_this<File> {
   bool is_open = true;
 };
 
-Status FileDisk::create_file(const std::filesystem::path& path, std::uint64_t size) {
+Status FileDisk::create_file(const std::filesystem::path& path, std::uint64_t size,
+                             bool is_sparse) {
   if (::access(path.c_str(), F_OK) == 0) {
     return make_file_error("create", path, EEXIST);
   }
@@ -130,7 +131,8 @@ Status FileDisk::create_file(const std::filesystem::path& path, std::uint64_t si
       ::open(directory_path.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
   const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.get());
   if (!file.is_valid() || ::ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
-      !(is_on_tmpfs(file) || fill_with_zeros(file, size)) || ::fsync(file.get()) != 0 ||
+      !(is_sparse || is_on_tmpfs(file) || fill_with_zeros(file, size)) ||
+      ::fsync(file.get()) != 0 ||
       ::linkat(AT_FDCWD, descriptor_path.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0 ||
       ::fsync(file.get()) != 0 || ::fsync(directory.get()) != 0) {
     const int error_number = errno;

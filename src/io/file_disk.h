@@ -23,9 +23,10 @@ class FileDisk final : public Disk {
  public:
   // Creates a zero-filled file of `size` bytes with mode 0600, durably and atomically. Every block
   // is written, because the first write to merely allocated space also has to flush the file
-  // system's journal. On tmpfs the file stays sparse. Blocks the thread. Fails with kAlreadyExists
-  // if `path` exists and with kNoSpace if the file system is too small.
-  static Status create_file(const std::filesystem::path& path, std::uint64_t size);
+  // system's journal. With `is_sparse`, and on tmpfs, nothing is written. Blocks the thread. Fails
+  // with kAlreadyExists if `path` exists and with kNoSpace if the file system is too small.
+  static Status create_file(const std::filesystem::path& path, std::uint64_t size,
+                            bool is_sparse = false);
 
   // Takes an exclusive lock. Fails with kNotFound if `path` does not exist, and with
   // kFailedPrecondition if another process uses it or it is a mounted device.

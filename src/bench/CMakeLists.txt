@@ -1,0 +1,1 @@
+catena_add_component(bench DEPENDS catena_command catena_io nlohmann_json::nlohmann_json)

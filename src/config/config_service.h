@@ -4,15 +4,13 @@
 #include <memory>
 
 #include "base/error.h"
-#include "config/admin.pb.h"
+#include "config/admin_operation.h"
 #include "config/config_options.h"
 #include "config/metadata_store.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 
 namespace catena {
-
-using AdminCallback = std::move_only_function<void(Result<admin::Response>)>;
 
 // One replica of the config service. Performs no I/O. Not thread-safe: every call is made on the
 // thread of `loop`.

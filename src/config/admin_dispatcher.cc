@@ -1,0 +1,149 @@
+#include "config/admin_dispatcher.h"
+
+#include "config/admin_reports.h"
+#include "config/admin_servers.h"
+#include "config/admin_tenants.h"
+#include "config/admin_volumes.h"
+
+namespace catena::config {
+namespace {
+
+constexpr std::size_t kMaxPendingRequestCount = 1024;
+constexpr Duration kPollInterval = 5ms;
+
+}  // namespace
+
+void AdminDispatcher::abort_requests() {
+  for (PendingRequest& request : std::exchange(requests_, {})) {
+    request.callback(make_error(ErrorCode::kTimeout,
+                                "{} lost the leadership; the request may have taken effect",
+                                zone_.options.self));
+  }
+}
+
+void AdminDispatcher::handle_request(const admin::Request& request, AdminCallback callback) {
+  if (std::optional<AdminResult> result = answer_query(request)) {
+    callback(std::move(*result));
+  } else if (Result<AdminOperation> operation = start_change(request)) {
+    run_operation(std::move(*operation), std::move(callback));
+  } else {
+    callback(std::unexpected(std::move(operation.error())));
+  }
+}
+
+void AdminDispatcher::run_operation(AdminOperation operation, AdminCallback callback) {
+  poll_request(requests_.insert(requests_.end(), {std::move(operation), std::move(callback)}));
+}
+
+std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& request) {
+  switch (request.operation_case()) {
+    case admin::Request::kListVolumes:
+      return list_volumes(zone_, request.list_volumes());
+    case admin::Request::kShowVolume:
+      return show_volume(zone_, request.show_volume());
+    case admin::Request::kExplainVolume:
+      return explain_volume(zone_, request.explain_volume());
+    case admin::Request::kListServers:
+      return list_servers(zone_);
+    case admin::Request::kListTenants:
+      return list_tenants(zone_);
+    case admin::Request::kGetSettings:
+      return list_settings(zone_);
+    case admin::Request::kGetStatus:
+      return get_status(zone_, request.get_status());
+    default:
+      return std::nullopt;
+  }
+}
+
+Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
+  if (zone_.phase == LeaderPhase::kRolledBack) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the config store was lost or rolled back; run `catena config rebuild`");
+  }
+  if (zone_.phase != LeaderPhase::kActive) {
+    return make_error(ErrorCode::kUnavailable, "{} is starting as the leader; see `catena status`",
+                      zone_.options.self);
+  }
+  if (requests_.size() >= kMaxPendingRequestCount) {
+    ++zone_.counters.shed_request_count;
+    return make_error(ErrorCode::kUnavailable, "{} operator requests are already in progress",
+                      requests_.size());
+  }
+  switch (request.operation_case()) {
+    case admin::Request::kCreateVolume:
+      return start_volume_creation(zone_, request.create_volume());
+    case admin::Request::kUpdateVolume:
+      return start_volume_update(zone_, request.update_volume());
+    case admin::Request::kDeleteVolume:
+      return start_volume_deletion(zone_, request.delete_volume());
+    case admin::Request::kAttachVolume:
+      return start_volume_attachment(zone_, detector_, request.attach_volume());
+    default:
+      return [result = apply_change(request)] { return result; };
+  }
+}
+
+AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
+  switch (request.operation_case()) {
+    case admin::Request::kConfirmWitness:
+      return confirm_witness(zone_, detector_, request.confirm_witness());
+    case admin::Request::kAddServer:
+      return add_server(zone_, request.add_server());
+    case admin::Request::kDrainServer:
+      return drain_server(zone_, request.drain_server());
+    case admin::Request::kRemoveServer:
+      return remove_server(zone_, request.remove_server());
+    case admin::Request::kSetMaintenance:
+      return set_maintenance(zone_, request.set_maintenance());
+    case admin::Request::kSetTenant:
+      return set_tenant(zone_, request.set_tenant());
+    case admin::Request::kDeleteTenant:
+      return delete_tenant(zone_, request.delete_tenant());
+    case admin::Request::kAddCredential:
+      return add_credential(zone_, request.add_credential());
+    case admin::Request::kRevokeCredential:
+      return revoke_credential(zone_, request.revoke_credential());
+    case admin::Request::kSetSetting:
+      return set_setting(zone_, request.set_setting().key(), request.set_setting().value());
+    case admin::Request::kPauseRecovery:
+      return set_recovery_paused(zone_, true);
+    case admin::Request::kResumeRecovery:
+      return set_recovery_paused(zone_, false);
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "request has unknown operation={}",
+                        std::to_underlying(request.operation_case()));
+  }
+}
+
+void AdminDispatcher::poll_request(std::list<PendingRequest>::iterator request) {
+  std::optional<AdminResult> result = request->operation();
+  if (!result) {
+    if (!poll_timer_.is_running()) {
+      poll_timer_.start(kPollInterval, [this] { poll_requests(); });
+    }
+    return;
+  }
+  request->operation = nullptr;
+  const bool has_failed = !result->has_value();
+  Callback answer = [this, request, result = std::move(*result)]() mutable {
+    AdminCallback callback = std::move(request->callback);
+    requests_.erase(request);
+    callback(std::move(result));
+  };
+  if (has_failed) {
+    answer();
+  } else {
+    zone_.committer.call_after_commit(std::move(answer));
+  }
+}
+
+void AdminDispatcher::poll_requests() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    if (const auto request = next++; request->operation) {
+      poll_request(request);
+    }
+  }
+}
+
+}  // namespace catena::config

@@ -1,0 +1,339 @@
+#include "config/admin_reports.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/assign_or_return.h"
+#include "base/units.h"
+#include "config/chain_planner.h"
+
+namespace catena::config {
+namespace {
+
+constexpr std::uint64_t kMaxPageSize = 2000;
+constexpr std::size_t kMaxScannedPerPage = 20'000;
+constexpr int kMaxProblemCount = 20;
+
+std::string_view get_health(Zone& zone, const VolumeState& volume) {
+  if (volume.record.volume().epoch() == 0) {
+    return "creating";
+  }
+  if (zone.scheduler.is_healthy(volume.id)) {
+    return "healthy";
+  }
+  return count_copies(zone, volume) == 0 || zone.obstacles.contains(volume.id) ? "unavailable"
+                                                                               : "degraded";
+}
+
+std::string_view get_server_state(const ServerState& server) {
+  if (server.liveness != Liveness::kReachable) {
+    return "unreachable";
+  }
+  if (server.heartbeat.is_disk_failed()) {
+    return "disk_failed";
+  }
+  if (server.heartbeat.is_stopping()) {
+    return "stopping";
+  }
+  return server.is_held_down ? "held_down" : "up";
+}
+
+std::optional<Obstacle> find_cluster_obstacle(const Zone& zone) {
+  if (zone.phase == LeaderPhase::kRolledBack) {
+    return Obstacle{"the config store was lost or rolled back, so no chain changes",
+                    "catena config rebuild"};
+  }
+  if (zone.phase == LeaderPhase::kVerifying) {
+    return Obstacle{"the config service has restarted and waits for a majority of the servers",
+                    "catena config rebuild --force"};
+  }
+  return std::nullopt;
+}
+
+Obstacle explain_state(Zone& zone, const VolumeState& volume) {
+  if (const std::optional<Obstacle> obstacle = find_cluster_obstacle(zone)) {
+    return *obstacle;
+  }
+  if (const auto obstacle = zone.obstacles.find(volume.id); obstacle != zone.obstacles.end()) {
+    return obstacle->second;
+  }
+  if (volume.change) {
+    return {fmt::format("the chain is changing to epoch {}", volume.change->epoch)};
+  }
+  return {zone.scheduler.explain_volume(volume.id, zone.get_time())};
+}
+
+void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
+  admin::ClusterStatus::Servers& counts = *status.mutable_servers();
+  admin::ClusterStatus::Space& space = *status.mutable_space();
+  space.set_lowest_free_fraction(1);
+  const auto add_space = [](auto& total, const ServerState& server) {
+    total.set_capacity_bytes(total.capacity_bytes() + server.record.capacity_bytes());
+    total.set_used_bytes(total.used_bytes() + server.heartbeat.space().used_bytes());
+    total.set_reserved_bytes(total.reserved_bytes() + server.heartbeat.space().reserved_bytes());
+  };
+  std::map<std::string_view, admin::ClusterStatus::Rack> racks;
+  for (const auto& [id, server] : zone.servers) {
+    const proto::ServerRecord::Mode mode = server.record.mode();
+    if (mode == proto::ServerRecord::REMOVED) {
+      continue;
+    }
+    const bool is_up = is_commandable(server);
+    counts.set_total(counts.total() + 1);
+    counts.set_up(counts.up() + (is_up ? 1 : 0));
+    counts.set_draining(counts.draining() + (mode == proto::ServerRecord::DRAINING ? 1 : 0));
+    counts.set_maintenance(counts.maintenance() +
+                           (mode == proto::ServerRecord::MAINTENANCE ? 1 : 0));
+    add_space(space, server);
+    if (is_up && server.record.capacity_bytes() != 0) {
+      const double used = static_cast<double>(server.heartbeat.space().used_bytes()) /
+                          static_cast<double>(server.record.capacity_bytes());
+      space.set_lowest_free_fraction(std::clamp(1 - used, 0.0, space.lowest_free_fraction()));
+    }
+    admin::ClusterStatus::Rack& rack = racks[server.record.rack()];
+    rack.set_name(server.record.rack());
+    rack.set_server_count(rack.server_count() + 1);
+    rack.set_unreachable_count(rack.unreachable_count() + (is_up ? 0 : 1));
+    add_space(rack, server);
+    rack.set_sent_recovery_bytes(rack.sent_recovery_bytes() +
+                                 server.heartbeat.sent_recovery_bytes());
+    rack.set_received_recovery_bytes(rack.received_recovery_bytes() +
+                                     server.heartbeat.received_recovery_bytes());
+  }
+  counts.set_unreachable(counts.total() - counts.up());
+  for (auto& [name, rack] : racks) {
+    *status.add_racks() = std::move(rack);
+  }
+}
+
+void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
+                       admin::ClusterStatus::Volumes& volumes) {
+  const std::uint64_t active_count = zone.volume_names.size() - zone.creating_volumes.size();
+  std::uint64_t without_copy_count = active_count;
+  for (std::size_t copy_count = 1; copy_count <= kCopyCount; ++copy_count) {
+    without_copy_count -=
+        std::min(without_copy_count, recovery.volume_counts_by_copies[copy_count]);
+  }
+  volumes.add_by_copy_count(without_copy_count);
+  for (std::size_t copy_count = 1; copy_count <= kCopyCount; ++copy_count) {
+    volumes.add_by_copy_count(recovery.volume_counts_by_copies[copy_count]);
+  }
+  const auto blocked_count = std::ranges::count_if(zone.obstacles, [&](const auto& entry) {
+    return count_copies(zone, zone.volumes.at(entry.first)) != 0;
+  });
+  volumes.set_total(zone.volume_names.size());
+  volumes.set_creating(zone.creating_volumes.size());
+  volumes.set_healthy(recovery.healthy_volume_count);
+  volumes.set_unavailable(without_copy_count + blocked_count);
+  volumes.set_degraded(active_count -
+                       std::min(active_count, volumes.healthy() + volumes.unavailable()));
+  volumes.set_temporary_members(recovery.temporary_member_count);
+  volumes.set_retained_replicas(zone.retained_replica_count);
+  volumes.set_pending_deletions(zone.delete_order_count);
+}
+
+void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus& status) {
+  const RecoverySettings settings = zone.get_settings();
+  admin::ClusterStatus::Recovery& recovery = *status.mutable_recovery();
+  recovery.set_copied_bytes(zone.committer.get_cluster().copied_bytes());
+  recovery.set_new_copies_started(zone.committer.get_cluster().new_copies_started());
+  if (source.heal_deadline) {
+    // Rounded so that clock jitter does not make a fixed deadline appear to move.
+    recovery.set_heal_deadline(
+        std::round(status.time() + to_seconds(*source.heal_deadline - zone.get_time())));
+  }
+  recovery.set_paused(settings.is_paused);
+  recovery.set_correlated_fault(source.is_correlated_fault);
+  recovery.set_remaining_bytes(source.remaining_bytes);
+  recovery.set_active_grants(source.running_grant_count);
+  recovery.set_granted_bandwidth(source.granted_bytes_per_second);
+  recovery.set_zone_bandwidth(settings.zone_bandwidth);
+  recovery.set_rack_bandwidth(settings.rack_bandwidth);
+  recovery.set_server_bandwidth(settings.server_bandwidth);
+  recovery.set_volumes_blocked_on_space(source.blocked_volume_count);
+  recovery.set_needed_capacity_bytes(source.blocked_bytes);
+}
+
+void add_config(const Zone& zone, admin::ClusterStatus::Config& config) {
+  config.set_leader(format_node_id(zone.options.self));
+  config.set_term(zone.term);
+  config.set_revision(zone.committed.get_cluster().revision());
+  config.set_rolled_back(zone.phase == LeaderPhase::kRolledBack);
+  config.set_running_chain_changes(zone.running_change_count);
+  config.set_queued_chain_changes(zone.queue.get_stalled_count());
+  config.set_completed_chain_changes(zone.counters.completed_chain_change_count);
+  config.set_requests(zone.counters.request_count);
+  config.set_shed_requests(zone.counters.shed_request_count);
+}
+
+void add_problems(Zone& zone, admin::ClusterStatus& status) {
+  const auto add_problem = [&](VolumeId id, const Obstacle& obstacle) {
+    if (status.problems_size() == kMaxProblemCount) {
+      return;
+    }
+    admin::ClusterStatus::Problem& problem = *status.add_problems();
+    if (const VolumeState* volume = zone.find_volume(id)) {
+      problem.set_volume(volume->record.volume().spec().name());
+    }
+    problem.set_reason(obstacle.reason);
+    problem.set_command(obstacle.command);
+  };
+  if (const std::optional<Obstacle> obstacle = find_cluster_obstacle(zone)) {
+    add_problem(0, *obstacle);
+  } else if (!zone.unknown_volumes.empty()) {
+    add_problem(0, {fmt::format("servers hold {} volumes that the last rebuild missed",
+                                zone.unknown_volumes.size()),
+                    "catena config rebuild"});
+  }
+  for (const auto& [id, obstacle] : zone.obstacles) {
+    add_problem(id, obstacle);
+  }
+  for (const BlockedVolume& blocked : zone.scheduler.list_blocked_volumes(kMaxProblemCount)) {
+    add_problem(blocked.volume_id, {fmt::format("no server can take another copy of {}",
+                                                format_size(blocked.needed_bytes)),
+                                    "catena server add"});
+  }
+}
+
+}  // namespace
+
+Result<VolumeState*> find_named_volume(Zone& zone, const std::string& name) {
+  const auto named = zone.volume_names.find(name);
+  if (named == zone.volume_names.end()) {
+    return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(name));
+  }
+  return zone.find_volume(named->second);
+}
+
+std::size_t count_copies(Zone& zone, const VolumeState& volume) {
+  return std::ranges::count_if(volume.record.volume().members(), [&](const proto::Member& member) {
+    return member.is_full() && get_member_state(zone, volume, member) >= MemberState::kInactive;
+  });
+}
+
+admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  admin::VolumeInfo info;
+  info.set_name(record.spec().name());
+  info.set_id(volume.id);
+  info.set_tenant(record.spec().tenant());
+  info.set_size_bytes(record.spec().size_bytes());
+  info.set_epoch(record.epoch());
+  info.set_health(std::string(get_health(zone, volume)));
+  info.set_copy_count(count_copies(zone, volume));
+  info.set_read_only(record.spec().is_read_only());
+  info.set_iops_limit(record.spec().iops_limit());
+  info.set_bandwidth_limit(record.spec().bandwidth_limit());
+  info.set_burst_seconds(record.spec().burst_seconds());
+  for (const proto::Member& member : record.members()) {
+    const ServerState& server = zone.get_server(NodeId{member.server()});
+    admin::ChainMemberInfo& entry = *info.add_chain();
+    entry.set_server(format_node_id(server.id));
+    entry.set_state(member.is_full() ? "full" : "partial");
+    entry.set_rack(server.record.rack());
+    entry.set_reachable(is_commandable(server));
+    entry.set_temporary(member.is_temporary());
+    if (const ReplicaState* replica = find_replica(volume, server.id)) {
+      entry.set_used_bytes(replica->used_bytes);
+      entry.set_missing_bytes(replica->missing_bytes);
+      info.set_used_bytes(std::max(info.used_bytes(), replica->used_bytes));
+    }
+  }
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    info.add_retained(format_node_id(NodeId{retained.server()}));
+  }
+  for (const NodeId gateway : zone.gateways.get_attached_gateways(volume.id)) {
+    info.add_attached_gateways(format_node_id(gateway));
+  }
+  return info;
+}
+
+admin::ServerInfo describe_server(Zone& zone, const ServerState& server) {
+  const proto::Heartbeat& heartbeat = server.heartbeat;
+  admin::ServerInfo info;
+  info.set_id(format_node_id(server.id));
+  info.set_address(server.record.address());
+  info.set_rack(server.record.rack());
+  info.set_state(std::string(get_server_state(server)));
+  info.set_mode(absl::AsciiStrToLower(proto::ServerRecord::Mode_Name(server.record.mode())));
+  info.set_capacity_bytes(server.record.capacity_bytes());
+  info.set_used_bytes(heartbeat.space().used_bytes());
+  info.set_reserved_bytes(heartbeat.space().reserved_bytes());
+  info.set_replica_count(server.volumes.size());
+  info.set_sent_recovery_bytes(heartbeat.sent_recovery_bytes());
+  info.set_received_recovery_bytes(heartbeat.received_recovery_bytes());
+  info.set_clock_ns(heartbeat.clock_ns());
+  info.set_repaired_block_count(heartbeat.repaired_block_count());
+  info.set_inactive_chain_count(server.inactive_chain_count);
+  if (server.liveness != Liveness::kReachable) {
+    info.set_unreachable_seconds(to_seconds(zone.get_time() - server.liveness_time));
+  }
+  return info;
+}
+
+AdminResult show_volume(Zone& zone, const admin::VolumeName& request) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
+  admin::Response response;
+  *response.mutable_volume() = describe_volume(zone, *volume);
+  return response;
+}
+
+AdminResult explain_volume(Zone& zone, const admin::VolumeName& request) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
+  Obstacle obstacle = explain_state(zone, *volume);
+  admin::Response response;
+  admin::VolumeExplanation& explanation = *response.mutable_explanation();
+  *explanation.mutable_volume() = describe_volume(zone, *volume);
+  explanation.set_reason(std::move(obstacle.reason));
+  explanation.set_command(std::move(obstacle.command));
+  return response;
+}
+
+admin::Response list_volumes(Zone& zone, const admin::ListVolumesRequest& request) {
+  const std::uint64_t limit =
+      request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize);
+  admin::Response response;
+  admin::VolumeList& list = *response.mutable_volume_list();
+  auto named = zone.volume_names.upper_bound(request.after_name());
+  for (std::size_t scanned_count = 0; named != zone.volume_names.end(); ++named, ++scanned_count) {
+    if (scanned_count == kMaxScannedPerPage || std::cmp_equal(list.volumes_size(), limit)) {
+      list.set_next_after_name(std::prev(named)->first);
+      break;
+    }
+    const VolumeState& volume = zone.volumes.at(named->second);
+    if ((request.tenant().empty() || request.tenant() == volume.record.volume().spec().tenant()) &&
+        !(request.unhealthy_only() && zone.scheduler.is_healthy(volume.id))) {
+      *list.add_volumes() = describe_volume(zone, volume);
+    }
+  }
+  return response;
+}
+
+admin::Response list_servers(Zone& zone) {
+  admin::Response response;
+  admin::ServerList& list = *response.mutable_server_list();
+  for (const auto& [id, server] : zone.servers) {
+    *list.add_servers() = describe_server(zone, server);
+  }
+  return response;
+}
+
+admin::Response get_status(Zone& zone, const admin::StatusRequest& request) {
+  admin::Response response;
+  admin::ClusterStatus& status = *response.mutable_status();
+  status.set_time(zone.options.get_unix_time());
+  const RecoveryStatus recovery = zone.scheduler.get_status();
+  add_volume_totals(zone, recovery, *status.mutable_volumes());
+  add_server_totals(zone, status);
+  add_recovery(zone, recovery, status);
+  add_config(zone, *status.mutable_config());
+  add_problems(zone, status);
+  if (request.include_servers()) {
+    status.mutable_server_list()->Swap(list_servers(zone).mutable_server_list()->mutable_servers());
+  }
+  return response;
+}
+
+}  // namespace catena::config

@@ -1,0 +1,148 @@
+#include "config/admin_tenants.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+#include "base/assign_or_return.h"
+#include "base/units.h"
+
+namespace catena::config {
+namespace {
+
+constexpr int kMaxCredentialsPerTenant = 64;
+constexpr std::size_t kMinKeyBytes = 16;
+constexpr std::size_t kMaxKeyBytes = 64;
+
+Result<TenantState*> find_tenant(Zone& zone, std::string_view name) {
+  const auto entry = zone.tenants.find(name);
+  if (entry == zone.tenants.end()) {
+    return make_error(ErrorCode::kNotFound, "tenant {} does not exist", quote_text(name));
+  }
+  return &entry->second;
+}
+
+TenantState* find_credential_owner(Zone& zone, const std::string& identity) {
+  for (auto& [name, tenant] : zone.tenants) {
+    if (std::ranges::count(tenant.record.credentials(), identity,
+                           &proto::TenantCredential::identity) != 0) {
+      return &tenant;
+    }
+  }
+  return nullptr;
+}
+
+admin::TenantInfo describe_tenant(const TenantState& tenant) {
+  admin::TenantInfo info;
+  info.set_name(tenant.record.name());
+  info.set_quota_bytes(tenant.record.quota_bytes());
+  info.set_provisioned_bytes(tenant.provisioned_bytes);
+  info.set_volume_count(tenant.volume_count);
+  for (const proto::TenantCredential& credential : tenant.record.credentials()) {
+    info.add_credentials(credential.identity());
+  }
+  return info;
+}
+
+admin::Response write_tenant(Zone& zone, const TenantState& tenant) {
+  zone.committer.write(make_tenant_key(tenant.record.name()), tenant.record);
+  admin::Response response;
+  *response.mutable_tenant() = describe_tenant(tenant);
+  return response;
+}
+
+}  // namespace
+
+Status check_quota(Zone& zone, std::string_view tenant, std::uint64_t added_bytes) {
+  CATENA_ASSIGN_OR_RETURN(const TenantState* state, find_tenant(zone, tenant));
+  const std::uint64_t quota_bytes = state->record.quota_bytes();
+  if (quota_bytes != 0 && added_bytes != 0 &&
+      state->provisioned_bytes + added_bytes > quota_bytes) {
+    return make_error(ErrorCode::kNoSpace,
+                      "quota of tenant {} exceeded: {} requested, {} of {} already provisioned",
+                      quote_text(tenant), format_size(added_bytes),
+                      format_size(state->provisioned_bytes), format_size(quota_bytes));
+  }
+  return {};
+}
+
+admin::Response list_tenants(const Zone& zone) {
+  admin::Response response;
+  for (const auto& [name, tenant] : zone.tenants) {
+    *response.mutable_tenant_list()->add_tenants() = describe_tenant(tenant);
+  }
+  return response;
+}
+
+AdminResult set_tenant(Zone& zone, const admin::SetTenantRequest& request) {
+  CATENA_RETURN_IF_ERROR(validate_name("tenant", request.name()));
+  TenantState& tenant = zone.tenants[request.name()];
+  tenant.record.set_name(request.name());
+  tenant.record.set_quota_bytes(request.quota_bytes());
+  return write_tenant(zone, tenant);
+}
+
+AdminResult delete_tenant(Zone& zone, const admin::TenantName& request) {
+  CATENA_ASSIGN_OR_RETURN(const TenantState* tenant, find_tenant(zone, request.name()));
+  if (request.name() == kDefaultTenant) {
+    return make_error(ErrorCode::kFailedPrecondition, "tenant '{}' cannot be deleted",
+                      kDefaultTenant);
+  }
+  if (tenant->volume_count != 0) {
+    return make_error(ErrorCode::kFailedPrecondition, "tenant {} still has volume_count={}",
+                      quote_text(request.name()), tenant->volume_count);
+  }
+  zone.tenants.erase(request.name());
+  zone.committer.erase(make_tenant_key(request.name()));
+  return make_empty_response();
+}
+
+AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(TenantState * tenant, find_tenant(zone, request.tenant()));
+  CATENA_RETURN_IF_ERROR(validate_name("credential", request.identity()));
+  const std::string& key = request.pre_shared_key();
+  if (!key.empty() &&
+      (key.size() % 2 != 0 || key.size() < 2 * kMinKeyBytes || key.size() > 2 * kMaxKeyBytes ||
+       !std::ranges::all_of(key, absl::ascii_isxdigit))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "pre_shared_key with length={} is not {} to {} bytes in hexadecimal",
+                      key.size(), kMinKeyBytes, kMaxKeyBytes);
+  }
+  const std::string key_bytes = absl::HexStringToBytes(key);
+  if (std::ranges::any_of(tenant->record.credentials(), [&](const auto& credential) {
+        return credential.identity() == request.identity() &&
+               credential.pre_shared_key() == key_bytes;
+      })) {
+    return write_tenant(zone, *tenant);  // A repeated request.
+  }
+  if (find_credential_owner(zone, request.identity()) != nullptr) {
+    return make_error(ErrorCode::kAlreadyExists, "credential {} already exists",
+                      quote_text(request.identity()));
+  }
+  if (tenant->record.credentials_size() >= kMaxCredentialsPerTenant) {
+    return make_error(ErrorCode::kFailedPrecondition, "tenant {} has the maximum of {} credentials",
+                      quote_text(request.tenant()), kMaxCredentialsPerTenant);
+  }
+  proto::TenantCredential& credential = *tenant->record.add_credentials();
+  credential.set_identity(request.identity());
+  credential.set_tenant(request.tenant());
+  credential.set_pre_shared_key(key_bytes);
+  return write_tenant(zone, *tenant);
+}
+
+AdminResult revoke_credential(Zone& zone, const admin::CredentialName& request) {
+  TenantState* tenant = find_credential_owner(zone, request.identity());
+  if (tenant == nullptr) {
+    return make_error(ErrorCode::kNotFound, "credential {} does not exist",
+                      quote_text(request.identity()));
+  }
+  erase_elements(*tenant->record.mutable_credentials(),
+                 [&](const proto::TenantCredential& credential) {
+                   return credential.identity() == request.identity();
+                 });
+  write_tenant(zone, *tenant);
+  return make_empty_response();
+}
+
+}  // namespace catena::config

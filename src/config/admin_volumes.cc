@@ -1,0 +1,331 @@
+#include "config/admin_volumes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/assign_or_return.h"
+#include "base/units.h"
+#include "config/admin_reports.h"
+#include "config/admin_tenants.h"
+#include "config/chain_planner.h"
+#include "config/volume_controller.h"
+
+namespace catena::config {
+namespace {
+
+constexpr std::uint64_t kMaxVolumesPerRequest = 100'000;
+// Bounds the work of one step, and the commits that an urgent chain change may wait behind.
+constexpr std::size_t kMaxVolumesInProgress = 1024;
+constexpr Duration kProgressTimeout = 12s;
+constexpr Duration kDeliveryTimeout = 1s;  // For members and gateways to catch up.
+
+// The names that a request with `name` and `count` refers to.
+struct NameRange {
+  std::string name;
+  std::uint64_t count = 0;
+
+  [[nodiscard]] std::uint64_t get_size() const { return std::max<std::uint64_t>(count, 1); }
+  [[nodiscard]] std::string get_name(std::uint64_t index) const {
+    return count == 0 ? name : fmt::format("{}{}", name, index);
+  }
+};
+
+Result<NameRange> make_name_range(const std::string& name, std::uint64_t count) {
+  if (count > kMaxVolumesPerRequest) {
+    return make_error(ErrorCode::kInvalidArgument, "count={} exceeds the limit of {}", count,
+                      kMaxVolumesPerRequest);
+  }
+  return NameRange{name, count};
+}
+
+Status validate_size(std::uint64_t size_bytes) {
+  if (size_bytes == 0 || size_bytes % kSectorSize != 0 || size_bytes > kMaxVolumeSize) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "invalid volume size {}: expected a positive multiple of {} bytes, at most {}", size_bytes,
+        kSectorSize, format_size(kMaxVolumeSize));
+  }
+  return {};
+}
+
+// Has the chain repaired as if guest I/O waited for it.
+void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+                           TimePoint start_time) {
+  proto::StalledVolume stall;
+  stall.set_volume_id(volume.id);
+  stall.set_epoch(volume.record.volume().epoch());
+  stall.set_stalled_ns((zone.get_time() - start_time).count());
+  detector.handle_stall_report(NodeId::kNone, stall);
+}
+
+class VolumeCreation {
+ public:
+  VolumeCreation(Zone& zone, admin::CreateVolumeRequest request, NameRange names)
+      : zone_(zone),
+        request_(std::move(request)),
+        names_(std::move(names)),
+        progress_time_(zone.get_time()) {}
+
+  // Refuses a request that would fail halfway.
+  Status validate() {
+    std::uint64_t new_count = 0;
+    for (std::uint64_t index = 0; index < names_.get_size(); ++index) {
+      CATENA_ASSIGN_OR_RETURN(const VolumeId id, find_own_volume(names_.get_name(index)));
+      new_count += id == 0 ? 1 : 0;
+    }
+    return check_quota(zone_, request_.tenant(), new_count * request_.size_bytes());
+  }
+
+  std::optional<AdminResult> operator()() {
+    while (!pending_.empty() && is_finished(pending_.front())) {
+      pending_.pop_front();
+      progress_time_ = zone_.get_time();
+    }
+    for (; next_index_ < names_.get_size() && pending_.size() < kMaxVolumesInProgress;
+         ++next_index_) {
+      Result<VolumeId> id = create_volume(names_.get_name(next_index_));
+      if (!id) {
+        return std::unexpected(describe_failure(std::move(id.error())));
+      }
+      pending_.push_back(*id);
+    }
+    if (pending_.empty()) {
+      admin::Response response;
+      response.mutable_created()->set_created_count(names_.get_size());
+      return response;
+    }
+    if (zone_.get_time() - progress_time_ > kProgressTimeout) {
+      return make_error(ErrorCode::kTimeout, "volume {} was created, but is not active after {}",
+                        zone_.volumes.at(pending_.front()).record.volume().spec().name(),
+                        format_duration(kProgressTimeout));
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Returns the volume that an earlier attempt of this request created, or 0 if `name` is free.
+  Result<VolumeId> find_own_volume(const std::string& name) {
+    const auto named = zone_.volume_names.find(name);
+    if (named == zone_.volume_names.end()) {
+      return 0;
+    }
+    if (request_.request_id() == 0 ||
+        zone_.volumes.at(named->second).record.create_request_id() != request_.request_id()) {
+      return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_text(name));
+    }
+    return named->second;
+  }
+
+  Result<VolumeId> create_volume(const std::string& name) {
+    if (Result<VolumeId> own = find_own_volume(name); !own || *own != 0) {
+      return own;
+    }
+    CATENA_RETURN_IF_ERROR(check_quota(zone_, request_.tenant(), request_.size_bytes()));
+    proto::Volume record;
+    CATENA_RETURN_IF_ERROR(place_new_volume(zone_, record));
+    proto::ClusterRecord& cluster = zone_.committer.get_cluster();
+    cluster.set_last_volume_id(cluster.last_volume_id() + 1);
+    proto::VolumeSpec& spec = *record.mutable_spec();
+    spec.set_id(cluster.last_volume_id());
+    spec.set_name(name);
+    spec.set_tenant(request_.tenant());
+    spec.set_size_bytes(request_.size_bytes());
+    spec.set_is_read_only(request_.read_only());
+    spec.set_iops_limit(request_.iops_limit());
+    spec.set_bandwidth_limit(request_.bandwidth_limit());
+    spec.set_burst_seconds(request_.burst_seconds());
+    VolumeState& volume = zone_.add_volume(spec.id());
+    *volume.record.mutable_volume() = std::move(record);
+    volume.record.set_create_request_id(request_.request_id());
+    zone_.list_volume(volume);
+    zone_.write_volume(volume);
+    return volume.id;
+  }
+
+  // A chain that lost a member right after its activation counts as created.
+  bool is_finished(VolumeId id) {
+    const VolumeState* volume = zone_.find_volume(id);
+    return volume == nullptr || volume->record.volume().is_deleted() ||
+           is_delivered(zone_, *volume) ||
+           (volume->record.volume().epoch() != 0 &&
+            zone_.get_time() - volume->activation_time > 2 * kDeliveryTimeout);
+  }
+
+  [[nodiscard]] Error describe_failure(Error error) const {
+    if (next_index_ == 0) {
+      return error;
+    }
+    return {error.code == ErrorCode::kUnavailable ? ErrorCode::kTimeout : error.code,
+            fmt::format("{} (after creating {} of {} volumes)", error.message, next_index_,
+                        names_.get_size())};
+  }
+
+  Zone& zone_;
+  admin::CreateVolumeRequest request_;
+  NameRange names_;
+  std::uint64_t next_index_ = 0;
+  std::deque<VolumeId> pending_;
+  TimePoint progress_time_;
+};
+
+Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
+  for (const VolumeId id : ids) {
+    const std::vector<NodeId> gateways = zone.gateways.get_attached_gateways(id);
+    const VolumeState* volume = zone.find_volume(id);
+    if (!gateways.empty() && volume != nullptr) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume {} is attached on {}; use --force to delete it anyway",
+                        quote_text(volume->record.volume().spec().name()),
+                        fmt::join(gateways, ", "));
+    }
+  }
+  return {};
+}
+
+// Returns an operation that ends when `is_finished` holds for the volume, and then describes it.
+template <typename Predicate>
+AdminOperation wait_for_volume(Zone& zone, VolumeId id, Predicate is_finished) {
+  return [&zone, id, is_finished]() -> std::optional<AdminResult> {
+    const VolumeState* volume = zone.find_volume(id);
+    if (volume == nullptr || volume->record.volume().is_deleted()) {
+      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+    }
+    CATENA_ASSIGN_OR_RETURN(const bool has_finished, is_finished(*volume));
+    if (!has_finished) {
+      return std::nullopt;
+    }
+    admin::Response response;
+    *response.mutable_volume() = describe_volume(zone, *volume);
+    return response;
+  };
+}
+
+}  // namespace
+
+Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request) {
+  CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
+  CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
+  CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
+  CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
+  if (request.tenant().empty()) {
+    request.set_tenant(std::string(kDefaultTenant));
+  }
+  VolumeCreation creation(zone, std::move(request), std::move(names));
+  CATENA_RETURN_IF_ERROR(creation.validate());
+  return creation;
+}
+
+Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request) {
+  CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
+  std::vector<VolumeId> ids;
+  for (std::uint64_t index = 0; index < names.get_size(); ++index) {
+    CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                            find_named_volume(zone, names.get_name(index)));
+    ids.push_back(volume->id);
+  }
+  return [&zone, ids = std::move(ids), is_allowed = request.force(),
+          deadline = zone.get_time() + kDeliveryTimeout]() mutable -> std::optional<AdminResult> {
+    // A gateway may not have reported yet that its client has just disconnected.
+    if (Status status = is_allowed ? Status() : check_detached(zone, ids); !status) {
+      return zone.get_time() < deadline ? std::optional<AdminResult>()
+                                        : std::unexpected(std::move(status.error()));
+    }
+    is_allowed = true;
+    while (!ids.empty() && zone.committer.get_queue_length() < kMaxVolumesInProgress) {
+      VolumeState* volume = zone.find_volume(ids.back());
+      ids.pop_back();
+      if (volume != nullptr && !volume->record.volume().is_deleted()) {
+        delete_volume(zone, *volume);
+      }
+    }
+    return ids.empty() ? std::optional<AdminResult>(make_empty_response()) : std::nullopt;
+  };
+}
+
+Result<AdminOperation> start_volume_update(Zone& zone, const admin::UpdateVolumeRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
+  proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
+  if (request.has_size_bytes()) {
+    CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
+    if (request.size_bytes() < spec.size_bytes()) {
+      return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes",
+                        quote_text(spec.name()), spec.size_bytes(), request.size_bytes());
+    }
+    const std::uint64_t growth = request.size_bytes() - spec.size_bytes();
+    CATENA_RETURN_IF_ERROR(check_quota(zone, spec.tenant(), growth));
+    zone.tenants[spec.tenant()].provisioned_bytes += growth;
+    spec.set_size_bytes(request.size_bytes());
+  }
+  if (request.has_read_only()) {
+    spec.set_is_read_only(request.read_only());
+  }
+  if (request.has_iops_limit()) {
+    spec.set_iops_limit(request.iops_limit());
+  }
+  if (request.has_bandwidth_limit()) {
+    spec.set_bandwidth_limit(request.bandwidth_limit());
+  }
+  if (request.has_burst_seconds()) {
+    spec.set_burst_seconds(request.burst_seconds());
+  }
+  if (request.reconnect_clients()) {
+    spec.set_reconnect_sequence(spec.reconnect_sequence() + 1);
+  }
+  zone.write_volume_for_members(*volume);
+  return wait_for_volume(zone, volume->id,
+                         [&zone, deadline = zone.get_time() + kDeliveryTimeout](
+                             const VolumeState& current) -> Result<bool> {
+                           return is_delivered(zone, current) || zone.get_time() >= deadline;
+                         });
+}
+
+Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,
+                                               const admin::AttachVolumeRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
+  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(request.gateway()));
+  if (get_role(gateway) != Role::kGateway) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
+  }
+  proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
+  spec.set_attached_gateway(std::to_underlying(gateway));
+  spec.set_attachment_sequence(spec.attachment_sequence() + 1);
+  zone.write_volume_for_members(*volume);
+  const auto is_attached = [&zone, &detector, sequence = spec.attachment_sequence(),
+                            start_time =
+                                zone.get_time()](const VolumeState& current) -> Result<bool> {
+    if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
+          return replica.attachment_sequence >= sequence;
+        })) {
+      return true;
+    }
+    if (zone.get_time() - start_time > kProgressTimeout) {
+      return make_error(ErrorCode::kTimeout,
+                        "volume {0} is attached once its chain works; see `catena volume explain "
+                        "{0}`",
+                        current.record.volume().spec().name());
+    }
+    request_working_chain(zone, detector, current, start_time);
+    return false;
+  };
+  return wait_for_volume(zone, volume->id, is_attached);
+}
+
+AdminResult confirm_witness(Zone& zone, FailureDetector& detector,
+                            const admin::ConfirmWitnessRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
+  CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
+  const proto::Member* member = find_member(volume->record.volume(), server);
+  if (member == nullptr || get_member_state(zone, *volume, *member) != MemberState::kInactive) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is not a reachable, restarted member of volume {}", server,
+                      quote_text(request.name()));
+  }
+  volume->confirmed_witness = server;
+  volume->retry_time = kDistantPast;
+  request_working_chain(zone, detector, *volume, zone.get_time());
+  return make_empty_response();
+}
+
+}  // namespace catena::config

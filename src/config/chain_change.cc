@@ -1,0 +1,404 @@
+#include "config/chain_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena::config {
+namespace {
+
+// In failure timeouts, per phase.
+constexpr int kUnresponsiveFactor = 3;
+constexpr int kAbandonFactor = 20;
+
+constexpr Duration kWitnessRetryDelay = 2s;
+
+std::optional<std::size_t> find_participant(const ChainChange& change, NodeId server) {
+  const auto outcome = std::ranges::find(change.outcomes, server, &SealOutcome::server);
+  if (outcome == change.outcomes.end()) {
+    return std::nullopt;
+  }
+  return outcome - change.outcomes.begin();
+}
+
+// Returns the index of `server` if a report of its current process for `epoch` is expected.
+std::optional<std::size_t> find_reporter(const VolumeState& volume, const ServerState& server,
+                                         Epoch epoch) {
+  if (!volume.change || volume.change->epoch != epoch) {
+    return std::nullopt;
+  }
+  const std::optional<std::size_t> index = find_participant(*volume.change, server.id);
+  if (index && volume.change->participants[*index].incarnation != server.heartbeat.incarnation()) {
+    return std::nullopt;
+  }
+  return index;
+}
+
+void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay) {
+  cancel_change(zone, volume);
+  volume.retry_time = zone.get_time() + retry_delay;
+  zone.queue.push(volume);
+}
+
+void abandon_change_with_backoff(Zone& zone, VolumeState& volume) {
+  abandon_change(zone, volume, volume.retry_backoff.take_delay(zone.loop.get_random()));
+}
+
+// Returns false if a server that the change depends on has failed or restarted. Members that leave
+// the chain may come and go.
+bool bind_participants(Zone& zone, VolumeState& volume) {
+  ChainChange& change = *volume.change;
+  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
+    SealOutcome& outcome = change.outcomes[index];
+    const ServerState& server = zone.get_server(outcome.server);
+    const std::uint64_t incarnation = is_commandable(server) ? server.heartbeat.incarnation() : 0;
+    std::uint64_t& bound_incarnation = change.participants[index].incarnation;
+    const bool is_source = change.reconciliation && change.reconciliation->source == server.id;
+    if (incarnation != bound_incarnation && (index < change.members.size() || is_source)) {
+      return false;
+    }
+    if (outcome.report) {
+      continue;
+    }
+    if (outcome.was_member) {
+      outcome.is_disk_lost =
+          is_disk_lost(server, find_member(volume.record.volume(), server.id)->disk_id());
+    }
+    if (std::exchange(bound_incarnation, incarnation) != incarnation && incarnation != 0) {
+      volume.resend_time = kDistantPast;
+    }
+  }
+  return true;
+}
+
+void send_seal(Zone& zone, const VolumeState& volume, ServerState& server) {
+  proto::Seal& seal = *zone.get_commands(server).add_seals();
+  seal.set_volume_id(volume.id);
+  seal.set_epoch(volume.change->epoch);
+  const proto::RetainedReplica* retained = find_retained(volume.record.volume(), server.id);
+  if (retained != nullptr && !is_disk_lost(server, retained->disk_id())) {
+    *seal.mutable_retained() = *retained;
+  }
+}
+
+void send_prepare(Zone& zone, const VolumeState& volume, const Reconciliation& reconciliation,
+                  ServerState& server) {
+  proto::Prepare& prepare = *zone.get_commands(server).add_prepares();
+  prepare.set_volume_id(volume.id);
+  prepare.set_epoch(volume.change->epoch);
+  prepare.set_previous_epoch(volume.record.volume().epoch());
+  prepare.set_base_index(reconciliation.base_index);
+  prepare.set_last_index(reconciliation.last_index);
+  prepare.set_source(std::to_underlying(reconciliation.source));
+  prepare.set_source_address(zone.get_server(reconciliation.source).record.address());
+}
+
+// Returns whether the current phase still needs a report from the participant at `index`.
+bool is_awaited(const ChainChange& change, std::size_t index) {
+  if (change.reconciliation) {
+    return index < change.members.size() && !change.participants[index].is_prepared;
+  }
+  return change.participants[index].incarnation != 0 && !change.outcomes[index].report;
+}
+
+bool is_any_awaited(const ChainChange& change, std::size_t participant_count) {
+  for (std::size_t index = 0; index < participant_count; ++index) {
+    if (is_awaited(change, index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void send_phase_commands(Zone& zone, VolumeState& volume) {
+  if (!check_resend_timer(zone, volume)) {
+    return;
+  }
+  const ChainChange& change = *volume.change;
+  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
+    if (!is_awaited(change, index)) {
+      continue;
+    }
+    ServerState& server = zone.get_server(change.outcomes[index].server);
+    if (change.reconciliation) {
+      send_prepare(zone, volume, *change.reconciliation, server);
+    } else {
+      send_seal(zone, volume, server);
+    }
+  }
+}
+
+// A member that leaves the chain may be unreachable for the others, so it is the source only if
+// the remaining members do not suffice.
+std::optional<Reconciliation> reconcile_change(const ChainChange& change, Epoch last_epoch) {
+  const std::optional<Reconciliation> of_all = reconcile_logs(change.outcomes, last_epoch);
+  if (!of_all || find_participant(change, of_all->source) < change.members.size()) {
+    return of_all;
+  }
+  std::vector<SealOutcome> outcomes = change.outcomes;
+  for (std::size_t index = change.members.size(); index < outcomes.size(); ++index) {
+    outcomes[index].report.reset();
+  }
+  const std::optional<Reconciliation> of_members = reconcile_logs(outcomes, last_epoch);
+  return of_members && of_members->last_index >= of_all->base_index ? of_members : of_all;
+}
+
+Obstacle describe_missing_witness(const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  std::vector<NodeId> missing;
+  NodeId witness = NodeId::kNone;
+  for (const SealOutcome& outcome : volume.change->outcomes) {
+    if (is_witness(outcome, record.epoch())) {
+      witness = outcome.server;
+    } else if (outcome.was_member && !outcome.is_disk_lost && !outcome.report) {
+      missing.push_back(outcome.server);
+    }
+  }
+  if (witness != NodeId::kNone) {
+    return {fmt::format("{} has restarted and may hold an old disk; waiting for {}", witness,
+                        fmt::join(missing, " or ")),
+            fmt::format("catena volume confirm {} {}", record.spec().name(), witness)};
+  }
+  if (!missing.empty()) {
+    return {fmt::format("no reachable server holds the latest writes; waiting for {}",
+                        fmt::join(missing, " or "))};
+  }
+  return {"every member has lost its disk or runs on an old one; restore the disk of one member"};
+}
+
+// Returns false if it abandoned the change.
+bool advance_seal_phase(Zone& zone, VolumeState& volume) {
+  ChainChange& change = *volume.change;
+  if (is_any_awaited(change, change.members.size())) {
+    return true;
+  }
+  change.reconciliation = reconcile_change(change, volume.record.volume().epoch());
+  if (change.reconciliation) {
+    change.phase_start_time = zone.get_time();
+    reset_resend_timer(volume);
+  } else if (!is_any_awaited(change, change.outcomes.size())) {
+    count_probe("config.witness_check_failed");
+    zone.obstacles[volume.id] = describe_missing_witness(volume);
+    abandon_change(zone, volume, kWitnessRetryDelay);
+    return false;
+  }
+  return true;
+}
+
+// Returns whether the change waits for a server that sends heartbeats but makes no progress while
+// another one does, and then avoids that server.
+bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  const ChainChange& change = *volume.change;
+  const TimePoint now = zone.get_time();
+  const Duration timeout = kUnresponsiveFactor * zone.failure_timeout;
+  if (now - change.phase_start_time < timeout) {
+    return false;
+  }
+  ServerList unresponsive;
+  for (std::size_t index = 0; index < change.members.size(); ++index) {
+    const ServerState& server = zone.get_server(change.members[index].server);
+    if (is_awaited(change, index) && (now - server.report_time > timeout ||
+                                      Duration(server.heartbeat.disk_delay_ns()) > timeout)) {
+      unresponsive.push_back(server.id);
+    }
+  }
+  if (unresponsive.empty() || unresponsive.size() == change.members.size()) {
+    return false;
+  }
+  for (const NodeId server : unresponsive) {
+    avoid_server(zone, volume, server);
+    detector.hold_down(zone.get_server(server));
+  }
+  return true;
+}
+
+void retain_dropped_members(const ChainChange& change, LogIndex base_index, proto::Volume& record) {
+  const auto is_new_member = [&](const auto& replica) {
+    return std::ranges::count(change.members, NodeId{replica.server()}, &PlannedMember::server) !=
+           0;
+  };
+  erase_elements(*record.mutable_retained(), is_new_member);
+  for (const proto::Member& member : record.members()) {
+    if (record.epoch() != 0 && !is_new_member(member)) {
+      proto::RetainedReplica& retained = *record.add_retained();
+      retained.set_server(member.server());
+      retained.set_disk_id(member.disk_id());
+      retained.set_dropped_from_epoch(record.epoch());
+      retained.set_base_index(base_index);
+      retained.set_was_full(member.is_full());
+      retained.set_was_temporary(member.is_temporary());
+    }
+  }
+}
+
+void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& reconciliation) {
+  const ChainChange& change = *volume.change;
+  proto::Volume& record = *volume.record.mutable_volume();
+  retain_dropped_members(change, reconciliation.base_index, record);
+  record.set_epoch(change.epoch);
+  record.clear_members();
+  for (const bool is_full : {true, false}) {
+    for (std::size_t index = 0; index < change.members.size(); ++index) {
+      if (change.participants[index].is_full != is_full) {
+        continue;
+      }
+      const proto::ServerRecord& server = zone.get_server(change.members[index].server).record;
+      proto::Member& member = *record.add_members();
+      member.set_server(server.id());
+      member.set_address(server.address());
+      member.set_disk_id(server.disk_id());
+      member.set_is_full(is_full);
+      member.set_is_temporary(change.members[index].is_temporary && !is_full);
+    }
+  }
+  cancel_change(zone, volume);
+  volume.is_sealed = false;
+  volume.activation_time = zone.get_time();
+  volume.confirmed_witness = NodeId::kNone;
+  volume.stall = {};
+  volume.retry_backoff.reset();
+  zone.obstacles.erase(volume.id);
+  zone.creating_volumes.erase(volume.id);
+  ++zone.counters.completed_chain_change_count;
+  zone.write_volume_for_members(volume);
+}
+
+}  // namespace
+
+bool can_start_change(const Zone& zone, const VolumeState& volume) {
+  const proto::VolumeRecord* committed = zone.committed.find_volume(volume.id);
+  return !volume.change && committed != nullptr && !volume.record.volume().is_deleted() &&
+         committed->volume().epoch() == volume.record.volume().epoch() &&
+         zone.get_time() >= volume.retry_time && !zone.needs_new_term;
+}
+
+void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
+  const proto::Volume& record = volume.record.volume();
+  CATENA_CHECK(members.size() >= kMinMemberCount && members.size() <= kMaxMemberCount,
+               "volume={} is planned with member_count={}", volume.id, members.size());
+  volume.proposed_epoch = get_highest_epoch(zone, volume) + 1;
+  zone.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm == kEpochsPerTerm - 1;
+  volume.change = std::make_unique<ChainChange>();
+  ChainChange& change = *volume.change;
+  change.epoch = volume.proposed_epoch;
+  change.members = members;
+  change.phase_start_time = zone.get_time();
+  change.outcomes.reserve(members.size() + 1);
+  const auto add_participant = [&](NodeId server, std::uint64_t incarnation) {
+    change.outcomes.push_back(
+        {.server = server,
+         .was_member = record.epoch() != 0 && find_member(record, server) != nullptr,
+         .is_confirmed = server == volume.confirmed_witness});
+    change.participants.push_back({.incarnation = incarnation});
+  };
+  for (const PlannedMember& member : members) {
+    add_participant(member.server, zone.get_server(member.server).heartbeat.incarnation());
+  }
+  for (const proto::Member& member : record.members()) {
+    if (record.epoch() != 0 && !find_participant(change, NodeId{member.server()})) {
+      add_participant(NodeId{member.server()}, 0);
+    }
+  }
+  volume.is_sealed = true;
+  ++zone.running_change_count;
+  reset_resend_timer(volume);
+  zone.index_volume(volume);
+  zone.queue.push(volume);
+}
+
+void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  ChainChange& change = *volume.change;
+  const TimePoint now = zone.get_time();
+  if (!bind_participants(zone, volume)) {
+    count_probe("config.change_lost_participant");
+    abandon_change(zone, volume, 0ns);
+    return;
+  }
+  if (!change.reconciliation && !advance_seal_phase(zone, volume)) {
+    return;
+  }
+  if (change.reconciliation && !is_any_awaited(change, change.members.size())) {
+    const TimePoint lease_expiry =
+        get_lease_expiry(change.outcomes, volume.record.volume().epoch());
+    if (now >= lease_expiry) {
+      commit_activation(zone, volume, *change.reconciliation);
+    } else {
+      count_probe("config.lease_wait");
+      zone.queue.push_at(volume, lease_expiry);
+    }
+  } else if (avoid_unresponsive_servers(zone, detector, volume) ||
+             now - change.phase_start_time > kAbandonFactor * zone.failure_timeout) {
+    count_probe("config.change_timed_out");
+    abandon_change_with_backoff(zone, volume);
+  } else {
+    send_phase_commands(zone, volume);
+  }
+}
+
+void cancel_change(Zone& zone, VolumeState& volume) {
+  if (volume.change) {
+    volume.change.reset();
+    --zone.running_change_count;
+    zone.index_volume(volume);
+  }
+}
+
+void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
+                        proto::SealReport report) {
+  const std::optional<std::size_t> index = find_reporter(volume, server, report.epoch());
+  if (!index || volume.change->outcomes[*index].report) {
+    return;
+  }
+  if (report.status().sealed_epoch() != report.epoch()) {
+    count_probe("config.seal_refused");
+    abandon_change_with_backoff(zone, volume);
+    return;
+  }
+  SealOutcome& outcome = volume.change->outcomes[*index];
+  outcome.report = std::move(report);
+  outcome.report_time = zone.get_time();
+  zone.queue.push(volume);
+}
+
+void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
+                           const ServerState& server, const proto::PrepareReport& report) {
+  const std::optional<std::size_t> index = find_reporter(volume, server, report.epoch());
+  if (!index || !volume.change->reconciliation || !is_awaited(*volume.change, *index)) {
+    return;
+  }
+  ChainChange& change = *volume.change;
+  if (report.status().prepared_epoch() == change.epoch) {
+    change.participants[*index].is_prepared = true;
+    change.participants[*index].is_full = report.status().gaps().empty();
+    zone.queue.push(volume);
+    return;
+  }
+  count_probe("config.prepare_failed");
+  if (report.is_source_unreachable() && change.reconciliation) {
+    detector.handle_link_failure(server.id, change.reconciliation->source);
+  }
+  if (report.is_out_of_space() || find_member(volume.record.volume(), server.id) == nullptr) {
+    avoid_server(zone, volume, server.id);
+  }
+  abandon_change_with_backoff(zone, volume);
+}
+
+bool check_resend_timer(Zone& zone, VolumeState& volume) {
+  const TimePoint now = zone.get_time();
+  const bool is_due = now >= volume.resend_time;
+  if (is_due) {
+    const Duration backlog = zone.failure_timeout - zone.options.failure_timeout;
+    volume.resend_time = now + backlog + volume.resend_backoff.take_delay(zone.loop.get_random());
+  }
+  zone.queue.push_at(volume, volume.resend_time);
+  return is_due;
+}
+
+void reset_resend_timer(VolumeState& volume) {
+  volume.resend_time = kDistantPast;
+  volume.resend_backoff.reset();
+}
+
+}  // namespace catena::config

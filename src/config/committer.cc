@@ -1,0 +1,108 @@
+#include "config/committer.h"
+
+#include "config/metadata_state.h"
+
+namespace catena::config {
+
+Committer::Committer(EventLoop& loop, MetadataStore& store, proto::ClusterRecord cluster,
+                     Listener listener)
+    : store_(store),
+      cluster_(std::move(cluster)),
+      listener_(std::move(listener)),
+      commit_task_(loop, [this] { commit_batch(); }) {
+  cluster_.set_format_version(kMetadataFormatVersion);
+}
+
+void Committer::start() {
+  if (!std::exchange(is_started_, true)) {
+    may_commit_ = true;
+    commit_task_.schedule();
+  }
+}
+
+void Committer::discard_queued_changes() {
+  queue_.clear();
+  queued_changes_.clear();
+  barriers_.clear();
+}
+
+void Committer::write_cluster() { enqueue({.key = std::string(kClusterKey)}); }
+
+std::uint64_t Committer::allocate_revision() {
+  cluster_.set_revision(cluster_.revision() + 1);
+  return cluster_.revision();
+}
+
+void Committer::write(std::string key, const google::protobuf::MessageLite& record) {
+  enqueue({.key = std::move(key), .value = record.SerializeAsString()});
+}
+
+void Committer::erase(std::string key) { enqueue({.key = std::move(key)}); }
+
+void Committer::call_after_commit(Callback callback) {
+  if (queue_.empty()) {
+    write_cluster();
+  }
+  barriers_.push_back({dequeued_count_ + queue_.size(), std::move(callback)});
+}
+
+void Committer::enqueue(MetadataChange change) {
+  const auto [entry, is_new] = queued_changes_.try_emplace(change.key);
+  if (is_new) {
+    entry->second = &queue_.emplace_back();
+  }
+  *entry->second = std::move(change);
+  if (may_commit_) {
+    commit_task_.schedule();
+  }
+}
+
+void Committer::commit_batch() {
+  if (!may_commit_ || queue_.empty()) {
+    return;
+  }
+  allocate_revision();
+  MetadataBatch batch{{.key = std::string(kClusterKey)}};
+  // Half of the limit is left for the last record and the cluster record.
+  std::size_t byte_count = 0;
+  while (!queue_.empty() && batch.size() < kMaxCommitChangeCount &&
+         byte_count < kMaxCommitBytes / 2) {
+    MetadataChange& change = queue_.front();
+    queued_changes_.erase(change.key);
+    if (change.key.starts_with(kTenantPrefix)) {
+      cluster_.set_credentials_revision(cluster_.revision());
+    }
+    if (change.key != kClusterKey) {
+      byte_count += change.key.size() + (change.value ? change.value->size() : 0);
+      batch.push_back(std::move(change));
+    }
+    queue_.pop_front();
+    ++dequeued_count_;
+  }
+  batch.front().value = cluster_.SerializeAsString();
+  may_commit_ = false;
+  store_.commit(batch, [this, lifetime = std::weak_ptr(lifetime_), batch,
+                        change_count = dequeued_count_](Status status) mutable {
+    if (lifetime.expired()) {
+      return;
+    }
+    if (status) {
+      finish_commit(std::move(batch), change_count);
+    } else {
+      listener_(std::unexpected(std::move(status.error())));
+    }
+  });
+}
+
+void Committer::finish_commit(Result<MetadataBatch> batch, std::uint64_t change_count) {
+  may_commit_ = true;
+  commit_task_.schedule();
+  listener_(std::move(batch));
+  while (!barriers_.empty() && barriers_.front().change_count <= change_count) {
+    Callback callback = std::move(barriers_.front().callback);
+    barriers_.pop_front();
+    callback();
+  }
+}
+
+}  // namespace catena::config

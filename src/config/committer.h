@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "config/metadata_store.h"
+#include "config/records.pb.h"
+#include "config/task.h"
+
+namespace catena::config {
+
+// Group commit for one leadership. Changes are committed in the order in which their keys were
+// first queued, with one commit in flight. A queued change is replaced by a later one to its key.
+class Committer {
+ public:
+  // Receives each committed batch, or the error after which nothing more is committed.
+  using Listener = std::move_only_function<void(Result<MetadataBatch>)>;
+
+  Committer(EventLoop& loop, MetadataStore& store, proto::ClusterRecord cluster, Listener listener);
+
+  // Nothing is committed before this call.
+  void start();
+  // Drops the queued changes and their callbacks.
+  void discard_queued_changes();
+
+  // The cluster record is part of every commit. A change to it causes no commit by itself.
+  [[nodiscard]] proto::ClusterRecord& get_cluster() { return cluster_; }
+  [[nodiscard]] const proto::ClusterRecord& get_cluster() const { return cluster_; }
+  void write_cluster();
+  std::uint64_t allocate_revision();
+
+  void write(std::string key, const google::protobuf::MessageLite& record);
+  void erase(std::string key);
+
+  // Runs `callback` once the changes queued so far are committed. It commits the cluster record if
+  // there are none, which confirms the leadership.
+  void call_after_commit(Callback callback);
+
+  [[nodiscard]] std::size_t get_queue_length() const { return queue_.size(); }
+
+ private:
+  struct Barrier {
+    std::uint64_t change_count;
+    Callback callback;
+  };
+
+  void enqueue(MetadataChange change);
+  void commit_batch();
+  void finish_commit(Result<MetadataBatch> batch, std::uint64_t change_count);
+
+  MetadataStore& store_;
+  proto::ClusterRecord cluster_;
+  Listener listener_;
+  std::deque<MetadataChange> queue_;
+  absl::flat_hash_map<std::string, MetadataChange*> queued_changes_;
+  std::deque<Barrier> barriers_;
+  std::uint64_t dequeued_count_ = 0;
+  bool may_commit_ = false;  // Started, with no commit in flight and none failed.
+  bool is_started_ = false;
+  Task commit_task_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires pending store callbacks.
+};
+
+}  // namespace catena::config

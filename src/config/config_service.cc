@@ -1,0 +1,278 @@
+#include "config/config_service.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/gateway_directory.h"
+#include "config/leader.h"
+#include "config/request_lane.h"
+#include "wire/codec.h"
+
+namespace catena {
+namespace {
+
+using namespace config;  // NOLINT(google-build-using-namespace)
+
+constexpr Duration kPeerStatusInterval = 500ms;
+
+// Records per lane and iteration of the event loop; each takes a few microseconds.
+constexpr std::size_t kReportWorkLimit = 4096;
+constexpr std::size_t kRegistrationWorkLimit = 4096;
+constexpr std::size_t kGatewayWorkLimit = 8192;
+
+constexpr std::size_t kMaxLaneLength = 16384;
+constexpr std::size_t kMaxLaneBytes = 64 * kMiB;
+// The sender has given up on a request that is older.
+constexpr Duration kRequestExpiry = 1s;
+constexpr Duration kMinRetryAfter = 100ms;
+constexpr Duration kRetryAfterSpread = 900ms;
+
+}  // namespace
+
+// Heartbeats, operator requests and stall reports are handled on arrival. The other messages wait
+// in bounded lanes, each of which gets a bounded share of every loop iteration.
+class ConfigService::Implementation final : TransportHandler, MetadataObserver, Leader::Host {
+ public:
+  Implementation(EventLoop& loop, Transport& transport, MetadataStore& store, ConfigOptions options)
+      : loop_(loop),
+        transport_(transport),
+        store_(store),
+        options_(std::move(options)),
+        gateways_(loop, transport, committed_),
+        lane_task_(loop, [this] { serve_lanes(); }),
+        resignation_timer_(loop),
+        peer_task_(loop, kPeerStatusInterval, [this] { send_peer_status(); }) {
+    transport_.set_handler(this);
+    store_.start(this);
+  }
+
+  void handle_admin_request(const admin::Request& request, AdminCallback callback) {
+    ++counters_.request_count;
+    if (leader_) {
+      leader_->handle_admin_request(request, std::move(callback));
+    } else if (leader_id_ == NodeId::kNone) {
+      callback(make_error(ErrorCode::kUnavailable, "{} knows no config leader", options_.self));
+    } else {
+      callback(make_error(ErrorCode::kUnavailable, "{} is not the config leader, {} is",
+                          options_.self, leader_id_));
+    }
+  }
+
+  [[nodiscard]] NodeId get_leader() const { return leader_id_; }
+
+ private:
+  void handle_snapshot(MetadataBatch entries) override {
+    if (!leader_) {
+      publish_changes(committed_.load_snapshot(entries));
+    }
+  }
+
+  void handle_changes(MetadataBatch changes) override {
+    if (!leader_) {
+      apply_commit(changes);
+    }
+  }
+
+  void handle_elected() override {
+    leader_ = std::make_unique<Leader>(
+        ReplicaContext{loop_, transport_, store_, options_, committed_, gateways_, counters_},
+        static_cast<Leader::Host&>(*this));
+    set_leader(options_.self);
+    leader_->handle_peer_status(status_);
+  }
+
+  void handle_leader_changed(NodeId leader) override {
+    resign();
+    set_leader(leader);
+  }
+
+  std::vector<VolumeId> apply_commit(const MetadataBatch& changes) override {
+    std::vector<VolumeId> changed = committed_.apply_changes(changes);
+    status_.set_has_seen_commit(true);
+    publish_changes(changed);
+    return changed;
+  }
+
+  void request_resignation() override {
+    resignation_timer_.start(0ns, [this] {
+      resign();
+      set_leader(NodeId::kNone);
+    });
+  }
+
+  [[nodiscard]] Duration get_backlog_delay() const override {
+    const TimePoint now = loop_.get_time();
+    return std::max(reports_.get_delay(now), registrations_.get_delay(now));
+  }
+
+  void handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buffer body) override {
+    const Role role = get_role(sender);
+    if (role == Role::kStorage && type == MessageType::kHeartbeat) {
+      handle_heartbeat(sender, body);
+    } else if (role == Role::kStorage && type == MessageType::kServerReports) {
+      if (!enqueue(reports_, sender, body, body.size())) {
+        count_probe("config.reports_dropped");
+      }
+    } else if (role == Role::kStorage && type == MessageType::kRegistration) {
+      ++counters_.request_count;
+      if (!enqueue(registrations_, sender, body, body.size())) {
+        proto::RegistrationReply reply;
+        reply.set_retry_after_ns(shed_request().count());
+        send_protobuf(transport_, sender, Lane::kBulk, MessageType::kRegistrationReply, reply);
+      }
+    } else if ((role == Role::kGateway || role == Role::kOperator) &&
+               type == MessageType::kGatewayRequest) {
+      handle_gateway_request(sender, body);
+    } else if (role == Role::kConfig && type == MessageType::kConfigPeer && leader_) {
+      if (const auto status = parse_protobuf<proto::PeerStatus>(body)) {
+        leader_->handle_peer_status(*status);
+      }
+    }
+  }
+
+  void handle_connection_closed(NodeId peer, Lane lane) override {
+    if (lane == Lane::kBulk) {
+      gateways_.remove_gateway(peer);
+    } else if (leader_) {
+      leader_->handle_connection_closed(peer);
+    } else if (peer == leader_id_) {
+      store_.suspect_leader(peer);
+    }
+  }
+
+  void handle_heartbeat(NodeId sender, const Buffer& body) {
+    auto heartbeat = parse_protobuf<proto::Heartbeat>(body);
+    if (!heartbeat || heartbeat->incarnation() == 0) {
+      return;
+    }
+    proto::HeartbeatReply reply;
+    if (leader_) {
+      reply = leader_->handle_heartbeat(sender, std::move(*heartbeat));
+    } else {
+      reply.set_leader(std::to_underlying(leader_id_));
+    }
+    send_protobuf(transport_, sender, Lane::kControl, MessageType::kHeartbeatReply, reply);
+  }
+
+  void handle_gateway_request(NodeId sender, const Buffer& body) {
+    auto request = parse_protobuf<proto::GatewayRequest>(body);
+    if (!request) {
+      return;
+    }
+    ++counters_.request_count;
+    if (leader_) {
+      for (const proto::StalledVolume& stall : request->stalled_volumes()) {
+        leader_->handle_stall_report(sender, stall);
+      }
+    }
+    const std::uint64_t request_id = request->request_id();
+    if (!enqueue(gateway_requests_, sender, std::move(*request), body.size())) {
+      gateways_.reject_request(sender, request_id, shed_request());
+    }
+  }
+
+  // Returns false if the lane is full.
+  template <typename Body>
+  bool enqueue(RequestLane<Body>& lane, NodeId sender, Body body, std::size_t byte_count) {
+    if (lane.is_full()) {
+      return false;
+    }
+    lane.push({sender, std::move(body), byte_count, loop_.get_time()});
+    lane_task_.schedule();
+    return true;
+  }
+
+  // Returns the retry-after, which spreads the callers out.
+  Duration shed_request() {
+    ++counters_.shed_request_count;
+    return kMinRetryAfter + Duration(loop_.get_random() % kRetryAfterSpread.count());
+  }
+
+  void serve_lanes() {
+    reports_.serve(kReportWorkLimit, [this](const auto& entry) -> std::size_t {
+      auto reports = leader_ ? parse_protobuf<proto::ServerReports>(entry.body) : std::nullopt;
+      return reports ? leader_->handle_reports(entry.sender, *reports) : 0;
+    });
+    registrations_.serve(kRegistrationWorkLimit, [this](const auto& entry) -> std::size_t {
+      const auto registration =
+          leader_ ? parse_protobuf<proto::Registration>(entry.body) : std::nullopt;
+      if (!registration) {
+        return 0;
+      }
+      send_protobuf(transport_, entry.sender, Lane::kBulk, MessageType::kRegistrationReply,
+                    leader_->handle_registration(entry.sender, *registration));
+      return registration->replicas_size();
+    });
+    const TimePoint now = loop_.get_time();
+    gateway_requests_.serve(kGatewayWorkLimit, [this, now](const auto& entry) -> std::size_t {
+      if (now - entry.arrival_time > kRequestExpiry) {
+        gateways_.reject_request(entry.sender, entry.body.request_id(), shed_request());
+        return 0;
+      }
+      return gateways_.answer_request(entry.sender, entry.body);
+    });
+    if (!reports_.empty() || !registrations_.empty() || !gateway_requests_.empty()) {
+      lane_task_.schedule();
+    }
+  }
+
+  void publish_changes(std::span<const VolumeId> volumes) {
+    status_.set_highest_revision(
+        std::max(status_.highest_revision(), committed_.get_cluster().revision()));
+    gateways_.publish_changes(volumes);
+  }
+
+  void set_leader(NodeId leader) {
+    leader_id_ = leader;
+    gateways_.publish_leader(leader);
+  }
+
+  void resign() {
+    resignation_timer_.cancel();
+    // Moved first, so that the callbacks of aborted requests find no leader.
+    if (std::unique_ptr<Leader> leader = std::move(leader_)) {
+      leader.reset();
+      store_.resign();
+    }
+  }
+
+  // Also keeps a connection to the leader, whose closing starts an election at once.
+  void send_peer_status() {
+    if (leader_id_ != NodeId::kNone && !leader_) {
+      send_protobuf(transport_, leader_id_, Lane::kControl, MessageType::kConfigPeer, status_);
+    }
+  }
+
+  EventLoop& loop_;
+  Transport& transport_;
+  MetadataStore& store_;
+  const ConfigOptions options_;
+  MetadataState committed_;
+  GatewayDirectory gateways_;
+  ServiceCounters counters_;
+  proto::PeerStatus status_;
+  NodeId leader_id_ = NodeId::kNone;
+
+  RequestLane<Buffer> reports_{kMaxLaneLength, kMaxLaneBytes};
+  RequestLane<Buffer> registrations_{kMaxLaneLength, kMaxLaneBytes};
+  RequestLane<proto::GatewayRequest> gateway_requests_{kMaxLaneLength, kMaxLaneBytes};
+  Task lane_task_;
+  Timer resignation_timer_;
+  PeriodicTask peer_task_;
+  std::unique_ptr<Leader> leader_;
+};
+
+ConfigService::ConfigService(EventLoop& loop, Transport& transport, MetadataStore& store,
+                             ConfigOptions options)
+    : implementation_(
+          std::make_unique<Implementation>(loop, transport, store, std::move(options))) {}
+
+ConfigService::~ConfigService() = default;
+
+void ConfigService::handle_admin_request(const admin::Request& request, AdminCallback callback) {
+  implementation_->handle_admin_request(request, std::move(callback));
+}
+
+NodeId ConfigService::get_leader() const { return implementation_->get_leader(); }
+
+}  // namespace catena

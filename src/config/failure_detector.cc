@@ -1,0 +1,278 @@
+#include "config/failure_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/probe.h"
+
+namespace catena::config {
+namespace {
+
+// In failure timeouts.
+constexpr int kRegistrationTimeoutFactor = 3;
+constexpr int kSlowDiskFactor = 2;
+
+constexpr Duration kMinHoldDown = 1s;
+constexpr int kMaxHoldDownDoublings = 4;
+constexpr int kFreeFailureCount = 2;          // A server that fails more often is flapping.
+constexpr Duration kFailureMemory = 40s;      // Without a failure for this long it is stable.
+constexpr Duration kLinkFailureMemory = 10s;  // Affects the choice of servers for this long.
+constexpr Duration kAvoidanceDuration = 3s;
+constexpr double kEvictionsPerSecond = 0.1;
+constexpr double kEvictionBurst = 2;
+
+bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
+  return now - link.confirmation_time < age;
+}
+
+}  // namespace
+
+FailureDetector::FailureDetector(Zone& zone)
+    : zone_(zone), eviction_tokens_(kEvictionsPerSecond, kEvictionBurst, zone.get_time()) {
+  eviction_tokens_.consume(-kEvictionBurst, zone.get_time());
+}
+
+void FailureDetector::check_servers(Duration delay) {
+  // Heartbeats may be waiting to be read for as long as the leader itself is late (I9).
+  recent_delay_ = std::max(delay, recent_delay_ * 15 / 16);
+  zone_.failure_timeout = zone_.options.failure_timeout + 2 * recent_delay_;
+  const TimePoint now = zone_.get_time();
+  for (auto& [id, server] : zone_.servers) {
+    check_server(server, now);
+  }
+}
+
+void FailureDetector::check_server(ServerState& server, TimePoint now) {
+  if (server.is_held_down && now >= server.hold_down_end) {
+    server.is_held_down = false;
+    zone_.handle_server_change(server);
+  }
+  if (server.liveness == Liveness::kUnreachable) {
+    return;
+  }
+  const Duration timeout =
+      zone_.failure_timeout +
+      std::min(Duration(server.heartbeat.scheduling_delay_ns()), zone_.options.failure_timeout / 2);
+  // After an election a server first has to find the leader.
+  const bool is_silent = now - server.heartbeat_time > timeout &&
+                         now - zone_.start_time > timeout + zone_.options.failure_timeout / 2;
+  const bool is_registration_overdue =
+      server.liveness == Liveness::kUnknown &&
+      now - server.liveness_time > kRegistrationTimeoutFactor * timeout;
+  if (is_silent || is_registration_overdue) {
+    set_liveness(server, Liveness::kUnreachable);
+  }
+}
+
+void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat heartbeat) {
+  const bool is_new_process = heartbeat.incarnation() != server.heartbeat.incarnation();
+  const bool has_new_flags = heartbeat.is_stopping() != server.heartbeat.is_stopping() ||
+                             heartbeat.is_disk_failed() != server.heartbeat.is_disk_failed();
+  if (is_new_process) {
+    server.previous_incarnation = server.heartbeat.incarnation();
+    server.is_registered = false;
+    server.commands.Clear();
+  }
+  server.heartbeat = std::move(heartbeat);
+  server.heartbeat_time = zone_.get_time();
+  server.is_connection_closed = false;
+  if (server.is_registered) {
+    set_liveness(server, Liveness::kReachable);
+  } else if (is_new_process && server.liveness == Liveness::kReachable) {
+    set_liveness(server, Liveness::kUnknown);
+  }
+  if (has_new_flags) {
+    zone_.handle_server_change(server);
+  } else {
+    zone_.publish_server(server);
+  }
+}
+
+void FailureDetector::handle_registered(ServerState& server) {
+  server.is_registered = true;
+  if (server.liveness == Liveness::kReachable || server.is_connection_closed) {
+    zone_.handle_server_change(server);
+  } else {
+    set_liveness(server, Liveness::kReachable);
+  }
+}
+
+void FailureDetector::handle_connection_closed(ServerState& server) {
+  server.is_connection_closed = true;
+  set_liveness(server, Liveness::kUnreachable);
+}
+
+void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
+  const Liveness previous = std::exchange(server.liveness, liveness);
+  if (previous == liveness) {
+    return;
+  }
+  server.liveness_time = zone_.get_time();
+  if (previous == Liveness::kReachable) {
+    count_failure(server);
+  }
+  if (liveness == Liveness::kUnreachable) {
+    spdlog::info("{} is unreachable: {}", server.id,
+                 server.is_connection_closed ? "connection closed" : "timeout");
+    for (const auto& [peer, link] : std::exchange(server.link_failures, {})) {
+      zone_.get_server(peer).link_failures.erase(server.id);
+    }
+  } else if (liveness == Liveness::kReachable && server.recent_failure_count > kFreeFailureCount) {
+    count_probe("config.flapping_server_held_down");
+    start_hold_down(server, server.recent_failure_count - kFreeFailureCount - 1);
+  }
+  zone_.handle_server_change(server);
+}
+
+void FailureDetector::count_failure(ServerState& server) {
+  const TimePoint now = zone_.get_time();
+  if (now - std::exchange(server.failure_time, now) > kFailureMemory) {
+    server.recent_failure_count = 0;
+  }
+  ++server.recent_failure_count;
+}
+
+void FailureDetector::start_hold_down(ServerState& server, int doubling_count) {
+  const Duration duration = kMinHoldDown * (1 << std::min(doubling_count, kMaxHoldDownDoublings));
+  server.is_held_down = true;
+  server.hold_down_end = zone_.get_time() + duration;
+  spdlog::info("{} joins no chain for {} s after recent_failure_count={}", server.id,
+               to_seconds(duration), server.recent_failure_count);
+}
+
+void FailureDetector::hold_down(ServerState& server) {
+  if (!server.is_held_down) {
+    count_failure(server);
+    start_hold_down(server, server.recent_failure_count);
+    zone_.publish_server(server);
+  }
+}
+
+bool FailureDetector::try_evict(ServerState& server) {
+  if (!server.is_held_down && eviction_tokens_.try_consume(1, zone_.get_time())) {
+    hold_down(server);
+  }
+  return server.is_held_down;
+}
+
+void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledVolume& report) {
+  VolumeState* volume = zone_.find_volume(report.volume_id());
+  if (volume == nullptr || volume->record.volume().is_deleted()) {
+    return;
+  }
+  const proto::Volume& record = volume->record.volume();
+  const bool is_from_member = find_member(record, reporter) != nullptr;
+  if (report.epoch() != record.epoch()) {
+    if (get_role(reporter) == Role::kStorage && !is_from_member && !volume->change &&
+        report.epoch() < record.epoch()) {
+      // The reporter was dropped while it was unreachable, and still serves its old epoch.
+      proto::Seal& seal = *zone_.get_commands(zone_.get_server(reporter)).add_seals();
+      seal.set_volume_id(volume->id);
+      seal.set_epoch(report.epoch() + 1);
+    }
+    return;
+  }
+  const TimePoint now = zone_.get_time();
+  Stall& stall = volume->stall;
+  if (!is_stalled(*volume, now)) {
+    stall = {};
+  }
+  const Duration duration(std::min<std::uint64_t>(report.stalled_ns(), Duration(24h).count()));
+  stall.start_time = std::max(now - duration, volume->activation_time);
+  stall.report_time = now;
+  stall.is_reported_by_member |= is_from_member;
+  for (const std::uint32_t number : report.unreachable_servers()) {
+    const NodeId suspect{number};
+    if (find_member(record, suspect) == nullptr) {
+      continue;
+    }
+    if (std::ranges::count(stall.suspects, suspect) == 0) {
+      stall.suspects.push_back(suspect);
+    }
+    if (is_from_member) {
+      handle_link_failure(reporter, suspect);
+    }
+  }
+  if (report.is_out_of_space() && is_from_member) {
+    count_probe("config.member_out_of_space");
+    avoid_server(zone_, *volume, reporter);
+  }
+  if (!volume->change) {
+    zone_.queue.push(*volume);
+  }
+}
+
+void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
+  ServerState& first = zone_.get_server(reporter);
+  ServerState& second = zone_.get_server(peer);
+  if (reporter == peer || !is_commandable(first) || !is_commandable(second)) {
+    return;
+  }
+  const TimePoint now = zone_.get_time();
+  const Duration timeout = zone_.failure_timeout;
+  LinkFailure& link = first.link_failures[peer];
+  if (now - link.last_report_time > 4 * timeout) {
+    link.first_report_time = now;
+  }
+  link.last_report_time = now;
+  // A peer that has crashed or is overloaded does not answer pings either (I9).
+  const Duration scheduling_delay(
+      std::max(first.heartbeat.scheduling_delay_ns(), second.heartbeat.scheduling_delay_ns()));
+  const TimePoint lasting_time =
+      link.first_report_time + timeout + std::min(2 * scheduling_delay, 4 * timeout);
+  if (second.heartbeat_time > lasting_time) {
+    link.confirmation_time = now;
+  }
+  second.link_failures[reporter] = link;
+}
+
+NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> servers,
+                                                   NodeId required) {
+  const TimePoint now = zone_.get_time();
+  NodeId worst = NodeId::kNone;
+  std::tuple<int, int> worst_rank;
+  for (const NodeId server : servers) {
+    int chain_count = 0;
+    int zone_count = 0;
+    for (const auto& [peer, link] : zone_.get_server(server).link_failures) {
+      chain_count += static_cast<int>(is_recent(link, now, 2 * zone_.failure_timeout) &&
+                                      std::ranges::count(servers, peer) != 0);
+      zone_count += static_cast<int>(is_recent(link, now, kLinkFailureMemory));
+    }
+    if (server != required && chain_count != 0 && std::tie(chain_count, zone_count) >= worst_rank) {
+      worst = server;
+      worst_rank = {chain_count, zone_count};
+    }
+  }
+  return worst;
+}
+
+ServerList FailureDetector::list_unlinked_servers(NodeId server) {
+  ServerList peers;
+  for (const auto& [peer, link] : zone_.get_server(server).link_failures) {
+    if (is_recent(link, zone_.get_time(), kLinkFailureMemory)) {
+      peers.push_back(peer);
+    }
+  }
+  return peers;
+}
+
+bool FailureDetector::is_slow_outlier(const ServerState& server, std::span<const NodeId> members) {
+  const Duration delay(server.heartbeat.disk_delay_ns());
+  // The members persist the same records, so load delays all of them (I9).
+  return delay > kSlowDiskFactor * zone_.failure_timeout &&
+         std::ranges::all_of(members, [&](NodeId member) {
+           return member == server.id ||
+                  Duration(zone_.get_server(member).heartbeat.disk_delay_ns()) < delay / 8;
+         });
+}
+
+void avoid_server(Zone& zone, VolumeState& volume, NodeId server) {
+  std::erase_if(volume.avoided_servers,
+                [&](const AvoidedServer& avoided) { return avoided.server == server; });
+  volume.avoided_servers.push_back({server, zone.get_time() + kAvoidanceDuration});
+}
+
+}  // namespace catena::config

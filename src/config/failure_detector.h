@@ -1,0 +1,54 @@
+#pragma once
+
+#include <span>
+
+#include "base/token_bucket.h"
+#include "config/zone.h"
+
+namespace catena::config {
+
+// Decides which servers are reachable, slow, half-connected or flapping. It removes nobody from a
+// chain: that also takes a volume whose I/O waits (chain_planner.h).
+class FailureDetector {
+ public:
+  explicit FailureDetector(Zone& zone);
+
+  // `delay` is how late the leader's timers and queued messages currently are.
+  void check_servers(Duration delay);
+
+  void handle_heartbeat(ServerState& server, proto::Heartbeat heartbeat);
+  void handle_registered(ServerState& server);
+  void handle_connection_closed(ServerState& server);
+  // `reporter` is a server, a gateway, or kNone for an operator request that waits for the chain.
+  void handle_stall_report(NodeId reporter, const proto::StalledVolume& report);
+  // Takes effect once it has been repeated for the failure timeout.
+  void handle_link_failure(NodeId reporter, NodeId peer);
+
+  // Returns the one of `servers` whose removal best repairs the failed links among them, or kNone
+  // if there are none. Never returns `required`. Later servers are preferred.
+  [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers, NodeId required);
+  // Returns the servers that recently could not reach `server`, or that it could not reach.
+  [[nodiscard]] ServerList list_unlinked_servers(NodeId server);
+  // Returns whether the disk of `server` hangs while the disks of `members` do not.
+  [[nodiscard]] bool is_slow_outlier(const ServerState& server, std::span<const NodeId> members);
+
+  // Keeps `server` from joining chains, for longer after each recent failure.
+  void hold_down(ServerState& server);
+  // As hold_down, within the zone's rate limit for evictions. Returns whether it is held down.
+  bool try_evict(ServerState& server);
+
+ private:
+  void set_liveness(ServerState& server, Liveness liveness);
+  void check_server(ServerState& server, TimePoint now);
+  void count_failure(ServerState& server);
+  void start_hold_down(ServerState& server, int doubling_count);
+
+  Zone& zone_;
+  Duration recent_delay_{};
+  TokenBucket eviction_tokens_;
+};
+
+// Keeps `server` out of the urgent chain changes of `volume` for a few seconds.
+void avoid_server(Zone& zone, VolumeState& volume, NodeId server);
+
+}  // namespace catena::config

@@ -1,0 +1,196 @@
+#include "config/gateway_directory.h"
+
+#include <algorithm>
+
+#include "wire/codec.h"
+
+namespace catena::config {
+namespace {
+
+constexpr int kMaxVolumesPerUpdate = 8192;
+constexpr std::size_t kMaxListingScanCount = 4096;
+
+}  // namespace
+
+std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::GatewayRequest& request) {
+  Gateway& entry = gateways_[gateway];
+  if (entry.subscription_id == 0) {
+    entry.subscription_id = loop_.get_random() | 1U;
+  }
+  proto::GatewayUpdate update;
+  apply_subscriptions(gateway, request, update);
+  for (const std::string& name : request.lookup_names()) {
+    const auto named = state_.get_volume_names().find(name);
+    // A volume exists for gateways from its first activation.
+    if (named == state_.get_volume_names().end() ||
+        state_.find_volume(named->second)->volume().epoch() == 0) {
+      update.add_unknown_names(name);
+    } else {
+      add_volume(gateway, named->second, 0, update);
+    }
+  }
+  const std::size_t listed_count =
+      request.has_listing() ? add_listing(request.listing(), update) : 0;
+  entry.credentials_revision = request.credentials_revision();
+  add_credentials(entry, update);
+  update.set_request_id(request.request_id());
+  send_update(gateway, update);
+  return listed_count + request.lookup_names_size() + request.subscriptions_size() +
+         update.credentials().credentials_size();
+}
+
+void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request,
+                                           proto::GatewayUpdate& update) {
+  for (const VolumeId volume : request.detached_volume_ids()) {
+    if (gateways_[gateway].volumes.contains(volume)) {
+      subscribe(gateway, volume).is_attached = false;
+    }
+  }
+  for (const VolumeId volume : request.unsubscribed_volume_ids()) {
+    if (gateways_[gateway].volumes.erase(volume) != 0) {
+      unsubscribe(gateway, volume);
+    }
+  }
+  for (const auto& subscription : request.subscriptions()) {
+    subscribe(gateway, subscription.volume_id());
+    add_volume(gateway, subscription.volume_id(), subscription.revision(), update);
+  }
+  for (const VolumeId volume : request.attached_volume_ids()) {
+    subscribe(gateway, volume).is_attached = true;
+  }
+}
+
+void GatewayDirectory::reject_request(NodeId gateway, std::uint64_t request_id,
+                                      Duration retry_after) {
+  proto::GatewayUpdate update;
+  update.set_request_id(request_id);
+  update.set_retry_after_ns(retry_after.count());
+  send_update(gateway, update);
+}
+
+void GatewayDirectory::remove_gateway(NodeId gateway) {
+  if (const auto entry = gateways_.extract(gateway)) {
+    for (const VolumeId volume : entry.mapped().volumes) {
+      unsubscribe(gateway, volume);
+    }
+  }
+}
+
+void GatewayDirectory::publish_changes(std::span<const VolumeId> volumes) {
+  std::map<NodeId, proto::GatewayUpdate> updates;
+  for (const VolumeId volume : volumes) {
+    if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+      for (const Subscriber& subscriber : entry->second) {
+        add_volume(subscriber.gateway, volume, 0, updates[subscriber.gateway]);
+      }
+    }
+  }
+  const std::uint64_t revision = state_.get_cluster().credentials_revision();
+  if (std::exchange(published_credentials_revision_, revision) != revision) {
+    for (auto& [id, gateway] : gateways_) {
+      add_credentials(gateway, updates[id]);
+    }
+  }
+  for (auto& [gateway, update] : updates) {
+    send_update(gateway, update);
+  }
+}
+
+void GatewayDirectory::publish_leader(NodeId leader) {
+  if (std::exchange(leader_, leader) == leader) {
+    return;
+  }
+  for (const auto& [id, gateway] : gateways_) {
+    proto::GatewayUpdate update;
+    send_update(id, update);
+  }
+}
+
+std::vector<NodeId> GatewayDirectory::get_attached_gateways(VolumeId volume) const {
+  std::vector<NodeId> attached;
+  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+    for (const Subscriber& subscriber : entry->second) {
+      const NodeId gateway = strip_shard(subscriber.gateway);
+      if (subscriber.is_attached && std::ranges::count(attached, gateway) == 0) {
+        attached.push_back(gateway);
+      }
+    }
+  }
+  return attached;
+}
+
+GatewayDirectory::Subscriber& GatewayDirectory::subscribe(NodeId gateway, VolumeId volume) {
+  auto& subscribers = subscribers_[volume];
+  if (gateways_[gateway].volumes.insert(volume).second) {
+    return subscribers.emplace_back(Subscriber{gateway});
+  }
+  return *std::ranges::find(subscribers, gateway, &Subscriber::gateway);
+}
+
+void GatewayDirectory::unsubscribe(NodeId gateway, VolumeId volume) {
+  auto& subscribers = subscribers_[volume];
+  subscribers.erase(std::ranges::find(subscribers, gateway, &Subscriber::gateway));
+  if (subscribers.empty()) {
+    subscribers_.erase(volume);
+  }
+}
+
+void GatewayDirectory::add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision,
+                                  proto::GatewayUpdate& update) {
+  if (update.volumes_size() >= kMaxVolumesPerUpdate) {
+    proto::GatewayUpdate part;
+    part.mutable_volumes()->Swap(update.mutable_volumes());
+    send_update(gateway, part);
+  }
+  if (const proto::VolumeRecord* record = state_.find_volume(volume)) {
+    if (record->volume().revision() > known_revision) {
+      *update.add_volumes() = record->volume();
+    }
+  } else if (state_.is_purged(volume)) {
+    proto::Volume& deleted = *update.add_volumes();
+    deleted.mutable_spec()->set_id(volume);
+    deleted.set_is_deleted(true);
+    deleted.set_revision(state_.get_cluster().revision());
+  }
+}
+
+std::size_t GatewayDirectory::add_listing(const proto::GatewayRequest::Listing& listing,
+                                          proto::GatewayUpdate& update) const {
+  const auto& names = state_.get_volume_names();
+  auto named = names.upper_bound(listing.after_name());
+  std::size_t scan_count = 0;
+  // The gateway continues after the last name, so a page that is not the last has at least one.
+  for (; named != names.end() &&
+         (scan_count < kMaxListingScanCount || update.listed_volumes().empty());
+       ++named, ++scan_count) {
+    const proto::Volume& volume = state_.find_volume(named->second)->volume();
+    if (volume.epoch() != 0 &&
+        (listing.tenant().empty() || listing.tenant() == volume.spec().tenant())) {
+      *update.add_listed_volumes() = volume.spec();
+    }
+  }
+  update.set_is_listing_complete(named == names.end());
+  return scan_count;
+}
+
+void GatewayDirectory::add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const {
+  const std::uint64_t revision = state_.get_cluster().credentials_revision();
+  if (revision <= gateway.credentials_revision) {
+    return;
+  }
+  gateway.credentials_revision = revision;
+  update.mutable_credentials()->set_revision(revision);
+  for (const auto& [name, tenant] : state_.get_tenants()) {
+    update.mutable_credentials()->mutable_credentials()->MergeFrom(tenant.credentials());
+  }
+}
+
+void GatewayDirectory::send_update(NodeId gateway, proto::GatewayUpdate& update) {
+  update.set_leader(std::to_underlying(leader_));
+  if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) {
+    update.set_subscription_id(entry->second.subscription_id);
+  }
+  send_protobuf(transport_, gateway, Lane::kBulk, MessageType::kGatewayUpdate, update);
+}
+
+}  // namespace catena::config

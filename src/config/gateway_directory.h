@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "config/metadata_state.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+#include "wire/gateway.pb.h"
+
+namespace catena::config {
+
+// Answers gateways from the committed state and sends them the changes to their volumes. It runs
+// on every config replica.
+class GatewayDirectory {
+ public:
+  GatewayDirectory(EventLoop& loop, Transport& transport, const MetadataState& state)
+      : loop_(loop), transport_(transport), state_(state) {}
+
+  // Returns the number of records that it read.
+  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request);
+  void reject_request(NodeId gateway, std::uint64_t request_id, Duration retry_after);
+  void remove_gateway(NodeId gateway);
+
+  // Sends the records of `volumes` to their subscribers, and changed credentials to all.
+  void publish_changes(std::span<const VolumeId> volumes);
+  void publish_leader(NodeId leader);
+
+  // Returns the gateways that have an NBD client of `volume`, without their shards.
+  [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
+
+ private:
+  struct Gateway {
+    std::uint64_t subscription_id = 0;
+    std::uint64_t credentials_revision = 0;
+    absl::btree_set<VolumeId> volumes;
+  };
+  struct Subscriber {
+    NodeId gateway;
+    bool is_attached = false;
+  };
+
+  Subscriber& subscribe(NodeId gateway, VolumeId volume);
+  void unsubscribe(NodeId gateway, VolumeId volume);
+  void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request,
+                           proto::GatewayUpdate& update);
+  void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision,
+                  proto::GatewayUpdate& update);
+  std::size_t add_listing(const proto::GatewayRequest::Listing& listing,
+                          proto::GatewayUpdate& update) const;
+  void add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const;
+  void send_update(NodeId gateway, proto::GatewayUpdate& update);
+
+  EventLoop& loop_;
+  Transport& transport_;
+  const MetadataState& state_;
+  NodeId leader_ = NodeId::kNone;
+  std::uint64_t published_credentials_revision_ = 0;
+  std::map<NodeId, Gateway> gateways_;
+  absl::flat_hash_map<VolumeId, absl::InlinedVector<Subscriber, 2>> subscribers_;
+};
+
+}  // namespace catena::config

@@ -1,0 +1,209 @@
+#include "config/inventory.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/chain_change.h"
+#include "wire/codec.h"
+
+namespace catena::config {
+namespace {
+
+constexpr int kDigestMismatchFactor = 5;  // In failure timeouts.
+
+void erase_replica(Zone& zone, VolumeState& volume, ServerState& server) {
+  if (const ReplicaState* replica = find_replica(volume, server.id)) {
+    if (replica->prepared_epoch != 0) {
+      server.inventory_digest ^= hash_volume_id(volume.id);
+    }
+    volume.replicas.erase(replica);
+    zone.index_volume(volume);
+  }
+}
+
+// Returns the volume of `status`. A replica of a deleted volume brings back the volume's record, so
+// that it gets a committed delete order.
+VolumeState* find_or_restore_volume(Zone& zone, ServerState& server,
+                                    const proto::ReplicaStatus& status) {
+  VolumeState* volume = zone.find_volume(status.volume_id());
+  const proto::ClusterRecord& cluster = zone.committer.get_cluster();
+  if (volume != nullptr || status.prepared_epoch() == 0) {
+    return volume;
+  }
+  if (status.volume_id() > cluster.last_volume_id() ||
+      (status.volume_id() <= cluster.last_rebuilt_volume_id() && status.last_index() != 0)) {
+    zone.unknown_volumes.insert(status.volume_id());
+    server.has_unknown_replica = true;
+    return nullptr;
+  }
+  count_probe("config.replica_of_deleted_volume");
+  volume = &zone.add_volume(status.volume_id());
+  volume->record.mutable_volume()->set_is_deleted(true);
+  return volume;
+}
+
+// Returns the volume of `status`, if it is known.
+VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaStatus& status) {
+  VolumeState* volume = find_or_restore_volume(zone, server, status);
+  if (volume == nullptr) {
+    return nullptr;
+  }
+  auto* replica = std::ranges::find(volume->replicas, server.id, &ReplicaState::server);
+  if (replica == volume->replicas.end()) {
+    if (status.prepared_epoch() == 0) {
+      return volume;
+    }
+    replica = &volume->replicas.emplace_back(ReplicaState{.server = server.id});
+    zone.index_volume(*volume);
+  } else if (status.sequence() < replica->sequence) {
+    return volume;
+  }
+  const ReplicaState previous = *replica;
+  *replica = {.server = server.id,
+              .is_full = status.gaps().empty(),
+              .prepared_epoch = status.prepared_epoch(),
+              .sealed_epoch = status.sealed_epoch(),
+              .active_epoch = status.active_epoch(),
+              .record_revision = status.record_revision(),
+              .attachment_sequence = status.attachment_sequence(),
+              .used_bytes = status.used_bytes(),
+              .missing_bytes = status.missing_bytes(),
+              .sequence = status.sequence()};
+  if ((previous.prepared_epoch == 0) != (replica->prepared_epoch == 0)) {
+    server.inventory_digest ^= hash_volume_id(volume->id);
+  }
+  const auto get_chain_state = [](const ReplicaState& state) {
+    return std::tie(state.is_full, state.prepared_epoch, state.sealed_epoch, state.active_epoch);
+  };
+  if (get_chain_state(previous) != get_chain_state(*replica)) {
+    zone.queue.push(*volume);
+  }
+  return volume;
+}
+
+VolumeState* apply_and_publish_status(Zone& zone, ServerState& server,
+                                      const proto::ReplicaStatus& status) {
+  VolumeState* volume = apply_status(zone, server, status);
+  if (volume != nullptr) {
+    zone.scheduler.update_replica(server.id, status);
+  }
+  return volume;
+}
+
+void complete_delete_order(Zone& zone, ServerState& server, const proto::DeleteOrder& completed) {
+  VolumeState* volume = zone.find_volume(completed.volume_id());
+  const auto is_completed = [&](const proto::DeleteOrder& order) {
+    return NodeId{order.server()} == server.id && order.epoch() == completed.epoch();
+  };
+  if (volume == nullptr ||
+      !erase_elements(*volume->record.mutable_volume()->mutable_delete_orders(), is_completed)) {
+    return;
+  }
+  // If the order was void, the inventory digest reveals the replica again.
+  if (const ReplicaState* replica = find_replica(*volume, server.id)) {
+    proto::ReplicaStatus absent;
+    absent.set_volume_id(volume->id);
+    absent.set_sequence(replica->sequence + 1);
+    zone.scheduler.update_replica(server.id, absent);
+    erase_replica(zone, *volume, server);
+  }
+  if (volume->record.volume().is_deleted()) {
+    // The record is next committed when it is erased. A new leader repeats the orders.
+    zone.index_volume(*volume);
+    zone.queue.push(*volume);
+  } else {
+    zone.write_volume(*volume);
+  }
+}
+
+void update_server_record(Zone& zone, ServerState& server,
+                          const proto::Registration& registration) {
+  proto::ServerRecord& record = server.record;
+  const std::string previous = record.SerializeAsString();
+  record.set_address(registration.address());
+  record.set_rack(registration.rack());
+  if (registration.disk_id() == 0) {
+    server.heartbeat.set_is_disk_failed(true);
+  } else {
+    if (record.disk_id() != 0 && record.disk_id() != registration.disk_id()) {
+      count_probe("config.new_disk");
+    }
+    record.set_disk_id(registration.disk_id());
+    record.set_capacity_bytes(registration.space().capacity_bytes());
+  }
+  if (record.SerializeAsString() != previous) {
+    zone.write_server(server);
+  }
+}
+
+}  // namespace
+
+void apply_registration(Zone& zone, ServerState& server, const proto::Registration& registration) {
+  update_server_record(zone, server, registration);
+  // The same process may have sent newer statuses since it listed its replicas.
+  absl::flat_hash_set<VolumeId> listed;
+  if (server.is_registered) {
+    for (const proto::ReplicaStatus& status : registration.replicas()) {
+      listed.insert(status.volume_id());
+    }
+  }
+  for (const VolumeId id : std::vector(server.volumes.begin(), server.volumes.end())) {
+    if (!listed.contains(id)) {
+      erase_replica(zone, zone.volumes.at(id), server);
+    }
+  }
+  server.has_unknown_replica = false;
+  for (const proto::ReplicaStatus& status : registration.replicas()) {
+    apply_status(zone, server, status);
+  }
+  server.is_inventory_stale = false;
+  server.digest_mismatch_time = kNever;
+  zone.scheduler.replace_inventory(server.id, registration.replicas());
+}
+
+std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& server,
+                          proto::ServerReports& reports) {
+  server.report_time = zone.get_time();
+  for (proto::SealReport& report : *reports.mutable_seals()) {
+    if (VolumeState* volume = apply_and_publish_status(zone, server, report.status())) {
+      handle_seal_report(zone, *volume, server, std::move(report));
+    }
+  }
+  for (const proto::PrepareReport& report : reports.prepares()) {
+    if (VolumeState* volume = apply_and_publish_status(zone, server, report.status())) {
+      handle_prepare_report(zone, detector, *volume, server, report);
+    }
+  }
+  for (const proto::ReplicaStatus& status : reports.statuses()) {
+    apply_and_publish_status(zone, server, status);
+  }
+  for (const proto::GrantReport& report : reports.grants()) {
+    apply_status(zone, server, report.status());
+    zone.scheduler.handle_grant_report(server.id, report, server.report_time);
+  }
+  for (const proto::DeleteOrder& order : reports.completed_delete_orders()) {
+    complete_delete_order(zone, server, order);
+  }
+  return reports.seals_size() + reports.prepares_size() + reports.statuses_size() +
+         reports.grants_size() + reports.completed_delete_orders_size();
+}
+
+void check_inventory_digest(Zone& zone, ServerState& server) {
+  const TimePoint now = zone.get_time();
+  const std::uint64_t difference = server.inventory_digest ^ server.heartbeat.inventory_digest();
+  // Reports in transit make the digests differ, but by another value each time.
+  if (difference == 0 || !is_commandable(server) || server.has_unknown_replica) {
+    server.digest_mismatch_time = kNever;
+  } else if (server.digest_mismatch_time == kNever || server.digest_difference != difference) {
+    server.digest_mismatch_time = now;
+    server.digest_difference = difference;
+  } else if (now - server.digest_mismatch_time > kDigestMismatchFactor * zone.failure_timeout) {
+    count_probe("config.inventory_digest_mismatch");
+    server.is_inventory_stale = true;
+    server.digest_mismatch_time = kNever;
+  }
+}
+
+}  // namespace catena::config

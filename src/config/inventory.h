@@ -1,0 +1,20 @@
+#pragma once
+
+#include "config/failure_detector.h"
+#include "config/zone.h"
+
+// Keeps the leader's view of each server's replicas equal to what the server stores.
+
+namespace catena::config {
+
+// Records the server and replaces its replicas with those of `registration`.
+void apply_registration(Zone& zone, ServerState& server, const proto::Registration& registration);
+
+// Returns the number of reports that it applied.
+std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& server,
+                          proto::ServerReports& reports);
+
+// Asks for a new registration if the digest of the server's last heartbeats has not matched.
+void check_inventory_digest(Zone& zone, ServerState& server);
+
+}  // namespace catena::config

@@ -1,0 +1,250 @@
+#include "config/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/chain_change.h"
+#include "config/chain_planner.h"
+#include "config/inventory.h"
+#include "config/volume_controller.h"
+
+namespace catena::config {
+namespace {
+
+// A leader that has found no rollback in this time refuses a rebuild.
+constexpr Duration kRollbackDetectionTime = 3s;
+
+}  // namespace
+
+Leader::Leader(const ReplicaContext& context, Host& host)
+    : host_(host),
+      zone_(
+          context, [this](Result<MetadataBatch> batch) { handle_commit(std::move(batch)); },
+          [this](VolumeState& volume) { evaluate_volume(zone_, detector_, volume); }),
+      detector_(zone_),
+      recovery_(zone_),
+      start_revision_(context.committed.get_cluster().revision()),
+      admin_(zone_, detector_),
+      tick_time_(zone_.start_time),
+      tick_task_(context.loop, kScheduleInterval, [this] { handle_tick(); }) {
+  spdlog::info("{} is the leader with term={} revision={} volume_count={}", context.options.self,
+               zone_.term, start_revision_, zone_.volume_names.size());
+  if (context.committed.get_cluster().is_rolled_back()) {
+    enter_rolled_back_phase();
+  }
+}
+
+void Leader::handle_peer_status(const proto::PeerStatus& status) {
+  highest_peer_revision_ = std::max(highest_peer_revision_, status.highest_revision());
+  if (zone_.phase != LeaderPhase::kVerifying) {
+    return;
+  }
+  if (status.highest_revision() > start_revision_) {
+    enter_rolled_back_phase();
+  } else if (status.has_seen_commit()) {
+    start_term();
+  }
+}
+
+proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat heartbeat) {
+  proto::HeartbeatReply reply;
+  reply.set_is_leader(true);
+  reply.set_term(zone_.term);
+  ServerState& server = zone_.get_server(sender);
+  if (heartbeat.incarnation() == server.previous_incarnation) {
+    return reply;
+  }
+  google::protobuf::RepeatedPtrField<proto::StalledVolume> stalls;
+  stalls.Swap(heartbeat.mutable_stalled_volumes());
+  detector_.handle_heartbeat(server, std::move(heartbeat));
+  if (is_commandable(server)) {
+    for (const proto::StalledVolume& stall : stalls) {
+      detector_.handle_stall_report(sender, stall);
+    }
+  }
+  check_inventory_digest(zone_, server);
+  reply.set_needs_registration(!server.is_registered || server.is_inventory_stale);
+  reply.set_may_stop(server.heartbeat.is_stopping() &&
+                     (zone_.phase != LeaderPhase::kActive || !has_pending_handover(zone_, server)));
+  return reply;
+}
+
+proto::RegistrationReply Leader::handle_registration(NodeId sender,
+                                                     const proto::Registration& registration) {
+  proto::RegistrationReply reply;
+  ServerState& server = zone_.get_server(sender);
+  if (registration.incarnation() != server.heartbeat.incarnation()) {
+    return reply;
+  }
+  if (server.record.mode() == proto::ServerRecord::REMOVED) {
+    reply.set_error(
+        fmt::format("{0} has been removed; `catena server add {0}` readmits it", sender));
+    return reply;
+  }
+  if (proves_rollback(server, registration)) {
+    enter_rolled_back_phase();
+  }
+  if (rebuild_) {
+    rebuild_->handle_registration(sender, registration);
+  }
+  if (!server.is_registered || server.is_inventory_stale) {
+    apply_registration(zone_, server, registration);
+    detector_.handle_registered(server);
+  }
+  return reply;
+}
+
+std::size_t Leader::handle_reports(NodeId sender, proto::ServerReports& reports) {
+  const auto entry = zone_.servers.find(sender);
+  if (entry == zone_.servers.end() || !entry->second.is_registered ||
+      reports.incarnation() != entry->second.heartbeat.incarnation()) {
+    return 0;
+  }
+  return apply_reports(zone_, detector_, entry->second, reports);
+}
+
+void Leader::handle_stall_report(NodeId sender, const proto::StalledVolume& report) {
+  detector_.handle_stall_report(sender, report);
+}
+
+void Leader::handle_connection_closed(NodeId server) {
+  if (const auto entry = zone_.servers.find(server); entry != zone_.servers.end()) {
+    detector_.handle_connection_closed(entry->second);
+  }
+}
+
+void Leader::handle_admin_request(const admin::Request& request, AdminCallback callback) {
+  if (!request.has_rebuild()) {
+    admin_.handle_request(request, std::move(callback));
+  } else if (rebuild_) {
+    callback(make_error(ErrorCode::kUnavailable, "a rebuild is already in progress"));
+  } else if (zone_.phase != LeaderPhase::kRolledBack &&
+             zone_.get_time() - zone_.start_time < kRollbackDetectionTime) {
+    callback(make_error(ErrorCode::kUnavailable, "{} is still checking the config store",
+                        zone_.options.self));
+  } else {
+    start_rebuild(request.rebuild().force(), std::move(callback));
+  }
+}
+
+void Leader::start_rebuild(bool is_forced, AdminCallback callback) {
+  if (zone_.phase == LeaderPhase::kVerifying && !is_forced) {
+    callback(make_error(ErrorCode::kFailedPrecondition,
+                        "a majority of the servers has not reported; start them or use --force"));
+    return;
+  }
+  if (zone_.phase == LeaderPhase::kActive && zone_.unknown_volumes.empty()) {
+    callback(make_error(ErrorCode::kFailedPrecondition,
+                        "the config store at revision={} is current and needs no rebuild",
+                        zone_.committed.get_cluster().revision()));
+    return;
+  }
+  enter_rolled_back_phase();
+  rebuild_ = std::make_unique<Rebuild>(zone_, is_forced, highest_peer_revision_);
+  admin_.run_operation([this] { return rebuild_->advance(); },
+                       [this, callback = std::move(callback)](AdminResult result) mutable {
+                         if (result) {
+                           host_.request_resignation();
+                         } else {
+                           rebuild_.reset();
+                         }
+                         callback(std::move(result));
+                       });
+}
+
+void Leader::handle_commit(Result<MetadataBatch> batch) {
+  if (!batch) {
+    count_probe("config.commit_failed");
+    spdlog::warn("resigning after a failed commit: {}", batch.error().message);
+    host_.request_resignation();
+    return;
+  }
+  for (const VolumeId id : host_.apply_commit(*batch)) {
+    if (VolumeState* volume = zone_.find_volume(id)) {
+      if (!volume->change) {
+        reset_resend_timer(*volume);
+      }
+      zone_.queue.push(*volume);
+    }
+  }
+  if (zone_.phase == LeaderPhase::kStarting) {
+    zone_.phase = LeaderPhase::kActive;
+    zone_.queue.start();
+  }
+}
+
+void Leader::handle_tick() {
+  const TimePoint now = zone_.get_time();
+  const Duration lateness = now - std::exchange(tick_time_, now) - kScheduleInterval;
+  detector_.check_servers(std::max(lateness, host_.get_backlog_delay()));
+  if (zone_.needs_new_term) {
+    host_.request_resignation();
+  }
+  if (zone_.phase == LeaderPhase::kVerifying) {
+    verify_by_majority();
+  }
+  has_heard_all_servers_ =
+      has_heard_all_servers_ || std::ranges::none_of(zone_.servers, [&](const auto& entry) {
+        return entry.second.liveness == Liveness::kUnknown &&
+               entry.second.failure_time == kDistantPast;
+      });
+  if (zone_.phase == LeaderPhase::kActive && has_heard_all_servers_) {
+    recovery_.run_scheduler();
+  }
+}
+
+void Leader::start_term() {
+  zone_.phase = LeaderPhase::kStarting;
+  zone_.committer.write_cluster();
+  zone_.committer.start();
+}
+
+void Leader::verify_by_majority() {
+  std::size_t server_count = 0;
+  std::size_t registered_count = 0;
+  for (const auto& [id, record] : zone_.committed.get_servers()) {
+    const ServerState& server = zone_.get_server(id);
+    if (record.mode() != proto::ServerRecord::REMOVED && record.disk_id() != 0) {
+      ++server_count;
+      registered_count += server.is_registered ? 1 : 0;
+    }
+  }
+  if (server_count == 0 || 2 * registered_count > server_count) {
+    start_term();
+  }
+}
+
+// A later leader explains the same evidence, but then committing the flag fails.
+bool Leader::proves_rollback(const ServerState& server,
+                             const proto::Registration& registration) const {
+  const proto::ClusterRecord& cluster = zone_.committer.get_cluster();
+  if (registration.highest_term() > zone_.term - (server.has_seen_term ? 0 : 1) ||
+      registration.highest_revision() >
+          (server.has_seen_term ? cluster.revision() : start_revision_)) {
+    return true;
+  }
+  return std::ranges::any_of(registration.replicas(), [&](const proto::ReplicaStatus& status) {
+    return status.volume_id() > cluster.last_volume_id();
+  });
+}
+
+void Leader::enter_rolled_back_phase() {
+  if (std::exchange(zone_.phase, LeaderPhase::kRolledBack) == LeaderPhase::kRolledBack) {
+    return;
+  }
+  count_probe("config.rollback_detected");
+  spdlog::error(
+      "the config store at revision={} is behind the cluster; nothing changes until "
+      "`catena config rebuild`",
+      start_revision_);
+  zone_.queue.stop();
+  zone_.committer.discard_queued_changes();
+  admin_.abort_requests();
+  zone_.committer.get_cluster().set_is_rolled_back(true);
+  zone_.committer.write_cluster();
+  zone_.committer.start();
+}
+
+}  // namespace catena::config

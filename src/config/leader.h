@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "config/admin_dispatcher.h"
+#include "config/failure_detector.h"
+#include "config/rebuild.h"
+#include "config/recovery_executor.h"
+#include "config/zone.h"
+
+namespace catena::config {
+
+// What a config replica does while it is the leader. Each leadership has a new one.
+class Leader {
+ public:
+  class Host {
+   public:
+    virtual ~Host() = default;
+    // Applies the leader's own commit to the committed state. Returns the changed volumes.
+    virtual std::vector<VolumeId> apply_commit(const MetadataBatch& changes) = 0;
+    // Destroys the leader in a later iteration of the event loop, and resigns.
+    virtual void request_resignation() = 0;
+    // Returns how long the oldest queued message of a server has waited.
+    [[nodiscard]] virtual Duration get_backlog_delay() const = 0;
+  };
+
+  Leader(const ReplicaContext& context, Host& host);
+
+  // Takes what this replica or another one remembers, to detect a rollback of the store.
+  void handle_peer_status(const proto::PeerStatus& status);
+
+  proto::HeartbeatReply handle_heartbeat(NodeId sender, proto::Heartbeat heartbeat);
+  proto::RegistrationReply handle_registration(NodeId sender,
+                                               const proto::Registration& registration);
+  // Returns the number of reports that it applied.
+  std::size_t handle_reports(NodeId sender, proto::ServerReports& reports);
+  void handle_stall_report(NodeId sender, const proto::StalledVolume& report);
+  void handle_connection_closed(NodeId server);
+  void handle_admin_request(const admin::Request& request, AdminCallback callback);
+
+ private:
+  void handle_commit(Result<MetadataBatch> batch);
+  void handle_tick();
+  void start_term();
+  void verify_by_majority();
+  [[nodiscard]] bool proves_rollback(const ServerState& server,
+                                     const proto::Registration& registration) const;
+  void enter_rolled_back_phase();
+  void start_rebuild(bool is_forced, AdminCallback callback);
+
+  Host& host_;
+  Zone zone_;
+  FailureDetector detector_;
+  RecoveryExecutor recovery_;
+  const std::uint64_t start_revision_;
+  std::uint64_t highest_peer_revision_ = 0;
+  bool has_heard_all_servers_ = false;  // Or has waited long enough for them.
+  std::unique_ptr<Rebuild> rebuild_;
+  AdminDispatcher admin_;
+  TimePoint tick_time_;
+  PeriodicTask tick_task_;
+};
+
+}  // namespace catena::config

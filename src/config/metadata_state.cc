@@ -1,0 +1,114 @@
+#include "config/metadata_state.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/check.h"
+
+namespace catena {
+namespace {
+
+constexpr std::string_view kServerPrefix = "server/";
+constexpr std::string_view kVolumePrefix = "volume/";
+
+// A replica must not act on part of the state, so an unreadable record is fatal.
+template <typename Record>
+Record parse_record(const MetadataChange& change) {
+  Record record;
+  CATENA_CHECK(record.ParseFromString(change.value.value_or("")),
+               "metadata record with key={} is corrupt", change.key);
+  return record;
+}
+
+std::uint64_t parse_key_number(std::string_view key, std::string_view prefix) {
+  std::uint64_t number = 0;
+  const auto result = std::from_chars(key.begin() + prefix.size(), key.end(), number);
+  CATENA_CHECK(result.ec == std::errc(), "metadata key={} has no number", key);
+  return number;
+}
+
+template <typename Map>
+void apply_map_change(Map& records, const typename Map::key_type& key,
+                      const MetadataChange& change) {
+  if (change.value) {
+    records[key] = parse_record<typename Map::mapped_type>(change);
+  } else {
+    records.erase(key);
+  }
+}
+
+}  // namespace
+
+std::string make_server_key(NodeId server) {
+  return fmt::format("{}{}", kServerPrefix, std::to_underlying(server));
+}
+
+std::string make_volume_key(VolumeId volume) { return fmt::format("{}{}", kVolumePrefix, volume); }
+
+std::string make_tenant_key(std::string_view name) {
+  return fmt::format("{}{}", kTenantPrefix, name);
+}
+
+std::vector<VolumeId> MetadataState::load_snapshot(const MetadataBatch& entries) {
+  const MetadataState previous = std::exchange(*this, {});
+  std::vector<VolumeId> changed = apply_changes(entries);
+  std::erase_if(changed, [&](VolumeId volume) {
+    const proto::VolumeRecord* record = previous.find_volume(volume);
+    return record != nullptr &&
+           record->volume().revision() == find_volume(volume)->volume().revision();
+  });
+  for (const auto& [volume, record] : previous.volumes_) {
+    if (!volumes_.contains(volume)) {
+      changed.push_back(volume);
+    }
+  }
+  std::ranges::sort(changed);
+  return changed;
+}
+
+std::vector<VolumeId> MetadataState::apply_changes(const MetadataBatch& changes) {
+  std::vector<VolumeId> changed;
+  for (const MetadataChange& change : changes) {
+    if (change.key.starts_with(kVolumePrefix)) {
+      changed.push_back(parse_key_number(change.key, kVolumePrefix));
+      apply_volume_change(changed.back(), change);
+    } else if (change.key.starts_with(kServerPrefix)) {
+      apply_map_change(servers_, static_cast<NodeId>(parse_key_number(change.key, kServerPrefix)),
+                       change);
+    } else if (change.key.starts_with(kTenantPrefix)) {
+      apply_map_change(tenants_, change.key.substr(kTenantPrefix.size()), change);
+    } else if (change.key == kClusterKey) {
+      cluster_ = parse_record<proto::ClusterRecord>(change);
+      CATENA_CHECK(cluster_.format_version() <= kMetadataFormatVersion,
+                   "metadata has format_version={}, expected at most {}", cluster_.format_version(),
+                   kMetadataFormatVersion);
+    }
+  }
+  return changed;
+}
+
+void MetadataState::apply_volume_change(VolumeId volume, const MetadataChange& change) {
+  if (const proto::VolumeRecord* previous = find_volume(volume)) {
+    const auto name = volume_names_.find(previous->volume().spec().name());
+    if (name != volume_names_.end() && name->second == volume) {
+      volume_names_.erase(name);
+    }
+  }
+  apply_map_change(volumes_, volume, change);
+  const proto::VolumeRecord* record = find_volume(volume);
+  if (record != nullptr && !record->volume().is_deleted()) {
+    volume_names_[record->volume().spec().name()] = volume;
+  }
+}
+
+const proto::VolumeRecord* MetadataState::find_volume(VolumeId volume) const {
+  const auto entry = volumes_.find(volume);
+  return entry == volumes_.end() ? nullptr : &entry->second;
+}
+
+bool MetadataState::is_purged(VolumeId volume) const {
+  return volume > cluster_.last_rebuilt_volume_id() && volume <= cluster_.last_volume_id() &&
+         !cluster_.is_rolled_back();
+}
+
+}  // namespace catena

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "config/metadata_store.h"
+#include "config/records.pb.h"
+
+namespace catena {
+
+inline constexpr std::uint32_t kMetadataFormatVersion = 1;
+inline constexpr std::string_view kClusterKey = "cluster";
+inline constexpr std::string_view kTenantPrefix = "tenant/";
+
+std::string make_server_key(NodeId server);
+std::string make_volume_key(VolumeId volume);
+std::string make_tenant_key(std::string_view name);
+
+// The committed content of the metadata store, parsed. Every config replica has one.
+class MetadataState {
+ public:
+  // Both return the ids of the volumes whose records were changed or removed.
+  std::vector<VolumeId> load_snapshot(const MetadataBatch& entries);
+  std::vector<VolumeId> apply_changes(const MetadataBatch& changes);
+
+  [[nodiscard]] const proto::ClusterRecord& get_cluster() const { return cluster_; }
+  [[nodiscard]] const auto& get_servers() const { return servers_; }
+  [[nodiscard]] const auto& get_tenants() const { return tenants_; }
+  // In no particular order.
+  [[nodiscard]] const auto& get_volumes() const { return volumes_; }
+  // Excludes deleted volumes.
+  [[nodiscard]] const auto& get_volume_names() const { return volume_names_; }
+  [[nodiscard]] const proto::VolumeRecord* find_volume(VolumeId volume) const;
+  // Returns whether `volume`, which has no record, is known to have been deleted.
+  [[nodiscard]] bool is_purged(VolumeId volume) const;
+
+ private:
+  void apply_volume_change(VolumeId volume, const MetadataChange& change);
+
+  proto::ClusterRecord cluster_;
+  std::map<NodeId, proto::ServerRecord> servers_;
+  std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
+  absl::node_hash_map<VolumeId, proto::VolumeRecord> volumes_;
+  absl::btree_map<std::string, VolumeId> volume_names_;
+};
+
+}  // namespace catena

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "config/admin_operation.h"
+#include "config/zone.h"
+
+namespace catena::config {
+
+// Restores a lost or rolled-back store from the activations that the storage servers keep. It
+// adopts each volume's highest one and raises the term, the revision and the volume ids above
+// every reported value. It orders no deletion.
+class Rebuild {
+ public:
+  // With `is_forced` it goes ahead without the servers that do not report in time.
+  Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revision);
+
+  void handle_registration(NodeId server, const proto::Registration& registration);
+  // Returns the result once the rebuild has failed or is committed.
+  std::optional<AdminResult> advance();
+
+ private:
+  enum class Phase : std::uint8_t { kCollecting, kWriting, kFinished };
+
+  void request_activations();
+  [[nodiscard]] std::vector<NodeId> list_missing_servers() const;
+  [[nodiscard]] bool is_gone(const proto::Volume& volume) const;
+  void write_volumes();
+  void write_state();
+
+  Zone& zone_;
+  const bool is_forced_;
+  const TimePoint start_time_;
+  TimePoint request_time_ = kDistantPast;
+  Phase phase_ = Phase::kCollecting;
+
+  std::map<NodeId, int> registration_counts_;
+  std::set<NodeId> reported_servers_;
+  std::map<VolumeId, proto::Volume> activations_;
+  std::set<VolumeId> stored_volumes_;  // Those with a reported replica.
+  std::uint64_t highest_term_;
+  std::uint64_t highest_revision_;
+  std::uint64_t volume_count_ = 0;
+};
+
+}  // namespace catena::config

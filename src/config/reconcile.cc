@@ -1,0 +1,106 @@
+#include "config/reconcile.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/probe.h"
+
+namespace catena::config {
+namespace {
+
+bool is_sealed_member(const SealOutcome& outcome) {
+  return outcome.was_member && !outcome.is_disk_lost && outcome.report.has_value();
+}
+
+bool has_restarted(const proto::SealReport& report, Epoch last_epoch) {
+  return report.first_prepared_epoch() == 0 || report.first_prepared_epoch() > last_epoch;
+}
+
+// A restarted witness may run on an old copy of its disk, so it does not suffice alone while
+// another member might know more.
+bool has_enough_witnesses(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
+  int witness_count = 0;
+  bool is_member_missing = false;
+  bool is_confirmed = false;
+  for (const SealOutcome& outcome : outcomes) {
+    if (outcome.report && is_witness(outcome, last_epoch)) {
+      if (!has_restarted(*outcome.report, last_epoch)) {
+        return true;
+      }
+      ++witness_count;
+      is_confirmed |= outcome.is_confirmed;
+    } else if (outcome.was_member && !outcome.is_disk_lost && !outcome.report) {
+      is_member_missing = true;
+    }
+  }
+  if (witness_count == 1 && (is_confirmed || !is_member_missing)) {
+    count_probe("config.lone_restarted_witness_accepted");
+    return true;
+  }
+  return witness_count >= 2;
+}
+
+// Returns the time at which the last lease that `witness` granted to `reader` expires.
+TimePoint get_grant_expiry(const proto::SealReport& report, TimePoint report_time, NodeId reader) {
+  std::uint64_t remaining_ns = report.inherited_lease_ns();
+  for (const proto::LeaseExpiry& lease : report.leases()) {
+    if (NodeId{lease.server()} == reader) {
+      remaining_ns = std::max(remaining_ns, lease.remaining_ns());
+    }
+  }
+  return report_time + Duration(remaining_ns);
+}
+
+}  // namespace
+
+bool is_witness(const SealOutcome& outcome, Epoch last_epoch) {
+  return outcome.report && is_sealed_member(outcome) &&
+         outcome.report->status().prepared_epoch() >= last_epoch;
+}
+
+std::optional<Reconciliation> reconcile_logs(std::span<const SealOutcome> outcomes,
+                                             Epoch last_epoch) {
+  if (last_epoch != 0 && !has_enough_witnesses(outcomes, last_epoch)) {
+    return std::nullopt;
+  }
+  Reconciliation result;
+  std::tuple<LogIndex, bool, LogIndex> source_rank;
+  for (const SealOutcome& outcome : outcomes) {
+    if (!outcome.report) {
+      continue;
+    }
+    const proto::ReplicaStatus& status = outcome.report->status();
+    // Uncommitted records of an older epoch may have been replaced by others with the same index.
+    const LogIndex usable_index =
+        status.prepared_epoch() >= last_epoch ? status.last_index() : status.commit_index();
+    const std::tuple rank(usable_index, is_witness(outcome, last_epoch), status.commit_index());
+    if (result.source == NodeId::kNone || rank > source_rank) {
+      source_rank = rank;
+      result.source = outcome.server;
+      result.last_index = usable_index;
+    }
+    result.base_index = std::max(result.base_index, status.commit_index());
+  }
+  return result;
+}
+
+TimePoint get_lease_expiry(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
+  TimePoint expiry = TimePoint::min();
+  for (const SealOutcome& reader : outcomes) {
+    if (!reader.was_member || is_sealed_member(reader)) {
+      continue;
+    }
+    // A reader needs a lease from every other member, so the first expiry stops it.
+    TimePoint reader_expiry = TimePoint::max();
+    for (const SealOutcome& witness : outcomes) {
+      if (witness.report && is_witness(witness, last_epoch)) {
+        reader_expiry = std::min(
+            reader_expiry, get_grant_expiry(*witness.report, witness.report_time, reader.server));
+      }
+    }
+    expiry = std::max(expiry, reader_expiry);
+  }
+  return expiry;
+}
+
+}  // namespace catena::config

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+#include "wire/server.pb.h"
+
+// The safety decisions of a chain change, as pure functions of the seal reports.
+
+namespace catena::config {
+
+// A server that takes part in the change from the last active epoch to a new one.
+struct SealOutcome {
+  NodeId server = NodeId::kNone;
+  bool was_member = false;  // Of the last active epoch.
+  // The disk that it had as a member is gone: it reports a new or failed one, or was removed.
+  bool is_disk_lost = false;
+  bool is_confirmed = false;  // The operator accepts it as the only witness.
+  std::optional<proto::SealReport> report;
+  TimePoint report_time;
+};
+
+struct Reconciliation {
+  LogIndex base_index = 0;
+  LogIndex last_index = 0;
+  NodeId source = NodeId::kNone;  // Holds the records up to last_index.
+};
+
+// Returns whether `outcome` is the report of a member of `last_epoch` that still has its log.
+bool is_witness(const SealOutcome& outcome, Epoch last_epoch);
+
+// Returns the log of the new epoch, or nullopt if the reports do not prove that they contain every
+// write that `last_epoch` acknowledged. `outcomes` includes every member of `last_epoch`. Among
+// equally good sources the first is chosen.
+std::optional<Reconciliation> reconcile_logs(std::span<const SealOutcome> outcomes,
+                                             Epoch last_epoch);
+
+// Returns the time from which no unsealed member of `last_epoch` can answer a read. Requires that
+// reconcile_logs succeeds.
+TimePoint get_lease_expiry(std::span<const SealOutcome> outcomes, Epoch last_epoch);
+
+}  // namespace catena::config

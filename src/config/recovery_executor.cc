@@ -1,0 +1,101 @@
+#include "config/recovery_executor.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/chain_change.h"
+#include "config/volume_controller.h"
+
+namespace catena::config {
+
+RecoveryExecutor::RecoveryExecutor(Zone& zone)
+    : zone_(zone),
+      inherited_copied_bytes_(zone.committer.get_cluster().copied_bytes()),
+      inherited_new_copy_count_(zone.committer.get_cluster().new_copies_started()) {}
+
+void RecoveryExecutor::run_scheduler() {
+  RecoveryDecisions decisions =
+      zone_.scheduler.schedule(zone_.get_time(), zone_.queue.get_stalled_count() == 0);
+  for (const ReplicaDeletion& deletion : decisions.deletions) {
+    if (VolumeState* volume = zone_.find_volume(deletion.volume_id)) {
+      order_replica_deletion(zone_, *volume, deletion.server);
+    }
+  }
+  for (const ChainRequest& request : decisions.chain_requests) {
+    execute_chain_request(request);
+  }
+  for (const StatusRequest& request : decisions.status_requests) {
+    zone_.get_commands(zone_.get_server(request.server)).add_status_requests(request.volume_id);
+  }
+  for (proto::Grant& grant : decisions.grants) {
+    queue_grant(std::move(grant));
+  }
+  send_grants();
+
+  // The counters are saved by the commits that recovery causes anyway.
+  const RecoveryStatus status = zone_.scheduler.get_status();
+  proto::ClusterRecord& cluster = zone_.committer.get_cluster();
+  cluster.set_copied_bytes(inherited_copied_bytes_ + status.copied_bytes);
+  cluster.set_new_copies_started(inherited_new_copy_count_ + status.new_copies_started);
+}
+
+void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {
+  VolumeState* volume = zone_.find_volume(request.volume_id);
+  if (volume == nullptr) {
+    return;
+  }
+  const bool are_members_usable =
+      std::ranges::all_of(request.members, [&](const PlannedMember& member) {
+        return is_commandable(zone_.get_server(member.server)) &&
+               !has_delete_order(volume->record.volume(), member.server);
+      });
+  if (are_members_usable && can_start_change(zone_, *volume)) {
+    start_change(zone_, *volume, request.members);
+  } else {
+    count_probe("config.chain_request_refused");
+  }
+  // The request has set the scheduler's flag; the evaluation clears it.
+  volume->is_changing_for_scheduler = true;
+  zone_.queue.push(*volume);
+}
+
+void RecoveryExecutor::queue_grant(proto::Grant grant) {
+  grant.set_source_address(zone_.get_server(NodeId{grant.source()}).record.address());
+  for (const std::uint32_t receiver : {grant.source(), grant.destination()}) {
+    const proto::Heartbeat& heartbeat = zone_.get_server(NodeId{receiver}).heartbeat;
+    grant.set_expiry_clock_ns(heartbeat.clock_ns() + kGrantDuration.count());
+    queued_grants_.push_back({NodeId{receiver}, heartbeat.incarnation(), grant});
+  }
+}
+
+void RecoveryExecutor::send_grants() {
+  if (queued_grants_.empty()) {
+    return;
+  }
+  const TimePoint now = zone_.get_time();
+  // A deposed leader may still reach servers, but it cannot commit.
+  if (now + kGrantAuthorityDuration / 2 > authority_end_ &&
+      !std::exchange(is_confirming_leadership_, true)) {
+    zone_.committer.call_after_commit([this, now] {
+      is_confirming_leadership_ = false;
+      authority_end_ = now + kGrantAuthorityDuration;
+      send_grants();
+    });
+  }
+  if (now >= authority_end_) {
+    // A grant that has expired in the queue is useless, which also bounds the queue.
+    std::erase_if(queued_grants_, [&](const AddressedGrant& queued) {
+      return queued.grant.expiry_clock_ns() <
+             zone_.get_server(queued.receiver).heartbeat.clock_ns();
+    });
+    return;
+  }
+  for (AddressedGrant& queued : std::exchange(queued_grants_, {})) {
+    ServerState& server = zone_.get_server(queued.receiver);
+    if (is_commandable(server) && server.heartbeat.incarnation() == queued.incarnation) {
+      *zone_.get_commands(server).add_grants() = std::move(queued.grant);
+    }
+  }
+}
+
+}  // namespace catena::config

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <vector>
+
+#include "config/zone.h"
+
+namespace catena::config {
+
+// Runs the recovery scheduler and carries out its decisions.
+class RecoveryExecutor {
+ public:
+  explicit RecoveryExecutor(Zone& zone);
+
+  void run_scheduler();
+
+ private:
+  struct AddressedGrant {
+    NodeId receiver;
+    std::uint64_t incarnation;  // The process on whose clock the grant expires.
+    proto::Grant grant;
+  };
+
+  void execute_chain_request(const ChainRequest& request);
+  void queue_grant(proto::Grant grant);
+  void send_grants();
+
+  Zone& zone_;
+  const std::uint64_t inherited_copied_bytes_;
+  const std::uint64_t inherited_new_copy_count_;
+  std::vector<AddressedGrant> queued_grants_;
+  // Until then, no other leader can have issued a grant.
+  TimePoint authority_end_ = kDistantPast;
+  bool is_confirming_leadership_ = false;
+};
+
+}  // namespace catena::config

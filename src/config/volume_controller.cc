@@ -1,0 +1,244 @@
+#include "config/volume_controller.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/probe.h"
+#include "config/chain_change.h"
+#include "config/chain_planner.h"
+
+namespace catena::config {
+namespace {
+
+constexpr Epoch kDeletedVolumeEpoch = std::numeric_limits<Epoch>::max();
+
+bool is_removed(Zone& zone, std::uint32_t server) {
+  return zone.get_server(NodeId{server}).record.mode() == proto::ServerRecord::REMOVED;
+}
+
+// The condition of I5 under which every other replica is redundant.
+bool has_two_full_members(const proto::Volume& record) {
+  return std::ranges::count_if(record.members(), &proto::Member::is_full) >= 2;
+}
+
+void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
+  proto::DeleteOrder& order = *record.add_delete_orders();
+  order.set_server(std::to_underlying(server));
+  order.set_volume_id(record.spec().id());
+  order.set_epoch(epoch);
+}
+
+// Returns whether it changed `member`.
+bool update_member(Zone& zone, const VolumeState& volume, proto::Member& member) {
+  const ServerState& server = zone.get_server(NodeId{member.server()});
+  bool is_full = member.is_full();
+  if (is_disk_lost(server, member.disk_id())) {
+    is_full = false;
+  } else if (server.liveness == Liveness::kReachable) {
+    const ReplicaState* replica = find_replica(volume, server.id);
+    is_full = replica != nullptr && replica->is_full &&
+              replica->prepared_epoch >= volume.record.volume().epoch();
+  }
+  if (is_full == member.is_full() && server.record.address() == member.address()) {
+    return false;
+  }
+  member.set_is_full(is_full);
+  member.set_is_temporary(member.is_temporary() && !is_full);
+  member.set_address(server.record.address());
+  return true;
+}
+
+// Returns whether it changed `record`.
+bool update_other_replicas(Zone& zone, proto::Volume& record) {
+  if (!has_two_full_members(record)) {
+    // Their replicas may be needed again. The scheduler finds them in the inventories.
+    return erase_elements(*record.mutable_delete_orders(), [](const proto::DeleteOrder&) {
+      count_probe("config.delete_order_withdrawn");
+      return true;
+    });
+  }
+  const bool has_erased_retained =
+      erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
+        return is_removed(zone, retained.server()) ||
+               zone.get_server(NodeId{retained.server()}).record.disk_id() != retained.disk_id();
+      });
+  return erase_elements(
+             *record.mutable_delete_orders(),
+             [&](const proto::DeleteOrder& order) { return is_removed(zone, order.server()); }) ||
+         has_erased_retained;
+}
+
+void update_record(Zone& zone, VolumeState& volume) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  bool has_member_changed = false;
+  for (proto::Member& member : *record.mutable_members()) {
+    has_member_changed |= update_member(zone, volume, member);
+  }
+  const bool has_other_change = update_other_replicas(zone, record);
+  if (has_member_changed) {
+    zone.write_volume_for_members(volume);
+  } else if (has_other_change) {
+    zone.write_volume(volume);
+  }
+}
+
+bool needs_activation(Zone& zone, const VolumeState& volume, const proto::Member& member,
+                      std::uint64_t revision) {
+  const MemberState state = get_member_state(zone, volume, member);
+  return state == MemberState::kPrepared ||
+         (state == MemberState::kActive &&
+          find_replica(volume, NodeId{member.server()})->record_revision < revision);
+}
+
+// Sends what `committed` still requires of the servers. Returns whether a member waits for its
+// first Activate of the epoch.
+bool deliver_record(Zone& zone, VolumeState& volume, const proto::VolumeRecord& committed) {
+  const proto::Volume& record = committed.volume();
+  std::optional<bool> is_due;
+  const auto check_due = [&] {
+    if (!is_due) {
+      is_due = check_resend_timer(zone, volume);
+    }
+    return *is_due;
+  };
+  bool is_activating = false;
+  for (const proto::Member& member : record.members()) {
+    if (record.epoch() == 0 || volume.is_sealed || volume.record.volume().is_deleted() ||
+        !needs_activation(zone, volume, member, committed.activation_revision())) {
+      continue;
+    }
+    is_activating |= get_member_state(zone, volume, member) == MemberState::kPrepared;
+    if (check_due()) {
+      *zone.get_commands(zone.get_server(NodeId{member.server()})).add_activations() = record;
+    }
+  }
+  for (const proto::DeleteOrder& order : record.delete_orders()) {
+    ServerState& server = zone.get_server(NodeId{order.server()});
+    if (is_commandable(server) && has_delete_order(volume.record.volume(), server.id) &&
+        check_due()) {
+      *zone.get_commands(server).add_delete_orders() = order;
+    }
+  }
+  return is_activating;
+}
+
+// Returns whether it changed the record.
+bool order_remaining_deletions(Zone& zone, VolumeState& volume) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  bool has_changed = erase_elements(
+      *record.mutable_delete_orders(),
+      [&](const proto::DeleteOrder& order) { return is_removed(zone, order.server()); });
+  for (const ReplicaState& replica : volume.replicas) {
+    if (replica.prepared_epoch != 0 && !has_delete_order(record, replica.server) &&
+        !is_removed(zone, std::to_underlying(replica.server))) {
+      add_delete_order(record, replica.server, kDeletedVolumeEpoch);
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
+void evaluate_deleted_volume(Zone& zone, VolumeState& volume) {
+  const bool has_changed = order_remaining_deletions(zone, volume);
+  const proto::VolumeRecord* committed = zone.committed.find_volume(volume.id);
+  if (volume.record.volume().delete_orders().empty()) {
+    zone.erase_volume(volume);
+  } else if (has_changed) {
+    zone.write_volume(volume);
+  } else if (committed != nullptr && committed->volume().is_deleted()) {
+    deliver_record(zone, volume, *committed);
+  }
+}
+
+void count_inactive_members(Zone& zone, VolumeState& volume) {
+  for (const NodeId server : volume.inactive_members) {
+    --zone.get_server(server).inactive_chain_count;
+  }
+  volume.inactive_members.clear();
+  for (const proto::Member& member : volume.record.volume().members()) {
+    if (get_member_state(zone, volume, member) != MemberState::kActive) {
+      volume.inactive_members.push_back(NodeId{member.server()});
+      ++zone.get_server(NodeId{member.server()}).inactive_chain_count;
+    }
+  }
+}
+
+// Returns whether the volume is changing, from the start of a change until its members are active.
+bool evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  if (!volume.change && volume.record.volume().epoch() != 0) {
+    update_record(zone, volume);
+  }
+  if (can_start_change(zone, volume)) {
+    if (const std::optional<PlannedChain> members = plan_chain_change(zone, detector, volume)) {
+      start_change(zone, volume, *members);
+    }
+  }
+  if (volume.change) {
+    advance_change(zone, detector, volume);
+  }
+  const proto::VolumeRecord* committed = zone.committed.find_volume(volume.id);
+  if (volume.change || committed == nullptr ||
+      committed->volume().epoch() != volume.record.volume().epoch()) {
+    return true;
+  }
+  const bool is_activating = deliver_record(zone, volume, *committed);
+  if (zone.get_time() < volume.retry_time) {
+    zone.queue.push_at(volume, volume.retry_time);
+    return is_activating || volume.is_sealed;
+  }
+  return is_activating;
+}
+
+}  // namespace
+
+void evaluate_volume(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  count_inactive_members(zone, volume);
+  if (volume.record.volume().is_deleted()) {
+    evaluate_deleted_volume(zone, volume);
+    return;
+  }
+  const bool is_changing = evaluate_chain(zone, detector, volume);
+  if (std::exchange(volume.is_changing_for_scheduler, is_changing) != is_changing) {
+    zone.scheduler.set_changing(volume.id, is_changing);
+  }
+}
+
+bool is_delivered(Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  return record.epoch() != 0 && !volume.is_sealed &&
+         std::ranges::all_of(record.members(), [&](const proto::Member& member) {
+           return get_member_state(zone, volume, member) == MemberState::kActive &&
+                  !needs_activation(zone, volume, member, volume.record.activation_revision());
+         });
+}
+
+void order_replica_deletion(Zone& zone, VolumeState& volume, NodeId server) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  if (record.is_deleted() || volume.change || !has_two_full_members(record) ||
+      find_member(record, server) != nullptr || has_delete_order(record, server)) {
+    count_probe("config.deletion_refused");
+    zone.scheduler.update_volume(record);
+    return;
+  }
+  erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
+    return NodeId{retained.server()} == server;
+  });
+  add_delete_order(record, server, get_highest_epoch(zone, volume));
+  zone.write_volume(volume);
+}
+
+void delete_volume(Zone& zone, VolumeState& volume) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  record.clear_delete_orders();
+  for (const NodeId server : volume.indexed_servers) {
+    add_delete_order(record, server, kDeletedVolumeEpoch);
+  }
+  record.set_is_deleted(true);
+  record.clear_members();
+  record.clear_retained();
+  cancel_change(zone, volume);
+  zone.unlist_volume(volume);
+  zone.write_volume(volume);
+}
+
+}  // namespace catena::config

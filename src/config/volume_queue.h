@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <deque>
+#include <functional>
+
+#include "config/task.h"
+#include "config/zone_state.h"
+
+namespace catena::config {
+
+// The volumes that the leader must evaluate, now or at a later time. Volumes in the middle of a
+// change go first and those with waiting I/O next. Each loop iteration evaluates a bounded number.
+class VolumeQueue {
+ public:
+  using Lookup = std::move_only_function<VolumeState*(VolumeId)>;
+  using Handler = std::move_only_function<void(VolumeState&)>;  // May erase the volume.
+
+  VolumeQueue(EventLoop& loop, Lookup lookup, Handler handler);
+
+  // No volume is evaluated before `start` or after `stop`.
+  void start();
+  void stop() { is_started_ = false; }
+
+  void push(VolumeState& volume);
+  // Has no effect if an earlier wakeup is pending, whose evaluation must ask again.
+  void push_at(VolumeState& volume, TimePoint time);
+
+  [[nodiscard]] std::size_t get_stalled_count() const;
+
+ private:
+  void evaluate_volumes();
+  void push_due_volumes();
+  void start_wakeup_timer();
+
+  EventLoop& loop_;
+  Lookup lookup_;
+  Handler handler_;
+  bool is_started_ = false;
+  std::array<std::deque<VolumeId>, 3> queues_;  // Indexed by VolumePriority.
+  absl::btree_set<std::pair<TimePoint, VolumeId>> wakeups_;
+  Task evaluation_task_;
+  Timer wakeup_timer_;
+};
+
+// Returns whether guest I/O was recently reported to wait for `volume`.
+bool is_stalled(const VolumeState& volume, TimePoint now);
+
+}  // namespace catena::config

@@ -1,0 +1,302 @@
+#include "config/zone.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "wire/codec.h"
+
+namespace catena::config {
+namespace {
+
+// Commands to a server that has not accepted this much are dropped, and repeated later.
+constexpr std::size_t kMaxQueuedCommandBytes = 4 * kMiB;
+
+template <typename Field>
+const typename Field::value_type* find_by_server(const Field& field, NodeId server) {
+  const auto element = std::find_if(field.begin(), field.end(), [&](const auto& candidate) {
+    return NodeId{candidate.server()} == server;
+  });
+  return element == field.end() ? nullptr : &*element;
+}
+
+ServerList list_named_servers(const VolumeState& volume) {
+  ServerList servers;
+  const auto add_server = [&](NodeId server) {
+    if (std::ranges::count(servers, server) == 0) {
+      servers.push_back(server);
+    }
+  };
+  const auto add_servers = [&](const auto& field) {
+    for (const auto& element : field) {
+      add_server(NodeId{element.server()});
+    }
+  };
+  add_servers(volume.record.volume().members());
+  add_servers(volume.record.volume().retained());
+  add_servers(volume.record.volume().delete_orders());
+  for (const ReplicaState& replica : volume.replicas) {
+    add_server(replica.server);
+  }
+  if (volume.change) {
+    for (const PlannedMember& member : volume.change->members) {
+      add_server(member.server);
+    }
+  }
+  return servers;
+}
+
+void load_volumes(Zone& zone) {
+  std::vector<VolumeId> ids;
+  for (const auto& [id, record] : zone.committed.get_volumes()) {
+    ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  zone.volumes.reserve(ids.size());
+  for (const VolumeId id : ids) {
+    VolumeState& volume = zone.add_volume(id);
+    volume.record = *zone.committed.find_volume(id);
+    const proto::Volume& record = volume.record.volume();
+    zone.index_volume(volume);
+    zone.scheduler.update_volume(record);
+    if (!record.is_deleted()) {
+      zone.list_volume(volume);
+    }
+    if (record.is_deleted() || record.epoch() == 0) {
+      zone.queue.push(volume);
+    }
+  }
+}
+
+}  // namespace
+
+Zone::Zone(const ReplicaContext& context, Committer::Listener commit_listener,
+           VolumeQueue::Handler volume_handler)
+    : ReplicaContext(context),
+      term(committed.get_cluster().term() + 1),
+      start_time(loop.get_time()),
+      failure_timeout(options.failure_timeout),
+      committer(loop, store, committed.get_cluster(), std::move(commit_listener)),
+      scheduler(get_settings(), term,
+                term == 1 ? start_time : start_time + kGrantAuthorityDuration),
+      queue(
+          loop, [this](VolumeId id) { return find_volume(id); }, std::move(volume_handler)),
+      send_task_(loop, [this] { send_commands(); }) {
+  committer.get_cluster().set_term(term);
+  for (const auto& [id, record] : committed.get_servers()) {
+    ServerState& server = get_server(id);
+    server.record = record;
+    if (record.mode() != proto::ServerRecord::REMOVED) {
+      server.liveness = Liveness::kUnknown;
+    }
+    publish_server(server);
+  }
+  tenants[std::string(kDefaultTenant)].record.set_name(std::string(kDefaultTenant));
+  for (const auto& [name, record] : committed.get_tenants()) {
+    tenants[name].record = record;
+  }
+  load_volumes(*this);
+}
+
+ServerState& Zone::get_server(NodeId id) {
+  const auto [entry, is_new] = servers.try_emplace(id);
+  if (is_new) {
+    entry->second.id = id;
+    entry->second.record.set_id(std::to_underlying(id));
+    entry->second.liveness_time = get_time();
+  }
+  return entry->second;
+}
+
+VolumeState* Zone::find_volume(VolumeId id) {
+  const auto entry = volumes.find(id);
+  return entry == volumes.end() ? nullptr : &entry->second;
+}
+
+VolumeState& Zone::add_volume(VolumeId id) {
+  VolumeState& volume = volumes[id];
+  volume.id = id;
+  volume.record.mutable_volume()->mutable_spec()->set_id(id);
+  return volume;
+}
+
+void Zone::list_volume(const VolumeState& volume) {
+  const proto::VolumeSpec& spec = volume.record.volume().spec();
+  volume_names[spec.name()] = volume.id;
+  // After a rebuild a tenant may have volumes and no record.
+  TenantState& tenant = tenants[spec.tenant()];
+  tenant.record.set_name(spec.tenant());
+  tenant.provisioned_bytes += spec.size_bytes();
+  ++tenant.volume_count;
+  if (volume.record.volume().epoch() == 0) {
+    creating_volumes.insert(volume.id);
+  }
+}
+
+void Zone::unlist_volume(const VolumeState& volume) {
+  const proto::VolumeSpec& spec = volume.record.volume().spec();
+  volume_names.erase(spec.name());
+  TenantState& tenant = tenants[spec.tenant()];
+  tenant.provisioned_bytes -= spec.size_bytes();
+  --tenant.volume_count;
+  creating_volumes.erase(volume.id);
+  obstacles.erase(volume.id);
+}
+
+void Zone::write_server(ServerState& server) {
+  if (phase != LeaderPhase::kRolledBack) {
+    committer.write(make_server_key(server.id), server.record);
+  }
+}
+
+void Zone::write_volume(VolumeState& volume) {
+  if (phase == LeaderPhase::kRolledBack) {
+    return;
+  }
+  volume.record.mutable_volume()->set_revision(committer.allocate_revision());
+  committer.write(make_volume_key(volume.id), volume.record);
+  index_volume(volume);
+  scheduler.update_volume(volume.record.volume());
+}
+
+void Zone::write_volume_for_members(VolumeState& volume) {
+  volume.record.set_activation_revision(committer.allocate_revision());
+  write_volume(volume);
+}
+
+void Zone::erase_volume(VolumeState& volume) {
+  const VolumeId id = volume.id;
+  for (const ReplicaState& replica : volume.replicas) {
+    if (replica.prepared_epoch != 0) {
+      get_server(replica.server).inventory_digest ^= hash_volume_id(id);
+    }
+  }
+  volume.replicas.clear();
+  volume.record.Clear();
+  index_volume(volume);
+  committer.erase(make_volume_key(id));
+  volumes.erase(id);
+}
+
+void Zone::index_volume(VolumeState& volume) {
+  ServerList named = list_named_servers(volume);
+  for (const NodeId server : volume.indexed_servers) {
+    if (std::ranges::count(named, server) == 0) {
+      get_server(server).volumes.erase(volume.id);
+    }
+  }
+  for (const NodeId server : named) {
+    if (std::ranges::count(volume.indexed_servers, server) == 0) {
+      get_server(server).volumes.insert(volume.id);
+    }
+  }
+  volume.indexed_servers = std::move(named);
+  const int retained_count = volume.record.volume().retained_size();
+  const int order_count = volume.record.volume().delete_orders_size();
+  retained_replica_count +=
+      retained_count - std::exchange(volume.indexed_retained_count, retained_count);
+  delete_order_count += order_count - std::exchange(volume.indexed_delete_order_count, order_count);
+}
+
+void Zone::publish_server(const ServerState& server) {
+  const proto::ServerRecord& record = server.record;
+  scheduler.update_server({.id = server.id,
+                           .rack = record.rack(),
+                           .disk_id = record.disk_id(),
+                           .capacity_bytes = record.capacity_bytes(),
+                           .used_bytes = server.heartbeat.space().used_bytes(),
+                           .is_reachable = is_commandable(server),
+                           .is_lost = is_disk_lost(server, record.disk_id()),
+                           .is_draining = record.mode() == proto::ServerRecord::DRAINING,
+                           .is_in_maintenance = record.mode() == proto::ServerRecord::MAINTENANCE,
+                           .is_held_down = server.is_held_down || server.heartbeat.is_stopping()},
+                          get_time());
+}
+
+void Zone::handle_server_change(const ServerState& server) {
+  publish_server(server);
+  const bool is_available = is_commandable(server);
+  for (const VolumeId id : server.volumes) {
+    VolumeState& volume = volumes.at(id);
+    volume.retry_time = kDistantPast;
+    if (is_available) {
+      volume.resend_time = kDistantPast;
+    }
+    queue.push(volume);
+  }
+}
+
+proto::ServerCommands& Zone::get_commands(ServerState& server) {
+  if (!std::exchange(server.has_commands, true)) {
+    server.commands.set_incarnation(server.heartbeat.incarnation());
+    commanded_servers_.push_back(server.id);
+    send_task_.schedule();
+  }
+  return server.commands;
+}
+
+void Zone::send_commands() {
+  for (const NodeId id : std::exchange(commanded_servers_, {})) {
+    ServerState& server = get_server(id);
+    proto::ServerCommands commands = std::exchange(server.commands, {});
+    server.has_commands = false;
+    if (phase != LeaderPhase::kActive) {
+      continue;
+    }
+    if (transport.get_queued_bytes(id, Lane::kBulk) > kMaxQueuedCommandBytes) {
+      count_probe("config.commands_dropped");
+      continue;
+    }
+    commands.set_term(term);
+    commands.set_revision(committed.get_cluster().revision());
+    server.has_seen_term = true;
+    send_protobuf(transport, id, Lane::kBulk, MessageType::kServerCommands, commands);
+  }
+}
+
+RecoverySettings Zone::get_settings() const {
+  std::map<std::string, std::string> values = options.settings;
+  for (const auto& setting : committer.get_cluster().settings()) {
+    values[setting.first] = setting.second;
+  }
+  RecoverySettings settings;
+  for (const auto& [key, value] : values) {
+    if (const Status status = set_recovery_setting(settings, key, value); !status) {
+      spdlog::warn("setting ignored: {}", status.error().message);
+    }
+  }
+  return settings;
+}
+
+bool is_commandable(const ServerState& server) {
+  return server.liveness == Liveness::kReachable && !is_disk_lost(server, server.record.disk_id());
+}
+
+bool is_disk_lost(const ServerState& server, std::uint64_t disk_id) {
+  return server.record.disk_id() != disk_id || server.heartbeat.is_disk_failed() ||
+         server.record.mode() == proto::ServerRecord::REMOVED;
+}
+
+const ReplicaState* find_replica(const VolumeState& volume, NodeId server) {
+  const auto* replica = std::ranges::find(volume.replicas, server, &ReplicaState::server);
+  return replica == volume.replicas.end() ? nullptr : replica;
+}
+
+const proto::Member* find_member(const proto::Volume& volume, NodeId server) {
+  return find_by_server(volume.members(), server);
+}
+
+const proto::RetainedReplica* find_retained(const proto::Volume& volume, NodeId server) {
+  return find_by_server(volume.retained(), server);
+}
+
+bool has_delete_order(const proto::Volume& volume, NodeId server) {
+  return find_by_server(volume.delete_orders(), server) != nullptr;
+}
+
+Epoch get_highest_epoch(const Zone& zone, const VolumeState& volume) {
+  return std::max(zone.term * kEpochsPerTerm, volume.proposed_epoch);
+}
+
+}  // namespace catena::config

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <string>
+
+#include "config/committer.h"
+#include "config/config_options.h"
+#include "config/gateway_directory.h"
+#include "config/metadata_state.h"
+#include "config/volume_queue.h"
+#include "config/zone_state.h"
+#include "io/transport.h"
+#include "recovery/scheduler.h"
+
+namespace catena::config {
+
+// An epoch is its leader's term times this, plus a counter.
+inline constexpr Epoch kEpochsPerTerm = 1'000'000;
+
+// A leader sends grants for this long after the start of its last successful commit.
+inline constexpr Duration kGrantAuthorityDuration = 1s;
+
+inline constexpr std::string_view kDefaultTenant = "default";  // Exists without a record.
+
+struct ServiceCounters {
+  std::uint64_t completed_chain_change_count = 0;
+  std::uint64_t request_count = 0;
+  std::uint64_t shed_request_count = 0;
+};
+
+// The parts of a config replica that outlast a leadership.
+struct ReplicaContext {
+  EventLoop& loop;
+  Transport& transport;
+  MetadataStore& store;
+  const ConfigOptions& options;
+  const MetadataState& committed;
+  const GatewayDirectory& gateways;
+  ServiceCounters& counters;
+};
+
+enum class LeaderPhase : std::uint8_t {
+  kVerifying,  // The store might have been rolled back. Nothing is committed or commanded.
+  kStarting,   // The term is being committed.
+  kActive,
+  kRolledBack,  // Only a rebuild changes anything.
+};
+
+// The state of one leadership, which the leader's components share.
+struct Zone : ReplicaContext {
+  Zone(const ReplicaContext& context, Committer::Listener commit_listener,
+       VolumeQueue::Handler volume_handler);
+
+  [[nodiscard]] TimePoint get_time() const { return loop.get_time(); }
+
+  // Adds an unreachable server if `id` is unknown.
+  ServerState& get_server(NodeId id);
+  VolumeState* find_volume(VolumeId id);
+  VolumeState& add_volume(VolumeId id);
+  // Adds the volume to the names and to its tenant's totals, or removes it from them.
+  void list_volume(const VolumeState& volume);
+  void unlist_volume(const VolumeState& volume);
+
+  // Each queues the record for the next commit and updates what is derived from it.
+  void write_server(ServerState& server);
+  void write_volume(VolumeState& volume);
+  // As write_volume, and has the record delivered to the members.
+  void write_volume_for_members(VolumeState& volume);
+  void erase_volume(VolumeState& volume);
+
+  // Updates ServerState::volumes and the counts after the servers that `volume` names have changed.
+  void index_volume(VolumeState& volume);
+  void publish_server(const ServerState& server);
+  // Publishes `server` and has each of its volumes evaluated without delay.
+  void handle_server_change(const ServerState& server);
+
+  // Returns the commands that are sent to `server` in the next iteration of the event loop.
+  proto::ServerCommands& get_commands(ServerState& server);
+  void send_commands();
+
+  [[nodiscard]] RecoverySettings get_settings() const;
+
+  const std::uint64_t term;
+  const TimePoint start_time;
+  LeaderPhase phase = LeaderPhase::kVerifying;
+  Duration failure_timeout;  // The configured one plus the leader's own delays.
+  Committer committer;
+  RecoveryScheduler scheduler;
+
+  std::map<NodeId, ServerState> servers;
+  absl::node_hash_map<VolumeId, VolumeState> volumes;   // Never iterated: it has no fixed order.
+  absl::btree_map<std::string, VolumeId> volume_names;  // Excludes deleted volumes.
+  std::map<std::string, TenantState, std::less<>> tenants;
+  VolumeQueue queue;
+
+  std::map<VolumeId, Obstacle> obstacles;
+  absl::btree_set<VolumeId> creating_volumes;
+  absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
+  std::uint64_t running_change_count = 0;
+  std::uint64_t retained_replica_count = 0;
+  std::uint64_t delete_order_count = 0;
+  bool needs_new_term = false;  // A volume has used up the epochs of this term.
+
+ private:
+  std::vector<NodeId> commanded_servers_;
+  Task send_task_;
+};
+
+// Returns whether the leader can send `server` commands and expect reports.
+bool is_commandable(const ServerState& server);
+// Returns whether the disk with `disk_id` is known to be gone from `server`.
+bool is_disk_lost(const ServerState& server, std::uint64_t disk_id);
+
+const ReplicaState* find_replica(const VolumeState& volume, NodeId server);
+const proto::Member* find_member(const proto::Volume& volume, NodeId server);
+const proto::RetainedReplica* find_retained(const proto::Volume& volume, NodeId server);
+bool has_delete_order(const proto::Volume& volume, NodeId server);
+
+// Returns an epoch that is at least every one that was proposed for `volume`.
+Epoch get_highest_epoch(const Zone& zone, const VolumeState& volume);
+
+// Removes the elements of a repeated Protobuf field that satisfy `predicate`. Returns whether any.
+template <typename Field, typename Predicate>
+bool erase_elements(Field& field, Predicate predicate) {
+  const auto end = std::remove_if(field.begin(), field.end(), predicate);
+  const bool has_match = end != field.end();
+  field.erase(end, field.end());
+  return has_match;
+}
+
+}  // namespace catena::config

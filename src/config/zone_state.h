@@ -1,0 +1,156 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/backoff.h"
+#include "config/reconcile.h"
+#include "config/records.pb.h"
+#include "recovery/types.h"
+
+// What the leader knows about servers, volumes and tenants. Only the `record` fields are
+// committed; a new leader learns the rest from the servers.
+
+namespace catena::config {
+
+using ServerList = absl::InlinedVector<NodeId, 6>;
+
+inline constexpr TimePoint kNever = TimePoint::max();
+// Earlier than any clock reading, and far enough from the minimum for subtraction.
+inline constexpr TimePoint kDistantPast = TimePoint(Duration::min() / 4);
+
+enum class Liveness : std::uint8_t {
+  kUnknown,  // The leader or the server's process is new, and the registration is not overdue.
+  kReachable,
+  kUnreachable,
+};
+
+// Reports that two servers cannot reach each other although the leader hears both.
+struct LinkFailure {
+  TimePoint first_report_time = kDistantPast;
+  TimePoint last_report_time = kDistantPast;
+  TimePoint confirmation_time = kDistantPast;  // The last report that found the failure lasting.
+};
+
+struct ServerState {
+  NodeId id = NodeId::kNone;
+  proto::ServerRecord record;
+  proto::Heartbeat heartbeat;  // The latest, without its stalled volumes.
+  std::uint64_t previous_incarnation = 0;
+  bool is_registered = false;       // With the incarnation of `heartbeat`.
+  bool is_inventory_stale = false;  // Registered, and asked to register again.
+  bool has_seen_term = false;       // It has been sent the term of this leader.
+  bool is_connection_closed = false;
+
+  Liveness liveness = Liveness::kUnreachable;
+  TimePoint liveness_time = kDistantPast;  // When `liveness` last changed.
+  TimePoint heartbeat_time = kDistantPast;
+  TimePoint report_time = kDistantPast;
+  bool is_held_down = false;
+  TimePoint hold_down_end = kDistantPast;
+  int recent_failure_count = 0;
+  TimePoint failure_time = kDistantPast;
+  std::map<NodeId, LinkFailure> link_failures;
+
+  std::uint64_t inventory_digest = 0;  // Of the replicas that it has reported.
+  std::uint64_t digest_difference = 0;
+  TimePoint digest_mismatch_time = kNever;
+  bool has_unknown_replica = false;
+  absl::btree_set<VolumeId> volumes;       // Those whose state names this server.
+  std::uint64_t inactive_chain_count = 0;  // Of which it is a member that does not serve.
+  proto::ServerCommands commands;          // Not sent yet.
+  bool has_commands = false;
+};
+
+// The latest ReplicaStatus of the server's current process.
+struct ReplicaState {
+  NodeId server = NodeId::kNone;
+  bool is_full = false;
+  Epoch prepared_epoch = 0;  // 0 if the replica does not exist.
+  Epoch sealed_epoch = 0;
+  Epoch active_epoch = 0;
+  std::uint64_t record_revision = 0;
+  std::uint64_t attachment_sequence = 0;
+  std::uint64_t used_bytes = 0;
+  std::uint64_t missing_bytes = 0;
+  std::uint64_t sequence = 0;
+};
+
+// A proposed epoch that is not committed yet.
+struct ChainChange {
+  struct Participant {
+    std::uint64_t incarnation = 0;  // The process that is sent the Seal; 0 while there is none.
+    bool is_prepared = false;
+    bool is_full = false;
+  };
+
+  Epoch epoch = 0;
+  PlannedChain members;
+  // Parallel: first `members`, then the other members of the last active epoch.
+  std::vector<SealOutcome> outcomes;
+  std::vector<Participant> participants;
+  std::optional<Reconciliation> reconciliation;  // Decided once; starts the prepare phase.
+  TimePoint phase_start_time;
+};
+
+// Guest I/O that waits in the last active epoch.
+struct Stall {
+  TimePoint start_time = kNever;
+  TimePoint report_time = kDistantPast;
+  bool is_reported_by_member = false;
+  std::vector<NodeId> suspects;  // Named as unreachable by a reporter.
+};
+
+struct AvoidedServer {
+  NodeId server = NodeId::kNone;
+  TimePoint end_time;
+};
+
+enum class VolumePriority : std::uint8_t { kChanging, kStalled, kBackground, kNotQueued };
+
+struct VolumeState {
+  VolumeId id = 0;
+  proto::VolumeRecord record;  // Includes the changes that are not committed yet.
+  absl::InlinedVector<ReplicaState, 3> replicas;
+  ServerList indexed_servers;   // Those whose `volumes` contains this one.
+  ServerList inactive_members;  // Those whose inactive_chain_count includes this volume.
+  int indexed_retained_count = 0;
+  int indexed_delete_order_count = 0;
+
+  std::unique_ptr<ChainChange> change;
+  Epoch proposed_epoch = 0;  // The highest of this leadership.
+  bool is_sealed = false;    // A change of the last active epoch was started.
+  TimePoint activation_time = kDistantPast;
+  TimePoint retry_time = kDistantPast;  // No change starts earlier.
+  Backoff retry_backoff{50ms, 2s};
+  std::vector<AvoidedServer> avoided_servers;  // They made a change or the chain fail.
+  NodeId confirmed_witness = NodeId::kNone;    // For the last active epoch.
+  Stall stall;
+  TimePoint status_request_time = kDistantPast;
+
+  TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
+  Backoff resend_backoff{1s, 4s};
+  TimePoint wakeup_time = kNever;
+  VolumePriority queued_priority = VolumePriority::kNotQueued;
+  bool is_changing_for_scheduler = false;
+};
+
+struct TenantState {
+  proto::TenantRecord record;
+  std::uint64_t provisioned_bytes = 0;
+  std::uint64_t volume_count = 0;
+};
+
+// Why a volume cannot change its chain.
+struct Obstacle {
+  std::string reason;
+  std::string command;
+};
+
+}  // namespace catena::config

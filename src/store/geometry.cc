@@ -22,7 +22,7 @@ StoreGeometry add_metadata_areas(StoreGeometry geometry) {
                          std::min(geometry.max_replica_count, kMinReplicaLimit) +
                          (2 * kMinPageBlocks);
   const std::uint64_t replica_bytes = (geometry.max_replica_count * kKiB) + (16 * kKiB);
-  const std::uint64_t record_bytes = std::min<std::uint64_t>(data_blocks, 1U << 18U) * 80;
+  const std::uint64_t record_bytes = std::min<std::uint64_t>(data_blocks, 1U << 18U) * 96;
   const std::uint64_t map_bytes =
       (geometry.get_overlay_limit() * 24) + (geometry.page_blocks * 24) + (data_blocks / 8);
   geometry.checkpoint_blocks = count_blocks(replica_bytes + record_bytes + map_bytes);

@@ -121,23 +121,18 @@ void MemoryDisk::run_request(double error_probability, Callback effect, Completi
   const auto latency = std::uniform_int_distribution(faults_.min_latency.count(),
                                                      faults_.max_latency.count())(random_);
   const auto effect_delay = std::uniform_int_distribution<Duration::rep>(0, latency)(random_);
-  const std::weak_ptr<void> lifetime = lifetime_;
-  Callback complete = [lifetime, fails, completion = std::move(completion)]() mutable {
-    if (!lifetime.expired()) {
-      completion(fails ? Status(make_error(ErrorCode::kIo, "injected disk error")) : Status());
-    }
-  };
-  loop_.start_timer(Duration(effect_delay),
-                    [this, lifetime, fails, remaining = Duration(latency - effect_delay),
-                     effect = std::move(effect), complete = std::move(complete)]() mutable {
-                      if (lifetime.expired()) {
-                        return;
-                      }
-                      if (!fails) {
-                        effect();
-                      }
-                      loop_.start_timer(remaining, std::move(complete));
-                    });
+  Callback complete = lifetime_.guard([fails, completion = std::move(completion)]() mutable {
+    completion(fails ? Status(make_error(ErrorCode::kIo, "injected disk error")) : Status());
+  });
+  loop_.start_timer(
+      Duration(effect_delay),
+      lifetime_.guard([this, fails, remaining = Duration(latency - effect_delay),
+                       effect = std::move(effect), complete = std::move(complete)]() mutable {
+        if (!fails) {
+          effect();
+        }
+        loop_.start_timer(remaining, std::move(complete));
+      }));
 }
 
 }  // namespace catena

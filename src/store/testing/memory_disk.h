@@ -3,10 +3,10 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <memory>
 #include <random>
 
 #include "base/block.h"
+#include "base/lifetime.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
 
@@ -86,7 +86,7 @@ class MemoryDisk final : public Disk {
   std::mt19937_64 random_;
   MemoryDiskFaults faults_;
   Counters counters_;
-  std::shared_ptr<void> lifetime_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace catena

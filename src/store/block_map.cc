@@ -1,0 +1,110 @@
+#include "store/block_map.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+void add_if_selected(const MapEntry& entry, Interval range, MapLookup& lookup) {
+  if (entry.get_version() >= lookup.min_version && entry.get_kind() != EntryKind::kHole) {
+    lookup.entries.push_back(entry.clip(range));
+  }
+}
+
+}  // namespace
+
+Interval BlockMap::get_page_range(Directory::const_iterator page) const {
+  const auto next = std::next(page);
+  return {page->first, next == pages.end() ? kMaxVolumeBlockCount : next->first};
+}
+
+bool BlockMap::is_covered_by_overlay(Interval range) const {
+  for (auto entry = overlay.lower_bound(range.begin);
+       range.begin < range.end && entry != overlay.end() && entry->get_begin() <= range.begin;
+       ++entry) {
+    range.begin = entry->get_end();
+  }
+  return range.begin >= range.end;
+}
+
+std::vector<Interval> BlockMap::list_damaged_ranges() const {
+  std::vector<Interval> ranges;
+  for (auto page = pages.begin(); page != pages.end(); ++page) {
+    if (page->second.is_damaged) {
+      ranges.push_back(get_page_range(page));
+    }
+  }
+  return ranges;
+}
+
+std::uint64_t BlockMap::look_up(Interval range, MapLookup& lookup) {
+  const std::uint64_t end = std::min(range.end, kMaxVolumeBlockCount);
+  auto newer = overlay.lower_bound(range.begin);
+  for (std::uint64_t block = range.begin; block < end;) {
+    if (lookup.remaining_steps == 0 || lookup.entries.size() >= lookup.max_entry_count ||
+        lookup.page_keys.size() >= lookup.max_page_count) {
+      return block;
+    }
+    --lookup.remaining_steps;
+    const std::uint64_t gap_end = newer == overlay.end() ? end : std::min(end, newer->get_begin());
+    if (block < gap_end) {
+      block = pages.empty() ? gap_end : look_up_page({block, gap_end}, lookup);
+    } else {
+      add_if_selected(*newer, range, lookup);
+      block = (newer++)->get_end();
+    }
+  }
+  return range.end;
+}
+
+// Handles the part of `range` in the page that contains range.begin, and returns the end of it.
+std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
+  const auto page = find_page(range.begin);
+  const PageSummary& summary = page->second;
+  range.end = std::min(range.end, get_page_range(page).end);
+  if (summary.max_version < lookup.min_version) {
+    return range.end;
+  }
+  if (lookup.page_keys.empty() || lookup.page_keys.back() != page->first) {
+    lookup.page_keys.push_back(page->first);
+  }
+  if (!summary.is_loaded()) {
+    (summary.is_damaged ? lookup.has_damage : lookup.needs_fetch) = true;
+    return range.end;
+  }
+  summary.cached->is_referenced = true;
+  const std::vector<MapEntry>& entries = summary.cached->entries;
+  for (auto entry = std::lower_bound(entries.begin(), entries.end(), range.begin, EntryOrder());
+       entry != entries.end() && entry->get_begin() < range.end; ++entry) {
+    add_if_selected(*entry, range, lookup);
+  }
+  return range.end;
+}
+
+void compact_tombstones(std::vector<MapEntry>& entries, bool is_complete) {
+  std::size_t count = 0;
+  for (const MapEntry entry : entries) {
+    if (count != 0 && !entry.is_data() && !entries[count - 1].is_data()) {
+      MapEntry& previous = entries[count - 1];
+      const bool is_same_tombstone = previous.get_end() == entry.get_begin() &&
+                                     previous.get_version() == entry.get_version() &&
+                                     previous.get_kind() == entry.get_kind();
+      if (is_same_tombstone || is_complete) {
+        previous =
+            MapEntry::for_range({previous.get_begin(), entry.get_end()},
+                                std::max(previous.get_version(), entry.get_version()),
+                                is_same_tombstone ? entry.get_kind() : EntryKind::kMergedTombstone);
+        continue;
+      }
+    }
+    entries[count++] = entry;
+  }
+  if (count < entries.size()) {
+    count_probe("store.tombstones_compacted");
+    entries.resize(count);
+  }
+}
+
+}  // namespace catena

@@ -1,0 +1,249 @@
+#include "store/block_reader.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxScanPageCount = 16;
+constexpr std::size_t kMaxScanStepCount = 4096;
+
+using MapEntries = absl::InlinedVector<MapEntry, 4>;
+
+std::uint32_t get_zero_checksum() {
+  static const std::uint32_t checksum = compute_crc32c(std::array<std::byte, kBlockSize>{});
+  return checksum;
+}
+
+Buffer collect_checksums(const StoredBlocks& blocks) {
+  Buffer checksums = Buffer::allocate(blocks.size() * kChecksumSize);
+  std::byte* output = checksums.data();
+  for (const StoredBlock& block : blocks) {
+    const std::uint32_t checksum =
+        block.location == kNoLocation ? get_zero_checksum() : block.checksum;
+    output = std::ranges::copy(get_object_bytes(checksum), output).out;
+  }
+  return checksums;
+}
+
+struct BlockLoad {
+  LoadedBlocks result;
+  std::size_t pending_count = 0;
+  std::shared_ptr<void> protection;
+  BlockReader::LoadCallback callback;
+
+  void finish_run(Interval indexes, const Status& status) {
+    for (std::size_t index = indexes.begin; index < indexes.end; ++index) {
+      if (!status ||
+          compute_crc32c(result.blocks.get_block(index)) != result.blocks.get_checksum(index)) {
+        count_probe("store.block_damaged");
+        result.damaged_indexes.push_back(index);
+      }
+    }
+    if (!status) {
+      result.io_status = status;
+    }
+    if (--pending_count == 0) {
+      protection.reset();
+      std::ranges::sort(result.damaged_indexes);
+      callback(std::move(result));
+    }
+  }
+};
+
+bool is_selected(const MapEntry& entry, const IntervalSet& versions) {
+  const LogIndex version = entry.get_version();
+  return versions.overlaps(
+      {entry.get_kind() == EntryKind::kMergedTombstone ? 0 : version, version + 1});
+}
+
+// Removes the entries that `request` does not select or has no room for. Lowers `next_block` to the
+// first of the latter.
+void select_entries(MapEntries& entries, const ScanRequest& request, std::uint64_t& next_block) {
+  std::size_t count = 0;
+  std::size_t data_count = 0;
+  for (const MapEntry entry : entries) {
+    if (!is_selected(entry, request.versions)) {
+      continue;
+    }
+    data_count += entry.is_data() ? 1 : 0;
+    if (count == kMaxBatchExtentCount || data_count > std::max(request.max_block_count, 1U)) {
+      next_block = entry.get_begin();
+      break;
+    }
+    entries[count++] = entry;
+  }
+  entries.resize(count);
+}
+
+void add_extent(std::vector<Extent>& extents, const MapEntry& entry) {
+  const Extent extent{entry.get_begin(), entry.get_end() - entry.get_begin(), entry.get_version(),
+                      std::to_underlying(entry.get_kind())};
+  if (!extents.empty() && extents.back().version == extent.version &&
+      extents.back().is_zero == extent.is_zero &&
+      extents.back().first_block + extents.back().block_count == extent.first_block) {
+    extents.back().block_count += extent.block_count;
+  } else {
+    extents.push_back(extent);
+  }
+}
+
+// Removes the elements of `element_size` bytes at the ascending `indexes`.
+void erase_elements(Buffer& buffer, std::size_t element_size,
+                    const std::vector<std::size_t>& indexes) {
+  for (auto index = indexes.rbegin(); index != indexes.rend(); ++index) {
+    std::shift_left(buffer.data() + (*index * element_size), buffer.data() + buffer.size(),
+                    static_cast<std::ptrdiff_t>(element_size));
+    buffer = buffer.slice(0, buffer.size() - element_size);
+  }
+}
+
+ScanResult make_scan_result(const MapEntries& entries, std::uint64_t next_block,
+                            LoadedBlocks loaded) {
+  ScanResult result{.batch = {{}, std::move(loaded.blocks)}, .next_block = next_block};
+  std::size_t data_index = 0;
+  for (const MapEntry& entry : entries) {
+    if (entry.is_data() && std::ranges::binary_search(loaded.damaged_indexes, data_index++)) {
+      result.damaged_blocks.push_back(entry.get_begin());
+    } else {
+      add_extent(result.batch.extents, entry);
+    }
+  }
+  erase_elements(result.batch.blocks.checksums, kChecksumSize, loaded.damaged_indexes);
+  erase_elements(result.batch.blocks.data, kBlockSize, loaded.damaged_indexes);
+  return result;
+}
+
+}  // namespace
+
+Status check_lookup(const BlockMap& map, const MapLookup& lookup) {
+  if (map.is_removed) {
+    return make_error(ErrorCode::kNotFound, "replica of volume={} was removed", map.volume);
+  }
+  if (lookup.has_damage) {
+    return make_error(ErrorCode::kCorruption, "block map of volume={} has a damaged page",
+                      map.volume);
+  }
+  return {};
+}
+
+void BlockReader::load_blocks(StoredBlocks blocks, LoadCallback callback) {
+  const auto load = std::make_shared<BlockLoad>();
+  const Buffer data = Buffer::allocate_aligned(blocks.size() * kBlockSize);
+  load->result.blocks = {collect_checksums(blocks), data};
+  load->protection = state_.releases.protect_blocks();
+  load->callback = std::move(callback);
+
+  for (std::size_t index = 0; index < blocks.size(); ++index) {
+    const std::span<std::byte> output = data.get_bytes().subspan(index * kBlockSize, kBlockSize);
+    Location& location = blocks[index].location;
+    if (location == kNoLocation) {
+      std::ranges::fill(output, std::byte{0});
+    } else if (journal_ != nullptr) {
+      if (const ByteSpan block = journal_->find_unwritten_block(location); !block.empty()) {
+        std::ranges::copy(block, output.begin());
+        location = kNoLocation;
+      }
+    }
+  }
+  for (Interval run{0, 1}; run.begin < blocks.size(); run = {run.end, run.end + 1}) {
+    const std::uint64_t location = blocks[run.begin].location;
+    if (location == kNoLocation) {
+      continue;
+    }
+    while (run.end < blocks.size() && blocks[run.end].location == location + run.end - run.begin) {
+      ++run.end;
+    }
+    ++load->pending_count;
+    state_.io.read(state_.superblock.geometry.get_data_offset() + (location * kBlockSize),
+                   data.slice(run.begin * kBlockSize, (run.end - run.begin) * kBlockSize),
+                   [load, run](const Status& status) { load->finish_run(run, status); });
+  }
+  if (load->pending_count == 0) {
+    load->pending_count = 1;
+    load->protection.reset();
+    state_.io.defer([load] { load->finish_run({}, {}); });
+  }
+}
+
+void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
+                       Store::Completion<ReadResult> completion) {
+  MapLookup lookup;
+  map->look_up(range, lookup);
+  if (Status status = check_lookup(*map, lookup); !status) {
+    complete_later(state_.io, std::move(completion), std::unexpected(std::move(status.error())));
+    return;
+  }
+  if (lookup.needs_fetch) {
+    state_.cache.fetch(
+        *map, lookup.page_keys,
+        [this, map, range, completion = std::move(completion)](const PageCache::Pins&) mutable {
+          read(map, range, std::move(completion));
+        });
+    return;
+  }
+  if (std::ranges::none_of(lookup.entries, &MapEntry::is_data)) {
+    complete_later(state_.io, std::move(completion), ReadResult{});
+    return;
+  }
+  StoredBlocks blocks(range.end - range.begin);
+  for (const MapEntry& entry : lookup.entries) {
+    if (entry.is_data()) {
+      blocks[entry.get_begin() - range.begin] = entry.get_stored_block();
+    }
+  }
+  load_blocks(std::move(blocks),
+              [range, completion = std::move(completion)](LoadedBlocks loaded) mutable {
+                ReadResult result{std::move(loaded.blocks), {}};
+                for (const std::size_t index : loaded.damaged_indexes) {
+                  result.damaged_blocks.push_back(range.begin + index);
+                }
+                completion(std::move(result));
+              });
+}
+
+void BlockReader::scan(const std::shared_ptr<BlockMap>& map, ScanRequest request,
+                       Store::Completion<ScanResult> completion) {
+  MapLookup lookup{.max_entry_count = std::clamp<std::size_t>(
+                       request.max_block_count, kMaxPageEntries * 2, kMaxBatchExtentCount),
+                   .max_page_count = kMaxScanPageCount,
+                   .remaining_steps = kMaxScanStepCount};
+  std::uint64_t next_block = request.range.end;
+  if (!request.versions.empty()) {
+    lookup.min_version = request.versions.get_intervals().front().begin;
+    next_block = map->look_up(request.range, lookup);
+  }
+  if (Status status = check_lookup(*map, lookup); !status) {
+    complete_later(state_.io, std::move(completion), std::unexpected(std::move(status.error())));
+    return;
+  }
+  if (lookup.needs_fetch) {
+    state_.cache.fetch(*map, lookup.page_keys,
+                       [this, map, request = std::move(request),
+                        completion = std::move(completion)](const PageCache::Pins&) mutable {
+                         scan(map, std::move(request), std::move(completion));
+                       });
+    return;
+  }
+  select_entries(lookup.entries, request, next_block);
+  StoredBlocks blocks;
+  for (const MapEntry& entry : lookup.entries) {
+    if (entry.is_data()) {
+      blocks.push_back(entry.get_stored_block());
+    }
+  }
+  if (!request.include_data || blocks.empty()) {
+    LoadedBlocks loaded{.blocks = {collect_checksums(blocks), {}}};
+    complete_later(state_.io, std::move(completion),
+                   make_scan_result(lookup.entries, next_block, std::move(loaded)));
+    return;
+  }
+  load_blocks(std::move(blocks), [entries = std::move(lookup.entries), next_block,
+                                  completion = std::move(completion)](LoadedBlocks loaded) mutable {
+    completion(make_scan_result(entries, next_block, std::move(loaded)));
+  });
+}
+
+}  // namespace catena

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "store/journal.h"
+#include "store/store.h"
+#include "store/store_state.h"
+
+namespace catena {
+
+using StoredBlocks = absl::InlinedVector<StoredBlock, 4>;
+
+struct LoadedBlocks {
+  BlockData blocks;
+  std::vector<std::size_t> damaged_indexes;  // Ascending.
+  Status io_status;                          // The last failed read, whose blocks count as damaged.
+};
+
+// Reads and verifies committed blocks.
+class BlockReader {
+ public:
+  using LoadCallback = std::move_only_function<void(LoadedBlocks)>;
+
+  // `journal` supplies the blocks that are still being written. It is null if nothing writes.
+  BlockReader(StoreState& state, const Journal* journal) : state_(state), journal_(journal) {}
+
+  // Returns the content of `blocks`. Those without a location are zero.
+  void load_blocks(StoredBlocks blocks, LoadCallback callback);
+
+  // See Store.
+  void read(const std::shared_ptr<BlockMap>& map, Interval range,
+            Store::Completion<ReadResult> completion);
+  void scan(const std::shared_ptr<BlockMap>& map, ScanRequest request,
+            Store::Completion<ScanResult> completion);
+
+ private:
+  StoreState& state_;
+  const Journal* journal_;
+};
+
+// Returns kNotFound if `map` was removed, and kCorruption if `lookup` met a damaged page.
+Status check_lookup(const BlockMap& map, const MapLookup& lookup);
+
+// Runs `completion` with `result` in this iteration of the loop.
+template <typename Value>
+void complete_later(StoreIo& io, Store::Completion<Value> completion,
+                    std::type_identity_t<Result<Value>> result) {
+  io.defer([completion = std::move(completion), result = std::move(result)]() mutable {
+    completion(std::move(result));
+  });
+}
+
+}  // namespace catena

@@ -1,0 +1,164 @@
+#include "store/check.h"
+
+#include <openssl/sha.h>
+
+#include "store/block_reader.h"
+#include "store/recovery.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint64_t kCachePages = 256;
+
+std::uint64_t extend_digest(std::uint64_t digest, const MapEntry& entry) {
+  const std::array<std::uint64_t, 4> input = {digest, entry.get_begin(), entry.get_version(),
+                                              entry.get_stored_block().checksum};
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> output{};
+  SHA256(reinterpret_cast<const unsigned char*>(input.data()), sizeof(input), output.data());
+  std::memcpy(&digest, output.data(), sizeof(digest));
+  return digest;
+}
+
+// Visits the pages of all maps in order. For each it counts the references and reads the data.
+class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
+ public:
+  StoreChecker(std::unique_ptr<StoreState> state, Store::Completion<StoreReport> completion)
+      : state_(std::move(state)),
+        completion_(std::move(completion)),
+        map_(state_->maps.get_maps().begin()),
+        page_references_(state_->superblock.geometry.get_data_blocks()),
+        live_references_(page_references_) {}
+
+  void check_remaining_maps() {
+    for (; map_ != state_->maps.get_maps().end(); ++map_) {
+      while (block_ < kMaxVolumeBlockCount) {
+        state_->cache.make_progress(false);
+        if (!check_next_range(*map_->second)) {
+          return;
+        }
+      }
+      finish_map(*map_->second);
+    }
+    finish_report();
+  }
+
+ private:
+  // Returns false if a read was started, whose completion resumes the check.
+  bool check_next_range(BlockMap& map) {
+    Interval range{block_, kMaxVolumeBlockCount};
+    if (!map.pages.empty()) {
+      const auto page = map.find_page(block_);
+      if (!page->second.is_loaded() && !page->second.is_damaged) {
+        state_->cache.fetch(map, {page->first}, [self = shared_from_this()](PageCache::Pins pins) {
+          self->pins_ = std::move(pins);
+          self->check_remaining_maps();
+        });
+        return false;
+      }
+      range.end = map.get_page_range(page).end;
+      if (block_ == page->first) {
+        count_page(map, page);
+      }
+    }
+    MapLookup lookup{.max_entry_count = kMaxPageEntries};
+    block_ = map.look_up(range, lookup);
+    StoredBlocks blocks;
+    for (const MapEntry& entry : lookup.entries) {
+      if (entry.is_data()) {
+        add_live_reference(entry.get_location());
+        replica_.digest = extend_digest(replica_.digest, entry);
+        blocks.push_back(entry.get_stored_block());
+      }
+    }
+    if (blocks.empty()) {
+      return true;
+    }
+    replica_.used_blocks += blocks.size();
+    BlockReader(*state_, nullptr)
+        .load_blocks(std::move(blocks), [self = shared_from_this()](const LoadedBlocks& loaded) {
+          self->replica_.damaged_blocks += loaded.damaged_indexes.size();
+          self->check_remaining_maps();
+        });
+    return false;
+  }
+
+  void count_page(const BlockMap& map, PageCache::Page page) {
+    if (page->second.is_damaged) {
+      has_unknown_references_ = true;
+      replica_.damaged_pages += map.is_covered_by_overlay(map.get_page_range(page)) ? 0 : 1;
+      return;
+    }
+    for (const MapEntry& entry : page->second.cached->entries) {
+      if (entry.is_data()) {
+        page_references_.add(entry.get_location());
+      }
+    }
+  }
+
+  void add_live_reference(Location location) {
+    report_.misallocated_blocks += live_references_.add(location) ? 0 : 1;
+  }
+
+  void finish_map(const BlockMap& map) {
+    ReplicaReport replica = std::exchange(replica_, {});
+    block_ = 0;
+    if (map.is_removed) {
+      return;
+    }
+    const StoredReplica& stored = *state_->replicas.find(map.volume);
+    replica.volume = map.volume;
+    replica.commit_index = stored.commit_index;
+    for (const StoredRecord& record : stored.uncommitted_records) {
+      replica.uncommitted_blocks += record.blocks.size();
+      for (const StoredBlock& block : record.blocks) {
+        add_live_reference(block.location);
+      }
+    }
+    report_.used_blocks += replica.used_blocks;
+    report_.damaged_blocks += replica.damaged_blocks;
+    report_.damaged_pages += replica.damaged_pages;
+    report_.replicas.push_back(replica);
+  }
+
+  void finish_report() {
+    MappedBlocks& mapped = state_->maps.get_mapped_blocks();
+    report_.misallocated_blocks += page_references_.subtract(mapped.get_references()).size();
+    // The blocks of a damaged or dropped page are not leaked: a sweep releases them.
+    if (!has_unknown_references_ && !mapped.is_sweep_pending()) {
+      report_.leaked_blocks = mapped.get_references().subtract(page_references_).size();
+    }
+    report_.identity = state_->superblock.get_identity();
+    report_.disk_id = state_->superblock.disk_id;
+    report_.capacity_blocks = state_->superblock.geometry.capacity_blocks;
+    std::ranges::sort(report_.replicas, {}, &ReplicaReport::volume);
+    completion_(std::move(report_));
+  }
+
+  std::unique_ptr<StoreState> state_;
+  Store::Completion<StoreReport> completion_;
+  MapRegistry::const_iterator map_;
+  std::uint64_t block_ = 0;
+  PageCache::Pins pins_;
+  ReferenceCounts page_references_;
+  ReferenceCounts live_references_;
+  bool has_unknown_references_ = false;
+  ReplicaReport replica_;
+  StoreReport report_;
+};
+
+}  // namespace
+
+void check_store(EventLoop& loop, Disk& disk, Store::Completion<StoreReport> completion) {
+  recover_state(
+      loop, disk, std::nullopt, {.map_cache_pages = kCachePages},
+      [completion = std::move(completion)](Result<std::unique_ptr<StoreState>> state) mutable {
+        if (state) {
+          std::make_shared<StoreChecker>(std::move(*state), std::move(completion))
+              ->check_remaining_maps();
+        } else {
+          completion(std::unexpected(std::move(state.error())));
+        }
+      });
+}
+
+}  // namespace catena

@@ -1,0 +1,248 @@
+#include "store/checkpoint.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kChunkSize = 256 * kKiB;
+constexpr std::uint64_t kMaxReplayWork = 1U << 21U;  // About one second of recovery.
+
+struct PageRecord {
+  LogIndex max_version;
+  StoredBlock stored;
+  std::uint32_t first_block;
+  std::uint16_t entry_count;
+  std::uint16_t data_count;
+};
+static_assert(sizeof(PageRecord) == 24);
+
+class CheckpointReader {
+ public:
+  explicit CheckpointReader(StoreState& state)
+      : state_(state),
+        geometry_(state.superblock.geometry),
+        mapped_(state.maps.get_mapped_blocks()),
+        page_locations_(geometry_.page_blocks) {}
+
+  bool restore_entry(LogEntry& entry) {
+    switch (entry.type) {
+      case EntryType::kPages:
+        return restore_pages(entry);
+      case EntryType::kMappedBlocks:
+        return restore_mapped_blocks(entry);
+      case EntryType::kExtraReferences:
+        return restore_extra_references(entry);
+      case EntryType::kSweepPending:
+        mapped_.request_sweep();
+        return true;
+      default:
+        return state_.replicas.replay(entry, geometry_.get_data_blocks());
+    }
+  }
+
+  void finish() { state_.cache.start_allocating(std::move(page_locations_)); }
+
+ private:
+  bool restore_pages(LogEntry& entry) {
+    const auto found = state_.maps.get_maps().find(entry.key);
+    if (found == state_.maps.get_maps().end()) {
+      return false;
+    }
+    BlockMap& map = *found->second;
+    while (const auto record = entry.payload.take_value<PageRecord>()) {
+      const bool is_ordered = map.pages.empty() ? record->first_block == 0
+                                                : record->first_block > map.pages.rbegin()->first;
+      if (!is_ordered || record->entry_count > kMaxPageEntries ||
+          record->data_count > record->entry_count ||
+          record->stored.location >= geometry_.page_blocks ||
+          !page_locations_.add(record->stored.location)) {
+        return false;
+      }
+      map.pages.emplace_hint(
+          map.pages.end(), record->first_block,
+          PageSummary{.stored = record->stored,
+                      .max_version = record->max_version,
+                      .entry_count = static_cast<std::uint8_t>(record->entry_count),
+                      .data_count = static_cast<std::uint8_t>(record->data_count)});
+      map.used_blocks += record->data_count;
+    }
+    return entry.payload.empty();
+  }
+
+  bool restore_mapped_blocks(LogEntry& entry) {
+    ReferenceCounts& references = mapped_.get_references();
+    std::uint64_t index = entry.key;
+    while (const auto word = entry.payload.take_value<std::uint64_t>()) {
+      if (index >= references.get_words().size() ||
+          (index * ReferenceCounts::kWordBits) + std::bit_width(*word) >
+              geometry_.get_data_blocks()) {
+        return false;
+      }
+      references.add_word(index++, *word);
+    }
+    return entry.payload.empty();
+  }
+
+  bool restore_extra_references(LogEntry& entry) {
+    while (const auto location = entry.payload.take_value<Location>()) {
+      if (*location >= geometry_.get_data_blocks() || mapped_.get_references().add(*location)) {
+        return false;
+      }
+    }
+    return entry.payload.empty();
+  }
+
+  StoreState& state_;
+  const StoreGeometry& geometry_;
+  MappedBlocks& mapped_;
+  ReferenceCounts page_locations_;
+};
+
+}  // namespace
+
+Status restore_checkpoint(StoreState& state, const Buffer& checkpoint) {
+  CheckpointReader reader(state);
+  CATENA_RETURN_IF_ERROR(
+      parse_entries(checkpoint, [&](LogEntry& entry) { return reader.restore_entry(entry); }));
+  reader.finish();
+  return {};
+}
+
+void CheckpointWriter::make_progress() {
+  if (phase_ == Phase::kIdle && is_due()) {
+    start();
+  }
+  if (phase_ == Phase::kWritingPages && state_.cache.is_clean()) {
+    phase_ = Phase::kEncoding;
+  }
+  if (is_writing_) {
+    return;
+  }
+  while (phase_ == Phase::kEncoding && encoder_.size() - written_size_ < kChunkSize) {
+    encoder_.erase_prefix(std::exchange(written_size_, 0));
+    if (!encode_pages() && !encode_mapped_blocks()) {
+      finish_encoding();
+    }
+  }
+  if (phase_ == Phase::kWritingRemainder && written_size_ == encoder_.size()) {
+    encoder_ = {};
+    phase_ = Phase::kWaitingForLog;
+  }
+  if (phase_ == Phase::kEncoding || phase_ == Phase::kWritingRemainder) {
+    write_chunk();
+  } else if (phase_ == Phase::kWaitingForLog &&
+             journal_.get_durable_position() >= next_superblock_.log_start.position) {
+    commit();
+  }
+}
+
+bool CheckpointWriter::is_due() const {
+  const StoreGeometry& geometry = state_.superblock.geometry;
+  if (journal_.get_used_log_blocks() < geometry.log_blocks / 2 && replay_work_ < kMaxReplayWork &&
+      !state_.cache.needs_checkpoint()) {
+    return false;
+  }
+  // The overlays must fit into the checkpoint, so a large backlog is merged first.
+  return state_.maps.get_overlay_size() <= geometry.get_overlay_limit() || !state_.maps.is_busy() ||
+         state_.cache.needs_checkpoint();
+}
+
+void CheckpointWriter::start() {
+  count_probe("store.checkpoint");
+  phase_ = Phase::kWritingPages;
+  replay_work_ = 0;
+  state_.maps.set_frozen(true);
+  next_superblock_ = state_.superblock;
+  ++next_superblock_.checkpoint_sequence;
+  next_superblock_.checkpoint_size = 0;
+  next_superblock_.checkpoint_checksum = 0;
+  next_superblock_.log_start = journal_.cut_log();
+  state_.replicas.encode_snapshot(encoder_);
+  for (const auto& [id, map] : state_.maps.get_maps()) {
+    maps_.push_back(map);
+  }
+  map_index_ = 0;
+  word_index_ = 0;
+  written_size_ = 0;
+}
+
+// Encodes part of one directory. Returns false if none is left.
+bool CheckpointWriter::encode_pages() {
+  if (map_index_ == maps_.size()) {
+    return false;
+  }
+  const BlockMap::Directory& pages = maps_[map_index_]->pages;
+  std::vector<PageRecord> records;
+  auto page = pages.lower_bound(page_key_);
+  for (; page != pages.end() && records.size() < kChunkSize / sizeof(PageRecord); ++page) {
+    const PageSummary& summary = page->second;
+    records.push_back({summary.max_version, summary.stored, page->first, summary.entry_count,
+                       summary.data_count});
+  }
+  if (!records.empty()) {
+    encoder_.add_entry(EntryType::kPages, map_index_, std::as_bytes(std::span(records)));
+  }
+  page_key_ = page == pages.end() ? 0 : page->first;
+  map_index_ += page == pages.end() ? 1 : 0;
+  return true;
+}
+
+// Encodes part of the bitmap, unless that part is zero. Returns false if none is left.
+bool CheckpointWriter::encode_mapped_blocks() {
+  auto words = state_.maps.get_mapped_blocks().get_references().get_words().subspan(word_index_);
+  words = words.first(std::min(words.size(), kBlockSize));
+  if (std::ranges::any_of(words, [](std::uint64_t word) { return word != 0; })) {
+    encoder_.add_entry(EntryType::kMappedBlocks, word_index_, std::as_bytes(words));
+  }
+  word_index_ += words.size();
+  return !words.empty();
+}
+
+void CheckpointWriter::finish_encoding() {
+  MappedBlocks& mapped = state_.maps.get_mapped_blocks();
+  const std::vector<Location> extra_references = mapped.get_references().list_extra_references();
+  encoder_.add_entry(EntryType::kExtraReferences, 0, std::as_bytes(std::span(extra_references)));
+  if (mapped.is_sweep_pending()) {
+    encoder_.add_entry(EntryType::kSweepPending, 0);
+  }
+  maps_.clear();
+  replaced_locations_ = state_.cache.advance_generation();
+  state_.maps.set_frozen(false);
+  phase_ = Phase::kWritingRemainder;
+  state_.io.request_progress();
+}
+
+void CheckpointWriter::write_chunk() {
+  const ByteSpan bytes = encoder_.get_bytes().subspan(
+      written_size_, std::min(kChunkSize, encoder_.size() - written_size_));
+  const StoreGeometry& geometry = next_superblock_.geometry;
+  const std::uint64_t offset = next_superblock_.checkpoint_size;
+  if (offset + bytes.size() > geometry.checkpoint_blocks * kBlockSize) {
+    state_.io.fail({ErrorCode::kNoSpace, fmt::format("checkpoint exceeds its slot of {} bytes",
+                                                     geometry.checkpoint_blocks * kBlockSize)});
+    return;
+  }
+  const Buffer chunk = Buffer::allocate_aligned(count_blocks(bytes.size()) * kBlockSize);
+  std::fill(std::ranges::copy(bytes, chunk.data()).out, chunk.data() + chunk.size(), std::byte{0});
+  next_superblock_.checkpoint_size += bytes.size();
+  next_superblock_.checkpoint_checksum =
+      compute_crc32c(bytes, next_superblock_.checkpoint_checksum);
+  written_size_ += bytes.size();
+  is_writing_ = true;
+  state_.io.write(geometry.get_checkpoint_offset(next_superblock_.checkpoint_sequence) + offset,
+                  chunk, [this] { is_writing_ = false; });
+}
+
+void CheckpointWriter::commit() {
+  phase_ = Phase::kCommitting;
+  write_superblock(state_.io, next_superblock_, [this] {
+    state_.superblock = next_superblock_;
+    state_.cache.free_locations(std::exchange(replaced_locations_, {}));
+    phase_ = Phase::kIdle;
+  });
+}
+
+}  // namespace catena

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "store/journal.h"
+#include "store/store_state.h"
+
+namespace catena {
+
+// Writes checkpoints in the background, so that the log before them can be reused. The pages are
+// frozen while they are written; commits meanwhile enter the overlays.
+class CheckpointWriter {
+ public:
+  CheckpointWriter(StoreState& state, Journal& journal) : state_(state), journal_(journal) {}
+
+  // Counts map entries that recovery would have to replay.
+  void add_replay_work(std::uint64_t entry_count) { replay_work_ += entry_count; }
+  void make_progress();
+  [[nodiscard]] bool is_running() const { return phase_ != Phase::kIdle; }
+  [[nodiscard]] bool is_writing_pages() const { return phase_ == Phase::kWritingPages; }
+
+ private:
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kWritingPages,
+    kEncoding,
+    kWritingRemainder,
+    kWaitingForLog,
+    kCommitting,
+  };
+
+  [[nodiscard]] bool is_due() const;
+  void start();
+  bool encode_pages();
+  bool encode_mapped_blocks();
+  void finish_encoding();
+  void write_chunk();
+  void commit();
+
+  StoreState& state_;
+  Journal& journal_;
+  Phase phase_ = Phase::kIdle;
+  std::uint64_t replay_work_ = 0;
+
+  Superblock next_superblock_;
+  std::vector<std::shared_ptr<BlockMap>> maps_;
+  std::size_t map_index_ = 0;
+  std::uint32_t page_key_ = 0;
+  std::size_t word_index_ = 0;
+  EntryEncoder encoder_;
+  std::size_t written_size_ = 0;  // Of the bytes in `encoder_`.
+  bool is_writing_ = false;
+  std::vector<Location> replaced_locations_;
+};
+
+// Restores `state` from a checkpoint, which may be empty.
+Status restore_checkpoint(StoreState& state, const Buffer& checkpoint);
+
+}  // namespace catena

@@ -1,0 +1,372 @@
+// Runs random calls, crashes and power losses against a model of the Store contract.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <deque>
+#include <map>
+#include <random>
+
+#include "base/probe.h"
+#include "store/testing/store_harness.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint64_t kVolumeBlockCount = 160;
+constexpr VolumeId kVolumeCount = 4;
+
+// Even volumes are marked complete, so the versions of their tombstones are not predictable.
+bool is_complete_volume(VolumeId volume) { return volume % 2 == 0; }
+
+struct ModelBlock {
+  LogIndex version = 0;
+  bool is_data = false;
+  bool operator==(const ModelBlock&) const = default;
+};
+
+struct ModelRecord {
+  Interval range;
+  bool is_data = false;
+  bool operator==(const ModelRecord&) const = default;
+};
+
+struct ModelReplica {
+  std::string metadata;
+  LogIndex commit_index = 0;
+  std::string commit_state;
+  std::vector<ModelRecord> records;
+  std::array<ModelBlock, kVolumeBlockCount> blocks;
+  bool operator==(const ModelReplica&) const = default;
+};
+
+using Model = std::map<VolumeId, ModelReplica>;
+
+void fill_blocks(VolumeId volume, ModelReplica& replica, Interval range, ModelBlock content) {
+  for (std::uint64_t block = range.begin; block < std::min(range.end, kVolumeBlockCount); ++block) {
+    if (replica.blocks[block].version <= content.version) {
+      replica.blocks[block] =
+          content.is_data || !is_complete_volume(volume) ? content : ModelBlock();
+    }
+  }
+}
+
+std::uint64_t count_used_blocks(const ModelReplica& replica) {
+  return std::ranges::count_if(replica.blocks, &ModelBlock::is_data);
+}
+
+bool has_content(ByteSpan bytes, Interval range, LogIndex version) {
+  return to_string_view(bytes) == to_string_view(make_test_blocks(range, version).data.get_bytes());
+}
+
+class CrashRun {
+ public:
+  explicit CrashRun(std::uint64_t seed)
+      : random_(seed),
+        harness_(make_geometry(), {1 + draw(12), static_cast<std::uint32_t>(8 + draw(24))}, seed) {}
+
+  void run() {
+    ASSERT_TRUE(harness_.format());
+    ASSERT_TRUE(harness_.open());
+    for (int round = 0; round < 6 && !testing::Test::HasFailure(); ++round) {
+      harness_.disk->get_faults().max_latency = 20us * (1 + draw(100));
+      for (std::uint64_t step = draw(400); step != 0; --step) {
+        run_step();
+      }
+      if (draw(3) == 0) {
+        verify_idle_store();
+      }
+      ASSERT_FALSE(harness_.failure) << harness_.failure->message;
+      crash_and_recover();
+    }
+    verify_no_leak();
+  }
+
+ private:
+  std::uint64_t draw(std::uint64_t limit) { return random_() % limit; }
+
+  StoreGeometry make_geometry() {
+    StoreGeometry geometry = StoreGeometry::for_test(40 + draw(400), 16);
+    geometry.page_blocks = 300;
+    geometry.log_blocks <<= draw(4);
+    return geometry;
+  }
+
+  Interval draw_range(std::uint64_t max_length) {
+    const std::uint64_t length = 1 + draw(draw(4) == 0 ? max_length : 2);
+    const std::uint64_t begin = draw(draw(3) == 0 ? 4 : kVolumeBlockCount - length + 1);
+    return {begin, begin + length};
+  }
+
+  bool has_space(Interval range) const {
+    const SpaceUsage usage = harness_.store->get_space_usage();
+    return usage.used_blocks + usage.uncommitted_blocks + range.end - range.begin <=
+           usage.capacity_blocks + usage.withheld_blocks;
+  }
+
+  void record_state() {
+    if (states_.empty() || states_.back() != model_) {
+      states_.push_back(model_);
+    }
+  }
+
+  void run_step() {
+    const VolumeId volume = draw(kVolumeCount);
+    const std::uint64_t choice = draw(200);
+    if (!model_.contains(volume) || choice < 4) {
+      model_[volume].metadata = std::string(draw(8) == 0 ? draw(4096) : 9, 'a' + draw(26));
+      harness_.store->set_metadata(volume, model_[volume].metadata);
+    } else if (choice < 5) {
+      model_.erase(volume);
+      harness_.store->remove_replica(volume);
+    } else if (choice < 7) {
+      model_[volume].records.clear();
+      harness_.store->discard_uncommitted(volume);
+    } else if (choice < 80) {
+      append(volume);
+    } else if (choice < 130) {
+      commit(volume);
+    } else if (choice < 140) {
+      install(volume);
+    } else if (choice < 155) {
+      start_read(volume);
+    } else if (choice < 180) {
+      start_sync();
+    } else {
+      harness_.world.run_for(1us * draw(draw(20) == 0 ? 300'000 : 1000));
+    }
+    record_state();
+  }
+
+  void append(VolumeId volume) {
+    ModelReplica& replica = model_[volume];
+    ModelRecord record{draw_range(16), draw(5) != 0};
+    record.is_data &= has_space(record.range);
+    if (!record.is_data && draw(30) == 0) {
+      record.range.end = draw(2) == 0 ? kMaxVolumeBlockCount : record.range.begin;
+    }
+    replica.records.push_back(record);
+    const LogIndex index = replica.commit_index + replica.records.size();
+    harness_.store->append(volume,
+                           {index,
+                            record.range.begin,
+                            record.range.end - record.range.begin,
+                            {static_cast<std::byte>(index)},
+                            record.is_data ? make_test_blocks(record.range, index) : BlockData()});
+  }
+
+  void commit(VolumeId volume) {
+    ModelReplica& replica = model_[volume];
+    const std::size_t count = replica.records.size();
+    const LogIndex index = replica.commit_index + (draw(2) == 0 ? count : draw(count + 3));
+    for (; replica.commit_index < index && !replica.records.empty();
+         replica.records.erase(replica.records.begin())) {
+      fill_blocks(volume, replica, replica.records[0].range,
+                  {++replica.commit_index, replica.records[0].is_data});
+    }
+    replica.commit_index = index;
+    replica.commit_state = std::string(draw(10) == 0 ? draw(1024) : 50, 'a' + draw(26));
+    harness_.store->commit(volume, index, to_bytes(replica.commit_state));
+    if (is_complete_volume(volume)) {
+      harness_.store->mark_complete(volume);
+    }
+  }
+
+  void install(VolumeId volume) {
+    const Interval range = draw_range(64);
+    const ModelBlock content{draw(model_[volume].commit_index + 1), draw(3) != 0};
+    const auto blocks =
+        std::span(model_[volume].blocks).subspan(range.begin, range.end - range.begin);
+    const ModelBlock impossible{content.version, !content.is_data};
+    if (is_complete_volume(volume) || content.version == 0 || !has_space(range) ||
+        std::ranges::count(blocks, impossible) != 0) {
+      return;
+    }
+    const BlockBatch batch{
+        {{range.begin, blocks.size(), content.version, content.is_data ? 0U : 1U}},
+        content.is_data ? make_test_blocks(range, content.version) : BlockData()};
+    const bool is_concurrent = draw(4) == 0;
+    const Status status = harness_.wait_for<void>([&](auto done) {
+      harness_.store->install(volume, batch, blocks.size(), std::move(done));
+      for (int count = 0; is_concurrent && count < 4; ++count) {
+        append(volume);
+        commit(volume);
+      }
+    });
+    ASSERT_TRUE(status) << status.error().message;
+    fill_blocks(volume, model_[volume], range, content);
+    if (is_concurrent) {
+      wait_until_durable();  // The order of the install among those mutations is unspecified.
+    }
+  }
+
+  // Each block must be the content at the call or a later one, and nothing of another block.
+  void start_read(VolumeId volume) {
+    const Interval range = draw_range(64);
+    const auto expected = model_[volume].blocks;
+    const std::uint64_t state_number = first_state_number_ + states_.size();
+    harness_.store->read(volume, range, [=, this](const Result<ReadResult>& result) {
+      const bool is_unchanged = state_number == first_state_number_ + states_.size() &&
+                                model_.contains(volume) && model_[volume].blocks == expected;
+      if (!result) {
+        EXPECT_TRUE(result.error().code == ErrorCode::kNotFound && !is_unchanged);
+        return;
+      }
+      ASSERT_TRUE(result->damaged_blocks.empty());
+      for (std::uint64_t block = range.begin; block < range.end; ++block) {
+        verify_read_block(result->blocks, range, block, expected[block], is_unchanged);
+      }
+    });
+  }
+
+  static void verify_read_block(const BlockData& blocks, Interval range, std::uint64_t block,
+                                ModelBlock expected, bool is_unchanged) {
+    LogIndex version = 0;
+    if (!blocks.data.empty()) {
+      const ByteSpan bytes = blocks.get_block(block - range.begin);
+      EXPECT_EQ(compute_crc32c(bytes), blocks.get_checksum(block - range.begin));
+      std::memcpy(&version, bytes.data() + sizeof(block), sizeof(version));
+      EXPECT_TRUE(version == 0 ||
+                  (version >= expected.version && has_content(bytes, {block, block + 1}, version)));
+    }
+    if (is_unchanged) {
+      EXPECT_EQ(version, expected.is_data ? expected.version : 0) << "block " << block;
+    }
+  }
+
+  void start_sync() {
+    record_state();
+    harness_.store->sync([this, number = first_state_number_ + states_.size() - 1] {
+      EXPECT_GE(number, first_state_number_);
+      for (; first_state_number_ < number; ++first_state_number_) {
+        states_.pop_front();
+      }
+    });
+  }
+
+  void wait_until_durable() {
+    start_sync();
+    harness_.sync();
+  }
+
+  void scan_blocks(VolumeId volume, ModelReplica& replica) {
+    ScanRequest request{
+        {0, kVolumeBlockCount}, {{1, ~LogIndex{0}}}, static_cast<std::uint32_t>(1 + draw(64))};
+    while (request.range.begin < request.range.end) {
+      Result<ScanResult> result = harness_.scan(volume, request);
+      ASSERT_TRUE(result && result->damaged_blocks.empty());
+      ASSERT_GT(result->next_block, request.range.begin);
+      for (const Extent& extent : result->batch.extents) {
+        const Interval range{extent.first_block, extent.first_block + extent.block_count};
+        fill_blocks(volume, replica, range, {extent.version, extent.is_zero == 0});
+        if (extent.is_zero == 0) {
+          const Buffer data =
+              result->batch.blocks.data.take_prefix(extent.block_count * kBlockSize);
+          ASSERT_TRUE(has_content(data.get_bytes(), range, extent.version));
+        }
+      }
+      request.range.begin = result->next_block;
+    }
+  }
+
+  Model read_recovered_model() {
+    Model model;
+    for (const RecoveredReplica& recovered : harness_.store->take_recovered_replicas()) {
+      ModelReplica& replica = model[recovered.volume];
+      replica = {recovered.metadata, recovered.commit_index, recovered.commit_state, {}, {}};
+      for (const Record& record : recovered.uncommitted_records) {
+        const bool is_data = !record.blocks.data.empty();
+        replica.records.push_back({record.get_range(), is_data});
+        EXPECT_EQ(record.index, replica.commit_index + replica.records.size());
+        EXPECT_EQ(record.tag[0], static_cast<std::byte>(record.index));
+        EXPECT_TRUE(!is_data ||
+                    has_content(record.blocks.data.get_bytes(), record.get_range(), record.index));
+      }
+      scan_blocks(recovered.volume, replica);
+    }
+    return model;
+  }
+
+  void stop_process() { draw(3) == 0 ? harness_.crash() : harness_.lose_power(); }
+
+  void crash_and_recover() {
+    stop_process();
+    while (draw(3) == 0) {
+      open_store(*harness_.loop, *harness_.disk, StoreHarness::kIdentity, harness_.options,
+                 [](const auto& store) { EXPECT_TRUE(store) << store.error().message; });
+      harness_.world.run_for(1us * draw(2500));
+      stop_process();
+    }
+    const Result<StoreReport> report = harness_.check();
+    ASSERT_TRUE(report) << report.error().message;
+    EXPECT_TRUE(report->is_clean());
+    const Status status = harness_.open();
+    ASSERT_TRUE(status) << status.error().message;
+    model_ = read_recovered_model();
+    ASSERT_NE(std::ranges::find(states_, model_), states_.end())
+        << "the recovered state is no prefix that includes the synced mutations";
+    for (const ReplicaReport& replica : report->replicas) {
+      EXPECT_EQ(replica.used_blocks, count_used_blocks(model_.at(replica.volume)));
+    }
+    states_ = {model_};
+  }
+
+  void verify_idle_store() {
+    harness_.world.run_for(2s);
+    states_ = {model_};  // Mutations without a sync are durable by now.
+    std::uint64_t used_blocks = 0;
+    for (const auto& [volume, replica] : model_) {
+      ModelReplica scanned;
+      scan_blocks(volume, scanned);
+      EXPECT_TRUE(scanned.blocks == replica.blocks);
+      EXPECT_EQ(harness_.store->get_used_blocks(volume), count_used_blocks(replica));
+      used_blocks += count_used_blocks(replica);
+    }
+    EXPECT_EQ(harness_.store->get_space_usage().used_blocks, used_blocks);
+  }
+
+  // The test geometry has no spare block, so filling the store needs every location.
+  void verify_no_leak() {
+    if (testing::Test::HasFailure()) {
+      return;
+    }
+    for (const auto& [volume, replica] : std::exchange(model_, {})) {
+      harness_.store->remove_replica(volume);
+    }
+    verify_idle_store();
+    harness_.store->set_metadata(0, "");
+    for (LogIndex index = 1; index <= harness_.geometry.get_data_blocks(); ++index) {
+      harness_.store->append(0, {index, index, 1, {}, make_test_blocks({index, index + 1}, index)});
+      harness_.store->commit(0, index, {});
+    }
+    harness_.sync();
+  }
+
+  std::mt19937_64 random_;
+  StoreHarness harness_;
+  Model model_;
+  std::deque<Model> states_ = {Model()};  // Every state that a crash may leave, oldest first.
+  std::uint64_t first_state_number_ = 0;
+};
+
+std::uint64_t get_environment_number(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
+  const std::uint64_t first_seed = get_environment_number("CATENA_FIRST_SEED", 0);
+  const std::uint64_t seed_count = get_environment_number("CATENA_SEED_COUNT", 200);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    CrashRun(seed).run();
+  }
+  for (const char* probe : {"store.checkpoint", "store.backlog", "store.torn_data",
+                            "store.pages_joined", "store.tombstones_compacted"}) {
+    EXPECT_TRUE(seed_count < 100 || get_probe_counts()[probe] > 0) << probe;
+  }
+}
+
+}  // namespace
+}  // namespace catena

@@ -1,0 +1,452 @@
+#include "store/disk_store.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxMetadataSize = 4 * kKiB;
+constexpr std::size_t kMaxCommitStateSize = kKiB;
+// Of the 1 KiB per replica in a checkpoint slot, the rest is left for headers and for growth.
+constexpr std::size_t kStateSizePerReplica = 640;
+
+BlockAllocator make_data_allocator(StoreState& state) {
+  ReferenceCounts allocated = state.maps.get_mapped_blocks().get_references();
+  for (const auto& [volume, replica] : state.replicas.get_replicas()) {
+    for (const MapEntry& entry : replica->map->overlay) {
+      if (entry.is_data()) {
+        allocated.add(entry.get_location());
+      }
+    }
+    for (const StoredRecord& record : replica->uncommitted_records) {
+      for (const StoredBlock& block : record.blocks) {
+        allocated.add(block.location);
+      }
+    }
+  }
+  return {state.superblock.geometry.get_data_blocks(), std::move(allocated)};
+}
+
+}  // namespace
+
+DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredReplica> recovered)
+    : state_(std::move(state)),
+      journal_(state_->io, state_->superblock, state_->log_end, make_data_allocator(*state_),
+               state_->releases),
+      checkpoints_(*state_, journal_),
+      reader_(*state_, &journal_),
+      recovered_(std::move(recovered)) {
+  // The first flush makes the recovered log durable. The write replaces a stale or damaged copy.
+  write_superblock(state_->io, state_->superblock, [this] { start(); });
+}
+
+bool DiskStore::has_room(const Demand& demand) const {
+  if (!demand.is_mutation || state_->io.get_failure()) {
+    return true;
+  }
+  const MapUpdater& maps = state_->maps;
+  if (demand.adds_map_entries &&
+      maps.get_overlay_size() > state_->superblock.geometry.get_overlay_limit() && maps.is_busy()) {
+    return false;
+  }
+  return journal_.has_room(demand.block_count, demand.entry_size);
+}
+
+bool DiskStore::can_run_now(const Demand& demand) const {
+  return backlog_.empty() && has_room(demand);
+}
+
+void DiskStore::wait_for_room(const Demand& demand, Callback run) {
+  if (backlog_.empty()) {
+    count_probe("store.backlog");
+    state_->io.request_progress();
+  }
+  backlog_.push_back({demand, std::move(run)});
+}
+
+template <typename Function>
+void DiskStore::submit(const Demand& demand, Function function) {
+  if (can_run_now(demand)) {
+    function();
+  } else {
+    wait_for_room(demand, std::move(function));
+  }
+}
+
+template <typename Function>
+void DiskStore::submit_mutation(std::size_t entry_size, Function function) {
+  submit({.is_mutation = true, .entry_size = entry_size},
+         [this, function = std::move(function)]() mutable {
+           if (!state_->io.get_failure()) {
+             function();
+             journal_.finish_mutation();
+           }
+         });
+}
+
+// Calls `function` with the block map of `volume` and `completion`, after all earlier calls.
+template <typename Value, typename Function>
+void DiskStore::submit_query(VolumeId volume, Completion<Value> completion, Function function) {
+  submit({}, [this, volume, completion = std::move(completion),
+              function = std::move(function)]() mutable {
+    const StoredReplica* replica = state_->replicas.find(volume);
+    if (const std::optional<Error>& failure = state_->io.get_failure()) {
+      complete_later(state_->io, std::move(completion), std::unexpected(*failure));
+    } else if (replica == nullptr) {
+      complete_later(state_->io, std::move(completion),
+                     make_error(ErrorCode::kNotFound, "store has no replica of volume={}", volume));
+    } else {
+      function(replica->map, std::move(completion));
+    }
+  });
+}
+
+void DiskStore::start() {
+  state_->io.set_progress_handler([this] { make_progress(); });
+  state_->maps.set_frozen(false);
+  checkpoints_.add_replay_work(state_->maps.get_overlay_size());
+  for (const auto& [id, map] : state_->maps.get_maps()) {
+    state_->maps.find_join_candidates(*map);
+  }
+  // This group overwrites a torn one and confirms the recovered ones, before any block is reused.
+  submit_mutation(0, [this] { journal_.seal_group(); });
+  for (const RecoveredReplica& replica : recovered_) {
+    if (replica.uncommitted_records.size() !=
+        get_replica(replica.volume).uncommitted_records.size()) {
+      count_probe("store.record_damaged");
+      discard_records(replica.volume,
+                      replica.commit_index + replica.uncommitted_records.size() + 1);
+    }
+  }
+  submit({}, [this] { recovery_end_ = journal_.cut_log().position; });
+}
+
+Result<bool> DiskStore::is_started() const {
+  if (const std::optional<Error>& failure = state_->io.get_failure()) {
+    return std::unexpected(*failure);
+  }
+  return recovery_end_ && journal_.get_durable_position() >= *recovery_end_;
+}
+
+void DiskStore::set_listener(StoreListener* listener) {
+  listener_ = listener;
+  state_->io.request_progress();
+}
+
+SpaceUsage DiskStore::get_space_usage() const {
+  const StoreGeometry& geometry = state_->superblock.geometry;
+  return {geometry.capacity_blocks, geometry.withheld_blocks, state_->maps.get_used_blocks(),
+          state_->replicas.get_uncommitted_blocks() + waiting_blocks_};
+}
+
+std::uint64_t DiskStore::get_used_blocks(VolumeId volume) const {
+  const StoredReplica* replica = state_->replicas.find(volume);
+  return replica == nullptr ? 0 : replica->map->used_blocks;
+}
+
+bool DiskStore::can_add_replica() const {
+  const std::uint64_t limit = state_->superblock.geometry.max_replica_count;
+  return state_->replicas.get_replicas().size() + waiting_replicas_.size() < limit &&
+         state_->replicas.get_state_size() < limit * kStateSizePerReplica;
+}
+
+void DiskStore::set_metadata(VolumeId volume, std::string metadata) {
+  const std::size_t size = metadata.size();
+  CATENA_CHECK(size <= kMaxMetadataSize, "volume={} size={}", volume, size);
+  if (state_->replicas.find(volume) == nullptr) {
+    waiting_replicas_.insert(volume);
+  }
+  submit_mutation(size, [this, volume, metadata = std::move(metadata)] {
+    waiting_replicas_.erase(volume);
+    journal_.get_open_group().add_entry(EntryType::kMetadata, volume, to_bytes(metadata));
+    state_->replicas.set_metadata(volume, metadata);
+  });
+}
+
+void DiskStore::remove_replica(VolumeId volume) {
+  submit_mutation(0, [this, volume] {
+    if (state_->replicas.find(volume) != nullptr) {
+      journal_.get_open_group().add_entry(EntryType::kRemove, volume);
+      state_->replicas.remove(volume);
+    }
+  });
+}
+
+void DiskStore::append(VolumeId volume, const Record& record) {
+  const std::size_t block_count = record.blocks.get_block_count();
+  CATENA_CHECK(is_valid_block_range(record.first_block, record.block_count) &&
+                   record.index <= MapEntry::kMaxVersion && block_count <= kMaxTransferBlockCount &&
+                   (block_count == 0 || block_count == record.block_count) &&
+                   record.blocks.data.size() == block_count * kBlockSize,
+               "volume={} index={} first_block={} block_count={} data_size={}", volume,
+               record.index, record.first_block, record.block_count, record.blocks.data.size());
+  const Demand demand{true, true, block_count,
+                      sizeof(RecordHeader) + (block_count * sizeof(StoredBlock))};
+  if (can_run_now(demand)) {
+    apply_append(volume, record);
+    return;
+  }
+  waiting_blocks_ += block_count;
+  wait_for_room(demand, [this, volume, record] {
+    waiting_blocks_ -= record.blocks.get_block_count();
+    apply_append(volume, record);
+  });
+}
+
+void DiskStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
+  CATENA_CHECK(commit_state.size() <= kMaxCommitStateSize, "volume={} size={}", volume,
+               commit_state.size());
+  const Demand demand{.is_mutation = true, .entry_size = sizeof(index) + commit_state.size()};
+  if (can_run_now(demand)) {
+    apply_commit(volume, index, commit_state);
+    return;
+  }
+  wait_for_room(demand, [this, volume, index, state = Buffer::copy_from(commit_state)] {
+    apply_commit(volume, index, state.get_bytes());
+  });
+}
+
+void DiskStore::discard_uncommitted(VolumeId volume) { discard_records(volume, 0); }
+
+void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
+                        Completion<void> completion) {
+  const std::size_t block_count = batch.blocks.get_block_count();
+  Status status = validate_batch(batch);
+  if (status && block_count != 0 &&
+      get_occupied_blocks() + block_count > state_->superblock.geometry.get_data_blocks()) {
+    status = make_error(ErrorCode::kNoSpace, "no free space to install {} blocks", block_count);
+  }
+  if (!status) {
+    complete_later(state_->io, std::move(completion), std::move(status));
+    return;
+  }
+  waiting_blocks_ += block_count;
+  Completion<void> finish = [this, block_count,
+                             completion = std::move(completion)](Status result) mutable {
+    waiting_blocks_ -= block_count;
+    completion(std::move(result));
+  };
+  submit_query(volume, std::move(finish),
+               [this, batch = std::move(batch), max_allocated_blocks](
+                   const std::shared_ptr<BlockMap>& map, Completion<void> done) mutable {
+                 auto task = std::make_unique<InstallTask>(
+                     InstallTask{map, std::move(batch), max_allocated_blocks, std::move(done), {}});
+                 state_->io.defer(
+                     [this, task = std::move(task)]() mutable { submit_install(std::move(task)); });
+               });
+}
+
+void DiskStore::drop_damaged_pages(VolumeId volume) {
+  const StoredReplica* replica = state_->replicas.find(volume);
+  if (replica == nullptr) {
+    return;
+  }
+  for (const Interval range : replica->map->list_damaged_ranges()) {
+    submit_mutation(sizeof(MapEntry), [this, map = replica->map, range] {
+      if (!map->is_removed) {
+        map->is_complete = false;
+        apply_entries(*map, {{MapEntry::for_range(range, 0, EntryKind::kHole)}});
+      }
+    });
+  }
+}
+
+void DiskStore::mark_complete(VolumeId volume) {
+  submit({}, [this, volume] {
+    if (StoredReplica* replica = state_->replicas.find(volume); replica != nullptr) {
+      replica->map->is_complete = true;
+    }
+  });
+}
+
+void DiskStore::sync(Callback callback) {
+  submit({}, [this, callback = std::move(callback)]() mutable {
+    if (!state_->io.get_failure()) {
+      journal_.sync(std::move(callback));
+    }
+  });
+}
+
+void DiskStore::read(VolumeId volume, Interval range, Completion<ReadResult> completion) {
+  CATENA_CHECK(range.end - range.begin <= kMaxTransferBlockCount, "volume={} begin={} end={}",
+               volume, range.begin, range.end);
+  submit_query(volume, std::move(completion),
+               [this, range](const std::shared_ptr<BlockMap>& map, Completion<ReadResult> done) {
+                 reader_.read(map, range, std::move(done));
+               });
+}
+
+void DiskStore::scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) {
+  submit_query(volume, std::move(completion),
+               [this, request = std::move(request)](const std::shared_ptr<BlockMap>& map,
+                                                    Completion<ScanResult> done) mutable {
+                 reader_.scan(map, std::move(request), std::move(done));
+               });
+}
+
+void DiskStore::make_progress() {
+  if (!state_->io.get_failure()) {
+    state_->maps.make_progress();
+    journal_.make_progress(!backlog_.empty());
+    checkpoints_.make_progress();
+    state_->cache.make_progress(checkpoints_.is_writing_pages());
+    if (state_->cache.is_area_full() && !checkpoints_.is_running() && state_->maps.is_busy()) {
+      state_->io.fail({ErrorCode::kNoSpace, fmt::format("block map area of {} pages is full",
+                                                        state_->superblock.geometry.page_blocks)});
+    }
+  }
+  run_backlog();
+  notify_listener();
+}
+
+void DiskStore::run_backlog() {
+  while (!backlog_.empty() && has_room(backlog_.front().demand)) {
+    // The operation leaves the backlog afterwards, so that calls from its callback queue behind it.
+    const std::uint64_t occupied_blocks = get_occupied_blocks();
+    backlog_.front().run();
+    backlog_.pop_front();
+    has_released_space_ |= get_occupied_blocks() < occupied_blocks;
+    state_->io.request_progress();
+  }
+}
+
+void DiskStore::notify_listener() {
+  if (listener_ == nullptr) {
+    return;
+  }
+  if (const std::optional<Error>& failure = state_->io.get_failure()) {
+    if (!std::exchange(is_failure_reported_, true)) {
+      listener_->handle_store_failure(*failure);
+    }
+    return;
+  }
+  for (const VolumeId volume : state_->maps.take_damaged_volumes()) {
+    const StoredReplica* replica = state_->replicas.find(volume);
+    if (replica != nullptr && !replica->map->list_damaged_ranges().empty()) {
+      listener_->handle_map_damage(volume);
+    }
+  }
+  has_released_space_ |= state_->maps.take_background_release();
+  if (std::exchange(has_released_space_, false)) {
+    listener_->handle_space_released();
+  }
+}
+
+std::uint64_t DiskStore::get_occupied_blocks() const {
+  const SpaceUsage usage = get_space_usage();
+  return usage.used_blocks + usage.uncommitted_blocks;
+}
+
+StoredReplica& DiskStore::get_replica(VolumeId volume) const {
+  StoredReplica* replica = state_->replicas.find(volume);
+  CATENA_CHECK(replica != nullptr, "store has no replica of volume={}", volume);
+  return *replica;
+}
+
+void DiskStore::apply_append(VolumeId volume, const Record& record) {
+  if (state_->io.get_failure()) {
+    return;
+  }
+  StoredReplica& replica = get_replica(volume);
+  const auto& records = replica.uncommitted_records;
+  const LogIndex last_index = records.empty() ? replica.commit_index : records.back().header.index;
+  CATENA_CHECK(record.index == last_index + 1, "volume={} index={} last_index={}", volume,
+               record.index, last_index);
+  StoredRecord stored{{record.index, record.first_block, record.block_count, record.tag}, {}};
+  for (std::size_t index = 0; index < record.blocks.get_block_count(); ++index) {
+    stored.blocks.push_back(
+        {journal_.add_block(record.blocks.get_block(index)), record.blocks.get_checksum(index)});
+  }
+  journal_.get_open_group().add_record(volume, stored);
+  state_->replicas.append(replica, std::move(stored));
+  journal_.finish_mutation();
+}
+
+void DiskStore::apply_commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
+  if (state_->io.get_failure()) {
+    return;
+  }
+  StoredReplica& replica = get_replica(volume);
+  CATENA_CHECK(index >= replica.commit_index, "volume={} index={} commit_index={}", volume, index,
+               replica.commit_index);
+  journal_.get_open_group().add_commit(volume, index, commit_state);
+  checkpoints_.add_replay_work(state_->replicas.commit(replica, index, commit_state));
+  journal_.finish_mutation();
+}
+
+void DiskStore::apply_entries(BlockMap& map, std::span<const MapEntry> entries) {
+  journal_.get_open_group().add_entry(EntryType::kPut, map.volume, std::as_bytes(entries));
+  for (const MapEntry& entry : entries) {
+    state_->maps.put(map, entry);
+  }
+  checkpoints_.add_replay_work(entries.size());
+}
+
+void DiskStore::discard_records(VolumeId volume, LogIndex first_index) {
+  submit_mutation(sizeof(first_index), [this, volume, first_index] {
+    StoredReplica* replica = state_->replicas.find(volume);
+    if (replica != nullptr && !replica->uncommitted_records.empty()) {
+      journal_.get_open_group().add_entry(EntryType::kDiscard, volume,
+                                          get_object_bytes(first_index));
+      state_->replicas.discard_records(*replica, first_index);
+    }
+  });
+}
+
+void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
+  const Demand demand{true, true, task->batch.blocks.get_block_count(),
+                      journal_.get_group_size_limit()};
+  submit(demand, [this, task = std::move(task)]() mutable { run_install(std::move(task)); });
+}
+
+void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
+  InstallPlan plan = plan_install(*task->map, task->batch);
+  const std::optional<Error>& failure = state_->io.get_failure();
+  if (Status status = failure ? std::unexpected(*failure) : check_lookup(*task->map, plan.lookup);
+      !status) {
+    task->completion(std::move(status));
+  } else if (plan.lookup.needs_fetch) {
+    BlockMap& map = *task->map;
+    state_->cache.fetch(map, plan.lookup.page_keys,
+                        [this, task = std::move(task)](PageCache::Pins pins) mutable {
+                          task->pins = std::move(pins);
+                          submit_install(std::move(task));
+                        });
+  } else if (plan.allocated_blocks > task->max_allocated_blocks) {
+    task->completion(make_error(ErrorCode::kNoSpace,
+                                "install needs {} blocks, but max_allocated_blocks={}",
+                                plan.allocated_blocks, task->max_allocated_blocks));
+  } else if (apply_install(*task, plan)) {
+    task->completion({});
+  } else {
+    count_probe("store.install_split");
+    submit_install(std::move(task));
+  }
+}
+
+// Returns false if the plan exceeds one log entry. It then applies only tombstones, which the next
+// plan omits.
+bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
+  std::vector<MapEntry>& entries = plan.tombstones;
+  const std::size_t max_entry_count = journal_.get_group_size_limit() / sizeof(MapEntry);
+  const bool is_complete = entries.size() + plan.data_entries.size() <= max_entry_count;
+  if (is_complete) {
+    for (const MapEntry& entry : plan.data_entries) {
+      const auto [index, checksum] = entry.get_stored_block();
+      const Location location = journal_.add_block(task.batch.blocks.get_block(index));
+      entries.push_back(
+          MapEntry::for_data(entry.get_begin(), entry.get_version(), {location, checksum}));
+    }
+  } else {
+    entries.resize(std::min(entries.size(), max_entry_count));
+  }
+  if (!entries.empty()) {
+    apply_entries(*task.map, entries);
+    journal_.finish_mutation();
+  }
+  return is_complete;
+}
+
+}  // namespace catena

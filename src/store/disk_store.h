@@ -1,0 +1,106 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "store/block_reader.h"
+#include "store/checkpoint.h"
+#include "store/install_plan.h"
+#include "store/journal.h"
+#include "store/store.h"
+#include "store/store_state.h"
+
+namespace catena {
+
+// The Store on a Disk. A call normally takes effect at once. When the log or the data area has no
+// room until background work finishes, that call and all later ones wait in a backlog, in order.
+class DiskStore final : public Store {
+ public:
+  // `recovered` lacks the uncommitted records of `state` that are damaged.
+  DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredReplica> recovered);
+
+  // Returns whether the recovered state is durable and confirmed, or the error that prevented it.
+  [[nodiscard]] Result<bool> is_started() const;
+  [[nodiscard]] bool is_merging() const { return state_->maps.is_busy(); }
+
+  void set_listener(StoreListener* listener) override;
+  [[nodiscard]] std::uint64_t get_disk_id() const override { return state_->superblock.disk_id; }
+  std::vector<RecoveredReplica> take_recovered_replicas() override { return std::move(recovered_); }
+  [[nodiscard]] SpaceUsage get_space_usage() const override;
+  [[nodiscard]] std::uint64_t get_used_blocks(VolumeId volume) const override;
+  [[nodiscard]] bool can_add_replica() const override;
+
+  void set_metadata(VolumeId volume, std::string metadata) override;
+  void remove_replica(VolumeId volume) override;
+  void append(VolumeId volume, const Record& record) override;
+  void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) override;
+  void discard_uncommitted(VolumeId volume) override;
+  void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
+               Completion<void> completion) override;
+  void drop_damaged_pages(VolumeId volume) override;
+  void mark_complete(VolumeId volume) override;
+  void sync(Callback callback) override;
+  void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override;
+  void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) override;
+
+ private:
+  // What an operation needs before it can run.
+  struct Demand {
+    bool is_mutation = false;
+    bool adds_map_entries = false;
+    std::uint64_t block_count = 0;
+    std::size_t entry_size = 0;
+  };
+  struct Operation {
+    Demand demand;
+    Callback run;
+  };
+  struct InstallTask {
+    std::shared_ptr<BlockMap> map;
+    BlockBatch batch;
+    std::uint64_t max_allocated_blocks;
+    Completion<void> completion;
+    PageCache::Pins pins;
+  };
+
+  void start();
+  void make_progress();
+  void run_backlog();
+  void notify_listener();
+  [[nodiscard]] std::uint64_t get_occupied_blocks() const;
+
+  [[nodiscard]] bool has_room(const Demand& demand) const;
+  [[nodiscard]] bool can_run_now(const Demand& demand) const;
+  void wait_for_room(const Demand& demand, Callback run);
+  template <typename Function>
+  void submit(const Demand& demand, Function function);
+  template <typename Function>
+  void submit_mutation(std::size_t entry_size, Function function);
+  template <typename Value, typename Function>
+  void submit_query(VolumeId volume, Completion<Value> completion, Function function);
+
+  [[nodiscard]] StoredReplica& get_replica(VolumeId volume) const;
+  void apply_append(VolumeId volume, const Record& record);
+  void apply_commit(VolumeId volume, LogIndex index, ByteSpan commit_state);
+  void apply_entries(BlockMap& map, std::span<const MapEntry> entries);
+  void discard_records(VolumeId volume, LogIndex first_index);
+  void submit_install(std::unique_ptr<InstallTask> task);
+  void run_install(std::unique_ptr<InstallTask> task);
+  bool apply_install(InstallTask& task, InstallPlan& plan);
+
+  std::unique_ptr<StoreState> state_;
+  Journal journal_;
+  CheckpointWriter checkpoints_;
+  BlockReader reader_;
+  std::vector<RecoveredReplica> recovered_;
+  StoreListener* listener_ = nullptr;
+  std::deque<Operation> backlog_;
+  std::uint64_t waiting_blocks_ = 0;  // Of appends in the backlog and of unfinished installs.
+  absl::btree_set<VolumeId> waiting_replicas_;  // Whose creation is in the backlog.
+  std::optional<std::uint64_t> recovery_end_;   // Log position after the groups that `start` wrote.
+  bool has_released_space_ = false;
+  bool is_failure_reported_ = false;
+};
+
+}  // namespace catena

@@ -1,0 +1,125 @@
+#include "store/log_format.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace catena {
+
+std::uint32_t GroupHeader::compute_header_checksum() const {
+  return compute_crc32c(get_object_bytes(*this).first(offsetof(GroupHeader, header_checksum)));
+}
+
+void EntryEncoder::add_entry(EntryType type, std::uint64_t key, ByteSpan first, ByteSpan second) {
+  const EntryHeader header{type, static_cast<std::uint32_t>(first.size() + second.size()), key};
+  for (const ByteSpan part : {get_object_bytes(header), first, second}) {
+    bytes_.append(to_string_view(part));
+  }
+}
+
+void EntryEncoder::add_record(VolumeId volume, const StoredRecord& record) {
+  add_entry(EntryType::kAppend, volume, get_object_bytes(record.header),
+            std::as_bytes(std::span(record.blocks)));
+}
+
+void EntryEncoder::splice(EntryEncoder& other) {
+  bytes_.append(other.bytes_);
+  other.bytes_.clear();
+}
+
+void GroupEncoder::add_commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
+  const std::size_t payload_size = sizeof(index) + commit_state.size();
+  CommitSlot& slot = commit_slots_[volume];
+  if (slot.payload_size == payload_size) {
+    std::byte* payload = commits_.get_bytes().data() + slot.payload_offset;
+    std::ranges::copy(commit_state, std::ranges::copy(get_object_bytes(index), payload).out);
+    return;
+  }
+  slot = {commits_.size() + sizeof(EntryHeader), payload_size};
+  commits_.add_entry(EntryType::kCommit, volume, get_object_bytes(index), commit_state);
+}
+
+void GroupEncoder::add_entry(EntryType type, VolumeId volume, ByteSpan payload) {
+  finish();
+  entries_.add_entry(type, volume, payload);
+}
+
+ByteSpan GroupEncoder::finish() {
+  entries_.splice(commits_);
+  commit_slots_.clear();
+  return entries_.get_bytes();
+}
+
+Status parse_entries(Buffer bytes, absl::FunctionRef<bool(LogEntry&)> handle_entry) {
+  const std::size_t total_size = bytes.size();
+  while (!bytes.empty()) {
+    const std::size_t offset = total_size - bytes.size();
+    const std::optional<EntryHeader> header = bytes.take_value<EntryHeader>();
+    if (!header || header->payload_size > bytes.size()) {
+      return make_error(ErrorCode::kCorruption, "entry at byte {} is truncated", offset);
+    }
+    LogEntry entry{header->type, header->key, bytes.take_prefix(header->payload_size)};
+    if (!handle_entry(entry)) {
+      return make_error(ErrorCode::kCorruption, "entry at byte {} with type={} key={} is invalid",
+                        offset, std::to_underlying(entry.type), entry.key);
+    }
+  }
+  return {};
+}
+
+std::optional<StoredRecord> decode_record(Buffer payload, std::uint64_t data_blocks) {
+  const std::optional<RecordHeader> header = payload.take_value<RecordHeader>();
+  if (!header || header->index > MapEntry::kMaxVersion ||
+      !is_valid_block_range(header->first_block, header->block_count) ||
+      (!payload.empty() && (header->block_count > kMaxTransferBlockCount ||
+                            payload.size() != header->block_count * sizeof(StoredBlock)))) {
+    return std::nullopt;
+  }
+  StoredRecord record{*header, {}};
+  while (const std::optional<StoredBlock> block = payload.take_value<StoredBlock>()) {
+    if (block->location >= data_blocks) {
+      return std::nullopt;
+    }
+    record.blocks.push_back(*block);
+  }
+  return record;
+}
+
+std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uint64_t data_blocks) {
+  auto entries = decode_array<MapEntry>(std::move(payload));
+  const auto is_valid = [&](const MapEntry& entry) { return entry.is_valid(data_blocks); };
+  if (entries && !std::ranges::all_of(*entries, is_valid)) {
+    entries.reset();
+  }
+  return entries;
+}
+
+Result<std::vector<StoredBlock>> list_group_blocks(Buffer payload, std::uint64_t data_blocks) {
+  std::vector<StoredBlock> blocks;
+  const Status status = parse_entries(std::move(payload), [&](LogEntry& entry) {
+    if (entry.type == EntryType::kAppend) {
+      const std::optional<StoredRecord> record = decode_record(entry.payload, data_blocks);
+      if (!record) {
+        return false;
+      }
+      blocks.insert(blocks.end(), record->blocks.begin(), record->blocks.end());
+    } else if (entry.type == EntryType::kPut) {
+      const auto entries = decode_map_entries(entry.payload, data_blocks);
+      if (!entries) {
+        return false;
+      }
+      for (const MapEntry& map_entry : *entries) {
+        if (map_entry.is_data()) {
+          blocks.push_back(map_entry.get_stored_block());
+        }
+      }
+    }
+    return true;
+  });
+  if (!status) {
+    return std::unexpected(status.error());
+  }
+  return blocks;
+}
+
+}  // namespace catena

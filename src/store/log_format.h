@@ -1,0 +1,140 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/error.h"
+#include "store/map_entry.h"
+
+namespace catena {
+
+// Log groups and checkpoints are sequences of entries. See docs/disk-format.md.
+enum class EntryType : std::uint32_t {
+  kMetadata = 1,
+  kRemove,
+  kAppend,
+  kCommit,
+  kDiscard,
+  kPut,
+  // The following occur only in checkpoints.
+  kPages,
+  kMappedBlocks,
+  kExtraReferences,
+  kSweepPending,
+};
+
+struct EntryHeader {
+  EntryType type;
+  std::uint32_t payload_size;
+  std::uint64_t key;  // The volume, unless the type defines another meaning.
+};
+
+struct RecordHeader {
+  LogIndex index = 0;
+  std::uint64_t first_block = 0;
+  std::uint64_t block_count = 0;
+  std::array<std::byte, 40> tag{};
+};
+
+// A Record whose data is on the disk. `blocks` is empty if it has no data.
+struct StoredRecord {
+  RecordHeader header;
+  absl::InlinedVector<StoredBlock, 4> blocks;
+};
+
+// Starts a group, which is the unit of atomicity of the log.
+struct GroupHeader {
+  std::uint64_t disk_id = 0;
+  std::uint64_t position = 0;
+  std::uint64_t id = 0;  // Random, so that a group from before a crash follows no later group.
+  std::uint64_t previous_id = 0;
+  std::uint64_t durable_position = 0;  // The log was durable below this when the group was sealed.
+  std::uint64_t payload_size = 0;
+  std::uint32_t payload_checksum = 0;
+  std::uint32_t header_checksum = 0;
+
+  [[nodiscard]] std::uint32_t compute_header_checksum() const;
+  [[nodiscard]] std::uint64_t get_end() const {
+    return position + count_blocks(sizeof(GroupHeader) + payload_size);
+  }
+};
+static_assert(sizeof(EntryHeader) == 16 && sizeof(RecordHeader) == 64 && sizeof(GroupHeader) == 56);
+
+class EntryEncoder {
+ public:
+  void add_entry(EntryType type, std::uint64_t key, ByteSpan first = {}, ByteSpan second = {});
+  void add_record(VolumeId volume, const StoredRecord& record);
+  // Moves the entries of `other` to the end of this encoder.
+  void splice(EntryEncoder& other);
+  void erase_prefix(std::size_t size) { bytes_.erase(0, size); }
+
+  [[nodiscard]] std::span<std::byte> get_bytes() {
+    return std::as_writable_bytes(std::span(bytes_));
+  }
+  [[nodiscard]] std::size_t size() const { return bytes_.size(); }
+
+ private:
+  std::string bytes_;
+};
+
+// The entries of one group. Commits move behind later appends, so that each replaces the previous
+// commit of its volume.
+class GroupEncoder {
+ public:
+  void add_record(VolumeId volume, const StoredRecord& record) {
+    entries_.add_record(volume, record);
+  }
+  void add_commit(VolumeId volume, LogIndex index, ByteSpan commit_state);
+  void add_entry(EntryType type, VolumeId volume, ByteSpan payload = {});
+  // Returns the payload, which is valid until the next call of another function.
+  ByteSpan finish();
+  void clear() { entries_.erase_prefix(entries_.size()); }
+
+  [[nodiscard]] std::size_t size() const { return entries_.size() + commits_.size(); }
+
+ private:
+  struct CommitSlot {
+    std::size_t payload_offset = 0;
+    std::size_t payload_size = 0;
+  };
+
+  EntryEncoder entries_;
+  EntryEncoder commits_;
+  absl::flat_hash_map<VolumeId, CommitSlot> commit_slots_;
+};
+
+struct LogEntry {
+  EntryType type;
+  std::uint64_t key;
+  Buffer payload;
+};
+
+// Calls `handle_entry` for each entry until it returns false, which means that it is malformed.
+Status parse_entries(Buffer bytes, absl::FunctionRef<bool(LogEntry&)> handle_entry);
+
+// The following return nullopt for a malformed payload.
+
+template <typename Value>
+std::optional<std::vector<Value>> decode_array(Buffer payload) {
+  std::vector<Value> values;
+  values.reserve(payload.size() / sizeof(Value));
+  while (const std::optional<Value> value = payload.take_value<Value>()) {
+    values.push_back(*value);
+  }
+  return payload.empty() ? std::optional(std::move(values)) : std::nullopt;
+}
+
+std::optional<StoredRecord> decode_record(Buffer payload, std::uint64_t data_blocks);
+std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uint64_t data_blocks);
+// Returns the data blocks that were written together with a group.
+Result<std::vector<StoredBlock>> list_group_blocks(Buffer payload, std::uint64_t data_blocks);
+
+}  // namespace catena

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+
+#include "base/block.h"
+#include "base/ids.h"
+#include "base/interval_set.h"
+
+namespace catena {
+
+using Location = std::uint32_t;  // Index of a block in one area of the disk.
+inline constexpr Location kNoLocation = std::numeric_limits<Location>::max();
+
+struct StoredBlock {
+  Location location = kNoLocation;
+  std::uint32_t checksum = 0;
+};
+
+// The first three values equal Extent::is_zero. A hole erases entries and is never part of a page.
+enum class EntryKind : std::uint8_t { kData, kTombstone, kMergedTombstone, kHole };
+
+// One data block, or a range of blocks without data. The layout is that on the disk.
+#pragma pack(push, 4)
+class MapEntry {
+ public:
+  static constexpr unsigned kVersionBits = 62;
+  static constexpr LogIndex kMaxVersion = (LogIndex{1} << kVersionBits) - 1;
+
+  MapEntry() = default;
+  static MapEntry for_data(std::uint64_t block, LogIndex version, StoredBlock stored) {
+    return {block, stored.location, stored.checksum, version, EntryKind::kData};
+  }
+  static MapEntry for_range(Interval range, LogIndex version, EntryKind kind) {
+    return {range.begin, static_cast<std::uint32_t>(range.end - 1), 0, version, kind};
+  }
+
+  [[nodiscard]] EntryKind get_kind() const { return static_cast<EntryKind>(tag_ >> kVersionBits); }
+  [[nodiscard]] bool is_data() const { return get_kind() == EntryKind::kData; }
+  [[nodiscard]] LogIndex get_version() const { return tag_ & kMaxVersion; }
+  [[nodiscard]] std::uint64_t get_begin() const { return first_block_; }
+  [[nodiscard]] std::uint64_t get_end() const {
+    return std::uint64_t{is_data() ? first_block_ : location_or_last_block_} + 1;
+  }
+  [[nodiscard]] Interval get_range() const { return {get_begin(), get_end()}; }
+  [[nodiscard]] StoredBlock get_stored_block() const {
+    return {location_or_last_block_, checksum_};
+  }
+  [[nodiscard]] Location get_location() const { return location_or_last_block_; }
+
+  // Returns the part of this entry inside `range`, which must overlap it.
+  [[nodiscard]] MapEntry clip(Interval range) const {
+    return is_data()
+               ? *this
+               : for_range({std::max(get_begin(), range.begin), std::min(get_end(), range.end)},
+                           get_version(), get_kind());
+  }
+
+  // Checks an entry that was read from a disk with `data_blocks` locations.
+  [[nodiscard]] bool is_valid(std::uint64_t data_blocks) const {
+    return is_data() ? get_location() < data_blocks : get_begin() < get_end();
+  }
+
+ private:
+  MapEntry(std::uint64_t first_block, std::uint32_t value, std::uint32_t checksum, LogIndex version,
+           EntryKind kind)
+      : first_block_(static_cast<std::uint32_t>(first_block)),
+        location_or_last_block_(value),
+        checksum_(checksum),
+        tag_(version | (static_cast<std::uint64_t>(kind) << kVersionBits)) {}
+
+  std::uint32_t first_block_ = 0;
+  std::uint32_t location_or_last_block_ = 0;
+  std::uint32_t checksum_ = 0;
+  std::uint64_t tag_ = 0;  // The kind in the two highest bits, and the version.
+};
+#pragma pack(pop)
+
+static_assert(sizeof(MapEntry) == 20);
+static_assert(kMaxVolumeBlockCount <= std::uint64_t{1} << 32U);
+
+inline constexpr std::size_t kMaxPageEntries = kBlockSize / sizeof(MapEntry);
+
+// Returns whether `block_count` blocks from `first_block` are inside the largest volume.
+constexpr bool is_valid_block_range(std::uint64_t first_block, std::uint64_t block_count) {
+  return first_block <= kMaxVolumeBlockCount && block_count <= kMaxVolumeBlockCount - first_block;
+}
+
+}  // namespace catena

@@ -1,0 +1,350 @@
+#include "store/map_updater.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxLoadCount = 64;
+constexpr std::size_t kStepsPerIteration = 512;  // About 100 microseconds.
+
+void summarize_page(PageSummary& summary) {
+  const std::vector<MapEntry>& entries = summary.cached->entries;
+  summary.entry_count = entries.size();
+  summary.data_count = std::ranges::count_if(entries, &MapEntry::is_data);
+  summary.max_version = 0;
+  for (const MapEntry& entry : entries) {
+    summary.max_version = std::max(summary.max_version, entry.get_version());
+  }
+}
+
+}  // namespace
+
+MapUpdater::MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases,
+                       std::uint64_t data_blocks, std::size_t max_page_entries)
+    : io_(io),
+      cache_(cache),
+      releases_(releases),
+      max_page_entries_(max_page_entries),
+      mapped_(data_blocks, releases) {
+  cache_.set_load_handler([this](BlockMap& map, Page page) { handle_page_load(map, page); });
+}
+
+std::shared_ptr<BlockMap> MapUpdater::create_map(VolumeId volume) {
+  auto map = std::make_shared<BlockMap>();
+  map->id = next_map_id_++;
+  map->volume = volume;
+  maps_.emplace(map->id, map);
+  return map;
+}
+
+void MapUpdater::remove_map(BlockMap& map) {
+  map.is_removed = true;
+  replace_in_overlay(map, MapEntry::for_range({0, kMaxVolumeBlockCount}, 0, EntryKind::kHole));
+}
+
+void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
+  map.used_blocks += entry.is_data() ? 1 : 0;
+  const auto newer = map.overlay.lower_bound(entry.get_begin());
+  if (can_merge() && (newer == map.overlay.end() || newer->get_begin() >= entry.get_end())) {
+    const auto page = find_or_create_page(map, entry.get_begin());
+    if (page->second.is_loaded() &&
+        (entry.is_data() || entry.get_end() <= map.get_page_range(page).end)) {
+      apply_to_page(map, page, entry);
+      return;
+    }
+  }
+  replace_in_overlay(map, entry);
+}
+
+void MapUpdater::make_progress() {
+  const std::uint64_t used_blocks = get_used_blocks();
+  remaining_steps_ = kStepsPerIteration;
+  while (!is_frozen_ && mapped_.is_sweeping() && remaining_steps_ > kStepsPerIteration / 2 &&
+         mapped_.advance_sweep(maps_, cache_)) {
+    remaining_steps_ -= kStepsPerIteration / 32;
+    io_.request_progress_after_poll();
+  }
+  while (!queue_.empty() && load_count_ < kMaxLoadCount && consume_step()) {
+    const std::shared_ptr<BlockMap> map = std::move(queue_.front());
+    queue_.pop_front();
+    if (!work_on_map(*map)) {
+      queue_.push_back(map);
+      continue;
+    }
+    map->is_queued = false;
+    if (map->is_removed && map->pages.empty()) {
+      maps_.erase(map->id);
+    }
+  }
+  has_background_release_ |= get_used_blocks() < used_blocks;
+  if (remaining_steps_ == 0) {
+    io_.request_progress_after_poll();
+  }
+}
+
+bool MapUpdater::is_busy() const {
+  return !queue_.empty() || load_count_ != 0 || mapped_.is_sweeping();
+}
+
+void MapUpdater::find_join_candidates(BlockMap& map) {
+  for (auto page = map.pages.begin(); page != map.pages.end(); ++page) {
+    check_neighbours(map, page);
+  }
+}
+
+void MapUpdater::enqueue(BlockMap& map) {
+  if (!std::exchange(map.is_queued, true)) {
+    queue_.push_back(maps_.at(map.id));
+    io_.request_progress();
+  }
+}
+
+void MapUpdater::replace_in_overlay(BlockMap& map, const MapEntry& entry) {
+  overlay_size_ -= map.overlay.size();
+  const auto position = erase_range(map.overlay, map.overlay.lower_bound(entry.get_begin()),
+                                    entry.get_range(), [&](const MapEntry& removed) {
+                                      releases_.release(removed.get_location());
+                                      --map.used_blocks;
+                                      --overlay_data_count_;
+                                    });
+  map.overlay.insert(position, entry);
+  overlay_size_ += map.overlay.size();
+  overlay_data_count_ += entry.is_data() ? 1 : 0;
+  map.needs_another_pass |= entry.get_begin() < map.merge_cursor;
+  enqueue(map);
+}
+
+void MapUpdater::remove_from_overlay(BlockMap& map, BlockMap::Overlay::iterator first,
+                                     Interval range) {
+  overlay_size_ -= map.overlay.size();
+  erase_range(map.overlay, first, range, [&](const MapEntry&) { --overlay_data_count_; });
+  overlay_size_ += map.overlay.size();
+}
+
+MapUpdater::Page MapUpdater::find_or_create_page(BlockMap& map, std::uint64_t block) {
+  if (map.pages.empty()) {
+    cache_.create_page(map, map.pages.try_emplace(0).first);
+  }
+  return map.find_page(block);
+}
+
+void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) {
+  PageSummary& summary = page->second;
+  std::vector<MapEntry>& entries = summary.cached->entries;
+  cache_.mark_dirty(summary);
+  summary.max_version = std::max(summary.max_version, entry.get_version());
+  const auto handle_removed = [&](const MapEntry& removed) {
+    mapped_.remove(map, removed);
+    --map.used_blocks;
+    --summary.data_count;
+  };
+  if (entry.is_data()) {
+    mapped_.add(map, entry);
+    ++summary.data_count;
+  }
+
+  auto position = std::lower_bound(entries.begin(), entries.end(), entry.get_begin(), EntryOrder());
+  if (position != entries.end() && entry.is_data() && position->is_data() &&
+      position->get_begin() == entry.get_begin()) {
+    handle_removed(std::exchange(*position, entry));
+    return;
+  }
+  if (entries.capacity() < entries.size() + 2) {
+    const auto offset = position - entries.begin();
+    entries.reserve(entries.size() + 16);  // Doubling would waste up to half of the cache.
+    position = entries.begin() + offset;
+  }
+  position = erase_range(entries, position, entry.get_range(), handle_removed);
+  const std::size_t index = position - entries.begin();
+  if (entry.get_kind() != EntryKind::kHole) {
+    entries.insert(position, entry);
+  }
+  if (map.is_complete &&
+      entries.size() > (2U * summary.data_count) + 1 + (max_page_entries_ / 12)) {
+    compact_tombstones(entries, true);
+  }
+
+  const std::size_t previous_count = std::exchange(summary.entry_count, entries.size());
+  if (entries.size() > max_page_entries_) {
+    split_page(map, page, index);
+  } else if (entries.size() < previous_count || entries.empty()) {
+    check_neighbours(map, page);
+  }
+}
+
+void MapUpdater::split_page(BlockMap& map, Page page, std::size_t changed_index) {
+  std::vector<MapEntry>& entries = page->second.cached->entries;
+  // A change at the end is probably sequential, so it leaves a full page behind.
+  const std::size_t left_count = changed_index + 2 >= entries.size()
+                                     ? std::min(entries.size() - 1, max_page_entries_)
+                                     : entries.size() / 2;
+  const auto right = map.pages.try_emplace(entries[left_count].get_begin()).first;
+  const auto left = std::prev(right);
+  cache_.create_page(map, right);
+  right->second.cached->entries.assign(entries.begin() + left_count, entries.end());
+  entries.resize(left_count);
+  entries.shrink_to_fit();
+  for (const Page half : {left, right}) {
+    summarize_page(half->second);
+  }
+  for (const Page half : {left, right}) {
+    check_neighbours(map, half);
+  }
+}
+
+void MapUpdater::check_neighbours(BlockMap& map, Page page) {
+  const auto add_candidate = [&](Page right) {
+    if (right != map.pages.begin() && right != map.pages.end() &&
+        can_join(std::prev(right)->second, right->second)) {
+      map.join_candidates.insert(right->first);
+      enqueue(map);
+    }
+  };
+  add_candidate(page);
+  add_candidate(std::next(page));
+  if (page->second.entry_count == 0) {
+    enqueue(map);
+  }
+}
+
+bool MapUpdater::can_join(const PageSummary& left, const PageSummary& right) const {
+  return std::size_t{left.entry_count} + right.entry_count <= max_page_entries_ * 2 / 3 &&
+         !left.is_damaged && !right.is_damaged;
+}
+
+// Returns false if work remains that no page load will resume.
+bool MapUpdater::work_on_map(BlockMap& map) {
+  Interval range{map.merge_cursor, kMaxVolumeBlockCount};
+  const bool is_pass_finished = join_pages(map) && merge_range(map, range);
+  map.merge_cursor = is_pass_finished ? 0 : range.begin;
+  if (!is_pass_finished || std::exchange(map.needs_another_pass, false) || !join_pages(map)) {
+    return false;
+  }
+  remove_empty_page(map);
+  return true;
+}
+
+// Merges the overlay entries in `range` or starts loading their pages, and advances range.begin.
+// Returns false if it had to stop.
+bool MapUpdater::merge_range(BlockMap& map, Interval& range) {
+  while (range.begin < range.end) {
+    const auto entry = map.overlay.lower_bound(range.begin);
+    if (entry == map.overlay.end() || entry->get_begin() >= range.end) {
+      break;
+    }
+    if (!consume_step()) {
+      return false;
+    }
+    range.begin = std::max(range.begin, entry->get_begin());
+    const auto page = find_or_create_page(map, range.begin);
+    const Interval page_range = map.get_page_range(page);
+    if (page->second.is_damaged && map.is_covered_by_overlay(page_range)) {
+      drop_page(map, page);
+      range.begin = page_range.begin;
+    } else if (page->second.is_loaded()) {
+      const MapEntry piece = entry->clip(page_range);
+      remove_from_overlay(map, entry, piece.get_range());
+      apply_to_page(map, page, piece);
+      range.begin = piece.get_end();
+    } else if (page->second.is_damaged || page->second.cached != nullptr) {
+      range.begin = page_range.end;
+    } else if (load_count_ < kMaxLoadCount) {
+      ++load_count_;
+      cache_.fetch(map, {page->first}, [this](const PageCache::Pins&) { --load_count_; });
+      range.begin = page_range.end;
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Joins each candidate with its predecessor, or starts loading both. Returns false if it had to
+// stop.
+bool MapUpdater::join_pages(BlockMap& map) {
+  while (!map.join_candidates.empty()) {
+    if (load_count_ >= kMaxLoadCount || !consume_step()) {
+      return false;
+    }
+    const std::uint32_t key = map.join_candidates.extract(map.join_candidates.begin()).value();
+    const auto right = map.pages.find(key);
+    if (right == map.pages.end() || !can_join(std::prev(right)->second, right->second)) {
+      continue;
+    }
+    const auto left = std::prev(right);
+    if (!left->second.is_loaded() || !right->second.is_loaded()) {
+      ++load_count_;
+      cache_.fetch(map, {left->first, key},
+                   [this, key, owner = maps_.at(map.id)](const PageCache::Pins&) {
+                     --load_count_;
+                     if (owner->pages.contains(key)) {
+                       owner->join_candidates.insert(key);
+                       enqueue(*owner);
+                     }
+                   });
+      continue;
+    }
+    count_probe("store.pages_joined");
+    std::vector<MapEntry>& entries = left->second.cached->entries;
+    const std::vector<MapEntry>& moved = right->second.cached->entries;
+    entries.insert(entries.end(), moved.begin(), moved.end());
+    compact_tombstones(entries, false);
+    cache_.mark_dirty(left->second);
+    summarize_page(left->second);
+    cache_.remove_page(right->second);
+    check_neighbours(map, std::prev(map.pages.erase(right)));
+  }
+  return true;
+}
+
+// Frees the only page of a map that has no entries.
+void MapUpdater::remove_empty_page(BlockMap& map) {
+  if (map.pages.size() != 1) {
+    return;
+  }
+  PageSummary& summary = map.pages.begin()->second;
+  if (summary.entry_count != 0 || summary.is_damaged ||
+      (summary.cached != nullptr && !summary.is_loaded())) {
+    return;
+  }
+  cache_.remove_page(summary);
+  map.pages.clear();
+}
+
+void MapUpdater::drop_page(BlockMap& map, Page page) {
+  count_probe("store.page_dropped");
+  map.used_blocks -= page->second.data_count;
+  cache_.create_page(map, page);
+  mapped_.request_sweep();
+  io_.request_progress();
+  check_neighbours(map, page);
+}
+
+void MapUpdater::handle_page_load(BlockMap& map, Page page) {
+  Interval range = map.get_page_range(page);
+  if (page->second.is_damaged && !map.is_removed && !map.is_covered_by_overlay(range)) {
+    damaged_volumes_.insert(map.volume);
+  }
+  const std::uint64_t used_blocks = get_used_blocks();
+  remaining_steps_ = kStepsPerIteration;
+  if (page->second.is_damaged && map.is_removed) {
+    replace_in_overlay(map, MapEntry::for_range(range, 0, EntryKind::kHole));
+  } else if (!merge_range(map, range) || map.is_removed) {
+    map.needs_another_pass |= range.begin < map.merge_cursor;
+    enqueue(map);
+  }
+  has_background_release_ |= get_used_blocks() < used_blocks;
+}
+
+bool MapUpdater::consume_step() {
+  if (remaining_steps_ == 0 || !can_merge()) {
+    return false;
+  }
+  --remaining_steps_;
+  return true;
+}
+
+}  // namespace catena

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+
+#include "store/mapped_blocks.h"
+#include "store/page_cache.h"
+
+namespace catena {
+
+// Owns the block maps and makes every change to them. A change never waits: if its page cannot be
+// modified now, it enters the overlay, and a background merge loads the page and applies it.
+class MapUpdater {
+ public:
+  MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases, std::uint64_t data_blocks,
+             std::size_t max_page_entries);
+
+  std::shared_ptr<BlockMap> create_map(VolumeId volume);
+  // Releases the blocks of `map` in the background, and then unregisters it.
+  void remove_map(BlockMap& map);
+  // Replaces whatever `map` holds in the range of `entry`, and releases the replaced data.
+  void put(BlockMap& map, const MapEntry& entry);
+
+  // While frozen, no page and no mapped reference changes. The initial state is frozen.
+  void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
+  void make_progress();
+  // Returns whether background work remains that does not depend on a damaged page.
+  [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool can_merge() const { return !is_frozen_ && cache_.can_modify_pages(); }
+  // Queues the joins that were pending when the checkpoint was written.
+  void find_join_candidates(BlockMap& map);
+
+  [[nodiscard]] const MapRegistry& get_maps() const { return maps_; }
+  [[nodiscard]] MappedBlocks& get_mapped_blocks() { return mapped_; }
+  [[nodiscard]] std::uint64_t get_overlay_size() const { return overlay_size_; }
+  [[nodiscard]] std::uint64_t get_used_blocks() {
+    return mapped_.get_references().get_total() + overlay_data_count_;
+  }
+  // Returns the volumes in which a damaged page was found since the previous call.
+  absl::btree_set<VolumeId> take_damaged_volumes() { return std::exchange(damaged_volumes_, {}); }
+  // Returns whether background work has lowered the used blocks since the previous call.
+  bool take_background_release() { return std::exchange(has_background_release_, false); }
+
+ private:
+  using Page = PageCache::Page;
+
+  void enqueue(BlockMap& map);
+  void replace_in_overlay(BlockMap& map, const MapEntry& entry);
+  void remove_from_overlay(BlockMap& map, BlockMap::Overlay::iterator first, Interval range);
+  Page find_or_create_page(BlockMap& map, std::uint64_t block);
+  void apply_to_page(BlockMap& map, Page page, const MapEntry& entry);
+  void split_page(BlockMap& map, Page page, std::size_t changed_index);
+  void check_neighbours(BlockMap& map, Page page);
+  [[nodiscard]] bool can_join(const PageSummary& left, const PageSummary& right) const;
+
+  bool work_on_map(BlockMap& map);
+  bool merge_range(BlockMap& map, Interval& range);
+  bool join_pages(BlockMap& map);
+  void remove_empty_page(BlockMap& map);
+  void drop_page(BlockMap& map, Page page);
+  void handle_page_load(BlockMap& map, Page page);
+  bool consume_step();
+
+  StoreIo& io_;
+  PageCache& cache_;
+  ReleaseQueue& releases_;
+  std::size_t max_page_entries_;
+  MappedBlocks mapped_;
+  MapRegistry maps_;
+  std::uint64_t next_map_id_ = 0;
+  std::deque<std::shared_ptr<BlockMap>> queue_;
+  absl::btree_set<VolumeId> damaged_volumes_;
+  std::uint64_t overlay_size_ = 0;
+  std::uint64_t overlay_data_count_ = 0;
+  std::size_t load_count_ = 0;
+  std::size_t remaining_steps_ = 0;
+  bool is_frozen_ = true;
+  bool has_background_release_ = false;
+};
+
+}  // namespace catena

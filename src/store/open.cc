@@ -1,0 +1,131 @@
+#include "store/open.h"
+
+#include "store/disk_store.h"
+#include "store/recovery.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kPollInterval = 500us;
+// Until the replayed entries are merged, the used blocks include overwritten ones.
+constexpr Duration kMaxMergeWait = 500ms;
+
+using OpenCompletion = Store::Completion<std::unique_ptr<Store>>;
+
+// Polls, so that the loop owns the store and a process that stops meanwhile destroys it.
+void wait_until_started(EventLoop& loop, std::unique_ptr<DiskStore> store, TimePoint merge_deadline,
+                        OpenCompletion completion) {
+  loop.start_timer(kPollInterval, [&loop, store = std::move(store), merge_deadline,
+                                   completion = std::move(completion)]() mutable {
+    const Result<bool> is_started = store->is_started();
+    if (!is_started) {
+      store.reset();
+      completion(std::unexpected(is_started.error()));
+    } else if (*is_started && (!store->is_merging() || loop.get_time() >= merge_deadline)) {
+      completion(std::move(store));
+    } else {
+      wait_until_started(loop, std::move(store), merge_deadline, std::move(completion));
+    }
+  });
+}
+
+// Reads the data of the uncommitted records, and then starts the store.
+class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
+ public:
+  RecordLoader(std::unique_ptr<StoreState> state, OpenCompletion completion)
+      : state_(std::move(state)), completion_(std::move(completion)) {}
+
+  void start() {
+    for (const auto& [volume, stored] : state_->replicas.get_replicas()) {
+      replicas_.push_back(
+          {volume, stored->metadata, stored->commit_index, stored->commit_state, {}});
+      for (const StoredRecord& record : stored->uncommitted_records) {
+        load_record(replicas_.size() - 1, record);
+      }
+    }
+    finish_load();
+  }
+
+ private:
+  void load_record(std::size_t replica_index, const StoredRecord& stored) {
+    const RecordHeader& header = stored.header;
+    std::vector<Record>& records = replicas_[replica_index].uncommitted_records;
+    const std::size_t record_index = records.size();
+    records.push_back({header.index, header.first_block, header.block_count, header.tag, {}});
+    if (stored.blocks.empty()) {
+      return;
+    }
+    ++pending_count_;
+    BlockReader(*state_, nullptr)
+        .load_blocks(stored.blocks, [self = shared_from_this(), replica_index,
+                                     record_index](LoadedBlocks loaded) {
+          std::vector<Record>& result = self->replicas_[replica_index].uncommitted_records;
+          if (record_index < result.size() && loaded.damaged_indexes.empty()) {
+            result[record_index].blocks = std::move(loaded.blocks);
+          } else if (record_index < result.size()) {
+            result.resize(record_index);
+          }
+          self->finish_load();
+        });
+  }
+
+  void finish_load() {
+    if (--pending_count_ == 0) {
+      EventLoop& loop = state_->io.get_loop();
+      wait_until_started(loop, std::make_unique<DiskStore>(std::move(state_), std::move(replicas_)),
+                         loop.get_time() + kMaxMergeWait, std::move(completion_));
+    }
+  }
+
+  std::unique_ptr<StoreState> state_;
+  OpenCompletion completion_;
+  std::vector<RecoveredReplica> replicas_;
+  std::size_t pending_count_ = 1;
+};
+
+Status check_geometry(const StoreGeometry& geometry, std::uint64_t disk_size) {
+  CATENA_RETURN_IF_ERROR(geometry.validate());
+  if (geometry.get_disk_size() > disk_size) {
+    return make_error(ErrorCode::kNoSpace,
+                      "a capacity of {} bytes needs a disk of {} bytes, but it has {} bytes",
+                      geometry.capacity_blocks * kBlockSize, geometry.get_disk_size(), disk_size);
+  }
+  return {};
+}
+
+}  // namespace
+
+void format_store(EventLoop& loop, Disk& disk, const StoreIdentity& identity,
+                  const StoreGeometry& geometry, Store::Completion<void> completion) {
+  if (Status status = check_geometry(geometry, disk.get_size()); !status) {
+    loop.defer([status, completion = std::move(completion)]() mutable { completion(status); });
+    return;
+  }
+  const Superblock superblock{.cluster_id = identity.cluster_id,
+                              .node = std::to_underlying(identity.node),
+                              .disk_id = std::max<std::uint64_t>(loop.get_random(), 1),
+                              .geometry = geometry};
+  disk.write(0, encode_superblock(superblock),
+             [&disk, completion = std::move(completion)](Status status) mutable {
+               if (status) {
+                 disk.flush(std::move(completion));
+               } else {
+                 completion(std::move(status));
+               }
+             });
+}
+
+void open_store(EventLoop& loop, Disk& disk, const StoreIdentity& identity,
+                const StoreOptions& options, OpenCompletion completion) {
+  recover_state(
+      loop, disk, identity, options,
+      [completion = std::move(completion)](Result<std::unique_ptr<StoreState>> state) mutable {
+        if (state) {
+          std::make_shared<RecordLoader>(std::move(*state), std::move(completion))->start();
+        } else {
+          completion(std::unexpected(std::move(state.error())));
+        }
+      });
+}
+
+}  // namespace catena

@@ -1,0 +1,242 @@
+#include "store/page_cache.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "store/log_format.h"
+
+namespace catena {
+namespace {
+
+using State = CachedPage::State;
+
+constexpr std::size_t kWriteBatchPages = 64;
+constexpr unsigned kMaxWriteBatches = 2;
+constexpr std::uint64_t kMaxPagesPerChange = 2;  // A split dirties two pages.
+
+std::optional<std::vector<MapEntry>> decode_page(const Buffer& block, const PageSummary& summary,
+                                                 Interval range, std::uint64_t data_blocks) {
+  if (compute_crc32c(block.get_bytes()) != summary.stored.checksum) {
+    return std::nullopt;
+  }
+  auto entries =
+      decode_map_entries(block.slice(0, summary.entry_count * sizeof(MapEntry)), data_blocks);
+  if (!entries || std::ranges::count_if(*entries, &MapEntry::is_data) != summary.data_count) {
+    return std::nullopt;
+  }
+  for (const MapEntry& entry : *entries) {
+    if (entry.get_begin() < range.begin || entry.get_end() > range.end ||
+        entry.get_kind() == EntryKind::kHole) {
+      return std::nullopt;
+    }
+    range.begin = entry.get_end();
+  }
+  return entries;
+}
+
+}  // namespace
+
+PageCache::PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count)
+    : io_(io), geometry_(geometry), max_page_count_(max_page_count) {}
+
+PageCache::~PageCache() {
+  for (const auto& page : busy_) {
+    page->load_waiters.clear();  // They own pins of their page.
+  }
+}
+
+void PageCache::start_allocating(ReferenceCounts used_locations) {
+  allocator_.emplace(geometry_.page_blocks, std::move(used_locations));
+}
+
+void PageCache::fetch(BlockMap& map, const PageKeys& keys, FetchCallback callback) {
+  struct Fetch {
+    FetchCallback callback;
+    Pins pins;
+    std::size_t pending_count = 0;
+  };
+  const auto fetch = std::make_shared<Fetch>(Fetch{std::move(callback), {}});
+  for (const std::uint32_t key : keys) {
+    const auto page = map.pages.find(key);
+    if (page->second.cached == nullptr) {
+      start_load(map, page);
+    }
+    CachedPage& cached = *page->second.cached;
+    fetch->pins.push_back(*cached.position);
+    if (cached.state == State::kLoading) {
+      ++fetch->pending_count;
+      cached.load_waiters.emplace_back([fetch] {
+        if (--fetch->pending_count == 0) {
+          fetch->callback(std::move(fetch->pins));
+        }
+      });
+    }
+  }
+  CATENA_CHECK(fetch->pending_count != 0, "all {} pages are loaded", keys.size());
+}
+
+bool PageCache::can_modify_pages() const {
+  return dirty_.size() <= max_page_count_ && count_available_locations() >= kMaxPagesPerChange;
+}
+
+void PageCache::create_page(BlockMap& map, Page page) {
+  release_location(page->second);
+  page->second = {};
+  add_page(map, page, State::kDirty);
+}
+
+void PageCache::mark_dirty(PageSummary& summary) {
+  if (summary.stored.location != kNoLocation) {
+    release_location(summary);
+    set_state(*summary.cached, State::kDirty);
+  }
+}
+
+void PageCache::remove_page(PageSummary& summary) {
+  release_location(summary);
+  if (CachedPage* cached = std::exchange(summary.cached, nullptr); cached != nullptr) {
+    cached->map = nullptr;
+    get_list(cached->state).erase(cached->position);
+  }
+}
+
+void PageCache::make_progress(bool writes_all) {
+  const std::uint64_t max_dirty_count = writes_all ? 0 : max_page_count_ * 3 / 4;
+  while (dirty_.size() > max_dirty_count && write_count_ < kMaxWriteBatches) {
+    write_dirty_pages();
+  }
+  evict_clean_pages();
+}
+
+bool PageCache::needs_checkpoint() const {
+  return !replaced_locations_.empty() &&
+         replaced_locations_.size() + kMaxPagesPerChange > count_available_locations();
+}
+
+bool PageCache::is_area_full() const {
+  return replaced_locations_.empty() && count_available_locations() < kMaxPagesPerChange;
+}
+
+std::vector<Location> PageCache::advance_generation() {
+  ++generation_;
+  return std::exchange(replaced_locations_, {});
+}
+
+void PageCache::free_locations(const std::vector<Location>& locations) {
+  for (const Location location : locations) {
+    allocator_->free(location);
+  }
+}
+
+PageCache::PageList& PageCache::get_list(State state) {
+  if (state == State::kClean) {
+    return clean_;
+  }
+  return state == State::kDirty ? dirty_ : busy_;
+}
+
+void PageCache::set_state(CachedPage& page, State state) {
+  PageList& list = get_list(state);
+  list.splice(list.end(), get_list(page.state), page.position);
+  page.state = state;
+}
+
+void PageCache::add_page(BlockMap& map, Page page, State state) {
+  PageList& list = get_list(state);
+  CachedPage& cached = *list.emplace_back(std::make_shared<CachedPage>());
+  cached.state = state;
+  cached.first_block = page->first;
+  cached.map = &map;
+  cached.position = std::prev(list.end());
+  page->second.cached = &cached;
+}
+
+void PageCache::release_location(PageSummary& summary) {
+  const Location location = std::exchange(summary.stored.location, kNoLocation);
+  if (location == kNoLocation) {
+    return;
+  }
+  const bool is_being_written =
+      summary.cached != nullptr && summary.cached->state == State::kWriting;
+  if (summary.write_generation == generation_ && !is_being_written) {
+    allocator_->free(location);
+  } else {
+    replaced_locations_.push_back(location);
+  }
+}
+
+void PageCache::start_load(BlockMap& map, Page page) {
+  add_page(map, page, State::kLoading);
+  const Buffer block = Buffer::allocate_aligned(kBlockSize);
+  io_.read(geometry_.get_page_offset() + (page->second.stored.location * kBlockSize), block,
+           [this, cached = page->second.cached, block](const Status& status) {
+             finish_load(*cached, block, status);
+           });
+}
+
+void PageCache::finish_load(CachedPage& cached, const Buffer& block, const Status& status) {
+  BlockMap& map = *cached.map;
+  const auto page = map.pages.find(cached.first_block);
+  std::vector<Callback> waiters = std::exchange(cached.load_waiters, {});
+  auto entries = status ? decode_page(block, page->second, map.get_page_range(page),
+                                      geometry_.get_data_blocks())
+                        : std::nullopt;
+  if (entries) {
+    cached.entries = std::move(*entries);
+    set_state(cached, State::kClean);
+  } else {
+    count_probe("store.page_damaged");
+    page->second.is_damaged = true;
+    page->second.cached = nullptr;
+    busy_.erase(cached.position);
+  }
+  load_handler_(map, page);
+  for (Callback& waiter : waiters) {
+    waiter();
+  }
+}
+
+void PageCache::write_dirty_pages() {
+  std::vector<std::pair<std::shared_ptr<CachedPage>, Location>> batch;
+  while (!dirty_.empty() && batch.size() < kWriteBatchPages) {
+    CachedPage& cached = *dirty_.front();
+    PageSummary& summary = cached.map->pages.at(cached.first_block);
+    const Location location = allocator_->allocate();
+    const ByteSpan block = runs_.add_block(location, std::as_bytes(std::span(cached.entries)));
+    summary.stored = {location, compute_crc32c(block)};
+    summary.write_generation = generation_;
+    batch.emplace_back(dirty_.front(), location);
+    set_state(cached, State::kWriting);
+  }
+  ++write_count_;
+  io_.write_runs(geometry_.get_page_offset(), runs_.take_runs(), [this, batch = std::move(batch)] {
+    --write_count_;
+    for (const auto& [cached, location] : batch) {
+      if (cached->map != nullptr &&
+          cached->map->pages.at(cached->first_block).stored.location == location) {
+        set_state(*cached, State::kClean);
+      }
+    }
+  });
+}
+
+void PageCache::evict_clean_pages() {
+  for (std::size_t steps = 2 * clean_.size();
+       steps != 0 && !clean_.empty() && clean_.size() + dirty_.size() > max_page_count_; --steps) {
+    CachedPage& cached = *clean_.front();
+    if (std::exchange(cached.is_referenced, false) || clean_.front().use_count() > 1) {
+      set_state(cached, State::kClean);
+    } else {
+      cached.map->pages.at(cached.first_block).cached = nullptr;
+      clean_.pop_front();
+    }
+  }
+}
+
+// Returns the free locations that remain after each dirty page has received one.
+std::uint64_t PageCache::count_available_locations() const {
+  return allocator_->get_free_count() - dirty_.size();
+}
+
+}  // namespace catena

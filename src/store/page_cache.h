@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "store/allocator.h"
+#include "store/block_map.h"
+#include "store/geometry.h"
+#include "store/store_io.h"
+
+namespace catena {
+
+// Loads, writes and evicts the pages of all block maps. A page is never overwritten in place: its
+// old location stays intact while the latest checkpoint refers to it.
+class PageCache {
+ public:
+  using Page = BlockMap::Directory::iterator;
+  using Pins = std::vector<std::shared_ptr<CachedPage>>;
+  using FetchCallback = std::move_only_function<void(Pins)>;
+  // Runs when a load has succeeded or has marked the page as damaged.
+  using LoadHandler = std::move_only_function<void(BlockMap&, Page)>;
+
+  PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count);
+  PageCache(const PageCache&) = delete;
+  PageCache& operator=(const PageCache&) = delete;
+  ~PageCache();
+
+  void set_load_handler(LoadHandler handler) { load_handler_ = std::move(handler); }
+  // Ends recovery. `used_locations` holds the locations of all pages.
+  void start_allocating(ReferenceCounts used_locations);
+
+  // Loads the pages with the given first blocks, of which at least one is neither loaded nor
+  // damaged. They stay in memory as long as the pins that `callback` receives.
+  void fetch(BlockMap& map, const PageKeys& keys, FetchCallback callback);
+
+  // Returns whether there is memory and disk space to modify a few more pages.
+  [[nodiscard]] bool can_modify_pages() const;
+  // Gives a new or damaged page an empty, dirty content.
+  void create_page(BlockMap& map, Page page);
+  void mark_dirty(PageSummary& summary);
+  // Forgets a page that is not loading, which the caller then erases from its directory.
+  void remove_page(PageSummary& summary);
+
+  // Starts writing dirty pages if there are too many, or any if `writes_all`. Evicts clean pages.
+  void make_progress(bool writes_all);
+  [[nodiscard]] bool is_clean() const { return dirty_.empty() && write_count_ == 0; }
+
+  // Returns whether a checkpoint should run to free the locations of replaced pages.
+  [[nodiscard]] bool needs_checkpoint() const;
+  [[nodiscard]] bool is_area_full() const;
+  // Declares that a new checkpoint refers to the current pages. Returns the locations to pass to
+  // free_locations once it is durable.
+  std::vector<Location> advance_generation();
+  void free_locations(const std::vector<Location>& locations);
+
+ private:
+  using PageList = std::list<std::shared_ptr<CachedPage>>;
+
+  PageList& get_list(CachedPage::State state);
+  void set_state(CachedPage& page, CachedPage::State state);
+  void add_page(BlockMap& map, Page page, CachedPage::State state);
+  void release_location(PageSummary& summary);
+  void start_load(BlockMap& map, Page page);
+  void finish_load(CachedPage& cached, const Buffer& block, const Status& status);
+  void write_dirty_pages();
+  void evict_clean_pages();
+  [[nodiscard]] std::uint64_t count_available_locations() const;
+
+  StoreIo& io_;
+  StoreGeometry geometry_;
+  std::uint64_t max_page_count_;
+  LoadHandler load_handler_;
+  PageList clean_;
+  PageList dirty_;  // Oldest first.
+  PageList busy_;   // Loading or being written.
+  std::optional<BlockAllocator> allocator_;
+  std::vector<Location> replaced_locations_;
+  std::uint32_t generation_ = 1;
+  RunBuilder runs_;
+  unsigned write_count_ = 0;  // Batches in flight.
+};
+
+}  // namespace catena

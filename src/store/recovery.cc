@@ -1,0 +1,283 @@
+#include "store/recovery.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/probe.h"
+#include "store/block_reader.h"
+#include "store/checkpoint.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint64_t kReadSize = kMiB;
+// How far beyond the first invalid group recovery searches for proof that it had been durable.
+constexpr std::uint64_t kSearchBlocks = count_blocks(64 * kMiB);
+
+class Recovery : public std::enable_shared_from_this<Recovery> {
+ public:
+  using Completion = Store::Completion<std::unique_ptr<StoreState>>;
+
+  Recovery(EventLoop& loop, Disk& disk, std::optional<StoreIdentity> identity,
+           const StoreOptions& options, Completion completion)
+      : loop_(loop),
+        disk_(disk),
+        identity_(identity),
+        options_(options),
+        completion_(std::move(completion)) {}
+
+  void start() {
+    const std::uint64_t size = std::min(kReadSize, disk_.get_size() / kBlockSize * kBlockSize);
+    if (size == 0) {
+      loop_.defer([self = shared_from_this()] {
+        self->completion_(make_error(ErrorCode::kFailedPrecondition, "disk has only {} bytes",
+                                     self->disk_.get_size()));
+      });
+      return;
+    }
+    read_buffer(0, size, &Recovery::handle_superblock);
+  }
+
+ private:
+  using Step = Status (Recovery::*)();
+
+  struct Group {
+    GroupHeader header;
+    Buffer payload;
+  };
+
+  void finish_step(Status status) {
+    if (!status) {
+      completion_(std::unexpected(std::move(status.error())));
+    }
+  }
+
+  // Reads into `buffer_` and continues with `step`. The bytes from `wrap_size` on come from the
+  // start of the log.
+  void read_buffer(std::uint64_t offset, std::uint64_t size, Step step,
+                   std::uint64_t wrap_size = std::numeric_limits<std::uint64_t>::max()) {
+    buffer_ = Buffer::allocate_aligned(size);
+    for (std::uint64_t done = 0; done < size; ++pending_count_) {
+      const bool is_wrapped = done >= wrap_size;
+      const std::uint64_t length =
+          std::min(kReadSize, (is_wrapped ? size : std::min(size, wrap_size)) - done);
+      disk_.read(is_wrapped ? get_geometry().get_log_offset(0) + done - wrap_size : offset + done,
+                 buffer_.slice(done, length), [self = shared_from_this(), step](Status status) {
+                   if (!status) {
+                     self->read_status_ = std::move(status);
+                   }
+                   if (--self->pending_count_ == 0) {
+                     self->finish_step(self->read_status_ ? (*self.*step)() : self->read_status_);
+                   }
+                 });
+      done += length;
+    }
+  }
+
+  Status handle_superblock() {
+    const Result<Superblock> superblock = decode_superblock(buffer_, disk_.get_size());
+    if (!superblock) {
+      return std::unexpected(superblock.error());
+    }
+    const StoreIdentity owner = superblock->get_identity();
+    if (identity_ && owner.cluster_id != identity_->cluster_id) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "store belongs to cluster {:016x}, not to cluster {:016x}",
+                        owner.cluster_id, identity_->cluster_id);
+    }
+    if (identity_ && owner.node != identity_->node) {
+      return make_error(ErrorCode::kFailedPrecondition, "store belongs to node {}, not to node {}",
+                        owner.node, identity_->node);
+    }
+    state_ = std::make_unique<StoreState>(loop_, disk_, *superblock, options_);
+    if (superblock->checkpoint_size == 0) {
+      return handle_checkpoint();
+    }
+    read_buffer(get_geometry().get_checkpoint_offset(superblock->checkpoint_sequence),
+                count_blocks(superblock->checkpoint_size) * kBlockSize,
+                &Recovery::handle_checkpoint);
+    return {};
+  }
+
+  Status handle_checkpoint() {
+    const Superblock& superblock = state_->superblock;
+    const Buffer checkpoint = std::exchange(buffer_, {}).slice(0, superblock.checkpoint_size);
+    std::uint32_t checksum = 0;
+    for (ByteSpan rest = checkpoint.get_bytes(); !rest.empty();) {
+      const std::size_t size = std::min(rest.size(), kReadSize);
+      checksum = compute_crc32c(rest.first(size), checksum);
+      rest = rest.subspan(size);
+    }
+    const Status status = checksum == superblock.checkpoint_checksum
+                              ? restore_checkpoint(*state_, checkpoint)
+                              : make_error(ErrorCode::kCorruption, "checksum mismatch");
+    if (!status) {
+      return make_error(ErrorCode::kCorruption, "checkpoint at offset {} is damaged: {}",
+                        get_geometry().get_checkpoint_offset(superblock.checkpoint_sequence),
+                        status.error().message);
+    }
+    cursor_ = superblock.log_start;
+    window_position_ = cursor_.position;
+    return read_groups();
+  }
+
+  // Returns whether `buffer_` holds the log from `position` to `end`. Otherwise it reads that part
+  // and then continues with `step`.
+  bool require_window(std::uint64_t position, std::uint64_t end, Step step) {
+    if (end <= window_position_ + (buffer_.size() / kBlockSize)) {
+      return true;
+    }
+    const std::uint64_t log_blocks = get_geometry().log_blocks;
+    window_position_ = position;
+    end = std::min(std::max(end, position + count_blocks(kReadSize)), get_log_limit());
+    read_buffer(get_geometry().get_log_offset(position), (end - position) * kBlockSize, step,
+                (log_blocks - (position % log_blocks)) * kBlockSize);
+    return false;
+  }
+
+  [[nodiscard]] std::size_t get_window_offset(std::uint64_t position) const {
+    return (position - window_position_) * kBlockSize;
+  }
+
+  [[nodiscard]] std::optional<GroupHeader> find_header(std::uint64_t position) const {
+    const auto header =
+        *buffer_.slice(get_window_offset(position), kBlockSize).take_value<GroupHeader>();
+    const bool is_valid = header.disk_id == state_->superblock.disk_id &&
+                          header.position == position &&
+                          header.header_checksum == header.compute_header_checksum() &&
+                          header.payload_size < get_geometry().log_blocks * kBlockSize &&
+                          header.get_end() <= get_log_limit();
+    return is_valid ? std::optional(header) : std::nullopt;
+  }
+
+  Status read_groups() {
+    while (cursor_.position < get_log_limit()) {
+      if (!require_window(cursor_.position, cursor_.position + 1, &Recovery::read_groups)) {
+        return {};
+      }
+      const std::optional<GroupHeader> header = find_header(cursor_.position);
+      if (!header || header->previous_id != cursor_.previous_id) {
+        break;
+      }
+      if (!require_window(cursor_.position, header->get_end(), &Recovery::read_groups)) {
+        return {};
+      }
+      Buffer payload = buffer_.slice(get_window_offset(cursor_.position) + sizeof(GroupHeader),
+                                     header->payload_size);
+      if (compute_crc32c(payload.get_bytes()) != header->payload_checksum) {
+        break;
+      }
+      cursor_ = {header->get_end(), header->id};
+      groups_.push_back({*header, std::move(payload)});
+      CATENA_RETURN_IF_ERROR(replay_through(header->durable_position));
+    }
+    search_position_ = cursor_.position;
+    return search_later_groups();
+  }
+
+  // Tells a torn tail from damage: only damage is followed by a group that calls it durable.
+  Status search_later_groups() {
+    const std::uint64_t limit = std::min(get_log_limit(), cursor_.position + kSearchBlocks);
+    for (; search_position_ < limit; ++search_position_) {
+      if (!require_window(search_position_, search_position_ + 1, &Recovery::search_later_groups)) {
+        return {};
+      }
+      const std::optional<GroupHeader> header = find_header(search_position_);
+      if (!header) {
+        continue;
+      }
+      if (header->durable_position > cursor_.position) {
+        return make_error(ErrorCode::kCorruption,
+                          "log group at offset {} is damaged, but was durable before the group at "
+                          "offset {} was written",
+                          get_geometry().get_log_offset(cursor_.position),
+                          get_geometry().get_log_offset(search_position_));
+      }
+      CATENA_RETURN_IF_ERROR(replay_through(header->durable_position));
+    }
+    return verify_next_group();
+  }
+
+  // Replays an unconfirmed group only if all its data reached the disk.
+  Status verify_next_group() {
+    if (groups_.empty()) {
+      completion_(std::move(state_));
+      return {};
+    }
+    const auto blocks =
+        list_group_blocks(groups_.front().payload, get_geometry().get_data_blocks());
+    if (!blocks) {
+      return describe_invalid_group(blocks.error());
+    }
+    BlockReader(*state_, nullptr)
+        .load_blocks({blocks->begin(), blocks->end()},
+                     [self = shared_from_this()](const LoadedBlocks& loaded) {
+                       self->finish_step(self->handle_group_data(loaded));
+                     });
+    return {};
+  }
+
+  Status handle_group_data(const LoadedBlocks& loaded) {
+    if (!loaded.io_status) {
+      return loaded.io_status;
+    }
+    if (loaded.damaged_indexes.empty()) {
+      CATENA_RETURN_IF_ERROR(replay_through(groups_.front().header.get_end()));
+    } else {
+      count_probe("store.torn_data");
+      groups_.clear();
+    }
+    return verify_next_group();
+  }
+
+  Status replay_through(std::uint64_t position) {
+    for (; !groups_.empty() && groups_.front().header.get_end() <= position; groups_.pop_front()) {
+      const Group& group = groups_.front();
+      const Status status = parse_entries(group.payload, [&](LogEntry& entry) {
+        return state_->replicas.replay(entry, get_geometry().get_data_blocks());
+      });
+      if (!status) {
+        return describe_invalid_group(status.error());
+      }
+      state_->releases.discard_open_batch();  // The allocator is built from the final state.
+      state_->log_end = {group.header.get_end(), group.header.id};
+    }
+    return {};
+  }
+
+  [[nodiscard]] Status describe_invalid_group(const Error& error) const {
+    return make_error(ErrorCode::kCorruption, "log group at offset {} is invalid: {}",
+                      get_geometry().get_log_offset(groups_.front().header.position),
+                      error.message);
+  }
+
+  [[nodiscard]] const StoreGeometry& get_geometry() const { return state_->superblock.geometry; }
+  [[nodiscard]] std::uint64_t get_log_limit() const {
+    return state_->superblock.log_start.position + get_geometry().log_blocks;
+  }
+
+  EventLoop& loop_;
+  Disk& disk_;
+  std::optional<StoreIdentity> identity_;
+  StoreOptions options_;
+  Completion completion_;
+  std::unique_ptr<StoreState> state_;
+
+  Buffer buffer_;
+  std::size_t pending_count_ = 0;
+  Status read_status_;
+  std::uint64_t window_position_ = 0;  // Log position of `buffer_`.
+  LogCursor cursor_;
+  std::uint64_t search_position_ = 0;
+  std::deque<Group> groups_;  // Intact but not yet replayed.
+};
+
+}  // namespace
+
+void recover_state(EventLoop& loop, Disk& disk, std::optional<StoreIdentity> identity,
+                   const StoreOptions& options,
+                   Store::Completion<std::unique_ptr<StoreState>> completion) {
+  std::make_shared<Recovery>(loop, disk, identity, options, std::move(completion))->start();
+}
+
+}  // namespace catena

@@ -1,0 +1,132 @@
+#include "store/store_io.h"
+
+#include <algorithm>
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kChunkSize = 256 * kKiB;
+constexpr std::size_t kMaxSpareChunkCount = 16;
+
+}  // namespace
+
+ByteSpan RunBuilder::add_block(Location location, ByteSpan first, ByteSpan second) {
+  if (chunk_.is_unique()) {
+    chunk_offset_ = 0;
+  } else if (chunk_offset_ == chunk_.size()) {
+    replace_chunk();
+  }
+  const std::span<std::byte> block = chunk_.get_bytes().subspan(chunk_offset_, kBlockSize);
+  std::byte* end = std::ranges::copy(second, std::ranges::copy(first, block.data()).out).out;
+  std::fill(end, block.data() + kBlockSize, std::byte{0});
+
+  if (chunk_offset_ != 0 && !runs_.empty() &&
+      runs_.back().location + (runs_.back().data.size() / kBlockSize) == location) {
+    Buffer& data = runs_.back().data;
+    data = chunk_.slice(chunk_offset_ - data.size(), data.size() + kBlockSize);
+  } else {
+    runs_.push_back({location, chunk_.slice(chunk_offset_, kBlockSize)});
+  }
+  chunk_offset_ += kBlockSize;
+  ++block_count_;
+  return block;
+}
+
+std::vector<BlockRun> RunBuilder::take_runs() {
+  block_count_ = 0;
+  return std::exchange(runs_, {});
+}
+
+void RunBuilder::replace_chunk() {
+  chunk_offset_ = 0;
+  const auto unused = std::ranges::find_if(spare_chunks_, &Buffer::is_unique);
+  if (unused != spare_chunks_.end()) {
+    std::swap(chunk_, *unused);
+    return;
+  }
+  if (!chunk_.empty() && spare_chunks_.size() < kMaxSpareChunkCount) {
+    spare_chunks_.push_back(chunk_);
+  }
+  chunk_ = Buffer::allocate_aligned(kChunkSize);
+}
+
+template <typename Function>
+Disk::Completion StoreIo::guard_completion(Function function) {
+  return lifetime_.guard([this, function = std::move(function)](Status status) mutable {
+    request_progress();
+    function(std::move(status));
+  });
+}
+
+template <typename Function>
+Disk::Completion StoreIo::require_success(Function function) {
+  return guard_completion([this, function = std::move(function)](Status status) mutable {
+    if (!status) {
+      fail(std::move(status.error()));
+    } else if (!failure_) {
+      function();
+    }
+  });
+}
+
+void StoreIo::request_progress() {
+  if (std::exchange(is_progress_requested_, true)) {
+    return;
+  }
+  loop_.defer(lifetime_.guard([this] {
+    is_progress_requested_ = false;
+    if (progress_handler_) {
+      progress_handler_();
+    }
+  }));
+}
+
+void StoreIo::request_progress_after_poll() {
+  if (!yield_timer_.is_running()) {
+    yield_timer_.start(1us, [this] { request_progress(); });
+  }
+}
+
+void StoreIo::defer(Callback callback) { loop_.defer(lifetime_.guard(std::move(callback))); }
+
+void StoreIo::read(std::uint64_t offset, Buffer destination, Disk::Completion completion) {
+  disk_.read(offset, std::move(destination), guard_completion(std::move(completion)));
+}
+
+void StoreIo::write(std::uint64_t offset, Buffer source, Callback callback) {
+  if (!failure_) {
+    disk_.write(offset, std::move(source), require_success(std::move(callback)));
+  }
+}
+
+void StoreIo::write_runs(std::uint64_t area_offset, const std::vector<BlockRun>& runs,
+                         Callback callback) {
+  if (runs.size() == 1) {
+    write(area_offset + (runs[0].location * kBlockSize), runs[0].data, std::move(callback));
+    return;
+  }
+  const auto pending =
+      std::make_shared<std::pair<std::size_t, Callback>>(runs.size(), std::move(callback));
+  for (const BlockRun& run : runs) {
+    write(area_offset + (run.location * kBlockSize), run.data, [pending] {
+      if (--pending->first == 0) {
+        pending->second();
+      }
+    });
+  }
+}
+
+void StoreIo::flush(Callback callback) {
+  if (!failure_) {
+    disk_.flush(require_success(std::move(callback)));
+  }
+}
+
+void StoreIo::fail(Error error) {
+  if (!failure_) {
+    failure_ = std::move(error);
+    request_progress();
+  }
+}
+
+}  // namespace catena

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/block.h"
+#include "base/lifetime.h"
+#include "io/disk.h"
+#include "io/event_loop.h"
+#include "store/map_entry.h"
+
+namespace catena {
+
+// Blocks at consecutive locations.
+struct BlockRun {
+  Location location = 0;
+  Buffer data;
+};
+
+// Copies blocks into aligned memory and joins those at consecutive locations into runs.
+class RunBuilder {
+ public:
+  // Stages `first` and `second`, padded with zeroes to one block, and returns that block.
+  ByteSpan add_block(Location location, ByteSpan first, ByteSpan second = {});
+  std::vector<BlockRun> take_runs();
+
+  [[nodiscard]] const std::vector<BlockRun>& get_runs() const { return runs_; }
+  [[nodiscard]] std::size_t get_block_count() const { return block_count_; }
+
+ private:
+  void replace_chunk();
+
+  std::vector<BlockRun> runs_;
+  std::size_t block_count_ = 0;
+  Buffer chunk_;
+  std::size_t chunk_offset_ = 0;
+  std::vector<Buffer> spare_chunks_;
+};
+
+// The store's access to the loop and the disk. No callback runs after this object is destroyed, and
+// every disk completion is followed by a call of the progress handler.
+class StoreIo {
+ public:
+  StoreIo(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk), yield_timer_(loop) {}
+
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+  void set_progress_handler(Callback handler) { progress_handler_ = std::move(handler); }
+  // Runs the progress handler in this iteration of the loop.
+  void request_progress();
+  // Runs the progress handler after the loop has polled for I/O.
+  void request_progress_after_poll();
+  void defer(Callback callback);
+
+  void read(std::uint64_t offset, Buffer destination, Disk::Completion completion);
+  // The following three fail the store on an error, and then never call `callback`.
+  void write(std::uint64_t offset, Buffer source, Callback callback);
+  // Writes each run at `area_offset` plus its location. `runs` must not be empty.
+  void write_runs(std::uint64_t area_offset, const std::vector<BlockRun>& runs, Callback callback);
+  void flush(Callback callback);
+
+  // Records the first failure. No write is started afterwards.
+  void fail(Error error);
+  [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+
+ private:
+  template <typename Function>
+  Disk::Completion guard_completion(Function function);
+  template <typename Function>
+  Disk::Completion require_success(Function function);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  Timer yield_timer_;
+  Callback progress_handler_;
+  bool is_progress_requested_ = false;
+  std::optional<Error> failure_;
+  Lifetime lifetime_;
+};
+
+}  // namespace catena

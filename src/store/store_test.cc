@@ -1,0 +1,392 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/probe.h"
+#include "store/testing/store_harness.h"
+
+namespace catena {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+constexpr VolumeId kVolume = 1;
+constexpr std::uint64_t kTebibyteBlocks = kTiB / kBlockSize;
+const IntervalSet kAllVersions{{1, ~LogIndex{0}}};
+
+class TestStore : public StoreHarness {
+ public:
+  explicit TestStore(const StoreGeometry& store_geometry = StoreGeometry::for_test(2000, 64),
+                     StoreOptions store_options = {})
+      : StoreHarness(store_geometry, store_options) {
+    EXPECT_TRUE(format() && open());
+    store->set_metadata(kVolume, "metadata");
+  }
+
+  void append(VolumeId volume, Interval range, bool has_data) {
+    const LogIndex index = ++last_indexes_[volume];
+    store->append(volume, {index,
+                           range.begin,
+                           range.end - range.begin,
+                           {},
+                           has_data ? make_test_blocks(range, index) : BlockData()});
+  }
+
+  void write(Interval range, VolumeId volume = kVolume, bool has_data = true) {
+    append(volume, range, has_data);
+    store->commit(volume, last_indexes_[volume], {});
+    if (++write_count_ % 32 == 0) {
+      sync();
+    }
+  }
+
+  void zero(Interval range, VolumeId volume = kVolume) { write(range, volume, false); }
+  void wait_until_idle() { world.run_for(3s); }
+
+  Status restart() {
+    wait_until_idle();
+    lose_power();
+    return open();
+  }
+
+  void force_checkpoint() {
+    const std::uint64_t expected_count = get_probe_counts()["store.checkpoint"] + 1;
+    while (get_probe_counts()["store.checkpoint"] < expected_count) {
+      store->set_metadata(kVolume, "metadata");
+      sync();
+    }
+    wait_until_idle();
+  }
+
+  // Returns the version in the content of `block`, which is 0 if it reads as zeroes.
+  LogIndex read_version(std::uint64_t block) {
+    const ReadResult result = read(kVolume, {block, block + 1}).value();
+    EXPECT_TRUE(result.damaged_blocks.empty());
+    Buffer data = result.blocks.data;
+    return data.empty() ? 0 : data.take_value<std::array<LogIndex, 2>>()->back();
+  }
+
+  std::vector<Extent> list_extents(const IntervalSet& versions) {
+    std::vector<Extent> extents;
+    for (ScanRequest request{{0, kTebibyteBlocks}, versions, 1000, false};
+         request.range.begin < request.range.end;) {
+      const ScanResult result = scan(kVolume, request).value();
+      extents.insert(extents.end(), result.batch.extents.begin(), result.batch.extents.end());
+      request.range.begin = result.next_block;
+    }
+    return extents;
+  }
+
+  // Flips a bit in each block in `offsets`.
+  void damage_blocks(Interval offsets) {
+    for (std::uint64_t offset = offsets.begin; offset < offsets.end; offset += kBlockSize) {
+      image.flip_bit(offset + 60);
+    }
+  }
+  void damage_data_block(std::uint64_t location) {
+    image.flip_bit(geometry.get_data_offset() + (location * kBlockSize));
+  }
+
+  void expect_clean(std::uint64_t used_blocks) {
+    wait_until_idle();
+    EXPECT_FALSE(failure) << failure->message;
+    EXPECT_EQ(store->get_space_usage().used_blocks, used_blocks);
+    lose_power();
+    const StoreReport report = check().value();
+    EXPECT_TRUE(report.is_clean());
+    EXPECT_EQ(report.used_blocks, used_blocks);
+  }
+
+ private:
+  std::map<VolumeId, LogIndex> last_indexes_;
+  std::uint64_t write_count_ = 0;
+};
+
+MATCHER_P2(FailsWith, code, text, "") {
+  *result_listener << (arg ? "success" : arg.error().message);
+  return !arg && arg.error().code == code && arg.error().message.contains(text);
+}
+
+TEST(StoreGeometryTest, DiskSizeAndCapacityAreInverse) {
+  for (const std::uint64_t capacity : {kMiB, 64 * kMiB, 8 * kGiB, 7 * kTiB, 15 * kTiB}) {
+    const StoreGeometry geometry = StoreGeometry::for_capacity(capacity).value();
+    EXPECT_TRUE(geometry.validate());
+    EXPECT_EQ(StoreGeometry::for_disk_size(geometry.get_disk_size())->capacity_blocks,
+              capacity / kBlockSize);
+  }
+  EXPECT_LE(StoreGeometry::for_capacity(64 * kMiB)->get_disk_size(), 82 * kMiB);
+  EXPECT_THAT(StoreGeometry::for_capacity(16 * kTiB),
+              FailsWith(ErrorCode::kInvalidArgument, "TiB"));
+  EXPECT_THAT(StoreGeometry::for_disk_size(kMiB),
+              FailsWith(ErrorCode::kInvalidArgument, "smaller"));
+}
+
+TEST(StoreOpenTest, TellsBlankForeignAndMisdirectedDisksApart) {
+  StoreHarness harness(StoreGeometry::for_test(100, 16));
+  EXPECT_THAT(harness.open(), FailsWith(ErrorCode::kNotFound, "blank"));
+  harness.image.flip_bit(65536);
+  EXPECT_THAT(harness.open(), FailsWith(ErrorCode::kFailedPrecondition, "offset 65536"));
+  ASSERT_TRUE(harness.format());
+  EXPECT_THAT(harness.open({8, StoreHarness::kIdentity.node}),
+              FailsWith(ErrorCode::kFailedPrecondition, "cluster 0000000000000007"));
+  EXPECT_THAT(harness.open({7, make_node_id(Role::kStorage, 4)}),
+              FailsWith(ErrorCode::kFailedPrecondition, "storage-3"));
+  harness.image.flip_bit(8, 1);
+  harness.image.flip_bit(2048 + 8, 1);
+  EXPECT_THAT(harness.open(), FailsWith(ErrorCode::kFailedPrecondition, "format version 3"));
+}
+
+TEST(StoreOpenTest, RepairsOneSuperblockCopyAndReportsTheLossOfBoth) {
+  TestStore test;
+  test.image.flip_bit(40);
+  ASSERT_TRUE(test.restart());
+  test.image.flip_bit(2048 + 40);
+  ASSERT_TRUE(test.restart());
+  test.image.flip_bit(40);
+  test.image.flip_bit(2048 + 40);
+  EXPECT_THAT(test.restart(), FailsWith(ErrorCode::kCorruption, "superblock"));
+}
+
+TEST(StoreOpenTest, FormatDiscardsTheOldLogAndIdentity) {
+  TestStore test;
+  const std::uint64_t disk_id = test.store->get_disk_id();
+  test.sync();
+  test.crash();
+  ASSERT_TRUE(test.format() && test.open());
+  EXPECT_NE(test.store->get_disk_id(), disk_id);
+  EXPECT_TRUE(test.store->take_recovered_replicas().empty());
+}
+
+TEST(StoreDamageTest, DamageInTheLastConfirmedGroupIsCorruption) {
+  TestStore test;
+  test.write({0, 1});
+  test.wait_until_idle();
+  test.image.flip_bit(test.geometry.get_log_offset(1) + 80);
+  EXPECT_THAT(test.restart(), FailsWith(ErrorCode::kCorruption, "log group at offset 8192"));
+}
+
+TEST(StoreDamageTest, DamagedCheckpointIsCorruption) {
+  TestStore test;
+  test.force_checkpoint();
+  test.image.flip_bit(test.geometry.get_checkpoint_offset(1) + 20);
+  EXPECT_THAT(test.restart(), FailsWith(ErrorCode::kCorruption, "checkpoint"));
+}
+
+TEST(StoreDamageTest, DamagedBlockIsReportedAndRepairedByAnEqualVersion) {
+  TestStore test;
+  test.write({10, 13});
+  test.wait_until_idle();
+  test.damage_data_block(1);
+  test.crash();
+  EXPECT_EQ(test.check()->damaged_blocks, 1);
+  ASSERT_TRUE(test.open());
+  EXPECT_THAT(test.read(kVolume, {9, 14})->damaged_blocks, ElementsAre(11));
+  const ScanResult scan = test.scan(kVolume, {{0, 100}, kAllVersions}).value();
+  EXPECT_THAT(scan.damaged_blocks, ElementsAre(11));
+  EXPECT_THAT(scan.batch.extents, ElementsAre(FieldsAre(10, 1, 1, 0), FieldsAre(12, 1, 1, 0)));
+  EXPECT_EQ(compute_crc32c(scan.batch.blocks.get_block(1)),
+            make_test_blocks({12, 13}, 1).get_checksum(0));
+
+  ASSERT_TRUE(test.install(kVolume, {{{11, 1, 1, 0}}, make_test_blocks({11, 12}, 1)}, 0));
+  EXPECT_EQ(test.read_version(11), 1);
+  test.expect_clean(3);
+}
+
+TEST(StoreDamageTest, UncommittedRecordsEndBeforeTheFirstDamagedOne) {
+  TestStore test;
+  for (std::uint64_t block = 0; block < 3; ++block) {
+    test.append(kVolume, {block, block + 1}, true);
+  }
+  test.wait_until_idle();
+  test.damage_data_block(1);
+  ASSERT_TRUE(test.restart());
+  EXPECT_EQ(test.store->take_recovered_replicas().at(0).uncommitted_records.size(), 1);
+  test.damage_data_block(1);  // Restores the bit, which must not bring the record back.
+  test.lose_power();
+  EXPECT_EQ(test.check()->replicas.at(0).uncommitted_blocks, 1);
+}
+
+TEST(StoreDamageTest, DroppingDamagedPagesKeepsOtherBlocksAndLeaksNothing) {
+  TestStore test(StoreGeometry::for_test(2000, 64), {.map_cache_pages = 2});
+  for (std::uint64_t block = 0; block < 1000; block += 50) {
+    test.write({block, block + 50});
+  }
+  test.force_checkpoint();
+  test.crash();
+  std::uint64_t offset = test.geometry.get_page_offset();
+  for (; test.check()->damaged_pages == 0; offset += kBlockSize) {
+    test.image.flip_bit(offset);
+  }
+  ASSERT_TRUE(test.open());
+  EXPECT_THAT(test.read(kVolume, {0, 1}), FailsWith(ErrorCode::kCorruption, "volume=1"));
+  EXPECT_THAT(test.damaged_volumes, ElementsAre(kVolume));
+  EXPECT_EQ(test.read_version(999), 20);
+
+  test.store->drop_damaged_pages(kVolume);
+  EXPECT_EQ(test.read_version(0), 0);
+  test.write({1, 2});
+  ASSERT_TRUE(test.restart());
+  EXPECT_EQ(test.read_version(1), 21);
+  test.expect_clean(1000 - 204 + 1);
+}
+
+TEST(StoreDamageTest, RemovingAReplicaWithDamagedPagesFreesItsBlocks) {
+  TestStore test;
+  for (std::uint64_t block = 0; block < 1000; block += 50) {
+    test.write({block, block + 50});
+  }
+  test.force_checkpoint();
+  test.damage_blocks({test.geometry.get_page_offset(), test.geometry.get_data_offset()});
+  ASSERT_TRUE(test.restart());
+  test.store->remove_replica(kVolume);
+  test.expect_clean(0);
+  EXPECT_GT(test.release_count, 0);
+}
+
+TEST(StoreDamageTest, WriteErrorFailsTheStoreAndNoSyncCompletes) {
+  TestStore test;
+  test.disk->get_faults().write_error_probability = 1;
+  test.store->sync([] { ADD_FAILURE(); });
+  test.wait_until_idle();
+  ASSERT_TRUE(test.failure);
+  test.disk->get_faults().write_error_probability = 0;
+  test.append(kVolume, {0, 1}, true);
+  test.store->sync([] { ADD_FAILURE(); });
+  EXPECT_THAT(test.read(kVolume, {0, 1}), FailsWith(ErrorCode::kIo, "injected"));
+  test.wait_until_idle();
+}
+
+TEST(StoreTest, OneGroupCoversAllVolumesWithTwoWritesAndOneFlush) {
+  TestStore test;
+  test.wait_until_idle();
+  const MemoryDisk::Counters before = test.disk->get_counters();
+  for (VolumeId volume = 2; volume < 10; ++volume) {
+    test.store->set_metadata(volume, "");
+    test.append(volume, {volume, volume + 1}, true);
+    test.store->sync([] {});
+  }
+  test.sync();
+  EXPECT_EQ(test.disk->get_counters().write_count, before.write_count + 2);
+  EXPECT_EQ(test.disk->get_counters().flush_count, before.flush_count + 1);
+}
+
+TEST(StoreTest, InstallRespectsVersionsAndTheAllocationLimit) {
+  TestStore test;
+  test.store->commit(kVolume, 9, {});
+  ASSERT_TRUE(
+      test.install(kVolume, {{{2, 1, 7, 0}, {4, 1, 8, 1}}, make_test_blocks({2, 3}, 7)}, 1));
+  const BlockBatch older{{{1, 5, 5, 0}}, make_test_blocks({1, 6}, 5)};
+  EXPECT_THAT(test.install(kVolume, older, 2), FailsWith(ErrorCode::kNoSpace, "needs 3 blocks"));
+  EXPECT_EQ(test.read_version(1), 0);
+  ASSERT_TRUE(test.install(kVolume, older, 3));
+  ASSERT_TRUE(test.install(kVolume, {{{0, 4, 6, 1}}, {}}, 0));
+  EXPECT_THAT(test.list_extents(kAllVersions),
+              ElementsAre(FieldsAre(0, 2, 6, 1), FieldsAre(2, 1, 7, 0), FieldsAre(3, 1, 6, 1),
+                          FieldsAre(4, 1, 8, 1), FieldsAre(5, 1, 5, 0)));
+  EXPECT_THAT(test.install(kVolume, {{{0, 2, 1, 0}}, {}}, 9),
+              FailsWith(ErrorCode::kInvalidArgument, "2 blocks"));
+  EXPECT_THAT(test.install(2, older, 9), FailsWith(ErrorCode::kNotFound, "volume=2"));
+  test.expect_clean(2);
+}
+
+TEST(StoreTest, InstalledTombstoneFillsMoreGapsThanOneLogEntryHolds) {
+  TestStore test(StoreGeometry::for_test(2000, 64), {.map_cache_pages = 2});
+  test.zero({0, 0});
+  for (std::uint64_t block = 1; block < 2000; block += 2) {
+    test.write({block, block + 1});
+  }
+  ASSERT_TRUE(test.install(kVolume, {{{0, kTebibyteBlocks, 1, 1}}, {}}, 0));
+  EXPECT_EQ(test.list_extents({{1, 2}}).size(), 1001);
+  test.expect_clean(1000);
+}
+
+TEST(StoreTest, ScanReadsOnlyPagesWithRequestedVersions) {
+  TestStore test;
+  for (std::uint64_t block = 0; block < 2000; block += 50) {
+    test.write({block, block + 50});
+  }
+  test.write({777, 778});
+  test.force_checkpoint();
+  ASSERT_TRUE(test.restart());
+  const std::uint64_t read_count = test.disk->get_counters().read_count;
+  EXPECT_THAT(test.list_extents({{41, 50}}), ElementsAre(FieldsAre(777, 1, 41, 0)));
+  EXPECT_EQ(test.disk->get_counters().read_count, read_count + 1);
+}
+
+TEST(StoreTest, ZeroingOneTebibyteLeavesOneTombstone) {
+  TestStore test(StoreGeometry::for_test(2000, 64), {.map_cache_pages = 2});
+  for (std::uint64_t index = 0; index < 2000; ++index) {
+    test.write({index << 16U, (index << 16U) + 1});
+  }
+  test.zero({0, kTebibyteBlocks});
+  test.wait_until_idle();
+  EXPECT_THAT(test.list_extents(kAllVersions), ElementsAre(FieldsAre(0, kTebibyteBlocks, 2001, 1)));
+  test.expect_clean(0);
+}
+
+TEST(StoreTest, ScatteredTrimsOfACompleteReplicaMergeAndStaySelectable) {
+  TestStore test;
+  test.store->mark_complete(kVolume);
+  test.write({5000, 5001});
+  for (std::uint64_t index = 0; index < 100'000; ++index) {
+    test.zero({index * 7, (index * 7) + 1});
+  }
+  test.wait_until_idle();
+  EXPECT_LT(test.list_extents(kAllVersions).size(), 30);
+  const std::vector<Extent> extents = test.list_extents({{2, 3}});
+  ASSERT_FALSE(extents.empty());
+  EXPECT_THAT(extents[0], FieldsAre(0, testing::Le(5000), testing::Ge(2), kMergedTombstone));
+  EXPECT_EQ(test.read_version(5000), 1);
+  test.expect_clean(1);
+}
+
+struct FillCase {
+  VolumeId volume_count;
+  std::uint64_t volume_blocks;
+};
+class StoreFillTest : public testing::TestWithParam<FillCase> {};
+
+TEST_P(StoreFillTest, SmallestClusterStoreFillsCompletelyWithScatteredBlocksAndTrims) {
+  const auto [volume_count, volume_blocks] = GetParam();
+  TestStore test(StoreGeometry::for_capacity(64 * kMiB).value());
+  for (VolumeId volume = 1; volume <= volume_count; ++volume) {
+    ASSERT_TRUE(test.store->can_add_replica());
+    test.store->set_metadata(volume, std::string(300, 'm'));
+    test.store->mark_complete(volume);
+  }
+  const std::uint64_t block_count = test.geometry.capacity_blocks;
+  for (int pass = 0; pass < 2; ++pass) {
+    for (std::uint64_t index = 0; index < block_count; ++index) {
+      const std::uint64_t block = (index * 2654435761U % (volume_blocks / 4)) * 4;
+      test.write({block, block + 1}, 1 + (index % volume_count));
+      test.zero({block + 2, block + 3}, 1 + (index % volume_count));
+    }
+  }
+  test.expect_clean(block_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Volumes, StoreFillTest,
+                         testing::Values(FillCase{500, kGiB / kBlockSize},
+                                         FillCase{3, kTebibyteBlocks}));
+
+TEST(StoreCheckTest, DigestDependsOnCommittedContentOnly) {
+  TestStore test;
+  for (VolumeId volume = 1; volume <= 3; ++volume) {
+    test.store->set_metadata(volume, "");
+    test.write({0, 4}, volume);
+  }
+  test.append(2, {0, 1}, true);
+  test.zero({1, 2}, 3);
+  test.sync();
+  test.crash();
+  const std::uint64_t write_count = test.image.get_write_count();
+  const StoreReport report = test.check().value();
+  EXPECT_EQ(report.replicas.at(0).digest, report.replicas.at(1).digest);
+  EXPECT_NE(report.replicas.at(0).digest, report.replicas.at(2).digest);
+  EXPECT_EQ(test.image.get_write_count(), write_count);
+}
+
+}  // namespace
+}  // namespace catena

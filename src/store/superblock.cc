@@ -1,0 +1,88 @@
+#include "store/superblock.h"
+
+#include <algorithm>
+#include <array>
+
+namespace catena {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'C', 'A', 'T', 'E', 'N', 'A', 'S', 'T'};
+constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::array<std::size_t, 2> kCopyOffsets = {0, kBlockSize / 2};
+
+struct SuperblockSector {
+  std::array<char, 8> magic;
+  std::uint32_t format_version;
+  std::uint32_t checksum;  // Of `superblock`.
+  Superblock superblock;
+};
+static_assert(sizeof(SuperblockSector) == 136 && sizeof(SuperblockSector) <= kSectorSize);
+
+Result<Superblock> decode_sector(const SuperblockSector& sector, std::uint64_t disk_size) {
+  if (sector.format_version != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "store has format version {}, but this program supports version {}",
+                      sector.format_version, kFormatVersion);
+  }
+  const Superblock& superblock = sector.superblock;
+  if (sector.checksum != compute_crc32c(get_object_bytes(superblock)) ||
+      !superblock.geometry.validate() || superblock.log_start.position >> 62U != 0 ||
+      superblock.checkpoint_size > superblock.geometry.checkpoint_blocks * kBlockSize) {
+    return make_error(ErrorCode::kCorruption, "superblock at offset 0 is damaged");
+  }
+  if (superblock.geometry.get_disk_size() > disk_size) {
+    return make_error(ErrorCode::kCorruption, "store of {} bytes is truncated to {} bytes",
+                      superblock.geometry.get_disk_size(), disk_size);
+  }
+  return superblock;
+}
+
+Result<Superblock> describe_unformatted_disk(ByteSpan disk_prefix) {
+  const auto nonzero =
+      std::ranges::find_if(disk_prefix, [](std::byte value) { return value != std::byte{0}; });
+  if (nonzero == disk_prefix.end()) {
+    return make_error(ErrorCode::kNotFound, "disk is blank");
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "disk is not a Catena store and holds other data at offset {}; erase its "
+                    "first {} bytes to use it",
+                    nonzero - disk_prefix.begin(), disk_prefix.size());
+}
+
+}  // namespace
+
+Buffer encode_superblock(const Superblock& superblock) {
+  const SuperblockSector sector{kMagic, kFormatVersion,
+                                compute_crc32c(get_object_bytes(superblock)), superblock};
+  Buffer block = Buffer::allocate_aligned(kBlockSize);
+  std::ranges::fill(block.get_bytes(), std::byte{0});
+  for (const std::size_t offset : kCopyOffsets) {
+    std::ranges::copy(get_object_bytes(sector), block.data() + offset);
+  }
+  return block;
+}
+
+void write_superblock(StoreIo& io, const Superblock& superblock, Callback callback) {
+  io.flush([&io, block = encode_superblock(superblock), callback = std::move(callback)]() mutable {
+    io.write(0, std::move(block),
+             [&io, callback = std::move(callback)]() mutable { io.flush(std::move(callback)); });
+  });
+}
+
+Result<Superblock> decode_superblock(const Buffer& disk_prefix, std::uint64_t disk_size) {
+  std::optional<Result<Superblock>> best;
+  for (const std::size_t offset : kCopyOffsets) {
+    const auto sector = *disk_prefix.slice(offset, kSectorSize).take_value<SuperblockSector>();
+    if (sector.magic != kMagic) {
+      continue;
+    }
+    Result<Superblock> copy = decode_sector(sector, disk_size);
+    if (!best || (copy && (!best->has_value() ||
+                           copy->checkpoint_sequence > (*best)->checkpoint_sequence))) {
+      best = std::move(copy);
+    }
+  }
+  return best ? *best : describe_unformatted_disk(disk_prefix.get_bytes());
+}
+
+}  // namespace catena

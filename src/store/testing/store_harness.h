@@ -1,0 +1,112 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "sim/runtime/world.h"
+#include "store/check.h"
+#include "store/open.h"
+#include "store/testing/memory_disk.h"
+
+namespace catena {
+
+// Returns blocks whose content is determined by their number and `version`.
+inline BlockData make_test_blocks(Interval range, LogIndex version) {
+  const Buffer data = Buffer::allocate((range.end - range.begin) * kBlockSize);
+  for (std::size_t offset = 0; offset < data.size(); offset += 2 * sizeof(std::uint64_t)) {
+    const std::array<std::uint64_t, 2> words = {range.begin + (offset / kBlockSize), version};
+    std::memcpy(data.data() + offset, words.data(), sizeof(words));
+  }
+  return BlockData::compute_checksums(data);
+}
+
+// A store on a simulated disk, with blocking versions of its asynchronous calls.
+class StoreHarness : public StoreListener {
+ public:
+  static constexpr StoreIdentity kIdentity{7, make_node_id(Role::kStorage, 3)};
+
+  explicit StoreHarness(const StoreGeometry& store_geometry, StoreOptions store_options = {},
+                        std::uint64_t seed = 1)
+      : geometry(store_geometry),
+        options(store_options),
+        world(seed),
+        image(store_geometry.get_disk_size()) {
+    crash();
+  }
+
+  // Calls `start` with a completion and returns the result that it receives.
+  template <typename Value>
+  Result<Value> wait_for(auto start) {
+    std::optional<Result<Value>> result;
+    start([&](Result<Value> value) { result = std::move(value); });
+    CATENA_CHECK(!result, "the completion ran inside the call");
+    CATENA_CHECK(world.run_until([&] { return result.has_value(); }, 60s), "timeout");
+    return std::move(*result);
+  }
+
+  // Ends the process and starts a new one without a store.
+  void crash() {
+    store.reset();
+    disk.reset();
+    loop = std::make_unique<sim::SimulatedLoop>(world);
+    disk = std::make_unique<MemoryDisk>(*loop, image);
+  }
+
+  void lose_power() {
+    crash();
+    image.lose_power(loop->get_random());
+  }
+
+  Status format() {
+    return wait_for<void>(
+        [&](auto done) { format_store(*loop, *disk, kIdentity, geometry, std::move(done)); });
+  }
+
+  Status open(const StoreIdentity& identity = kIdentity) {
+    auto opened = wait_for<std::unique_ptr<Store>>(
+        [&](auto done) { open_store(*loop, *disk, identity, options, std::move(done)); });
+    CATENA_RETURN_IF_ERROR(opened);
+    store = std::move(*opened);
+    store->set_listener(this);
+    return {};
+  }
+
+  Result<StoreReport> check() {
+    return wait_for<StoreReport>([&](auto done) { check_store(*loop, *disk, std::move(done)); });
+  }
+
+  void sync() {
+    static_cast<void>(wait_for<void>([&](auto done) { store->sync([done] { done(Status()); }); }));
+  }
+
+  Result<ReadResult> read(VolumeId volume, Interval range) {
+    return wait_for<ReadResult>([&](auto done) { store->read(volume, range, std::move(done)); });
+  }
+
+  Result<ScanResult> scan(VolumeId volume, const ScanRequest& request) {
+    return wait_for<ScanResult>([&](auto done) { store->scan(volume, request, std::move(done)); });
+  }
+
+  Status install(VolumeId volume, const BlockBatch& batch, std::uint64_t max_allocated_blocks) {
+    return wait_for<void>(
+        [&](auto done) { store->install(volume, batch, max_allocated_blocks, std::move(done)); });
+  }
+
+  void handle_store_failure(const Error& error) override { failure = error; }
+  void handle_map_damage(VolumeId volume) override { damaged_volumes.push_back(volume); }
+  void handle_space_released() override { ++release_count; }
+
+  StoreGeometry geometry;
+  StoreOptions options;
+  sim::World world;
+  DiskImage image;
+  std::unique_ptr<sim::SimulatedLoop> loop;
+  std::unique_ptr<MemoryDisk> disk;
+  std::unique_ptr<Store> store;
+
+  std::optional<Error> failure;
+  std::vector<VolumeId> damaged_volumes;
+  std::size_t release_count = 0;
+};
+
+}  // namespace catena

@@ -124,9 +124,8 @@ void BlockServer::handle_scan(Request request, std::uint32_t max_block_count,
   reply.message.set_is_failed(true);
   Replica* replica = find_replica_(request.message.volume_id());
   const ReplicaLog* log = replica == nullptr ? nullptr : replica->find_log();
-  if (log == nullptr || !result) {
-    callback(std::move(reply));
-  } else if (result->damaged_blocks.empty()) {
+  const bool is_scanned = log != nullptr && result;
+  if (is_scanned && result->damaged_blocks.empty()) {
     // Coverage shrinks if the block map was found damaged during the scan.
     *reply.message.mutable_covered_versions() =
         encode_intervals(covered_versions.intersect(log->get_coverage()));
@@ -142,7 +141,7 @@ void BlockServer::handle_scan(Request request, std::uint32_t max_block_count,
     reply.blocks = std::move(result->batch.blocks);
     callback(std::move(reply));
   } else if (const auto stream = streams_.find(request.message.grant_id());
-             stream != streams_.end()) {
+             is_scanned && stream != streams_.end()) {
     count_probe("chain.source_block_damaged");
     stream->second.bucket.consume(kBlockSize, context_.loop.get_time());
     replica->find_repairer()->repair(

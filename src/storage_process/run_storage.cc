@@ -37,7 +37,8 @@ Result<std::unique_ptr<FileDisk>> open_disk(UringLoop& loop, const NodeConfig& c
   }
   CATENA_ASSIGN_OR_RETURN(const StoreGeometry geometry,
                           StoreGeometry::for_capacity(config.storage.capacity_bytes));
-  CATENA_RETURN_IF_ERROR(FileDisk::create_file(config.get_store_path(), geometry.get_disk_size()));
+  CATENA_RETURN_IF_ERROR(FileDisk::create_file(config.get_store_path(), geometry.get_disk_size(),
+                                               config.storage.sparse_file));
   return FileDisk::open(loop, config.get_store_path(), options);
 }
 

@@ -1,0 +1,227 @@
+#include "storage/storage_server.h"
+
+#include <gtest/gtest.h>
+
+#include "storage/testing/scripted_chain.h"
+#include "wire/grant.h"
+
+namespace catena {
+namespace {
+
+constexpr std::uint64_t kFastRate = 100 * kMiB;
+
+std::string make_block(char fill) {
+  std::string block(kBlockSize, fill);
+  return block;
+}
+
+class StorageServerTest : public testing::Test, protected ScriptedChain {
+ protected:
+  StorageServerTest() : ScriptedChain(4) {
+    change_chain({0, 1, 2});
+    open_session();
+  }
+
+  void write_blocks(std::uint64_t first_block, std::uint64_t block_count, char fill) {
+    for (std::uint64_t block = first_block; block < first_block + block_count; ++block) {
+      ASSERT_EQ(write_block(block, fill), ReplyStatus::kOk) << "block=" << block;
+    }
+  }
+
+  void expect_block(std::uint32_t server, std::uint64_t block, const std::string& expected) {
+    const auto content = read_block(server, block);
+    ASSERT_TRUE(content && *content) << "server=" << server << " block=" << block;
+    EXPECT_TRUE(**content == expected) << "server=" << server << " block=" << block;
+  }
+
+  bool is_read_refused(std::uint32_t server) {
+    const auto content = read_block(server, 0);
+    return content && !*content && content->error() == ReplyStatus::kRetryLater;
+  }
+};
+
+TEST_F(StorageServerTest, AcknowledgedWriteSurvivesPowerLossOfEveryMember) {
+  write_blocks(5, 1, 'a');
+  for (const std::uint32_t server : {2, 1, 0}) {
+    restart(server);
+  }
+  change_chain({0, 1, 2});
+
+  for (const std::uint32_t server : {0, 1, 2}) {
+    expect_block(server, 5, make_block('a'));
+  }
+}
+
+TEST_F(StorageServerTest, WriteIsNotAcknowledgedBeforeTheHeadHasPersistedIt) {
+  get_disk(0).get_faults() = {.min_latency = 10s, .max_latency = 11s};
+
+  EXPECT_EQ(send_write(make_request(Operation::kWrite, 0, kBlockSize), 'a', 2), std::nullopt);
+  EXPECT_EQ(get_status(2).last_index(), 2);
+  EXPECT_EQ(get_status(2).commit_index(), 1);
+  EXPECT_FALSE(read_block(2, 0).has_value());
+  expect_block(2, 1, make_block(0));
+}
+
+TEST_F(StorageServerTest, RestartedServerDoesNotResumeItsEpoch) {
+  restart(2);
+
+  EXPECT_TRUE(is_read_refused(2));
+  EXPECT_EQ(seal(2, get_epoch()).status().sealed_epoch(), 0);
+  EXPECT_EQ(seal(2, get_epoch() + 1).first_prepared_epoch(), 0);
+  EXPECT_EQ(seal(1, get_epoch() + 1).first_prepared_epoch(), get_epoch());
+}
+
+TEST_F(StorageServerTest, RemovedServerAnswersNoRead) {
+  write_blocks(0, 1, 'a');
+  expect_block(2, 0, make_block('a'));
+  const Epoch old_epoch = get_epoch();
+  EXPECT_EQ(seal(0, old_epoch + 1).leases_size(), 1);
+
+  change_chain({0, 1});
+  write_blocks(0, 1, 'b');
+
+  EXPECT_FALSE(read_block(2, 0, old_epoch).has_value());
+  EXPECT_EQ(read_block(1, 0, old_epoch)->error(), ReplyStatus::kStaleEpoch);
+}
+
+TEST_F(StorageServerTest, ResentWriteIsAppliedOnceAcrossAChainChange) {
+  const WriteRequest request = make_request(Operation::kWrite, 0, kBlockSize);
+  get_network().isolate(get_node(2));
+  ASSERT_EQ(send_write(request, 'a', 0), std::nullopt);
+  change_chain({1, 0});
+  write_blocks(0, 1, 'b');
+
+  EXPECT_EQ(send_write(request, 'a', 0), ReplyStatus::kOk);
+  expect_block(0, 0, make_block('b'));
+}
+
+TEST_F(StorageServerTest, RecordsThatALostConnectionDroppedAreResent) {
+  get_network().partition(get_node(1), get_node(2));
+  ASSERT_EQ(write_block(0, 'a'), std::nullopt);
+  get_world().run_for(5s);
+  get_network().heal();
+
+  write_blocks(1, 1, 'b');
+  expect_block(2, 0, make_block('a'));
+}
+
+TEST_F(StorageServerTest, SubBlockWriteKeepsTheRestOfTheBlock) {
+  write_blocks(0, 1, 'a');
+  ASSERT_EQ(send_write(make_request(Operation::kWrite, kSectorSize, kSectorSize), 'b', 0),
+            ReplyStatus::kOk);
+
+  expect_block(2, 0, make_block('a').replace(kSectorSize, kSectorSize, kSectorSize, 'b'));
+}
+
+TEST_F(StorageServerTest, MalformedWriteIsRefused) {
+  EXPECT_EQ(send_write(make_request(Operation::kWrite, kSectorSize, kBlockSize), 'a', 0),
+            ReplyStatus::kInvalid);
+  EXPECT_EQ(send_write(make_request(Operation::kZero, kMaxVolumeSize, kBlockSize), 0, 0),
+            ReplyStatus::kInvalid);
+  EXPECT_EQ(get_status(0).last_index(), 1);
+}
+
+TEST_F(StorageServerTest, ReturningServerCopiesOnlyWhatItMissed) {
+  write_blocks(0, 100, 'a');
+  change_chain({0, 1});
+  write_blocks(0, 10, 'b');
+  write_blocks(0, 10, 'c');
+  ASSERT_EQ(send_write(make_request(Operation::kZero, 50 * kBlockSize, kTiB), 0, 0),
+            ReplyStatus::kOk);
+  change_chain({0, 1, 2});
+  EXPECT_TRUE(is_read_refused(2));
+  EXPECT_EQ(get_status(2).missing_bytes(), 20 * kBlockSize);
+
+  const proto::GrantReport report = run_grant(0, 2, kFastRate, 5s);
+
+  EXPECT_EQ(report.state(), proto::GrantReport::FINISHED);
+  EXPECT_EQ(report.copied_bytes(), 10 * kBlockSize);
+  expect_block(2, 9, make_block('c'));
+  expect_block(2, 10, make_block('a'));
+  expect_block(2, 50, make_block(0));
+}
+
+TEST_F(StorageServerTest, CopyObeysItsGrantAndResumesFromAnotherSource) {
+  constexpr std::uint64_t kRate = 100 * kBlockSize;
+  write_blocks(0, 300, 'a');
+  change_chain({0, 1, 3});
+
+  const proto::GrantReport expired = run_grant(0, 3, kRate, 1s);
+  EXPECT_EQ(expired.state(), proto::GrantReport::FAILED);
+  EXPECT_LE(expired.copied_bytes(), kRate);
+  EXPECT_GE(expired.copied_bytes(), kRate * 9 / 10);
+  restart(3);
+  change_chain({0, 1, 3});
+  const proto::GrantReport resumed = run_grant(1, 3, kFastRate, 5s);
+
+  EXPECT_EQ(expired.copied_bytes() + resumed.copied_bytes(), 300 * kBlockSize);
+  expect_block(3, 299, make_block('a'));
+}
+
+TEST_F(StorageServerTest, PartialHoldersMergeAfterTheSurvivorIsLost) {
+  write_blocks(0, 10, 'a');
+  change_chain({0, 3});
+  write_blocks(5, 10, 'b');
+  get_network().isolate(get_node(0));
+  change_chain({3, 1});
+
+  EXPECT_EQ(run_grant(3, 1, kFastRate, 5s).status().gaps_size(), 0);
+  EXPECT_EQ(run_grant(1, 3, kFastRate, 5s).status().gaps_size(), 0);
+  for (const std::uint32_t server : {1, 3}) {
+    expect_block(server, 4, make_block('a'));
+    expect_block(server, 5, make_block('b'));
+  }
+}
+
+TEST_F(StorageServerTest, FullDiskRefusesOnlyNewBlocks) {
+  std::uint64_t block_count = 0;
+  while (write_block(block_count, 'a') == ReplyStatus::kOk) {
+    ++block_count;
+  }
+  EXPECT_NEAR(block_count, kCapacityBlocks, 2);
+  EXPECT_EQ(write_block(block_count, 'a'), ReplyStatus::kNoSpace);
+
+  write_blocks(0, block_count, 'b');
+  ASSERT_EQ(send_write(make_request(Operation::kZero, 0, 20 * kBlockSize), 0, 0), ReplyStatus::kOk);
+  get_world().run_for(2s);
+  write_blocks(block_count, 10, 'c');
+}
+
+TEST_F(StorageServerTest, CopyStopsAtTheSpaceReserve) {
+  write_blocks(0, kCapacityBlocks * 98 / 100, 'a');
+  change_chain({0, 1, 3});
+
+  EXPECT_EQ(run_grant(0, 3, kFastRate, 5s).state(), proto::GrantReport::OUT_OF_SPACE);
+  EXPECT_LE(get_store(3).get_space_usage().used_blocks,
+            kCapacityBlocks * (100 - kSpaceReservePercent) / 100);
+}
+
+TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
+  write_blocks(0, 1, 'a');
+  write_blocks(1, 1, 'b');
+  corrupt_block(2, 'a');
+  corrupt_block(2, 'b');
+
+  expect_block(2, 0, make_block('a'));
+  EXPECT_EQ(run_grant(0, 2, kFastRate, 5s, proto::Grant::SCRUB).copied_bytes(), kBlockSize);
+
+  for (const std::uint32_t server : {0, 1, 2}) {
+    corrupt_block(server, 'a');
+  }
+  EXPECT_EQ(read_block(2, 0)->error(), ReplyStatus::kDamaged);
+}
+
+TEST_F(StorageServerTest, DeleteOrderForAnOlderEpochIsVoid) {
+  write_blocks(0, 10, 'a');
+
+  delete_replica(2, get_epoch() - 1);
+  expect_block(2, 0, make_block('a'));
+
+  delete_replica(2, get_epoch());
+  get_world().run_for(2s);
+  EXPECT_EQ(get_store(2).get_space_usage().used_blocks, 0);
+  EXPECT_EQ(seal(2, get_epoch()).status().sealed_epoch(), 0);
+}
+
+}  // namespace
+}  // namespace catena

@@ -1,5 +1,5 @@
 catena_add_component(cli DEPENDS catena_deploy catena_gateway_process catena_storage_process)
 
-add_executable(catena EXCLUDE_FROM_ALL catena_main.cc)
+add_executable(catena catena_main.cc)
 target_compile_definitions(catena PRIVATE CATENA_VERSION="${PROJECT_VERSION}")
 target_link_libraries(catena PRIVATE catena_cli catena_bench)

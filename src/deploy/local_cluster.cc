@@ -242,6 +242,7 @@ Status LocalCluster::write_configuration() {
 
 Status LocalCluster::load_nodes() {
   std::vector<std::filesystem::path> host_directories;
+  host_directories.reserve(inventory_.hosts.size());
   for (const Host& host : inventory_.hosts) {
     host_directories.push_back(directory_ / kHostsDirectoryName / host.name);
   }

@@ -155,5 +155,6 @@ def test_issued_certificate_opens_the_tenants_volume(cluster, work_directory):
 
 def test_example_inventory_is_valid(work_directory):
     cluster = Cluster(work_directory / "deployment")
-    cluster.run("init", REPOSITORY / "packaging/examples/inventory.toml", "--dir", cluster.directory)
+    inventory = REPOSITORY / "packaging/examples/inventory.toml"
+    cluster.run("init", inventory, "--dir", cluster.directory)
     assert len(list(cluster.directory.glob("hosts/*/*/node.toml"))) == 8

@@ -81,20 +81,17 @@ void Committer::commit_batch() {
   }
   batch.front().value = cluster_.SerializeAsString();
   may_commit_ = false;
-  store_.commit(batch, [this, lifetime = std::weak_ptr(lifetime_), batch,
-                        change_count = dequeued_count_](Status status) mutable {
-    if (lifetime.expired()) {
-      return;
-    }
-    if (status) {
-      finish_commit(std::move(batch), change_count);
-    } else {
-      listener_(std::unexpected(std::move(status.error())));
-    }
-  });
+  store_.commit(
+      batch, lifetime_.guard([this, batch, change_count = dequeued_count_](Status status) mutable {
+        if (status) {
+          finish_commit(std::move(batch), change_count);
+        } else {
+          listener_(std::unexpected(std::move(status.error())));
+        }
+      }));
 }
 
-void Committer::finish_commit(Result<MetadataBatch> batch, std::uint64_t change_count) {
+void Committer::finish_commit(MetadataBatch batch, std::uint64_t change_count) {
   may_commit_ = true;
   commit_task_.schedule();
   listener_(std::move(batch));

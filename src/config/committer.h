@@ -4,9 +4,9 @@
 
 #include <deque>
 #include <functional>
-#include <memory>
 #include <string>
 
+#include "base/lifetime.h"
 #include "config/metadata_store.h"
 #include "config/records.pb.h"
 #include "config/task.h"
@@ -50,7 +50,7 @@ class Committer {
 
   void enqueue(MetadataChange change);
   void commit_batch();
-  void finish_commit(Result<MetadataBatch> batch, std::uint64_t change_count);
+  void finish_commit(MetadataBatch batch, std::uint64_t change_count);
 
   MetadataStore& store_;
   proto::ClusterRecord cluster_;
@@ -62,7 +62,7 @@ class Committer {
   bool may_commit_ = false;  // Started, with no commit in flight and none failed.
   bool is_started_ = false;
   Task commit_task_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires pending store callbacks.
+  Lifetime lifetime_;
 };
 
 }  // namespace catena::config

@@ -1,0 +1,155 @@
+#include "config/reconcile.h"
+
+#include <gtest/gtest.h>
+
+namespace catena::config {
+namespace {
+
+constexpr Epoch kLastEpoch = 7;
+constexpr TimePoint kReportTime(10s);
+
+NodeId make_server(std::uint32_t number) { return make_node_id(Role::kStorage, number); }
+
+struct Log {
+  LogIndex commit_index = 0;
+  LogIndex last_index = 0;
+  Epoch prepared_epoch = kLastEpoch;
+};
+
+SealOutcome make_silent_member(std::uint32_t number) {
+  return {.server = make_server(number), .was_member = true};
+}
+
+SealOutcome make_restarted_member(std::uint32_t number, Log log = {}) {
+  SealOutcome outcome = make_silent_member(number);
+  proto::ReplicaStatus& status = *outcome.report.emplace().mutable_status();
+  status.set_prepared_epoch(log.prepared_epoch);
+  status.set_commit_index(log.commit_index);
+  status.set_last_index(log.last_index);
+  outcome.report_time = kReportTime;
+  return outcome;
+}
+
+SealOutcome make_running_member(std::uint32_t number, Log log = {}) {
+  SealOutcome outcome = make_restarted_member(number, log);
+  outcome.report->set_first_prepared_epoch(kLastEpoch);
+  return outcome;
+}
+
+SealOutcome make_joining_server(std::uint32_t number, Log log) {
+  SealOutcome outcome = make_running_member(number, log);
+  outcome.was_member = false;
+  return outcome;
+}
+
+SealOutcome lose_disk(SealOutcome outcome) {
+  outcome.is_disk_lost = true;
+  return outcome;
+}
+
+SealOutcome add_lease(SealOutcome outcome, std::uint32_t reader, Duration remaining) {
+  proto::LeaseExpiry& lease = *outcome.report->add_leases();
+  lease.set_server(std::to_underlying(make_server(reader)));
+  lease.set_remaining_ns(remaining.count());
+  return outcome;
+}
+
+std::optional<Reconciliation> reconcile(const std::vector<SealOutcome>& outcomes) {
+  return reconcile_logs(outcomes, kLastEpoch);
+}
+
+TimePoint get_expiry(const std::vector<SealOutcome>& outcomes) {
+  return get_lease_expiry(outcomes, kLastEpoch);
+}
+
+TEST(WitnessCheckTest, OneMemberThatHasNotRestartedSuffices) {
+  EXPECT_TRUE(reconcile({make_running_member(1), make_silent_member(2), make_silent_member(3)}));
+}
+
+TEST(WitnessCheckTest, TwoRestartedMembersSuffice) {
+  EXPECT_TRUE(
+      reconcile({make_restarted_member(1), make_restarted_member(2), make_silent_member(3)}));
+}
+
+TEST(WitnessCheckTest, LoneRestartedMemberIsRefusedWhileAnotherIsMissing) {
+  EXPECT_FALSE(reconcile({make_restarted_member(1), make_silent_member(2)}));
+  EXPECT_FALSE(reconcile(
+      {make_restarted_member(1), lose_disk(make_silent_member(2)), make_silent_member(3)}));
+}
+
+TEST(WitnessCheckTest, MemberThatFirstPreparedAnAbandonedEpochCountsAsRestarted) {
+  SealOutcome outcome = make_restarted_member(1, {.prepared_epoch = kLastEpoch + 1});
+  outcome.report->set_first_prepared_epoch(kLastEpoch + 1);
+  EXPECT_FALSE(reconcile({outcome, make_silent_member(2)}));
+}
+
+TEST(WitnessCheckTest, LoneRestartedMemberIsAcceptedWhenEveryOtherDiskIsLostOrOld) {
+  EXPECT_TRUE(reconcile({make_restarted_member(1), lose_disk(make_silent_member(2)),
+                         make_restarted_member(3, {.prepared_epoch = kLastEpoch - 1})}));
+}
+
+TEST(WitnessCheckTest, LoneRestartedMemberIsAcceptedWhenTheOperatorConfirmsIt) {
+  SealOutcome outcome = make_restarted_member(1);
+  outcome.is_confirmed = true;
+  EXPECT_TRUE(reconcile({outcome, make_silent_member(2)}));
+}
+
+TEST(WitnessCheckTest, NewDiskOldDiskAndJoiningServerAreNotWitnesses) {
+  for (const SealOutcome& other : {lose_disk(make_running_member(2)), make_joining_server(2, {}),
+                                   make_running_member(2, {.prepared_epoch = kLastEpoch - 1})}) {
+    EXPECT_FALSE(reconcile({make_restarted_member(1), other, make_silent_member(3)}));
+    EXPECT_FALSE(reconcile({other}));
+  }
+}
+
+TEST(WitnessCheckTest, NewVolumeNeedsNoWitness) {
+  const std::vector outcomes = {make_joining_server(1, {.prepared_epoch = 0})};
+  EXPECT_EQ(reconcile_logs(outcomes, 0)->last_index, 0);
+}
+
+TEST(ReconcileTest, LongestLogWinsAndHighestCommitIsTheBase) {
+  const auto result = reconcile({make_running_member(1, {10, 12}), make_running_member(2, {8, 15}),
+                                 make_running_member(3, {11, 11})});
+  EXPECT_EQ(result->source, make_server(2));
+  EXPECT_EQ(result->last_index, 15);
+  EXPECT_EQ(result->base_index, 11);
+}
+
+TEST(ReconcileTest, UncommittedRecordsOfAnOlderEpochAreIgnored) {
+  const auto result = reconcile(
+      {make_joining_server(1, {5, 99, kLastEpoch - 1}), make_running_member(2, {10, 12})});
+  EXPECT_EQ(result->source, make_server(2));
+  EXPECT_EQ(result->last_index, 12);
+}
+
+TEST(ReconcileTest, WitnessIsPreferredAsTheSourceOfAnEquallyLongLog) {
+  EXPECT_EQ(reconcile({make_joining_server(1, {12, 12}), make_running_member(2, {10, 12})})->source,
+            make_server(2));
+}
+
+TEST(LeaseExpiryTest, NoWaitWhenEveryMemberIsSealed) {
+  EXPECT_LT(get_expiry({add_lease(make_running_member(1), 2, 400ms), make_running_member(2)}),
+            kReportTime);
+}
+
+TEST(LeaseExpiryTest, EachUnsealedMemberStopsAtItsFirstExpiredLease) {
+  const SealOutcome first = add_lease(add_lease(make_running_member(1), 3, 100ms), 4, 350ms);
+  const SealOutcome second = add_lease(add_lease(make_running_member(2), 3, 400ms), 4, 300ms);
+  EXPECT_EQ(get_expiry({first, second, make_silent_member(3), make_silent_member(4)}),
+            kReportTime + 300ms);
+}
+
+TEST(LeaseExpiryTest, RestartedWitnessCountsFromItsStart) {
+  SealOutcome outcome = make_restarted_member(1);
+  outcome.report->set_inherited_lease_ns(Duration(250ms).count());
+  EXPECT_EQ(get_expiry({outcome, make_silent_member(2)}), kReportTime + 250ms);
+}
+
+TEST(LeaseExpiryTest, ReportFromANewDiskDoesNotSealTheFormerMember) {
+  EXPECT_EQ(get_expiry(
+                {add_lease(make_running_member(1), 2, 400ms), lose_disk(make_restarted_member(2))}),
+            kReportTime + 400ms);
+}
+
+}  // namespace
+}  // namespace catena::config

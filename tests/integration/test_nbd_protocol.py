@@ -67,7 +67,7 @@ def test_block_status_reports_allocation(cluster: Cluster) -> None:
     assert get_extents(handle, 72 * KIB + 512, 512) == [(512, 0)]
 
 
-def test_largest_request_and_several_connections_agree(make_cluster: Callable[..., Cluster]) -> None:
+def test_largest_request_and_two_connections_agree(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(settings={"gateway.thread_count": 3})
     cluster.run("volume", "create", "disk", "--size", "64M", "--count", 6)
     data = os.urandom(32 * MIB)

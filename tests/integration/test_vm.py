@@ -63,7 +63,7 @@ def wait_for_writes(machine: VirtualMachine, file_count: int = 4) -> None:
 
 
 def verify_file_system(machine: VirtualMachine, nbd_uri: str) -> None:
-    """Stops the writer and the guest, and checks the files from inside and the disk from outside."""
+    """Stops the guest after it has checked its files, and then runs e2fsck on the volume."""
     machine.run("touch /tmp/stop; wait")
     assert machine.run("cat /tmp/errors") == ""
     machine.run("umount /mnt && mount -t ext4 /dev/vda /mnt")

@@ -16,6 +16,9 @@ constexpr Duration kMaxRetryAfter = 10s;
 // A follower may not have learned of a volume that was just created.
 constexpr Duration kFollowerLag = 1s;
 constexpr Duration kLookupRetryInterval = 50ms;
+// A replica that knows no leader may be cut off from the others, and its records may be stale.
+constexpr Duration kLeaderTimeout = 10s;
+constexpr Duration kUrgentLeaderTimeout = 600ms;
 constexpr int kMaxBatchSize = 4096;
 
 std::unexpected<Error> make_timeout_error() {
@@ -36,7 +39,7 @@ ConfigClient::ConfigClient(EventLoop& loop, Transport& transport, std::vector<No
       deadline_timer_(loop) {
   CATENA_CHECK(!replicas_.empty(), "a gateway needs at least one config replica");
   replica_ = replicas_[loop.get_random() % replicas_.size()];
-  earliest_request_time_ = loop.get_time();
+  leader_time_ = earliest_request_time_ = loop.get_time();
   schedule_request();
 }
 
@@ -90,10 +93,20 @@ void ConfigClient::start_request_timer(Duration delay) {
                        [this] { send_request(); });
 }
 
-void ConfigClient::send_request() {
-  if (leader_ != NodeId::kNone && leader_ != replica_ && transport_.connect(leader_, Lane::kBulk)) {
+void ConfigClient::select_replica() {
+  if (leader_ == NodeId::kNone) {
+    const bool is_urgent = !stall_reports_.empty() || !lookups_.empty();
+    if (loop_.get_time() - leader_time_ >= (is_urgent ? kUrgentLeaderTimeout : kLeaderTimeout)) {
+      count_probe("gateway.config_replica_without_leader");
+      switch_replica(get_next_replica());
+    }
+  } else if (leader_ != replica_ && transport_.connect(leader_, Lane::kBulk)) {
     switch_replica(leader_);
   }
+}
+
+void ConfigClient::send_request() {
+  select_replica();
   proto::GatewayRequest request;
   request.set_request_id(++request_id_);
   request.set_credentials_revision(credentials_revision_);
@@ -164,6 +177,10 @@ void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& upda
   }
   const NodeId leader{update.leader()};
   leader_ = std::ranges::find(replicas_, leader) != replicas_.end() ? leader : NodeId::kNone;
+  if (leader_ != NodeId::kNone) {
+    leader_time_ = loop_.get_time();
+    transport_.connect(leader_, Lane::kBulk);
+  }
   if (is_request_in_flight_ && update.request_id() == request_id_) {
     handle_reply(update);
   }
@@ -210,10 +227,6 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
   }
   is_request_in_flight_ = false;
   has_unsent_work_ = has_unsent_work_ || !changed_volumes_.empty() || !listings_.empty();
-  const bool is_leader_elsewhere = leader_ != NodeId::kNone && leader_ != replica_;
-  if (is_leader_elsewhere) {
-    transport_.connect(leader_, Lane::kBulk);
-  }
   const Duration idle_delay = lookups_.empty() ? kKeepAliveInterval : kLookupRetryInterval;
   start_request_timer(has_unsent_work_ ? 0ns : idle_delay);
 }
@@ -282,8 +295,7 @@ void ConfigClient::handle_connection_closed(NodeId peer) {
 
 void ConfigClient::fail_over() {
   count_probe("gateway.config_failover");
-  const auto index = std::ranges::find(replicas_, replica_) - replicas_.begin();
-  switch_replica(replicas_[(index + 1) % std::ssize(replicas_)]);
+  switch_replica(get_next_replica());
   leader_ = NodeId::kNone;
   is_request_in_flight_ = false;
   has_unsent_work_ = true;
@@ -291,7 +303,13 @@ void ConfigClient::fail_over() {
   start_request_timer(0ns);
 }
 
+NodeId ConfigClient::get_next_replica() const {
+  const auto index = std::ranges::find(replicas_, replica_) - replicas_.begin();
+  return replicas_[(index + 1) % std::ssize(replicas_)];
+}
+
 void ConfigClient::switch_replica(NodeId replica) {
+  leader_time_ = loop_.get_time();
   transport_.disconnect(std::exchange(replica_, replica));
   subscription_id_ = 0;
   resubscribe();

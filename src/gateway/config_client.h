@@ -83,7 +83,9 @@ class ConfigClient {
   void start_deadline_timer();
   void expire_queries();
 
+  void select_replica();
   void fail_over();
+  [[nodiscard]] NodeId get_next_replica() const;
   void switch_replica(NodeId replica);
   void resubscribe();
 
@@ -94,6 +96,7 @@ class ConfigClient {
 
   NodeId replica_;
   NodeId leader_ = NodeId::kNone;  // As last reported.
+  TimePoint leader_time_;          // When the replica last named a leader, or was chosen.
   std::uint64_t subscription_id_ = 0;
   std::uint64_t credentials_revision_ = 0;
 

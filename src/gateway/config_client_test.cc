@@ -54,6 +54,16 @@ TEST_F(ConfigClientTest, SubscribesAgainAfterAFailoverAndOnReturningToTheLeader)
   EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kFirstReplica));
 }
 
+TEST_F(ConfigClientTest, LeavesAReplicaThatKnowsNoLeaderWhileIoIsStalled) {
+  const auto attachment = attach_with_session();
+  run_for(2s);
+  take_subscribed_replicas();
+  leader_ = NodeId::kNone;
+  write_blocks(*attachment, 1);
+  run_for(1200ms);
+  EXPECT_THAT(take_subscribed_replicas(), testing::Contains(kSecondReplica));
+}
+
 TEST_F(ConfigClientTest, SubscribesAgainWhenTheReplicaHasLostItsState) {
   const auto attachment = attach_with_session();
   run_for(2s);

@@ -44,11 +44,11 @@ class RecordingTransport final : public Transport {
   }
 
   std::vector<Message> take_messages(MessageType type) {
-    const auto taken = std::ranges::stable_partition(
-        messages, [type](const Message& message) { return message.type != type; });
-    std::vector<Message> result(taken.begin(), taken.end());
-    messages.erase(taken.begin(), taken.end());
-    return result;
+    std::vector<Message> taken;
+    for (Message& message : std::exchange(messages, {})) {
+      (message.type == type ? taken : messages).push_back(std::move(message));
+    }
+    return taken;
   }
 
   TransportHandler* handler = nullptr;

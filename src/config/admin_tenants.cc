@@ -52,6 +52,12 @@ admin::Response write_tenant(Zone& zone, const TenantState& tenant) {
   return response;
 }
 
+void record_revocation(Zone& zone, const TenantState& tenant, const std::string& identity) {
+  proto::RevocationRecord& record = zone.revocations[identity];
+  record.set_tenant(tenant.record.name());
+  zone.committer.write(make_revocation_key(identity), record);
+}
+
 }  // namespace
 
 Status check_quota(Zone& zone, std::string_view tenant, std::uint64_t added_bytes) {
@@ -93,6 +99,9 @@ AdminResult delete_tenant(Zone& zone, const admin::TenantName& request) {
     return make_error(ErrorCode::kFailedPrecondition, "tenant {} still has volume_count={}",
                       quote_text(request.name()), tenant->volume_count);
   }
+  for (const proto::TenantCredential& credential : tenant->record.credentials()) {
+    record_revocation(zone, *tenant, credential.identity());
+  }
   zone.tenants.erase(request.name());
   zone.committer.erase(make_tenant_key(request.name()));
   return make_empty_response();
@@ -108,6 +117,11 @@ AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& reques
     return make_error(ErrorCode::kInvalidArgument,
                       "pre_shared_key with length={} is not {} to {} bytes in hexadecimal",
                       key.size(), kMinKeyBytes, kMaxKeyBytes);
+  }
+  if (zone.revocations.contains(request.identity())) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "credential {} was revoked and its identity cannot be reused",
+                      quote_text(request.identity()));
   }
   const std::string key_bytes = absl::HexStringToBytes(key);
   if (std::ranges::any_of(tenant->record.credentials(), [&](const auto& credential) {
@@ -137,6 +151,7 @@ AdminResult revoke_credential(Zone& zone, const admin::CredentialName& request) 
     return make_error(ErrorCode::kNotFound, "credential {} does not exist",
                       quote_text(request.identity()));
   }
+  record_revocation(zone, *tenant, request.identity());
   erase_elements(*tenant->record.mutable_credentials(),
                  [&](const proto::TenantCredential& credential) {
                    return credential.identity() == request.identity();

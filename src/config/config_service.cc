@@ -41,7 +41,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         gateways_(loop, transport, committed_),
         lane_task_(loop, [this] { serve_lanes(); }),
         resignation_timer_(loop),
-        peer_task_(loop, kPeerStatusInterval, [this] { send_peer_status(); }) {
+        peer_task_(loop, kPeerStatusInterval, [this] { send_peer_status(status_); }) {
     transport_.set_handler(this);
     store_.start(this);
   }
@@ -161,9 +161,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     }
     ++counters_.request_count;
     if (leader_) {
-      for (const proto::StalledVolume& stall : request->stalled_volumes()) {
-        leader_->handle_stall_report(sender, stall);
-      }
+      leader_->handle_gateway_stalls(request->stalled_volumes());
+    } else if (!request->stalled_volumes().empty()) {
+      proto::PeerStatus status = status_;
+      *status.mutable_stalled_volumes() = request->stalled_volumes();
+      send_peer_status(status);
     }
     const std::uint64_t request_id = request->request_id();
     if (!enqueue(gateway_requests_, sender, std::move(*request), body.size())) {
@@ -237,9 +239,9 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   }
 
   // Also keeps a connection to the leader, whose closing starts an election at once.
-  void send_peer_status() {
+  void send_peer_status(const proto::PeerStatus& status) {
     if (leader_id_ != NodeId::kNone && !leader_) {
-      send_protobuf(transport_, leader_id_, Lane::kControl, MessageType::kConfigPeer, status_);
+      send_protobuf(transport_, leader_id_, Lane::kControl, MessageType::kConfigPeer, status);
     }
   }
 

@@ -19,7 +19,7 @@ class FailureDetector {
   void handle_heartbeat(ServerState& server, proto::Heartbeat heartbeat);
   void handle_registered(ServerState& server);
   void handle_connection_closed(ServerState& server);
-  // `reporter` is a server, a gateway, or kNone for an operator request that waits for the chain.
+  // `reporter` is a server, or kNone for a gateway or an operator request.
   void handle_stall_report(NodeId reporter, const proto::StalledVolume& report);
   // Takes effect once it has been repeated for the failure timeout.
   void handle_link_failure(NodeId reporter, NodeId peer);

@@ -37,6 +37,7 @@ Leader::Leader(const ReplicaContext& context, Host& host)
 }
 
 void Leader::handle_peer_status(const proto::PeerStatus& status) {
+  handle_gateway_stalls(status.stalled_volumes());
   highest_peer_revision_ = std::max(highest_peer_revision_, status.highest_revision());
   if (zone_.phase != LeaderPhase::kVerifying) {
     return;
@@ -105,8 +106,11 @@ std::size_t Leader::handle_reports(NodeId sender, proto::ServerReports& reports)
   return apply_reports(zone_, detector_, entry->second, reports);
 }
 
-void Leader::handle_stall_report(NodeId sender, const proto::StalledVolume& report) {
-  detector_.handle_stall_report(sender, report);
+void Leader::handle_gateway_stalls(
+    const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
+  for (const proto::StalledVolume& stall : stalls) {
+    detector_.handle_stall_report(NodeId::kNone, stall);
+  }
 }
 
 void Leader::handle_connection_closed(NodeId server) {

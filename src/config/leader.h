@@ -34,7 +34,8 @@ class Leader {
                                                const proto::Registration& registration);
   // Returns the number of reports that it applied.
   std::size_t handle_reports(NodeId sender, proto::ServerReports& reports);
-  void handle_stall_report(NodeId sender, const proto::StalledVolume& report);
+  void handle_gateway_stalls(
+      const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kServerPrefix = "server/";
 constexpr std::string_view kVolumePrefix = "volume/";
+constexpr std::string_view kRevocationPrefix = "revoked/";
 
 // A replica must not act on part of the state, so an unreadable record is fatal.
 template <typename Record>
@@ -49,6 +50,10 @@ std::string make_tenant_key(std::string_view name) {
   return fmt::format("{}{}", kTenantPrefix, name);
 }
 
+std::string make_revocation_key(std::string_view identity) {
+  return fmt::format("{}{}", kRevocationPrefix, identity);
+}
+
 std::vector<VolumeId> MetadataState::load_snapshot(const MetadataBatch& entries) {
   const MetadataState previous = std::exchange(*this, {});
   std::vector<VolumeId> changed = apply_changes(entries);
@@ -77,6 +82,8 @@ std::vector<VolumeId> MetadataState::apply_changes(const MetadataBatch& changes)
                        change);
     } else if (change.key.starts_with(kTenantPrefix)) {
       apply_map_change(tenants_, change.key.substr(kTenantPrefix.size()), change);
+    } else if (change.key.starts_with(kRevocationPrefix)) {
+      apply_map_change(revocations_, change.key.substr(kRevocationPrefix.size()), change);
     } else if (change.key == kClusterKey) {
       cluster_ = parse_record<proto::ClusterRecord>(change);
       CATENA_CHECK(cluster_.format_version() <= kMetadataFormatVersion,

@@ -21,6 +21,7 @@ inline constexpr std::string_view kTenantPrefix = "tenant/";
 std::string make_server_key(NodeId server);
 std::string make_volume_key(VolumeId volume);
 std::string make_tenant_key(std::string_view name);
+std::string make_revocation_key(std::string_view identity);
 
 // The committed content of the metadata store, parsed. Every config replica has one.
 class MetadataState {
@@ -32,6 +33,7 @@ class MetadataState {
   [[nodiscard]] const proto::ClusterRecord& get_cluster() const { return cluster_; }
   [[nodiscard]] const auto& get_servers() const { return servers_; }
   [[nodiscard]] const auto& get_tenants() const { return tenants_; }
+  [[nodiscard]] const auto& get_revocations() const { return revocations_; }
   // In no particular order.
   [[nodiscard]] const auto& get_volumes() const { return volumes_; }
   // Excludes deleted volumes.
@@ -46,6 +48,7 @@ class MetadataState {
   proto::ClusterRecord cluster_;
   std::map<NodeId, proto::ServerRecord> servers_;
   std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
+  std::map<std::string, proto::RevocationRecord> revocations_;
   absl::node_hash_map<VolumeId, proto::VolumeRecord> volumes_;
   absl::btree_map<std::string, VolumeId> volume_names_;
 };

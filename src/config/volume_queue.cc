@@ -45,7 +45,8 @@ void VolumeQueue::push_at(VolumeState& volume, TimePoint time) {
   }
   wakeups_.erase({volume.wakeup_time, volume.id});
   volume.wakeup_time = time;
-  if (wakeups_.emplace(time, volume.id).first == wakeups_.begin()) {
+  wakeups_.emplace(time, volume.id);
+  if (wakeups_.begin()->first == time) {
     start_wakeup_timer();
   }
 }

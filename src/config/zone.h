@@ -94,6 +94,7 @@ struct Zone : ReplicaContext {
   absl::node_hash_map<VolumeId, VolumeState> volumes;   // Never iterated: it has no fixed order.
   absl::btree_map<std::string, VolumeId> volume_names;  // Excludes deleted volumes.
   std::map<std::string, TenantState, std::less<>> tenants;
+  std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();
   VolumeQueue queue;
 
   std::map<VolumeId, Obstacle> obstacles;

@@ -183,7 +183,7 @@ void DiskStore::append(VolumeId volume, const Record& record) {
                "volume={} index={} first_block={} block_count={} data_size={}", volume,
                record.index, record.first_block, record.block_count, record.blocks.data.size());
   const Demand demand{true, true, block_count,
-                      sizeof(RecordHeader) + (block_count * sizeof(StoredBlock))};
+                      sizeof(StoredRecordHeader) + (block_count * sizeof(StoredBlock))};
   if (can_run_now(demand)) {
     apply_append(volume, record);
     return;

@@ -68,7 +68,7 @@ Status parse_entries(Buffer bytes, absl::FunctionRef<bool(LogEntry&)> handle_ent
 }
 
 std::optional<StoredRecord> decode_record(Buffer payload, std::uint64_t data_blocks) {
-  const std::optional<RecordHeader> header = payload.take_value<RecordHeader>();
+  const std::optional<StoredRecordHeader> header = payload.take_value<StoredRecordHeader>();
   if (!header || header->index > MapEntry::kMaxVersion ||
       !is_valid_block_range(header->first_block, header->block_count) ||
       (!payload.empty() && (header->block_count > kMaxTransferBlockCount ||

@@ -37,7 +37,7 @@ struct EntryHeader {
   std::uint64_t key;  // The volume, unless the type defines another meaning.
 };
 
-struct RecordHeader {
+struct StoredRecordHeader {
   LogIndex index = 0;
   std::uint64_t first_block = 0;
   std::uint64_t block_count = 0;
@@ -46,7 +46,7 @@ struct RecordHeader {
 
 // A Record whose data is on the disk. `blocks` is empty if it has no data.
 struct StoredRecord {
-  RecordHeader header;
+  StoredRecordHeader header;
   absl::InlinedVector<StoredBlock, 4> blocks;
 };
 
@@ -66,7 +66,8 @@ struct GroupHeader {
     return position + count_blocks(sizeof(GroupHeader) + payload_size);
   }
 };
-static_assert(sizeof(EntryHeader) == 16 && sizeof(RecordHeader) == 64 && sizeof(GroupHeader) == 56);
+static_assert(sizeof(EntryHeader) == 16 && sizeof(StoredRecordHeader) == 64 &&
+              sizeof(GroupHeader) == 56);
 
 class EntryEncoder {
  public:

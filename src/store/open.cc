@@ -48,7 +48,7 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
 
  private:
   void load_record(std::size_t replica_index, const StoredRecord& stored) {
-    const RecordHeader& header = stored.header;
+    const StoredRecordHeader& header = stored.header;
     std::vector<Record>& records = replicas_[replica_index].uncommitted_records;
     const std::size_t record_index = records.size();
     records.push_back({header.index, header.first_block, header.block_count, header.tag, {}});

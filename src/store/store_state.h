@@ -6,7 +6,7 @@
 #include "store/map_updater.h"
 #include "store/open.h"
 #include "store/page_cache.h"
-#include "store/replica_table.h"
+#include "store/replica_index.h"
 #include "store/store_io.h"
 #include "store/superblock.h"
 
@@ -36,7 +36,7 @@ struct StoreState {
   ReleaseQueue releases;
   PageCache cache;
   MapUpdater maps;
-  ReplicaTable replicas;
+  ReplicaIndex replicas;
   LogCursor log_end;  // Where recovery stopped.
 };
 

@@ -1,13 +1,13 @@
-#include "store/replica_table.h"
+#include "store/replica_index.h"
 
 namespace catena {
 
-StoredReplica* ReplicaTable::find(VolumeId volume) const {
+StoredReplica* ReplicaIndex::find(VolumeId volume) const {
   const auto replica = replicas_.find(volume);
   return replica == replicas_.end() ? nullptr : replica->second.get();
 }
 
-void ReplicaTable::set_metadata(VolumeId volume, std::string_view metadata) {
+void ReplicaIndex::set_metadata(VolumeId volume, std::string_view metadata) {
   std::unique_ptr<StoredReplica>& replica = replicas_[volume];
   if (!replica) {
     replica = std::make_unique<StoredReplica>();
@@ -16,7 +16,7 @@ void ReplicaTable::set_metadata(VolumeId volume, std::string_view metadata) {
   assign_state(replica->metadata, metadata);
 }
 
-void ReplicaTable::remove(VolumeId volume) {
+void ReplicaIndex::remove(VolumeId volume) {
   StoredReplica& replica = *replicas_.at(volume);
   discard_records(replica, 0);
   state_size_ -= replica.metadata.size() + replica.commit_state.size();
@@ -24,12 +24,12 @@ void ReplicaTable::remove(VolumeId volume) {
   replicas_.erase(volume);
 }
 
-void ReplicaTable::append(StoredReplica& replica, StoredRecord record) {
+void ReplicaIndex::append(StoredReplica& replica, StoredRecord record) {
   uncommitted_blocks_ += record.blocks.size();
   replica.uncommitted_records.push_back(std::move(record));
 }
 
-std::size_t ReplicaTable::commit(StoredReplica& replica, LogIndex index, ByteSpan commit_state) {
+std::size_t ReplicaIndex::commit(StoredReplica& replica, LogIndex index, ByteSpan commit_state) {
   std::size_t entry_count = 0;
   for (auto& records = replica.uncommitted_records;
        !records.empty() && records.front().header.index <= index; records.pop_front()) {
@@ -44,7 +44,7 @@ std::size_t ReplicaTable::commit(StoredReplica& replica, LogIndex index, ByteSpa
   return entry_count;
 }
 
-void ReplicaTable::discard_records(StoredReplica& replica, LogIndex first_index) {
+void ReplicaIndex::discard_records(StoredReplica& replica, LogIndex first_index) {
   for (auto& records = replica.uncommitted_records;
        !records.empty() && records.back().header.index >= first_index; records.pop_back()) {
     uncommitted_blocks_ -= records.back().blocks.size();
@@ -54,7 +54,7 @@ void ReplicaTable::discard_records(StoredReplica& replica, LogIndex first_index)
   }
 }
 
-bool ReplicaTable::replay(LogEntry& entry, std::uint64_t data_blocks) {
+bool ReplicaIndex::replay(LogEntry& entry, std::uint64_t data_blocks) {
   if (entry.type == EntryType::kMetadata) {
     set_metadata(entry.key, to_string_view(entry.payload.get_bytes()));
     return true;
@@ -98,7 +98,7 @@ bool ReplicaTable::replay(LogEntry& entry, std::uint64_t data_blocks) {
   }
 }
 
-void ReplicaTable::encode_snapshot(EntryEncoder& encoder) const {
+void ReplicaIndex::encode_snapshot(EntryEncoder& encoder) const {
   for (const auto& [id, map] : maps_.get_maps()) {
     const VolumeId volume = map->volume;
     if (map->is_removed) {
@@ -120,13 +120,13 @@ void ReplicaTable::encode_snapshot(EntryEncoder& encoder) const {
   }
 }
 
-void ReplicaTable::assign_state(std::string& state, std::string_view value) {
+void ReplicaIndex::assign_state(std::string& state, std::string_view value) {
   state_size_ += value.size() - state.size();
   state.assign(value);
 }
 
-std::size_t ReplicaTable::apply_record(BlockMap& map, const StoredRecord& record) {
-  const RecordHeader& header = record.header;
+std::size_t ReplicaIndex::apply_record(BlockMap& map, const StoredRecord& record) {
+  const StoredRecordHeader& header = record.header;
   if (record.blocks.empty() && header.block_count != 0) {
     const Interval range{header.first_block, header.first_block + header.block_count};
     maps_.put(map, MapEntry::for_range(range, header.index, EntryKind::kTombstone));

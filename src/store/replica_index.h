@@ -21,11 +21,11 @@ struct StoredReplica {
 };
 
 // The replicas in memory. Live mutations and recovery apply the same functions to it.
-class ReplicaTable {
+class ReplicaIndex {
  public:
   using Replicas = absl::btree_map<VolumeId, std::unique_ptr<StoredReplica>>;
 
-  ReplicaTable(MapUpdater& maps, ReleaseQueue& releases) : maps_(maps), releases_(releases) {}
+  ReplicaIndex(MapUpdater& maps, ReleaseQueue& releases) : maps_(maps), releases_(releases) {}
 
   // Returns null if the replica does not exist.
   [[nodiscard]] StoredReplica* find(VolumeId volume) const;

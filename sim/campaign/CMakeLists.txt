@@ -1,0 +1,5 @@
+catena_add_component(sim_campaign DEPENDS catena_sim_cluster)
+
+add_executable(catena_simulator simulator_main.cc)
+set_target_properties(catena_simulator PROPERTIES OUTPUT_NAME catena_sim)
+target_link_libraries(catena_simulator PRIVATE catena_sim_campaign CLI11::CLI11)

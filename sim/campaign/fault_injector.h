@@ -1,0 +1,96 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "sim/cluster/workload.h"
+
+namespace catena::sim {
+
+// Injects random faults and operator actions. Each seed enables its own subset of them.
+//
+// Any number of nodes may crash, lose power, pause or be partitioned. Faults that destroy data hit
+// only one server of a run, the victim, because losing two copies may lose a write legitimately.
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, Workload& workload);
+  FaultInjector(const FaultInjector&) = delete;
+  FaultInjector& operator=(const FaultInjector&) = delete;
+  ~FaultInjector();
+
+  // Injects the first fault at once.
+  void start(Duration mean_interval);
+  // Ends every fault, restarts the stopped nodes and replaces an unreadable disk.
+  void stop();
+
+  // Returns the server whose disk may hold damaged blocks, or kNone.
+  [[nodiscard]] NodeId get_damaged_server() const {
+    return is_victim_damaged_ ? victim_ : NodeId{};
+  }
+
+ private:
+  struct Fault {
+    std::string_view probe;
+    void (FaultInjector::*inject)(NodeId);
+    Role role;  // Of the argument; kNone for any node.
+    std::uint64_t weight;
+  };
+  static std::vector<Fault> list_faults();
+
+  void schedule_fault();
+  void handle_message(const Message& message);
+  void inject_fault(NodeId preferred_node);
+  NodeId draw_node(Role role);
+  Duration draw_fault_duration();
+  StopMode draw_stop_mode();
+  void run_later(Duration delay, Callback callback);
+  void block_links(const std::vector<std::pair<NodeId, NodeId>>& links);
+  void set_disk_faults(NodeId server, const MemoryDiskFaults& faults);
+  [[nodiscard]] MemoryDiskFaults get_normal_disk_faults() const;
+  void submit_request(const std::string& text);
+  Guest& draw_guest();
+
+  void stop_node(NodeId node);
+  void stop_many_nodes(NodeId node);
+  void stop_gracefully(NodeId server);
+  void pause_node(NodeId node);
+  void jump_clock(NodeId node);
+  void isolate_node(NodeId node);
+  void split_network(NodeId node);
+  void cut_link(NodeId node);
+  void reset_connections(NodeId node);
+  void depose_leader(NodeId node);
+  void stop_metadata_cluster(NodeId node);
+  void slow_disk(NodeId server);
+  void erase_disk(NodeId node);
+  void roll_back_disk(NodeId node);
+  void flip_bits(NodeId node);
+  void fail_disk_requests(NodeId node);
+  void remove_server(NodeId node);
+  void drain_server(NodeId server);
+  void change_settings(NodeId node);
+  void create_volume(NodeId gateway);
+  void delete_volume(NodeId node);
+  void attach_volume(NodeId node);
+  void reconnect_guest(NodeId node);
+
+  Cluster& cluster_;
+  Workload& workload_;
+  World& world_;
+  Random& random_;
+  std::vector<Fault> faults_;  // An enabled fault occurs as often as its weight.
+  NodeId victim_;
+  bool is_victim_damaged_ = false;
+  std::set<NodeId> retired_servers_;  // Drained or removed.
+  Duration mean_interval_{0};
+  Duration maximum_duration_;
+  std::optional<MessageType> trigger_;  // The next fault follows a message of this type.
+  int pending_request_count_ = 0;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace catena::sim

@@ -1,0 +1,188 @@
+#include "sim/campaign/seed_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "sim/campaign/fault_injector.h"
+#include "sim/checks/violation.h"
+#include "sim/cluster/admin_client.h"
+#include "sim/cluster/convergence.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr std::uint64_t kSmallCapacityBlocks = 100;
+
+ClusterOptions draw_cluster_options(Random& random, bool is_tracing) {
+  ClusterOptions options{.is_tracing = is_tracing};
+  options.server_count = random.draw_choice({3, 4, 4, 5, 5, 6});
+  options.rack_count = options.server_count == 6 ? 3 : options.server_count;
+  options.config_count = random.draw_choice({1, 2, 3});
+  options.capacity_blocks = random.draw_chance(0.1) ? kSmallCapacityBlocks : 2048;
+  options.log_blocks = random.draw_choice({16, 64, 256});
+  options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
+                   .max_page_entries = random.draw_choice({8U, 0U})};
+  options.maximum_disk_latency = random.draw_choice<Duration>({50us, 300us, 3ms});
+  options.maximum_clock_drift = random.draw_choice({0.0, 0.001, 0.05});
+  options.network = {.maximum_latency = random.draw_choice<Duration>({50us, 500us}),
+                     .delay_probability = random.draw_choice({0.0, 0.002, 0.03}),
+                     .maximum_delay = random.draw_choice<Duration>({5ms, 50ms, 300ms}),
+                     .connection_timeout = random.draw_choice<Duration>({2s, 5s})};
+  options.metadata = {.maximum_commit_latency = random.draw_choice<Duration>({1ms, 20ms}),
+                      .maximum_watch_lag = random.draw_choice<Duration>({1ms, 20ms, 500ms}),
+                      .leader_timeout = random.draw_choice<Duration>({300ms, 1s})};
+  options.server_bandwidth = random.draw_choice({256 * kKiB, kMiB, 64 * kMiB});
+  options.zone_bandwidth = options.server_bandwidth * random.draw_choice({1, 4});
+  options.replace_delay = random.draw_choice<Duration>({500ms, 3s, 10min});
+  return options;
+}
+
+class SeedRun {
+ public:
+  SeedRun(std::uint64_t seed, bool is_tracing)
+      : world_(seed), cluster_(world_, draw_cluster_options(random_, is_tracing)) {}
+
+  std::uint64_t execute() {
+    create_volumes();
+    if (random_.draw_chance(0.05)) {
+      check_config_outage();
+    }
+    run_faults();
+    complete_operations();
+    check_healed_cluster();
+    get_probe_counts()["sim.operations"] += workload_.get_success_count();
+    get_probe_counts()["sim.virtual_seconds"] += world_.get_time() / 1s;
+    return cluster_.get_digest();
+  }
+
+ private:
+  [[nodiscard]] bool is_space_scarce() const {
+    return cluster_.get_options().capacity_blocks == kSmallCapacityBlocks;
+  }
+
+  void create_volumes() {
+    const std::uint32_t server_count = cluster_.get_options().server_count;
+    while (get_cluster_status(cluster_).servers().up() < server_count) {
+      require(world_.get_time() < kLivenessTimeout, "liveness: not every server has registered");
+      world_.run_for(100ms);
+    }
+    std::set<IoStatus> expected_errors;
+    if (is_space_scarce()) {
+      expected_errors.insert(IoStatus::kNoSpace);
+    }
+    for (std::uint64_t count = random_.draw_choice({1, 1, 2, 3}); count > 0; --count) {
+      std::vector<NodeId> gateways = cluster_.list_nodes(Role::kGateway);
+      if (random_.draw_chance(0.6)) {
+        gateways = {random_.draw_element(gateways)};
+      }
+      const OperationMix mix{.write_share = random_.draw_choice({0.2, 0.4, 0.6}),
+                             .zero_share = random_.draw_choice({0.0, 0.03, 0.15}),
+                             .sub_block_share = random_.draw_choice({0.0, 0.1, 0.5}),
+                             .large_share = random_.draw_choice({0.0, 0.01}),
+                             .queue_depth = random_.draw_choice({1U, 4U, 16U})};
+      const std::uint64_t block_count = is_space_scarce() ? 120 : random_.draw_choice({4, 24, 80});
+      workload_.create_volume(block_count, gateways, mix, expected_errors);
+    }
+    workload_.wait_until_idle("liveness of volume creation");
+    require(!workload_.get_guests().empty(), "availability: no volume could be created");
+  }
+
+  // Returns the number of operations that it has queued.
+  std::uint64_t queue_burst() {
+    Guest& guest = random_.draw_element(workload_.get_guests());
+    const std::uint64_t count = random_.draw_between(1, 2 * guest.get_mix().queue_depth);
+    guest.queue_operations(count);
+    if (guest.get_last_status() == IoStatus::kFenced && random_.draw_chance(0.1)) {
+      guest.reopen();
+    }
+    return count;
+  }
+
+  // Invariant I7.
+  void check_config_outage() {
+    count_probe("sim.config_outage_checked");
+    wait_until_healthy(cluster_);
+    workload_.read_volumes();
+    for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
+      cluster_.stop_node(node, random_.draw_choice({StopMode::kCrash, StopMode::kPowerLoss}));
+    }
+    for (int round = 0; round < 10; ++round) {
+      world_.run_for(random_.draw_duration(0s, 2s));
+      random_.draw_element(workload_.get_guests()).queue_operations(10);
+      workload_.wait_until_idle("I7 during an outage of the config service", 20s);
+    }
+    for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
+      cluster_.start_node(node);
+    }
+  }
+
+  void run_faults() {
+    const Duration duration = random_.draw_choice<Duration>({4s, 8s, 16s});
+    const Duration end_time = world_.get_time() + duration;
+    cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
+        random_.draw_choice({0.0, 0.0, 0.03, 0.2});
+    injector_.start(duration / random_.draw_choice({5, 12, 30}));
+    while (world_.get_time() < end_time) {
+      const Duration mean_delay = duration * queue_burst() / kMinOperationCount;
+      world_.run_for(random_.draw_duration(0ns, 2 * mean_delay));
+    }
+    get_probe_counts()["sim.operations_under_faults"] += workload_.get_success_count();
+    injector_.stop();
+  }
+
+  void complete_operations() {
+    if (is_space_scarce()) {
+      workload_.wait_until_idle("liveness on full disks");
+    }
+    const Duration deadline = world_.get_time() + kLivenessTimeout;
+    while (workload_.get_success_count() < kMinOperationCount && world_.get_time() < deadline) {
+      world_.run_for(queue_burst() * random_.draw_duration(0ms, 10ms));
+    }
+    workload_.wait_until_idle("liveness after the faults");
+    require(workload_.get_success_count() >= kMinOperationCount,
+            "liveness: {} operations succeeded", workload_.get_success_count());
+    workload_.read_volumes();
+  }
+
+  // Three copies need not fit on the remaining servers until the guests have released space.
+  void trim_volumes() {
+    for (Guest& guest : workload_.get_guests()) {
+      if (!guest.get_volume().expected_errors.contains(IoStatus::kDeleted)) {
+        guest.zero({8, guest.get_volume().checker.get_sector_count()});
+      }
+    }
+    workload_.wait_until_idle("liveness of a trim on full disks");
+  }
+
+  void check_healed_cluster() {
+    if (is_space_scarce()) {
+      for (Guest& guest : workload_.get_guests()) {
+        workload_.attach_volume(guest);
+        workload_.wait_until_idle("liveness of an attach on full disks");
+        trim_volumes();
+      }
+    }
+    wait_until_healthy(cluster_);
+    if (const NodeId server = injector_.get_damaged_server(); server != NodeId::kNone) {
+      scrub_until_repaired(cluster_, server);
+    }
+    workload_.read_volumes();
+    check_healed_stores(cluster_);
+  }
+
+  World world_;
+  Random& random_ = world_.get_random();
+  Cluster cluster_;
+  Workload workload_{cluster_};
+  FaultInjector injector_{cluster_, workload_};
+};
+
+}  // namespace
+
+std::uint64_t run_seed(std::uint64_t seed, bool is_tracing) {
+  return SeedRun(seed, is_tracing).execute();
+}
+
+}  // namespace catena::sim

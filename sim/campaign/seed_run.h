@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace catena::sim {
+
+// Each seed completes at least this many guest operations successfully.
+inline constexpr std::uint64_t kMinOperationCount = 1000;
+
+// Derives a cluster, a workload and faults from `seed`, runs them and checks the healed cluster.
+// Aborts on a violation. Returns a digest of the run, which is equal whenever the seed is.
+std::uint64_t run_seed(std::uint64_t seed, bool is_tracing = false);
+
+}  // namespace catena::sim

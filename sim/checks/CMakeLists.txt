@@ -1,0 +1,1 @@
+catena_add_component(sim_checks DEPENDS catena_sim_runtime catena_chain catena_config)

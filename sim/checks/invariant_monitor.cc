@@ -1,0 +1,206 @@
+#include "sim/checks/invariant_monitor.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "sim/checks/message_body.h"
+#include "sim/checks/violation.h"
+
+namespace catena::sim {
+namespace {
+
+std::uint64_t get_server_bit(NodeId server) { return std::uint64_t{1} << get_number(server); }
+
+bool is_guest_write(Operation operation) {
+  return operation == Operation::kWrite || operation == Operation::kZero;
+}
+
+}  // namespace
+
+void InvariantMonitor::handle_process_start(NodeId server) { prepared_epochs_.erase(server); }
+
+void InvariantMonitor::handle_sent_message(const Message& message) {
+  switch (message.type) {
+    case MessageType::kWriteRequest:
+      if (const auto request = get_header<WriteRequest>(message);
+          is_guest_write(request.operation)) {
+        requests_.try_emplace({request.session_token, request.request_number},
+                              RequestState{.first_epoch = request.epoch});
+        watermarks_[request.session_token] = request.watermark;
+      }
+      break;
+    case MessageType::kWriteReply:
+      check_write_reply(message.sender, get_header<WriteReply>(message));
+      break;
+    case MessageType::kReadReply:
+      check_read_reply(message.sender, get_header<ReadReply>(message));
+      break;
+    case MessageType::kAppend:
+    case MessageType::kCommit:
+    case MessageType::kLeaseGrant: {
+      // Each of these messages starts with the volume and the epoch.
+      const auto header = get_header<Lease>(message);
+      check_prepared(message.sender, header.volume, header.epoch);
+      break;
+    }
+    case MessageType::kRegistration:
+    case MessageType::kServerReports:
+      record_reports(message);
+      break;
+    default:
+      break;
+  }
+}
+
+void InvariantMonitor::handle_delivered_message(const Message& message) {
+  if (message.type == MessageType::kServerCommands) {
+    const auto commands = parse_body<proto::ServerCommands>(message);
+    for (const proto::Prepare& prepare : commands.prepares()) {
+      prepared_epochs_[message.receiver].emplace(prepare.volume_id(), prepare.epoch());
+    }
+  }
+}
+
+void InvariantMonitor::check_write_reply(NodeId server, const WriteReply& reply) {
+  // The gateway no longer waits for the requests up to its watermark, some of which have failed.
+  if (reply.status != ReplyStatus::kOk || !is_guest_write(reply.operation) ||
+      reply.request_number <= watermarks_[reply.session_token]) {
+    return;
+  }
+  const RequestState& request = requests_.at({reply.session_token, reply.request_number});
+  // A duplicate is acknowledged in a later epoch than the one that stored it.
+  const bool is_durable =
+      std::ranges::any_of(volumes_[reply.volume].activations, [&](const auto& activation) {
+        const auto [epoch, members] = activation;
+        return epoch >= request.first_epoch && (members & ~request.durable_servers) == 0;
+      });
+  require(is_durable,
+          "I1: {} acknowledged volume={} epoch={} request_number={} with durable_servers={:#b}",
+          server, reply.volume, reply.epoch, reply.request_number, request.durable_servers);
+}
+
+void InvariantMonitor::check_read_reply(NodeId server, const ReadReply& reply) {
+  const VolumeState& volume = volumes_[reply.volume];
+  if (reply.status != ReplyStatus::kOk || volume.is_deleted) {
+    return;
+  }
+  const auto [epoch, members] = *volume.activations.rbegin();
+  require(reply.epoch == epoch && (members & get_server_bit(server)) != 0,
+          "I3: {} answered a read of volume={} in epoch={}, expected epoch={} members={:#b}",
+          server, reply.volume, reply.epoch, epoch, members);
+  check_prepared(server, reply.volume, reply.epoch);
+}
+
+void InvariantMonitor::check_prepared(NodeId server, VolumeId volume, Epoch epoch) {
+  require(prepared_epochs_[server].contains({volume, epoch}),
+          "I4: {} serves volume={} epoch={}, which this process did not prepare", server, volume,
+          epoch);
+}
+
+void InvariantMonitor::record_reports(const Message& message) {
+  if (message.type == MessageType::kRegistration) {
+    const auto registration = parse_body<proto::Registration>(message);
+    for (const proto::ReplicaStatus& status : registration.replicas()) {
+      record_status(message.sender, status);
+    }
+    return;
+  }
+  const auto reports = parse_body<proto::ServerReports>(message);
+  const auto record_statuses = [&](const auto& list) {
+    for (const auto& report : list) {
+      record_status(message.sender, report.status());
+    }
+  };
+  record_statuses(reports.seals());
+  record_statuses(reports.prepares());
+  record_statuses(reports.grants());
+  for (const proto::ReplicaStatus& status : reports.statuses()) {
+    record_status(message.sender, status);
+  }
+}
+
+void InvariantMonitor::record_status(NodeId server, const proto::ReplicaStatus& status) {
+  if (status.gaps().empty()) {
+    Epoch& epoch = volumes_[status.volume_id()].replicas[server].last_full_epoch;
+    epoch = std::max(epoch, status.prepared_epoch());
+  }
+}
+
+void InvariantMonitor::handle_metadata_commit(const MetadataBatch& changes) {
+  for (const VolumeId volume : metadata_.apply_changes(changes)) {
+    if (const proto::VolumeRecord* record = metadata_.find_volume(volume)) {
+      record_volume(record->volume());
+    } else {
+      volumes_[volume].is_deleted = true;
+    }
+  }
+}
+
+void InvariantMonitor::record_volume(const proto::Volume& volume) {
+  VolumeState& state = volumes_[volume.spec().id()];
+  state.is_deleted |= volume.is_deleted();
+  if (state.is_deleted || volume.epoch() == 0) {
+    return;
+  }
+  ServerSet members = 0;
+  for (const proto::Member& member : volume.members()) {
+    members |= get_server_bit(NodeId{member.server()});
+    ReplicaState& replica = state.replicas[NodeId{member.server()}];
+    replica.last_member_epoch = volume.epoch();
+    replica.has_delete_order = false;
+  }
+  state.activations.try_emplace(volume.epoch(), members);
+  require(
+      std::popcount(members) >= 2 &&
+          *state.activations.rbegin() == std::pair<const Epoch, ServerSet>(volume.epoch(), members),
+      "I1: volume={} committed epoch={} with members={:#b}", volume.spec().id(), volume.epoch(),
+      members);
+  for (const proto::DeleteOrder& order : volume.delete_orders()) {
+    if (!std::exchange(state.replicas[NodeId{order.server()}].has_delete_order, true)) {
+      check_delete_order(volume, NodeId{order.server()});
+    }
+  }
+}
+
+void InvariantMonitor::check_delete_order(const proto::Volume& volume, NodeId server) {
+  std::map<NodeId, ReplicaState>& replicas = volumes_[volume.spec().id()].replicas;
+  const Epoch last_member_epoch = replicas[server].last_member_epoch;
+  const auto holder_count = std::ranges::count_if(volume.members(), [&](const auto& member) {
+    return replicas[NodeId{member.server()}].last_full_epoch > last_member_epoch;
+  });
+  require(last_member_epoch == 0 || holder_count >= 2,
+          "I5: volume={} on {} is ordered deleted while {} full members hold its coverage",
+          volume.spec().id(), server, holder_count);
+}
+
+void InvariantMonitor::handle_replica_removal(NodeId server, VolumeId volume) {
+  VolumeState& state = volumes_[volume];
+  require(state.is_deleted || state.replicas[server].has_delete_order,
+          "I5: {} deleted volume={} without a committed order", server, volume);
+}
+
+void InvariantMonitor::handle_durable_record(NodeId server, const RecordSummary& record) {
+  if (is_guest_write(record.tag.operation)) {
+    requests_.at({record.tag.session_token, record.tag.request_number}).durable_servers |=
+        get_server_bit(server);
+  }
+}
+
+void InvariantMonitor::handle_committed_record(NodeId server, VolumeId volume,
+                                               const RecordSummary& record) {
+  const auto entry =
+      volumes_[volume].committed_checksums.try_emplace(record.index, record.checksum).first;
+  require(entry->second == record.checksum,
+          "log agreement: {} committed a different record at volume={} index={}", server, volume,
+          record.index);
+  if (is_guest_write(record.tag.operation)) {
+    LogIndex& index =
+        requests_.at({record.tag.session_token, record.tag.request_number}).committed_index;
+    require(index == 0 || index == record.index,
+            "deduplication: volume={} request_number={} committed at index={} and index={}", volume,
+            record.tag.request_number, index, record.index);
+    index = record.index;
+  }
+}
+
+}  // namespace catena::sim

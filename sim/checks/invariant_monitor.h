@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "chain/record.h"
+#include "config/metadata_state.h"
+#include "sim/runtime/network.h"
+
+namespace catena::sim {
+
+struct RecordSummary {
+  LogIndex index = 0;
+  RecordTag tag;
+  std::uint32_t checksum = 0;  // Of the tag and the data.
+};
+
+// Checks invariants I1, I3, I4 and I5 and the agreement of the logs, from what crosses the
+// interfaces of the processes: messages, store calls and metadata commits.
+class InvariantMonitor {
+ public:
+  void handle_process_start(NodeId server);
+  void handle_sent_message(const Message& message);
+  void handle_delivered_message(const Message& message);
+  void handle_metadata_commit(const MetadataBatch& changes);
+  void handle_durable_record(NodeId server, const RecordSummary& record);
+  void handle_committed_record(NodeId server, VolumeId volume, const RecordSummary& record);
+  void handle_replica_removal(NodeId server, VolumeId volume);
+
+  // Returns the committed state of the config service.
+  [[nodiscard]] const MetadataState& get_metadata() const { return metadata_; }
+
+ private:
+  using ServerSet = std::uint64_t;                             // One bit for each server number.
+  using RequestKey = std::pair<std::uint64_t, std::uint64_t>;  // Session token and request number.
+
+  struct RequestState {
+    Epoch first_epoch = 0;
+    ServerSet durable_servers = 0;
+    LogIndex committed_index = 0;
+  };
+  struct ReplicaState {
+    Epoch last_member_epoch = 0;
+    Epoch last_full_epoch = 0;  // The highest prepared epoch that it reported without gaps.
+    bool has_delete_order = false;
+  };
+  struct VolumeState {
+    std::map<Epoch, ServerSet> activations;
+    std::map<NodeId, ReplicaState> replicas;
+    absl::flat_hash_map<LogIndex, std::uint32_t> committed_checksums;
+    bool is_deleted = false;
+  };
+
+  void check_write_reply(NodeId server, const WriteReply& reply);
+  void check_read_reply(NodeId server, const ReadReply& reply);
+  void check_prepared(NodeId server, VolumeId volume, Epoch epoch);
+  void check_delete_order(const proto::Volume& volume, NodeId server);
+  void record_status(NodeId server, const proto::ReplicaStatus& status);
+  void record_reports(const Message& message);
+  void record_volume(const proto::Volume& volume);
+
+  MetadataState metadata_;
+  std::map<VolumeId, VolumeState> volumes_;
+  absl::flat_hash_map<RequestKey, RequestState> requests_;
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> watermarks_;  // By session token.
+  // The Prepare commands that the current process of each server has received.
+  std::map<NodeId, std::set<std::pair<VolumeId, Epoch>>> prepared_epochs_;
+};
+
+}  // namespace catena::sim

@@ -1,0 +1,72 @@
+#include "sim/checks/observed_store.h"
+
+#include "sim/checks/violation.h"
+#include "wire/grant.h"
+
+namespace catena::sim {
+namespace {
+
+RecordSummary summarize_record(const Record& record) {
+  const std::uint32_t checksum =
+      compute_crc32c(record.blocks.checksums.get_bytes(), compute_crc32c(record.tag));
+  return {record.index, get_tag(record), checksum};
+}
+
+}  // namespace
+
+std::vector<RecoveredReplica> ObservedStore::take_recovered_replicas() {
+  std::vector<RecoveredReplica> replicas = store_->take_recovered_replicas();
+  for (const RecoveredReplica& replica : replicas) {
+    for (const Record& record : replica.uncommitted_records) {
+      monitor_.handle_durable_record(
+          server_, uncommitted_records_[replica.volume].emplace_back(summarize_record(record)));
+    }
+  }
+  return replicas;
+}
+
+void ObservedStore::remove_replica(VolumeId volume) {
+  monitor_.handle_replica_removal(server_, volume);
+  uncommitted_records_.erase(volume);
+  store_->remove_replica(volume);
+}
+
+void ObservedStore::append(VolumeId volume, const Record& record) {
+  unsynced_records_.push_back(uncommitted_records_[volume].emplace_back(summarize_record(record)));
+  store_->append(volume, record);
+}
+
+void ObservedStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
+  std::deque<RecordSummary>& records = uncommitted_records_[volume];
+  for (; !records.empty() && records.front().index <= index; records.pop_front()) {
+    monitor_.handle_committed_record(server_, volume, records.front());
+  }
+  store_->commit(volume, index, commit_state);
+}
+
+void ObservedStore::discard_uncommitted(VolumeId volume) {
+  uncommitted_records_.erase(volume);
+  store_->discard_uncommitted(volume);
+}
+
+void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
+                            Completion<void> completion) {
+  const SpaceUsage usage = get_space_usage();
+  require(max_allocated_blocks == 0 || (usage.used_blocks + max_allocated_blocks) * 100 <=
+                                           usage.capacity_blocks * (100 - kSpaceReservePercent),
+          "I6: {} lets a copy allocate {} blocks with used_blocks={} capacity_blocks={}", server_,
+          max_allocated_blocks, usage.used_blocks, usage.capacity_blocks);
+  store_->install(volume, std::move(batch), max_allocated_blocks, std::move(completion));
+}
+
+void ObservedStore::sync(Callback callback) {
+  store_->sync([this, records = std::exchange(unsynced_records_, {}),
+                callback = std::move(callback)]() mutable {
+    for (const RecordSummary& record : records) {
+      monitor_.handle_durable_record(server_, record);
+    }
+    callback();
+  });
+}
+
+}  // namespace catena::sim

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "sim/checks/invariant_monitor.h"
+#include "store/store.h"
+
+namespace catena::sim {
+
+// Forwards every call to a store, and tells the monitor what is durable, committed or deleted.
+class ObservedStore final : public Store {
+ public:
+  ObservedStore(std::unique_ptr<Store> store, NodeId server, InvariantMonitor& monitor)
+      : store_(std::move(store)), server_(server), monitor_(monitor) {}
+
+  std::vector<RecoveredReplica> take_recovered_replicas() override;
+  void remove_replica(VolumeId volume) override;
+  void append(VolumeId volume, const Record& record) override;
+  void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) override;
+  void discard_uncommitted(VolumeId volume) override;
+  void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
+               Completion<void> completion) override;
+  void sync(Callback callback) override;
+
+  void set_listener(StoreListener* listener) override { store_->set_listener(listener); }
+  [[nodiscard]] std::uint64_t get_disk_id() const override { return store_->get_disk_id(); }
+  [[nodiscard]] SpaceUsage get_space_usage() const override { return store_->get_space_usage(); }
+  [[nodiscard]] std::uint64_t get_used_blocks(VolumeId volume) const override {
+    return store_->get_used_blocks(volume);
+  }
+  [[nodiscard]] bool can_add_replica() const override { return store_->can_add_replica(); }
+  void set_metadata(VolumeId volume, std::string metadata) override {
+    store_->set_metadata(volume, std::move(metadata));
+  }
+  void drop_damaged_pages(VolumeId volume) override { store_->drop_damaged_pages(volume); }
+  void mark_complete(VolumeId volume) override { store_->mark_complete(volume); }
+  void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override {
+    store_->read(volume, range, std::move(completion));
+  }
+  void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) override {
+    store_->scan(volume, std::move(request), std::move(completion));
+  }
+
+ private:
+  std::unique_ptr<Store> store_;
+  NodeId server_;
+  InvariantMonitor& monitor_;
+  std::map<VolumeId, std::deque<RecordSummary>> uncommitted_records_;
+  std::vector<RecordSummary> unsynced_records_;
+};
+
+}  // namespace catena::sim

@@ -1,0 +1,132 @@
+#include "sim/checks/volume_checker.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/block.h"
+#include "base/checksum.h"
+#include "base/probe.h"
+#include "sim/checks/violation.h"
+
+namespace catena::sim {
+
+Tick VolumeChecker::start_write(NodeId gateway, Interval sectors, bool is_zeroing) {
+  const Tick write = history_.start_write(sectors, is_zeroing);
+  unacknowledged_writes_[write] = {gateway, sessions_[gateway].is_fenced};
+  return write;
+}
+
+std::uint64_t VolumeChecker::make_word(Tick write, std::uint64_t sector) const {
+  const std::uint32_t location = compute_crc32c(to_bytes(name_)) + sector;
+  return write == History::kZeroValue ? 0 : (std::uint64_t{location} << 32U) | write;
+}
+
+Buffer VolumeChecker::make_content(Tick write, Interval sectors) const {
+  Buffer content = Buffer::allocate((sectors.end - sectors.begin) * kSectorSize);
+  auto* position = reinterpret_cast<std::uint64_t*>(content.data());
+  for (std::uint64_t sector = sectors.begin; sector < sectors.end; ++sector) {
+    position = std::fill_n(position, kSectorSize / sizeof(*position), make_word(write, sector));
+  }
+  return content;
+}
+
+void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) {
+  if (status != IoStatus::kOk) {
+    unacknowledged_writes_.at(write).abandon_tick = history_.take_tick();
+    return;
+  }
+  const PendingWrite finished = unacknowledged_writes_.extract(write).mapped();
+  require(!finished.must_fail,
+          "fencing: {} acknowledged write={} of {} after a newer session wrote", finished.gateway,
+          write, name_);
+  for (auto& [gateway, session] : sessions_) {
+    if (gateway != finished.gateway) {
+      session.is_fenced |=
+          session.first_acknowledgement != 0 && session.first_acknowledgement < write;
+    } else if (session.first_acknowledgement == 0 && session.pending_change_count == 0 &&
+               session.change_tick < write) {
+      session.first_acknowledgement = history_.take_tick();
+    }
+  }
+  history_.finish_write(write, sectors, [&](Tick other_write) {
+    const auto entry = unacknowledged_writes_.find(other_write);
+    // A gateway applies a failed or abandoned write before its later ones, or never.
+    return entry != unacknowledged_writes_.end() && entry->second.gateway == finished.gateway &&
+           entry->second.abandon_tick != 0 && entry->second.abandon_tick < write;
+  });
+}
+
+Tick VolumeChecker::start_read(NodeId gateway) {
+  return pending_reads_.emplace(history_.start_read(), gateway).first->first;
+}
+
+void VolumeChecker::finish_read(Tick read, Interval sectors, const IoResult& result) {
+  if (result.status == IoStatus::kOk) {
+    std::uint64_t sector = sectors.begin;
+    for (const Buffer& buffer : result.data) {
+      for (std::size_t offset = 0; offset < buffer.size(); offset += kSectorSize) {
+        check_sector(read, sector++, buffer.slice(offset, kSectorSize).get_bytes());
+      }
+    }
+    require(sector == sectors.end || result.examined_length > 0,
+            "I2: read={} of {} ended at sector={}, expected {}", read, name_, sector, sectors.end);
+    for (; sector < sectors.begin + (result.examined_length / kSectorSize); ++sector) {
+      const Interval bytes{sector * kSectorSize, (sector + 1) * kSectorSize};
+      if (std::ranges::none_of(result.allocated,
+                               [&](Interval range) { return range.overlaps(bytes); })) {
+        check_value(read, sector, History::kZeroValue);
+      }
+    }
+  }
+  history_.finish_read(read);
+  pending_reads_.erase(read);
+}
+
+void VolumeChecker::check_sector(Tick read, std::uint64_t sector, ByteSpan content) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, content.data(), sizeof(word));
+  const auto value = static_cast<Tick>(word);
+  const bool is_uniform =
+      std::memcmp(content.data(), content.data() + sizeof(word), kSectorSize - sizeof(word)) == 0;
+  require(is_uniform && word == make_word(value, sector),
+          "I2: read={} of {} sector={} returned bytes that no write stored there", read, name_,
+          sector);
+  check_value(read, sector, value);
+}
+
+void VolumeChecker::check_value(Tick read, std::uint64_t sector, Tick value) {
+  if (const Status status = history_.check_value(read, sector, value); !status) {
+    require(false, "I2: {} is not linearizable: {}", name_, status.error().message);
+  }
+}
+
+void VolumeChecker::abandon_operations(NodeId gateway) {
+  for (auto& [tick, write] : unacknowledged_writes_) {
+    if (write.gateway == gateway && write.abandon_tick == 0) {
+      count_probe("sim.write_abandoned");
+      write.abandon_tick = history_.take_tick();
+    }
+  }
+  std::erase_if(pending_reads_, [&](const auto& entry) {
+    if (entry.second == gateway) {
+      history_.finish_read(entry.first);
+    }
+    return entry.second == gateway;
+  });
+}
+
+void VolumeChecker::start_session_change(NodeId gateway) {
+  Session& session = sessions_[gateway];
+  session = {.pending_change_count = session.pending_change_count + 1};
+  for (auto& [tick, write] : unacknowledged_writes_) {
+    write.must_fail &= write.gateway != gateway;
+  }
+}
+
+void VolumeChecker::finish_session_change(NodeId gateway) {
+  Session& session = sessions_[gateway];
+  --session.pending_change_count;
+  session.change_tick = history_.take_tick();
+}
+
+}  // namespace catena::sim

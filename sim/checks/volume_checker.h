@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/ids.h"
+#include "gateway/attachment.h"
+#include "sim/checks/history.h"
+
+namespace catena::sim {
+
+// Checks what the guests of one volume observe: linearizable sectors (I2) and session fencing.
+class VolumeChecker {
+ public:
+  VolumeChecker(std::string name, std::uint64_t sector_count)
+      : name_(std::move(name)), sector_count_(sector_count), history_(sector_count) {}
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] std::uint64_t get_sector_count() const { return sector_count_; }
+
+  Tick start_write(NodeId gateway, Interval sectors, bool is_zeroing);
+  // Returns the bytes that `write` stores, which identify it and each sector.
+  [[nodiscard]] Buffer make_content(Tick write, Interval sectors) const;
+  void finish_write(Tick write, Interval sectors, IoStatus status);
+
+  Tick start_read(NodeId gateway);
+  // Takes the result of a read or of an allocation query.
+  void finish_read(Tick read, Interval sectors, const IoResult& result);
+
+  // The gateway's pending operations will not complete.
+  void abandon_operations(NodeId gateway);
+  // Between these calls the gateway may get a new session, by a clean disconnect or an attach.
+  void start_session_change(NodeId gateway);
+  void finish_session_change(NodeId gateway);
+
+ private:
+  struct PendingWrite {
+    NodeId gateway = NodeId::kNone;
+    bool must_fail = false;
+    Tick abandon_tick = 0;  // Nonzero once it has failed or was abandoned.
+  };
+  struct Session {
+    int pending_change_count = 0;
+    Tick change_tick = 0;
+    Tick first_acknowledgement = 0;  // Of a write that started after the last change, or 0.
+    bool is_fenced = false;
+  };
+
+  [[nodiscard]] std::uint64_t make_word(Tick write, std::uint64_t sector) const;
+  void check_sector(Tick read, std::uint64_t sector, ByteSpan content);
+  void check_value(Tick read, std::uint64_t sector, Tick value);
+
+  std::string name_;
+  std::uint64_t sector_count_;
+  History history_;
+  std::map<Tick, PendingWrite> unacknowledged_writes_;
+  std::map<Tick, NodeId> pending_reads_;
+  std::map<NodeId, Session> sessions_;
+};
+
+}  // namespace catena::sim

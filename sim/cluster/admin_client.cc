@@ -1,0 +1,91 @@
+#include "sim/cluster/admin_client.h"
+
+#include <google/protobuf/text_format.h>
+#include <spdlog/spdlog.h>
+
+#include <optional>
+
+#include "sim/checks/violation.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kAnswerTimeout = 120s;
+
+bool is_retryable(const Result<admin::Response>& response) {
+  return !response && (response.error().code == ErrorCode::kUnavailable ||
+                       response.error().code == ErrorCode::kTimeout);
+}
+
+// One attempt. If it is destroyed without a final answer, for example with its process, the request
+// is submitted again.
+class Attempt {
+ public:
+  Attempt(Cluster& cluster, admin::Request request, AdminCompletion completion)
+      : cluster_(cluster), request_(std::move(request)), completion_(std::move(completion)) {}
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+
+  ~Attempt() {
+    if (completion_) {
+      cluster_.get_world().get_loop().start_timer(
+          kRetryDelay, [&cluster = cluster_, request = request_, completion = completion_] {
+            submit_admin_request(cluster, request, completion);
+          });
+    }
+  }
+
+  [[nodiscard]] const admin::Request& get_request() const { return request_; }
+
+  void handle_response(Result<admin::Response> response) {
+    if (cluster_.get_options().is_tracing) {
+      spdlog::info("admin: {} => {}", request_.ShortDebugString(),
+                   response ? response->ShortDebugString() : response.error().message);
+    }
+    if (!is_retryable(response)) {
+      cluster_.get_world().get_loop().defer(
+          std::bind_front(std::exchange(completion_, nullptr), std::move(response)));
+    }
+  }
+
+ private:
+  Cluster& cluster_;
+  admin::Request request_;
+  AdminCompletion completion_;
+};
+
+}  // namespace
+
+void submit_admin_request(Cluster& cluster, admin::Request request, AdminCompletion completion) {
+  auto attempt = std::make_unique<Attempt>(cluster, std::move(request), std::move(completion));
+  const NodeId leader = cluster.get_metadata_cluster().get_leader();
+  if (leader == NodeId::kNone || !cluster.get_node(leader).process) {
+    return;
+  }
+  Node& node = cluster.get_node(leader);
+  node.process->get_loop().defer([&node, attempt = std::move(attempt)]() mutable {
+    const admin::Request request = attempt->get_request();
+    node.config->handle_admin_request(
+        request, [attempt = std::move(attempt)](Result<admin::Response> response) mutable {
+          std::exchange(attempt, nullptr)->handle_response(std::move(response));
+        });
+  });
+}
+
+Result<admin::Response> execute_admin_request(Cluster& cluster, admin::Request request) {
+  std::optional<Result<admin::Response>> response;
+  submit_admin_request(cluster, request, [&](const auto& result) { response = result; });
+  if (!cluster.get_world().run_until([&] { return response.has_value(); }, kAnswerTimeout)) {
+    require(false, "liveness: no answer to admin request '{}'", request.ShortDebugString());
+  }
+  return *response;
+}
+
+admin::Request parse_admin_request(const std::string& text) {
+  admin::Request request;
+  CATENA_CHECK(google::protobuf::TextFormat::ParseFromString(text, &request), "text={}", text);
+  return request;
+}
+
+}  // namespace catena::sim

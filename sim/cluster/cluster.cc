@@ -1,0 +1,210 @@
+#include "sim/cluster/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/checks/observed_store.h"
+#include "sim/checks/violation.h"
+#include "wire/codec.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr std::uint64_t kClusterId = 1;
+constexpr std::uint64_t kWithheldBlocks = 1024;  // The smallest share of a production store.
+constexpr std::uint64_t kPageBlocks = 512;
+constexpr std::uint64_t kMaxReplicaCount = 32;
+
+StoreGeometry make_geometry(const ClusterOptions& options) {
+  StoreGeometry geometry =
+      StoreGeometry::for_test(options.capacity_blocks, kWithheldBlocks, kMaxReplicaCount);
+  geometry.log_blocks = options.log_blocks;
+  geometry.page_blocks = kPageBlocks;
+  return geometry;
+}
+
+std::map<std::string, std::string> make_settings(const ClusterOptions& options) {
+  const auto format_delay = [](Duration delay) { return fmt::format("{}ms", delay / 1ms); };
+  return {{"recovery.zone_bandwidth", std::to_string(options.zone_bandwidth)},
+          {"recovery.server_bandwidth", std::to_string(options.server_bandwidth)},
+          {"recovery.replace_delay", format_delay(options.replace_delay)},
+          {"recovery.correlated_replace_delay", format_delay(options.replace_delay)},
+          {"recovery.single_copy_delay", format_delay(options.replace_delay / 2)}};
+}
+
+}  // namespace
+
+Cluster::Cluster(World& world, const ClusterOptions& options)
+    : world_(world),
+      options_(options),
+      trace_log_(world, options.is_tracing),
+      geometry_(make_geometry(options)),
+      network_(world, options.network),
+      metadata_cluster_(network_),
+      budget_monitor_(world, options.zone_bandwidth, options.server_bandwidth) {
+  metadata_cluster_.get_options() = options.metadata;
+  metadata_cluster_.set_commit_observer([this](const MetadataBatch& changes) {
+    spdlog::trace("metadata commit of {} keys", changes.size());
+    monitor_.handle_metadata_commit(changes);
+  });
+  observe_messages();
+  add_nodes(Role::kStorage, options.server_count);
+  add_nodes(Role::kGateway, options.gateway_count);
+  add_nodes(Role::kConfig, options.config_count);
+  for (const NodeId id : list_nodes()) {
+    start_node(id);
+  }
+}
+
+Cluster::~Cluster() {
+  world_.get_loop().stop();
+  for (const NodeId id : list_nodes()) {
+    stop_node(id, StopMode::kCrash);
+  }
+}
+
+void Cluster::add_nodes(Role role, std::uint32_t count) {
+  for (std::uint32_t number = 0; number < count; ++number) {
+    const NodeId id = make_node_id(role, number);
+    Node& node = nodes_[id];
+    node.id = id;
+    node.address = role == Role::kGateway ? "" : fmt::format("{}:1", id);
+    node.image = DiskImage(geometry_.get_disk_size());
+    node.disk_faults.max_latency = options_.maximum_disk_latency;
+  }
+}
+
+void Cluster::observe_messages() {
+  network_.set_send_observer([this](const Message& message) {
+    if (options_.is_tracing) {
+      spdlog::trace(describe_message(message));
+    }
+    digest_ = hash_volume_id(digest_ ^ world_.get_time().count()) + message.body.size() +
+              std::to_underlying(message.sender) + (3ULL * std::to_underlying(message.receiver));
+    monitor_.handle_sent_message(message);
+    budget_monitor_.handle_sent_message(message);
+    if (message_observer_) {
+      message_observer_(message);
+    }
+  });
+  network_.set_delivery_observer([this](const Message& message) {
+    monitor_.handle_delivered_message(message);
+    budget_monitor_.handle_delivered_message(message);
+  });
+}
+
+std::vector<NodeId> Cluster::list_nodes(Role role) const {
+  std::vector<NodeId> ids;
+  for (const auto& [id, node] : nodes_) {
+    if (role == Role::kNone || get_role(id) == role) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+void Cluster::start_node(NodeId id) {
+  Node& node = get_node(id);
+  if (node.process) {
+    return;
+  }
+  spdlog::info("fault: start {}", id);
+  const double drift = options_.maximum_clock_drift * world_.get_random().draw_choice({-1, 0, 1});
+  node.process = std::make_unique<Process>(network_, id, node.address, 1 + drift);
+  SimulatedLoop& loop = node.process->get_loop();
+  Transport& transport = node.process->get_transport();
+  const std::vector<NodeId> config_nodes = list_nodes(Role::kConfig);
+  for (const NodeId config_node : config_nodes) {
+    transport.set_address(config_node, get_node(config_node).address);
+  }
+  if (get_role(id) == Role::kStorage) {
+    monitor_.handle_process_start(id);
+    budget_monitor_.handle_process_start(id, loop);
+    node.disk = std::make_unique<MemoryDisk>(loop, node.image);
+    node.disk->get_faults() = node.disk_faults;
+    open_server_store(node);
+  } else if (get_role(id) == Role::kConfig) {
+    start_config_replica(node);
+  } else {
+    node.gateway = std::make_unique<Gateway>(
+        loop, transport, GatewayOptions{.node = id, .config_replicas = config_nodes});
+    if (gateway_observer_) {
+      gateway_observer_(node, true);
+    }
+  }
+}
+
+void Cluster::open_server_store(Node& node) {
+  const StoreIdentity identity{kClusterId, node.id};
+  auto handle_format = [this, &node](Status status) {
+    if (status) {
+      open_server_store(node);
+    } else {
+      start_server(node, std::unexpected(status.error()));
+    }
+  };
+  open_store(node.process->get_loop(), *node.disk, identity, options_.store,
+             [this, &node, identity, handle_format](Result<std::unique_ptr<Store>> store) {
+               if (!store && store.error().code == ErrorCode::kNotFound) {
+                 format_store(node.process->get_loop(), *node.disk, identity, geometry_,
+                              handle_format);
+               } else {
+                 start_server(node, std::move(store));
+               }
+             });
+}
+
+void Cluster::start_server(Node& node, Result<std::unique_ptr<Store>> store) {
+  node.is_store_unreadable = !store;
+  if (store) {
+    node.store = std::make_unique<ObservedStore>(std::move(*store), node.id, monitor_);
+  } else {
+    spdlog::info("{} cannot open its store: {}", node.id, store.error().message);
+    require(node.may_be_damaged, "crash recovery: {} cannot open an undamaged store: {}", node.id,
+            store.error().message);
+  }
+  node.server = std::make_unique<StorageServer>(
+      node.process->get_loop(), node.process->get_transport(), node.store.get(),
+      StorageOptions{.id = node.id,
+                     .address = node.address,
+                     .rack = fmt::format("rack-{}", get_number(node.id) % options_.rack_count),
+                     .config_nodes = list_nodes(Role::kConfig)});
+}
+
+void Cluster::start_config_replica(Node& node) {
+  ConfigOptions options{
+      .self = node.id, .peers = list_nodes(Role::kConfig), .settings = make_settings(options_)};
+  std::erase(options.peers, node.id);
+  node.metadata = metadata_cluster_.connect(node.id, node.process->get_loop());
+  node.config = std::make_unique<ConfigService>(
+      node.process->get_loop(), node.process->get_transport(), *node.metadata, std::move(options));
+}
+
+void Cluster::stop_node(NodeId id, StopMode mode) {
+  Node& node = get_node(id);
+  const bool is_power_loss = mode == StopMode::kPowerLoss;
+  if (node.process) {
+    spdlog::info("fault: {} of {}", is_power_loss ? "power loss" : "crash", id);
+    node.process->get_transport().stop(is_power_loss);
+    node.process->get_loop().stop();
+    if (node.gateway && gateway_observer_) {
+      gateway_observer_(node, false);
+    }
+    node.config.reset();
+    node.metadata.reset();
+    node.gateway.reset();
+    node.server.reset();
+    node.store.reset();
+    node.disk.reset();
+    node.process.reset();
+  }
+  if (is_power_loss) {
+    node.image.lose_power(world_.get_random().draw_bits());
+  }
+}
+
+void Cluster::erase_disk(NodeId id) {
+  spdlog::info("fault: erase the disk of {}", id);
+  get_node(id).image = DiskImage(geometry_.get_disk_size());
+}
+
+}  // namespace catena::sim

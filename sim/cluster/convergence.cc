@@ -1,0 +1,163 @@
+#include "sim/cluster/convergence.h"
+
+#include <optional>
+#include <set>
+
+#include "sim/checks/violation.h"
+#include "sim/cluster/admin_client.h"
+#include "sim/cluster/workload.h"
+#include "store/check.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr Duration kPollInterval = 250ms;
+// The store makes a commit index durable within this time even without a sync.
+constexpr Duration kLazyCommitDelay = 500ms;
+constexpr int kCopyCount = 3;
+
+bool is_healthy(const admin::ClusterStatus& status) {
+  const auto& volumes = status.volumes();
+  return volumes.healthy() == volumes.total() && volumes.pending_deletions() == 0 &&
+         status.space().reserved_bytes() == 0 && status.servers().unreachable() == 0 &&
+         status.recovery().active_grants() == 0 && status.config().running_chain_changes() == 0 &&
+         status.config().queued_chain_changes() == 0;
+}
+
+Result<StoreReport> check_disk(World& world, DiskImage snapshot) {
+  SimulatedLoop loop(world);
+  MemoryDisk disk(loop, snapshot);
+  std::optional<Result<StoreReport>> report;
+  check_store(loop, disk, [&](Result<StoreReport> result) { report = std::move(result); });
+  require(world.run_until([&] { return report.has_value(); }, kLivenessTimeout),
+          "liveness: a store check did not finish");
+  return std::move(*report);
+}
+
+using ReplicaReports = std::map<std::pair<VolumeId, NodeId>, ReplicaReport>;
+
+ReplicaReports check_disks(Cluster& cluster) {
+  std::map<NodeId, DiskImage> snapshots;
+  for (const NodeId id : cluster.list_nodes(Role::kStorage)) {
+    if (const Node& node = cluster.get_node(id); !node.is_decommissioned) {
+      snapshots.emplace(id, node.image);
+    }
+  }
+  ReplicaReports replicas;
+  for (auto& [id, snapshot] : snapshots) {
+    const Result<StoreReport> report = check_disk(cluster.get_world(), std::move(snapshot));
+    require(report.has_value(), "store check: {}: {}", id, report ? "" : report.error().message);
+    require(report->is_clean(),
+            "store check: {} has leaked_blocks={} misallocated_blocks={} damaged_blocks={} "
+            "damaged_pages={}",
+            id, report->leaked_blocks, report->misallocated_blocks, report->damaged_blocks,
+            report->damaged_pages);
+    for (const ReplicaReport& replica : report->replicas) {
+      replicas[{replica.volume, id}] = replica;
+    }
+  }
+  return replicas;
+}
+
+// Removes the members' reports from `replicas`.
+Status check_copies(const proto::Volume& volume, ReplicaReports& replicas) {
+  const VolumeId id = volume.spec().id();
+  if (volume.members_size() != kCopyCount) {
+    return make_error(ErrorCode::kUnavailable, "volume={} has {} members", id,
+                      volume.members_size());
+  }
+  std::set<std::uint64_t> digests;
+  for (const proto::Member& member : volume.members()) {
+    const auto replica = replicas.extract({id, NodeId{member.server()}});
+    if (replica.empty() || replica.mapped().uncommitted_blocks != 0 ||
+        (digests.insert(replica.mapped().digest).second && digests.size() > 1)) {
+      return make_error(ErrorCode::kCorruption, "the copy of volume={} on {} is missing or differs",
+                        id, NodeId{member.server()});
+    }
+  }
+  return {};
+}
+
+Status check_replicas(Cluster& cluster) {
+  ReplicaReports replicas = check_disks(cluster);
+  for (const auto& [name, volume] : cluster.get_metadata().get_volume_names()) {
+    CATENA_RETURN_IF_ERROR(
+        check_copies(cluster.get_metadata().find_volume(volume)->volume(), replicas));
+  }
+  for (const auto& [key, replica] : replicas) {
+    if (replica.volume != 0) {
+      return make_error(ErrorCode::kAlreadyExists, "{} has a leaked replica of volume={}",
+                        key.second, replica.volume);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+admin::ClusterStatus get_cluster_status(Cluster& cluster) {
+  admin::Request request;
+  request.mutable_get_status();
+  return execute_admin_request(cluster, request).value().status();
+}
+
+void decommission_server(Cluster& cluster, NodeId server) {
+  cluster.stop_node(server, StopMode::kPowerLoss);
+  cluster.get_node(server).is_decommissioned = true;
+  admin::Request request;
+  request.mutable_remove_server()->set_server(format_node_id(server));
+  // The config service refuses while it believes that the server holds the only reachable copy.
+  const Duration deadline = cluster.get_world().get_time() + kLivenessTimeout;
+  while (!execute_admin_request(cluster, request)) {
+    require(cluster.get_world().get_time() < deadline, "liveness: {} cannot be removed", server);
+    cluster.get_world().run_for(kPollInterval);
+  }
+}
+
+void wait_until_healthy(Cluster& cluster) {
+  World& world = cluster.get_world();
+  const Duration deadline = world.get_time() + kLivenessTimeout;
+  for (auto status = get_cluster_status(cluster); !is_healthy(status);
+       status = get_cluster_status(cluster)) {
+    if (world.get_time() > deadline) {
+      status.clear_racks();
+      require(false, "healing: the cluster is not healthy: {}", status.ShortDebugString());
+    }
+    world.run_for(kPollInterval);
+  }
+}
+
+void scrub_until_repaired(Cluster& cluster, NodeId server) {
+  const auto set_scrub_interval = [&](std::string_view value) {
+    const std::string text =
+        fmt::format("set_setting {{ key: 'recovery.scrub_interval' value: '{}' }}", value);
+    execute_admin_request(cluster, parse_admin_request(text)).value();
+  };
+  World& world = cluster.get_world();
+  const Node& node = cluster.get_node(server);
+  const Duration deadline = world.get_time() + kLivenessTimeout;
+  set_scrub_interval("1s");
+  while (!node.is_decommissioned) {
+    const Result<StoreReport> report = check_disk(world, node.image);
+    if (report && report->is_clean()) {
+      break;
+    }
+    require(world.get_time() < deadline, "healing: the scrub did not repair {}", server);
+    world.run_for(1s);
+  }
+  set_scrub_interval("");
+  wait_until_healthy(cluster);
+}
+
+void check_healed_stores(Cluster& cluster) {
+  World& world = cluster.get_world();
+  const Duration deadline = world.get_time() + kLivenessTimeout;
+  world.run_for(kLazyCommitDelay);
+  // A healthy cluster may still rebalance, or discover the replica of an abandoned proposal.
+  for (Status status = check_replicas(cluster); !status; status = check_replicas(cluster)) {
+    require(world.get_time() < deadline, "healing: {}", status.error().message);
+    world.run_for(3s);
+  }
+}
+
+}  // namespace catena::sim

@@ -1,0 +1,165 @@
+#include "sim/cluster/guest.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "sim/checks/violation.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr std::uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
+constexpr std::uint64_t kHotBlockCount = 3;
+constexpr double kAllocationQueryShare = 0.05;
+constexpr Duration kReconnectDelay = 200ms;
+
+std::uint64_t get_length(Interval sectors) { return (sectors.end - sectors.begin) * kSectorSize; }
+
+}  // namespace
+
+bool Guest::is_idle() const {
+  return pending_count_ == 0 &&
+         (is_deleted_ || (attachment_ && !is_closing_ && queued_count_ == 0));
+}
+
+void Guest::run_on_gateway(Duration delay, Callback callback) {
+  if (gateway_.process) {
+    gateway_.process->get_loop().start_timer(delay,
+                                             connection_lifetime_.guard(std::move(callback)));
+  }
+}
+
+void Guest::connect() {
+  run_on_gateway(world_.get_random().draw_choice<Duration>({0ms, 1ms, kReconnectDelay}), [this] {
+    gateway_.gateway->find_volume(
+        volume_.checker.get_name(),
+        connection_lifetime_.guard([this](const auto& spec) { handle_lookup(spec); }));
+  });
+}
+
+void Guest::handle_lookup(const Result<proto::VolumeSpec>& spec) {
+  if (spec) {
+    attachment_ = gateway_.gateway->attach_volume(spec->id());
+    submit_queued_operations();
+  } else if (spec.error().code == ErrorCode::kNotFound &&
+             volume_.expected_errors.contains(IoStatus::kDeleted)) {
+    is_deleted_ = true;
+  } else {
+    run_on_gateway(kReconnectDelay, [this] { connect(); });
+  }
+}
+
+void Guest::disconnect() {
+  connection_lifetime_.reset();
+  attachment_.reset();
+  pending_count_ = 0;
+  volume_.checker.abandon_operations(gateway_.id);
+  if (std::exchange(is_closing_, false)) {
+    volume_.checker.finish_session_change(gateway_.id);
+  }
+}
+
+void Guest::reopen() {
+  run_on_gateway(0ns, [this] {
+    if (attachment_ && !std::exchange(is_closing_, true)) {
+      spdlog::info("guest: {} closes {}", gateway_.id, volume_.checker.get_name());
+      volume_.checker.start_session_change(gateway_.id);
+      attachment_->close([this] {
+        disconnect();
+        connect();
+      });
+    }
+  });
+}
+
+void Guest::queue_operations(std::uint64_t count) {
+  queued_count_ = std::max(queued_count_, count);
+  run_on_gateway(0ns, [this] { submit_queued_operations(); });
+}
+
+void Guest::submit_queued_operations() {
+  Random& random = world_.get_random();
+  while (attachment_ && !is_closing_ && !is_deleted_ && queued_count_ > 0 &&
+         pending_count_ < mix_.queue_depth) {
+    --queued_count_;
+    const Interval sectors = draw_sectors();
+    const double choice = random.draw_fraction();
+    if (choice < mix_.write_share) {
+      write(sectors);
+    } else if (choice < mix_.write_share + mix_.zero_share) {
+      zero(sectors);
+    } else if (random.draw_chance(kAllocationQueryShare)) {
+      attachment_->query_allocation(sectors.begin * kSectorSize, get_length(sectors),
+                                    start_read(sectors));
+    } else {
+      read(sectors);
+    }
+  }
+}
+
+Interval Guest::draw_sectors() {
+  Random& random = world_.get_random();
+  const std::uint64_t sector_count = volume_.checker.get_sector_count();
+  const std::uint64_t unit = random.draw_chance(mix_.sub_block_share) ? 1 : kSectorsPerBlock;
+  const std::uint64_t range =
+      random.draw_chance(0.4) ? kHotBlockCount * kSectorsPerBlock : sector_count;
+  const std::uint64_t begin = random.draw_below(range / unit) * unit;
+  const std::uint64_t maximum_units = random.draw_chance(mix_.large_share)
+                                          ? sector_count / unit
+                                          : random.draw_choice({1, 1, unit == 1 ? 12 : 2});
+  return {begin, std::min(sector_count, begin + (random.draw_between(1, maximum_units) * unit))};
+}
+
+void Guest::read(Interval sectors) {
+  attachment_->read(sectors.begin * kSectorSize, get_length(sectors), start_read(sectors));
+}
+
+void Guest::write(Interval sectors) {
+  const Tick write = volume_.checker.start_write(gateway_.id, sectors, false);
+  attachment_->write(sectors.begin * kSectorSize, volume_.checker.make_content(write, sectors),
+                     make_write_completion(write, sectors));
+}
+
+void Guest::zero(Interval sectors) {
+  const Tick write = volume_.checker.start_write(gateway_.id, sectors, true);
+  attachment_->zero(sectors.begin * kSectorSize, get_length(sectors),
+                    make_write_completion(write, sectors));
+}
+
+Attachment::Completion Guest::start_read(Interval sectors) {
+  ++pending_count_;
+  const Tick read = volume_.checker.start_read(gateway_.id);
+  spdlog::trace("guest: {} {} read={} sectors={}..{}", gateway_.id, volume_.checker.get_name(),
+                read, sectors.begin, sectors.end);
+  return [this, read, sectors](const IoResult& result) {
+    volume_.checker.finish_read(read, sectors, result);
+    finish_operation(read, result.status);
+  };
+}
+
+Attachment::Completion Guest::make_write_completion(Tick write, Interval sectors) {
+  ++pending_count_;
+  spdlog::trace("guest: {} {} write={} sectors={}..{}", gateway_.id, volume_.checker.get_name(),
+                write, sectors.begin, sectors.end);
+  return [this, write, sectors](const IoResult& result) {
+    volume_.checker.finish_write(write, sectors, result.status);
+    finish_operation(write, result.status);
+  };
+}
+
+void Guest::finish_operation(Tick tick, IoStatus status) {
+  spdlog::trace("guest: {} {} finished={} status={}", gateway_.id, volume_.checker.get_name(), tick,
+                std::to_underlying(status));
+  require(status == IoStatus::kOk || volume_.expected_errors.contains(status),
+          "availability: operation={} of {} on {} failed with status={}", tick,
+          volume_.checker.get_name(), gateway_.id, std::to_underlying(status));
+  --pending_count_;
+  last_status_ = status;
+  success_count_ += status == IoStatus::kOk ? 1 : 0;
+  is_deleted_ |= status == IoStatus::kDeleted;
+  submit_queued_operations();
+}
+
+}  // namespace catena::sim

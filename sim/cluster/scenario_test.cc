@@ -1,0 +1,291 @@
+// Scripted faults on the simulated cluster. The monitors and the history checker are active, and
+// abort the test on a violation. docs/testing.md maps the first ten tests to reported failures.
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "sim/cluster/convergence.h"
+#include "sim/cluster/workload.h"
+#include "wire/message_type.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr std::uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
+constexpr std::uint64_t kVolumeBlocks = 128;
+constexpr Interval kFirstBlock{0, kSectorsPerBlock};
+constexpr std::uint64_t kSlowBandwidth = 128 * kKiB;  // A full copy takes over 4 s.
+constexpr NodeId kFirstGateway = make_node_id(Role::kGateway, 0);
+constexpr NodeId kSecondGateway = make_node_id(Role::kGateway, 1);
+
+class ScenarioTest : public ::testing::Test {
+ protected:
+  void start_cluster(const ClusterOptions& options) {
+    workload_.emplace(cluster_.emplace(world_, options));
+    world_.run_for(2s);
+  }
+
+  // Creates a volume and writes all of it through its first guest.
+  void fill_volume(std::uint64_t block_count, std::vector<NodeId> gateways = {kFirstGateway}) {
+    const std::size_t guest_index = workload_->get_guests().size();
+    workload_->create_volume(block_count, std::move(gateways), {});
+    workload_->wait_until_idle("volume creation");
+    get_guest(guest_index).write({0, block_count * kSectorsPerBlock});
+    workload_->wait_until_idle("prefill");
+  }
+
+  // Returns the chain, head first.
+  std::vector<NodeId> start_with_volume(const ClusterOptions& options = {}) {
+    start_cluster(options);
+    fill_volume(kVolumeBlocks);
+    return get_chain();
+  }
+
+  Guest& get_guest(std::size_t index = 0) { return workload_->get_guests().at(index); }
+
+  std::vector<NodeId> get_chain() {
+    std::vector<NodeId> chain;
+    for (const proto::Member& member :
+         cluster_->get_metadata().find_volume(1)->volume().members()) {
+      chain.push_back(NodeId{member.server()});
+    }
+    return chain;
+  }
+
+  void complete_write(Interval sectors) {
+    get_guest().write(sectors);
+    workload_->wait_until_idle("write");
+  }
+
+  // Runs until `batch_count` more batches have been copied, and returns their destination.
+  NodeId wait_for_copy(int batch_count) {
+    NodeId destination = NodeId::kNone;
+    cluster_->set_message_observer([&](const Message& message) {
+      if (message.type == MessageType::kBlockReply) {
+        destination = message.receiver;
+        --batch_count;
+      }
+    });
+    EXPECT_TRUE(world_.run_until([&] { return batch_count <= 0; }, 60s));
+    cluster_->set_message_observer(nullptr);
+    return destination;
+  }
+
+  void stop_servers() {
+    for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+      cluster_->stop_node(server, StopMode::kPowerLoss);
+    }
+  }
+
+  void start_servers() {
+    for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+      if (!cluster_->get_node(server).is_decommissioned) {
+        cluster_->start_node(server);
+      }
+    }
+  }
+
+  void expect_read_to_wait(Duration duration) {
+    get_guest().read(kFirstBlock);
+    world_.run_for(duration);
+    EXPECT_FALSE(get_guest().is_idle());
+  }
+
+  // Returns the recovery counters.
+  admin::ClusterStatus::Recovery check_healing() {
+    workload_->wait_until_idle("pending I/O");
+    wait_until_healthy(*cluster_);
+    workload_->read_volumes();
+    const admin::ClusterStatus status = get_cluster_status(*cluster_);
+    check_healed_stores(*cluster_);
+    return status.recovery();
+  }
+
+  World world_{1};
+  std::optional<Cluster> cluster_;
+  std::optional<Workload> workload_;
+};
+
+TEST_F(ScenarioTest, HalfBuiltCopyNeitherServesNorReplacesTheFullOnes) {
+  decommission_server(*cluster_, start_with_volume({.server_bandwidth = kSlowBandwidth})[0]);
+  const NodeId destination = wait_for_copy(40);
+  stop_servers();
+  cluster_->start_node(destination);
+  expect_read_to_wait(15min);
+  start_servers();
+  check_healing();
+}
+
+TEST_F(ScenarioTest, InterruptedCopyResumesInTheSpaceThatItHolds) {
+  decommission_server(*cluster_, start_with_volume({.capacity_blocks = 160,
+                                                    .server_bandwidth = kSlowBandwidth})[0]);
+  for (int round = 0; round < 3; ++round) {
+    const NodeId destination = wait_for_copy(35);
+    cluster_->stop_node(destination, StopMode::kPowerLoss);
+    cluster_->start_node(destination);
+  }
+  EXPECT_LT(check_healing().copied_bytes(), kVolumeBlocks * kBlockSize * 5 / 4);
+}
+
+TEST_F(ScenarioTest, RepeatedlySlowMemberCopiesOnlyWhatItMissed) {
+  const NodeId slow_server = start_with_volume()[1];
+  for (int round = 0; round < 5; ++round) {
+    cluster_->get_node(slow_server).process->get_loop().pause(5s);
+    complete_write(kFirstBlock);
+    EXPECT_EQ(std::ranges::count(get_chain(), slow_server), 0);
+    complete_write(kFirstBlock);
+    wait_until_healthy(*cluster_);
+  }
+  const auto recovery = check_healing();
+  EXPECT_EQ(recovery.new_copies_started(), 0);
+  EXPECT_LE(recovery.copied_bytes(), 5 * kBlockSize);
+}
+
+TEST_F(ScenarioTest, ServersThatExchangeAddressesKeepTheirOwnReplicas) {
+  start_with_volume();
+  stop_servers();
+  const std::vector<NodeId> servers = cluster_->list_nodes(Role::kStorage);
+  for (const NodeId server : servers) {
+    std::swap(cluster_->get_node(server).address, cluster_->get_node(servers.front()).address);
+  }
+  start_servers();
+  complete_write(kFirstBlock);
+  EXPECT_EQ(check_healing().new_copies_started(), 0);
+}
+
+TEST_F(ScenarioTest, LossOfServerInNearlyFullZoneLeavesTheReserve) {
+  constexpr std::uint64_t kCapacityBlocks = 400;
+  start_cluster({.server_count = 5, .rack_count = 5, .capacity_blocks = kCapacityBlocks});
+  for (int count = 0; count < 20; ++count) {
+    fill_volume(28);
+  }
+  world_.run_for(10s);
+  decommission_server(*cluster_, get_chain()[0]);
+  world_.run_for(5min);
+  const admin::ClusterStatus status = get_cluster_status(*cluster_);
+  EXPECT_GT(status.recovery().copied_bytes(), 0);
+  EXPECT_GT(status.recovery().volumes_blocked_on_space(), 0);
+  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+    if (const auto& store = cluster_->get_node(server).store) {
+      EXPECT_LE(store->get_space_usage().used_blocks, kCapacityBlocks * 95 / 100);
+    }
+  }
+  workload_->read_volumes();
+}
+
+TEST_F(ScenarioTest, TailThatCommittedMoreThanTheOthersRejoins) {
+  const std::vector<NodeId> chain = start_with_volume();
+  cluster_->get_network().block_link(chain[2], chain[1]);
+  complete_write(kFirstBlock);
+  world_.run_for(500ms);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  workload_->read_volumes();
+  ASSERT_EQ(get_chain().size(), 2);
+  cluster_->get_network().heal();
+  start_servers();
+  EXPECT_EQ(check_healing().copied_bytes(), 0);
+}
+
+TEST_F(ScenarioTest, WritesAcrossTheBackfillCursorReachEveryCopy) {
+  decommission_server(*cluster_, start_with_volume({.server_bandwidth = kSlowBandwidth})[1]);
+  for (std::uint64_t block = 20; block <= 80; block += 20) {
+    wait_for_copy(10);
+    complete_write({((block - 15) * kSectorsPerBlock) + 3, ((block + 2) * kSectorsPerBlock) + 5});
+  }
+  check_healing();
+}
+
+TEST_F(ScenarioTest, StaleServerThatRebootsFirstIsNoSourceAndCausesNoRetryStorm) {
+  const NodeId stale_server = start_with_volume()[0];
+  cluster_->stop_node(stale_server, StopMode::kCrash);
+  complete_write(kFirstBlock);
+  stop_servers();
+  cluster_->start_node(stale_server);
+  int message_count = 0;
+  cluster_->set_message_observer(
+      [&](const Message& message) { message_count += message.receiver == stale_server ? 1 : 0; });
+  expect_read_to_wait(100s);
+  cluster_->set_message_observer(nullptr);
+  EXPECT_LT(message_count, 1000);
+  start_servers();
+  check_healing();
+}
+
+TEST_F(ScenarioTest, GuestSeesNoErrorAcrossGatewayRestartAndLongOutage) {
+  start_with_volume();
+  get_guest().queue_operations(50);
+  world_.run_for(1ms);
+  cluster_->stop_node(kFirstGateway, StopMode::kCrash);
+  stop_servers();
+  cluster_->start_node(kFirstGateway);
+  world_.run_for(20min);
+  EXPECT_FALSE(get_guest().is_idle());
+  start_servers();
+  check_healing();
+  EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
+}
+
+TEST_F(ScenarioTest, WriterThatWasCutOffIsFencedWhenItReturns) {
+  start_cluster({});
+  fill_volume(kVolumeBlocks, {kFirstGateway, kSecondGateway});
+  workload_->attach_volume(get_guest(0));
+  workload_->wait_until_idle("attach");
+  complete_write(kFirstBlock);
+  cluster_->get_network().isolate(kFirstGateway);
+  get_guest(0).write(kFirstBlock);
+  get_guest(1).reopen();
+  world_.run_for(1s);
+  get_guest(1).write(kFirstBlock);
+  world_.run_for(1s);
+  EXPECT_EQ(get_guest(1).get_last_status(), IoStatus::kOk);
+  cluster_->get_network().heal();
+  workload_->wait_until_idle("late write");
+  EXPECT_EQ(get_guest(0).get_last_status(), IoStatus::kFenced);
+  check_healing();
+}
+
+TEST_F(ScenarioTest, ServerOnOldDiskDecidesNothingWhileItIsTheOnlyOneRunning) {
+  const NodeId server = start_with_volume()[0];
+  const DiskImage old_image = cluster_->get_node(server).image;
+  complete_write(kFirstBlock);
+  const std::vector<NodeId> chain = get_chain();
+  for (const NodeId member : chain) {
+    cluster_->stop_node(member, StopMode::kPowerLoss);
+  }
+  cluster_->get_node(server).image = old_image;
+  cluster_->start_node(server);
+  expect_read_to_wait(15min);
+  start_servers();
+  check_healing();
+}
+
+TEST_F(ScenarioTest, TemporaryMemberAndReturningReplicaMergeAfterTheSurvivorIsLost) {
+  const std::vector<NodeId> chain = start_with_volume({.server_count = 5, .rack_count = 5});
+  cluster_->get_network().isolate(chain[1]);
+  cluster_->get_network().isolate(chain[2]);
+  complete_write(kFirstBlock);
+  complete_write({kSectorsPerBlock, 2 * kSectorsPerBlock});
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().temporary_members(), 1);
+  decommission_server(*cluster_, chain[0]);
+  expect_read_to_wait(10s);
+  cluster_->get_network().heal();
+  check_healing();
+}
+
+TEST_F(ScenarioTest, HealthyVolumeServesThroughFiveMinutesWithoutConfigService) {
+  start_with_volume();
+  for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
+    cluster_->stop_node(node, StopMode::kPowerLoss);
+  }
+  for (int round = 0; round < 30; ++round) {
+    world_.run_for(10s);
+    get_guest().queue_operations(20);
+    workload_->wait_until_idle("I7", 100ms);
+  }
+  EXPECT_EQ(get_guest().get_success_count(), 601);
+}
+
+}  // namespace
+}  // namespace catena::sim

@@ -1,0 +1,151 @@
+#include "sim/cluster/trace.h"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "config/records.pb.h"
+#include "sim/checks/message_body.h"
+#include "wire/chain.pb.h"
+#include "wire/chain_messages.h"
+#include "wire/client_messages.h"
+#include "wire/gateway.pb.h"
+
+namespace catena::sim {
+namespace {
+
+class VirtualTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit VirtualTimeSink(const World& world) : world_(world) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    fmt::print("{:.6f} {}\n", to_seconds(world_.get_time()), message.payload);
+    flush_();
+  }
+  void flush_() override { std::fflush(stdout); }
+
+  const World& world_;
+};
+
+template <typename Body>
+std::string describe_protobuf(const Buffer& buffer) {
+  const Body body = parse_protobuf<Body>(buffer).value();
+  return fmt::format("{} {}", Body::descriptor()->name(), body.ShortDebugString());
+}
+
+template <typename Header>
+std::string describe_header(std::string_view name, const Header& header) {
+  return fmt::format("{} volume={} epoch={}", name, header.volume, header.epoch);
+}
+
+template <typename Header>
+std::string describe_write(std::string_view name, const Header& header) {
+  return fmt::format("{} operation={} token={:x} request_number={}", describe_header(name, header),
+                     std::to_underlying(header.operation), header.session_token,
+                     header.request_number);
+}
+
+std::string describe_client_message(const Message& message) {
+  if (message.type == MessageType::kWriteRequest) {
+    const auto request = get_header<WriteRequest>(message);
+    return fmt::format("{} watermark={} offset={} length={} reply_server={}",
+                       describe_write("WriteRequest", request), request.watermark, request.offset,
+                       request.length, request.reply_server);
+  }
+  if (message.type == MessageType::kWriteReply) {
+    const auto reply = get_header<WriteReply>(message);
+    return fmt::format("{} status={}", describe_write("WriteReply", reply),
+                       std::to_underlying(reply.status));
+  }
+  if (message.type == MessageType::kReadRequest) {
+    const auto request = get_header<ReadRequest>(message);
+    return fmt::format("{} id={:x} first_block={} block_count={}",
+                       describe_header("ReadRequest", request), request.request_id,
+                       request.first_block, request.block_count);
+  }
+  const auto reply = get_header<ReadReply>(message);
+  return fmt::format("{} id={:x} status={}", describe_header("ReadReply", reply), reply.request_id,
+                     std::to_underlying(reply.status));
+}
+
+std::string describe_replication_message(const Message& message) {
+  if (message.type == MessageType::kCommit) {
+    const auto commit = get_header<Commit>(message);
+    return fmt::format("{} commit_index={} resend_index={} credit={}/{} probe={} may_allocate={}",
+                       describe_header("Commit", commit), commit.commit_index, commit.resend_index,
+                       commit.credit_round, commit.credit_limit, commit.probe_number,
+                       commit.may_allocate);
+  }
+  const auto progress = get_header<Progress>(message);
+  return fmt::format(
+      "{} last_index={} durable_index={} demand={}/{} probe={}",
+      describe_header(message.type == MessageType::kAppend ? "Append" : "Progress", progress),
+      progress.last_index, progress.durable_index, progress.credit_round, progress.credit_demand,
+      progress.probe_number);
+}
+
+std::string describe_body(const Message& message) {
+  Buffer body = message.body;
+  switch (message.type) {
+    case MessageType::kWriteRequest:
+    case MessageType::kWriteReply:
+    case MessageType::kReadRequest:
+    case MessageType::kReadReply:
+      return describe_client_message(message);
+    case MessageType::kAppend:
+    case MessageType::kProgress:
+    case MessageType::kCommit:
+      return describe_replication_message(message);
+    case MessageType::kLeaseRequest:
+      return describe_header("LeaseRequest", get_header<Lease>(message));
+    case MessageType::kLeaseGrant:
+      return describe_header("LeaseGrant", get_header<Lease>(message));
+    case MessageType::kLogRequest:
+      return describe_header("LogRequest", get_header<LogRequest>(message));
+    case MessageType::kLogReply:
+      return describe_header("LogReply", get_header<LogReply>(message));
+    case MessageType::kBlockReply:
+      return describe_protobuf<proto::BlockReply>(
+          body.take_prefix(body.take_value<std::uint32_t>().value()));
+    case MessageType::kBlockRequest:
+      return describe_protobuf<proto::BlockRequest>(body);
+    case MessageType::kChainUpdate:
+      return describe_protobuf<proto::Volume>(body);
+    case MessageType::kHeartbeat:
+      return describe_protobuf<proto::Heartbeat>(body);
+    case MessageType::kHeartbeatReply:
+      return describe_protobuf<proto::HeartbeatReply>(body);
+    case MessageType::kRegistration:
+      return describe_protobuf<proto::Registration>(body);
+    case MessageType::kRegistrationReply:
+      return describe_protobuf<proto::RegistrationReply>(body);
+    case MessageType::kServerCommands:
+      return describe_protobuf<proto::ServerCommands>(body);
+    case MessageType::kServerReports:
+      return describe_protobuf<proto::ServerReports>(body);
+    case MessageType::kGatewayRequest:
+      return describe_protobuf<proto::GatewayRequest>(body);
+    case MessageType::kGatewayUpdate:
+      return describe_protobuf<proto::GatewayUpdate>(body);
+    default:
+      return fmt::format("type={} size={}", std::to_underlying(message.type), body.size());
+  }
+}
+
+}  // namespace
+
+TraceLog::TraceLog(const World& world, bool is_enabled)
+    : previous_logger_(spdlog::default_logger()) {
+  auto logger = std::make_shared<spdlog::logger>("sim", std::make_shared<VirtualTimeSink>(world));
+  logger->set_level(is_enabled ? spdlog::level::trace : spdlog::level::off);
+  spdlog::set_default_logger(std::move(logger));
+}
+
+TraceLog::~TraceLog() { spdlog::set_default_logger(previous_logger_); }
+
+std::string describe_message(const Message& message) {
+  return fmt::format("{} > {} {}", message.sender, message.receiver, describe_body(message));
+}
+
+}  // namespace catena::sim

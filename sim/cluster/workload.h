@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <set>
+#include <string>
+
+#include "sim/cluster/guest.h"
+
+namespace catena::sim {
+
+// Time without faults within which the cluster must complete pending I/O, or heal.
+inline constexpr Duration kLivenessTimeout = 300s;
+
+// The volumes and guests of one cluster. It must be destroyed before the cluster.
+class Workload {
+ public:
+  explicit Workload(Cluster& cluster);
+  Workload(const Workload&) = delete;
+  Workload& operator=(const Workload&) = delete;
+  ~Workload();
+
+  // Creates a volume, and then connects one guest on each of `gateways`.
+  void create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
+                     const OperationMix& mix, std::set<IoStatus> expected_errors = {});
+  void delete_volume(GuestVolume& volume);
+  // Gives the guest's volume to its gateway, as `catena volume attach` does.
+  void attach_volume(Guest& guest);
+
+  std::deque<Guest>& get_guests() { return guests_; }
+  [[nodiscard]] std::uint64_t get_success_count() const;
+  // Runs the world until every operation and admin request has completed.
+  void wait_until_idle(std::string_view context, Duration timeout = kLivenessTimeout);
+  // Reads every sector of every volume, which checks it.
+  void read_volumes();
+
+ private:
+  void submit_request(const std::string& text, std::function<void(bool is_ok)> completion);
+
+  Cluster& cluster_;
+  std::deque<GuestVolume> volumes_;
+  std::deque<Guest> guests_;
+  int pending_request_count_ = 0;
+};
+
+}  // namespace catena::sim

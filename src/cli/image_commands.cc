@@ -72,7 +72,9 @@ Result<std::string> get_volume_image_name(const ClusterConfig& cluster,
                                           const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const GatewayEndpoint gateway, find_gateway(cluster, options.gateway));
   CATENA_ASSIGN_OR_RETURN(const NbdServer server, get_local_server(gateway));
-  return "json:" + make_nbd_options(server, options.volume, kCopyReconnectDelaySeconds).dump();
+  const nlohmann::ordered_json image = {
+      {"file", make_nbd_options(server, options.volume, kCopyReconnectDelaySeconds)}};
+  return "json:" + image.dump();
 }
 
 // Returns --format, or else the format that the file's extension implies.

@@ -210,7 +210,13 @@ std::filesystem::path LocalCluster::get_cluster_file() const {
 
 Status LocalCluster::start() const { return start_and_wait(nodes_); }
 
-Status LocalCluster::stop() const { return stop_nodes(nodes_, kStopGracePeriod); }
+Status LocalCluster::stop() const {
+  // On SIGTERM the etcd leader tries for seconds to hand over to members that are stopping too.
+  std::vector<LocalNode> nodes_without_etcd = nodes_;
+  std::erase_if(nodes_without_etcd, [](const LocalNode& node) { return node.role == "etcd"; });
+  CATENA_RETURN_IF_ERROR(stop_nodes(nodes_without_etcd, kStopGracePeriod));
+  return stop_nodes(nodes_, 0s);
+}
 
 Result<std::vector<std::string>> LocalCluster::add_servers(std::uint32_t count,
                                                            const std::string& rack,

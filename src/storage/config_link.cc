@@ -44,6 +44,8 @@ void ConfigLink::handle_heartbeat_reply(NodeId sender, const proto::HeartbeatRep
   if (sender != leader_) {
     return;
   }
+  // The leader sends its commands on this connection, and never opens it.
+  transport_.connect(leader_, Lane::kBulk);
   if (!reply.needs_registration()) {
     registration_timer_.cancel();
     registration_backoff_.reset();

@@ -219,7 +219,7 @@ proto::ReplicaStatus Replica::make_status() const {
   status.set_active_epoch(member_ ? member_->get_position().epoch : 0);
   if (log_) {
     const SessionTable::Counters& counters = log_->get_sessions().get_counters();
-    status.set_prepared_epoch(log_->get_prepared_epoch());
+    status.set_prepared_epoch(std::max<Epoch>(log_->get_prepared_epoch(), 1));
     status.set_commit_index(log_->get_commit_index());
     status.set_last_index(log_->get_last_index());
     *status.mutable_gaps() = encode_intervals(log_->get_gaps());

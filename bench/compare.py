@@ -1,0 +1,148 @@
+#!/usr/bin/env python3
+"""Runs Catena, Ceph and nbdkit alternately on the same disk and prints a table.
+
+Each cell is the median over the rounds, with the worst round in parentheses.
+Needs the Debian packages in bench/packages.txt. See docs/performance.md.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import statistics
+import sys
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+from systems import (DEFAULT_BINARY, VOLUME_NAMES, Measurement, NbdLoad, NbdSystem, System,
+                     Workload, start_catena, start_ceph, start_nbdkit)
+
+ONE_VOLUME = VOLUME_NAMES[:1]
+MIXED = Workload(sizes="512:5,4k:60,8k:10,16k:15,64k:10", read_fraction=0.3, skew=0.99)
+QUIET = Workload(ONE_VOLUME, depth=16, rate=500)
+THROUGHPUT = ("per_second", "p99_us", "server_cpu_us")
+LATENCY = ("p50_us", "p99_us")
+TAIL_LATENCY = ("per_second", "p50_us", "p99_us", "p999_us")
+BANDWIDTH = ("mib_per_second",)
+
+
+def measure_at_half_of_peak(system: NbdSystem, workload: Workload, seconds: float) -> Measurement:
+    # The closed loop loads all volumes equally, so the peak is that of the whole cluster.
+    peak = system.measure(workload, seconds / 2).per_second
+    return system.measure(dataclasses.replace(workload, rate=peak / 2, depth=128), seconds)
+
+
+def measure_beside_bulk_load(system: NbdSystem, workload: Workload, seconds: float) -> Measurement:
+    bulk_workload = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", trim_fraction=0.1)
+    bulk_load = NbdLoad(system.uris, bulk_workload, 3600)
+    try:
+        return system.measure(workload, seconds)
+    finally:
+        bulk_load.process.terminate()
+        bulk_load.wait_for_report()
+        system.prefill()  # Later cases must not read trimmed blocks.
+
+
+@dataclasses.dataclass(frozen=True)
+class Case:
+    workload: Workload
+    metrics: tuple[str, ...]
+    # Present for the cases that fio cannot run.
+    measure_nbd: Callable[[NbdSystem, Workload, float], Measurement] | None = None
+
+
+CASES = {
+    "write-depth-1": Case(Workload(ONE_VOLUME, depth=1), LATENCY),
+    "read-depth-1": Case(Workload(ONE_VOLUME, depth=1, read_fraction=1), LATENCY),
+    "write-zipf": Case(Workload(skew=0.99), THROUGHPUT),
+    "write-uniform": Case(Workload(), THROUGHPUT),
+    "write-hot-volume": Case(Workload(ONE_VOLUME, depth=16, skew=0.99), THROUGHPUT),
+    "read-zipf": Case(Workload(read_fraction=1, skew=0.99), THROUGHPUT),
+    "write-512": Case(Workload(sizes="512"), ("per_second",)),
+    "write-16k": Case(Workload(sizes="16k"), BANDWIDTH),
+    "write-64k": Case(Workload(sizes="64k", depth=16), BANDWIDTH),
+    "write-1m": Case(Workload(sizes="1m", depth=4, is_sequential=True), BANDWIDTH),
+    "read-1m": Case(Workload(sizes="1m", depth=4, is_sequential=True, read_fraction=1), BANDWIDTH),
+    "lone-write": Case(Workload(rate=1000), (*LATENCY, "server_cpu_us"), NbdSystem.measure),
+    "open-loop-mixed": Case(MIXED, TAIL_LATENCY, measure_at_half_of_peak),
+    "quiet-alone": Case(QUIET, LATENCY, NbdSystem.measure),
+    "quiet-beside-bulk": Case(QUIET, LATENCY, measure_beside_bulk_load),
+}
+
+Results = dict[tuple[str, str], list[Measurement]]  # By case and system.
+
+
+def run_cases(systems: dict[str, System], case_names: list[str], round_count: int,
+              seconds: float) -> Results:
+    results: Results = {}
+    for system in systems.values():
+        system.prefill()
+    for _ in range(round_count):
+        for case_name in case_names:
+            case = CASES[case_name]
+            for system_name, system in systems.items():
+                if case.measure_nbd is None:
+                    measurement = system.measure(case.workload, seconds)
+                elif isinstance(system, NbdSystem):
+                    measurement = case.measure_nbd(system, case.workload, seconds)
+                else:
+                    continue
+                results.setdefault((case_name, system_name), []).append(measurement)
+                print(case_name, system_name,
+                      *(f"{name}={value:.0f}" for name, value in vars(measurement).items()),
+                      file=sys.stderr)
+    return results
+
+
+def format_cell(measurements: list[Measurement], metric: str) -> str:
+    values = [getattr(measurement, metric) for measurement in measurements]
+    if not values:
+        return ""
+    worst = min(values) if metric.endswith("per_second") else max(values)
+    return f"{statistics.median(values):,.0f}" + (f" ({worst:,.0f})" if len(values) > 1 else "")
+
+
+def format_table(results: Results, system_names: list[str], case_names: list[str]) -> str:
+    rows = [["Case", "Metric", *system_names], ["---"] * (len(system_names) + 2)]
+    rows += [[case, metric, *(format_cell(results.get((case, system), []), metric)
+                              for system in system_names)]
+             for case in case_names for metric in CASES[case].metrics]
+    return "\n".join(f"| {' | '.join(row)} |" for row in rows)
+
+
+def start_system(stack: contextlib.ExitStack, specification: str, directory: Path) -> System:
+    if specification == "ceph":
+        return stack.enter_context(start_ceph(directory))
+    if specification == "nbdkit":
+        return stack.enter_context(start_nbdkit(directory))
+    program, *settings = specification.split(",")
+    binary = DEFAULT_BINARY if program == "catena" else Path(program).resolve()
+    return stack.enter_context(start_catena(directory, binary, settings)).get_system()
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("systems", nargs="*", default=["catena", "ceph", "nbdkit"],
+                        help="ceph, nbdkit, catena or the path of another catena program; the "
+                             "last two take settings, as in catena,force_tls=true,capacity=2G")
+    parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
+                        help="on the file system to measure; needs about 20 GiB per system")
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), metavar="CASE",
+                        help=", ".join(CASES))
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seconds", type=float, default=5, help="length of one measurement")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
+        systems = {name: start_system(stack, name, directory / str(index))
+                   for index, name in enumerate(arguments.systems)}
+        results = run_cases(systems, arguments.cases, arguments.rounds, arguments.seconds)
+    print(format_table(results, list(systems), arguments.cases))
+
+
+if __name__ == "__main__":
+    main()

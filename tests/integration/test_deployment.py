@@ -9,6 +9,7 @@ import nbd
 import pytest
 
 from cluster import MIB, REPOSITORY, Cluster, run_program, wait_until
+from test_images import write_block_with_qemu
 
 
 class Deployment(Cluster):
@@ -124,7 +125,8 @@ def test_config_replica_moves_to_another_host(deployment, work_directory):
     deployment.add_host("d", "config = true")
     deployment.run("init", deployment.write_inventory(), "--dir", deployment.directory)
     deployment.start_hosts("d")
-    wait_until((machines / "d/data/etcd-1/store/member/wal").exists, "etcd-1 has joined")
+    wait_until(lambda: any("now votes" in path.read_text()
+                           for path in machines.glob("*/logs/config-*.log")), "etcd-1 votes")
     for name in ("a", "b", "c", "vm"):
         deployment.run("host", "stop", "--dir", machines / name)
         deployment.start_hosts(name)
@@ -148,8 +150,7 @@ def test_issued_certificate_opens_the_tenants_volume(cluster, work_directory):
     handle.connect_uri(f"nbds://{cluster.get_node('gateway-1')['nbd_tls_address']}/data")
     assert handle.get_size() == 1024 * MIB
     arguments = cluster.run_json("volume", "qemu-args", "data", "--tls-dir", work_directory / "tls")
-    run_program("qemu-system-x86_64", "-nodefaults", "-display", "none", "-S", "-monitor", "stdio",
-                *arguments, input='qemu-io catena1 "write -P 7 0 4k"\nquit\n')
+    write_block_with_qemu(arguments, 7)
     assert handle.pread(4096, 0) == b"\7" * 4096
 
 

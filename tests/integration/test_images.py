@@ -16,6 +16,13 @@ def write_sparse_image(path, size=256 * MIB):
     return path
 
 
+def write_block_with_qemu(arguments, byte):
+    """Starts a paused machine with `arguments`, and fills the first block of its disk."""
+    disk = "/machine/peripheral-anon/device[0]/virtio-backend"
+    run_program("qemu-system-x86_64", "-nodefaults", "-display", "none", "-S", "-monitor", "stdio",
+                *arguments, input=f'qemu-io -d {disk} "write -P {byte} 0 4k"\nquit\n')
+
+
 def test_sparse_raw_image_round_trips_and_stays_thin(cluster, work_directory):
     source = write_sparse_image(work_directory / "it's a: disk.img")
     exported = work_directory / "exported.img"
@@ -80,8 +87,7 @@ def test_qemu_writes_through_the_printed_arguments(make_cluster):
     cluster.create_volume("data")
     arguments = shlex.split(cluster.run("volume", "qemu-args", "data").stdout.replace("\\\n", ""))
     assert arguments == cluster.run_json("volume", "qemu-args", "data")
-    run_program("qemu-system-x86_64", "-nodefaults", "-display", "none", "-S", "-monitor", "stdio",
-                *arguments, input='qemu-io catena1 "write -P 7 0 4k"\nquit\n')
+    write_block_with_qemu(arguments, 7)
     with cluster.connect("data") as handle:
         assert handle.pread(4096, 0) == b"\7" * 4096
 

@@ -1,0 +1,3 @@
+catena_add_component(store_bench DEPENDS catena_store catena_bench CLI11::CLI11)
+add_executable(store_bench store_bench_main.cc)
+target_link_libraries(store_bench PRIVATE catena_store_bench)

@@ -1,5 +1,6 @@
 #include "sim/campaign/campaign.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -11,6 +12,7 @@
 #include <sstream>
 #include <utility>
 
+#include "base/block.h"
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/interval_set.h"
@@ -31,6 +33,9 @@ struct Worker {
 
 // Prints one line with the probe counts for each seed that passes.
 [[noreturn]] void run_batch(const Worker& worker) {
+  // Otherwise each seed returns its heap to the kernel, and the next one faults it in again.
+  mallopt(M_TRIM_THRESHOLD, kGiB);
+  mallopt(M_MMAP_THRESHOLD, 16 * kMiB);
   const rlimit no_core_file{};
   setrlimit(RLIMIT_CORE, &no_core_file);
   dup2(worker.output_descriptor, STDOUT_FILENO);

@@ -26,7 +26,8 @@ void InvariantMonitor::handle_sent_message(const Message& message) {
           is_guest_write(request.operation)) {
         requests_.try_emplace({request.session_token, request.request_number},
                               RequestState{.first_epoch = request.epoch});
-        watermarks_[request.session_token] = request.watermark;
+        std::uint64_t& watermark = watermarks_[request.session_token];
+        watermark = std::max(watermark, request.watermark);
       }
       break;
     case MessageType::kWriteReply:

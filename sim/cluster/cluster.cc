@@ -40,7 +40,8 @@ Cluster::Cluster(World& world, const ClusterOptions& options)
       geometry_(make_geometry(options)),
       network_(world, options.network),
       metadata_cluster_(network_),
-      budget_monitor_(world, options.zone_bandwidth, options.server_bandwidth) {
+      budget_monitor_(world, options.zone_bandwidth, options.server_bandwidth,
+                      options.maximum_clock_drift) {
   metadata_cluster_.get_options() = options.metadata;
   metadata_cluster_.set_commit_observer([this](const MetadataBatch& changes) {
     spdlog::trace("metadata commit of {} keys", changes.size());

@@ -24,6 +24,7 @@ bool is_healthy(const admin::ClusterStatus& status) {
          status.config().queued_chain_changes() == 0;
 }
 
+// Fails unless the store is clean.
 Result<StoreReport> check_disk(World& world, DiskImage snapshot) {
   SimulatedLoop loop(world);
   MemoryDisk disk(loop, snapshot);
@@ -31,6 +32,12 @@ Result<StoreReport> check_disk(World& world, DiskImage snapshot) {
   check_store(loop, disk, [&](Result<StoreReport> result) { report = std::move(result); });
   require(world.run_until([&] { return report.has_value(); }, kLivenessTimeout),
           "liveness: a store check did not finish");
+  if (const Result<StoreReport>& result = *report; result && !result->is_clean()) {
+    return make_error(ErrorCode::kCorruption,
+                      "leaked_blocks={} misallocated_blocks={} damaged_blocks={} damaged_pages={}",
+                      result->leaked_blocks, result->misallocated_blocks, result->damaged_blocks,
+                      result->damaged_pages);
+  }
   return std::move(*report);
 }
 
@@ -47,11 +54,6 @@ ReplicaReports check_disks(Cluster& cluster) {
   for (auto& [id, snapshot] : snapshots) {
     const Result<StoreReport> report = check_disk(cluster.get_world(), std::move(snapshot));
     require(report.has_value(), "store check: {}: {}", id, report ? "" : report.error().message);
-    require(report->is_clean(),
-            "store check: {} has leaked_blocks={} misallocated_blocks={} damaged_blocks={} "
-            "damaged_pages={}",
-            id, report->leaked_blocks, report->misallocated_blocks, report->damaged_blocks,
-            report->damaged_pages);
     for (const ReplicaReport& replica : report->replicas) {
       replicas[{replica.volume, id}] = replica;
     }
@@ -139,10 +141,11 @@ void scrub_until_repaired(Cluster& cluster, NodeId server) {
   set_scrub_interval("1s");
   while (!node.is_decommissioned) {
     const Result<StoreReport> report = check_disk(world, node.image);
-    if (report && report->is_clean()) {
+    if (report) {
       break;
     }
-    require(world.get_time() < deadline, "healing: the scrub did not repair {}", server);
+    require(world.get_time() < deadline, "healing: the scrub did not repair {}: {}", server,
+            report.error().message);
     world.run_for(1s);
   }
   set_scrub_interval("");

@@ -74,8 +74,6 @@ class GatewayProcess {
                          [this, requires_tls = endpoint.requires_tls](FileDescriptor socket) {
                            assign_connection(std::move(socket), requires_tls);
                          }));
-    spdlog::info("serving NBD on {}{}", listeners_.back()->get_address().to_string(),
-                 endpoint.requires_tls ? " with TLS" : "");
     return {};
   }
 
@@ -140,6 +138,10 @@ Status run_gateway(const NodeConfig& config) {
   CATENA_ASSIGN_OR_RETURN(
       const auto metrics_server,
       start_metrics_server(config.metrics_address, config.id, process.get_metrics_sources()));
+  for (const Endpoint& endpoint : endpoints) {
+    spdlog::info("serving NBD on {}{}", endpoint.address.to_string(),
+                 endpoint.requires_tls ? " with TLS" : "");
+  }
   process.run();
   return {};
 }

@@ -18,7 +18,9 @@ namespace {
 constexpr std::uint64_t kMaxVolumesPerRequest = 100'000;
 // Bounds the work of one step, and the commits that an urgent chain change may wait behind.
 constexpr std::size_t kMaxVolumesInProgress = 1024;
-constexpr Duration kProgressTimeout = 12s;
+constexpr Duration kProgressTimeout = 8s;
+// A longer creation is answered with kTimeout, and continues when the client repeats it.
+constexpr Duration kAttemptTimeout = 10s;
 constexpr Duration kDeliveryTimeout = 1s;  // For members and gateways to catch up.
 
 // The names that a request with `name` and `count` refers to.
@@ -66,7 +68,7 @@ class VolumeCreation {
       : zone_(zone),
         request_(std::move(request)),
         names_(std::move(names)),
-        progress_time_(zone.get_time()) {}
+        start_time_(zone.get_time()) {}
 
   // Refuses a request that would fail halfway.
   Status validate() {
@@ -97,9 +99,15 @@ class VolumeCreation {
       return response;
     }
     if (zone_.get_time() - progress_time_ > kProgressTimeout) {
-      return make_error(ErrorCode::kTimeout, "volume {} was created, but is not active after {}",
-                        zone_.volumes.at(pending_.front()).record.volume().spec().name(),
-                        format_duration(kProgressTimeout));
+      const std::string& name = zone_.volumes.at(pending_.front()).record.volume().spec().name();
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "volume {0} was created, but is not active after {1}; see `catena volume explain {0}`",
+          name, format_duration(kProgressTimeout));
+    }
+    if (zone_.get_time() - start_time_ > kAttemptTimeout) {
+      return make_error(ErrorCode::kTimeout, "{} of {} volumes are created so far", next_index_,
+                        names_.get_size());
     }
     return std::nullopt;
   }
@@ -167,7 +175,8 @@ class VolumeCreation {
   NameRange names_;
   std::uint64_t next_index_ = 0;
   std::deque<VolumeId> pending_;
-  TimePoint progress_time_;
+  TimePoint start_time_;
+  TimePoint progress_time_ = start_time_;
 };
 
 Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
@@ -301,7 +310,7 @@ Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& dete
       return true;
     }
     if (zone.get_time() - start_time > kProgressTimeout) {
-      return make_error(ErrorCode::kTimeout,
+      return make_error(ErrorCode::kFailedPrecondition,
                         "volume {0} is attached once its chain works; see `catena volume explain "
                         "{0}`",
                         current.record.volume().spec().name());

@@ -379,6 +379,10 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
   if (report.is_source_unreachable() && change.reconciliation) {
     detector.handle_link_failure(server.id, change.reconciliation->source);
   }
+  if (report.is_out_of_space()) {
+    zone.obstacles[volume.id] = {fmt::format("{} has no space for the replica", server.id),
+                                 "catena server add"};
+  }
   if (report.is_out_of_space() || find_member(volume.record.volume(), server.id) == nullptr) {
     avoid_server(zone, volume, server.id);
   }

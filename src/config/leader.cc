@@ -15,6 +15,7 @@ namespace {
 
 // A leader that has found no rollback in this time refuses a rebuild.
 constexpr Duration kRollbackDetectionTime = 3s;
+constexpr Duration kAnnouncementInterval = 1s;
 
 }  // namespace
 
@@ -28,7 +29,8 @@ Leader::Leader(const ReplicaContext& context, Host& host)
       start_revision_(context.committed.get_cluster().revision()),
       admin_(zone_, detector_),
       tick_time_(zone_.start_time),
-      tick_task_(context.loop, kScheduleInterval, [this] { handle_tick(); }) {
+      tick_task_(context.loop, kScheduleInterval, [this] { handle_tick(); }),
+      announcement_task_(context.loop, kAnnouncementInterval, [this] { announce_revision(); }) {
   spdlog::info("{} is the leader with term={} revision={} volume_count={}", context.options.self,
                zone_.term, start_revision_, zone_.volume_names.size());
   if (context.committed.get_cluster().is_rolled_back()) {
@@ -199,6 +201,15 @@ void Leader::handle_tick() {
   }
 }
 
+// Any majority of the servers then proves a rollback, also those that took part in no change.
+void Leader::announce_revision() {
+  for (auto& [id, server] : zone_.servers) {
+    if (is_commandable(server) && server.sent_revision < zone_.committed.get_cluster().revision()) {
+      zone_.get_commands(server);
+    }
+  }
+}
+
 void Leader::start_term() {
   zone_.phase = LeaderPhase::kStarting;
   zone_.committer.write_cluster();
@@ -224,9 +235,8 @@ void Leader::verify_by_majority() {
 bool Leader::proves_rollback(const ServerState& server,
                              const proto::Registration& registration) const {
   const proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-  if (registration.highest_term() > zone_.term - (server.has_seen_term ? 0 : 1) ||
-      registration.highest_revision() >
-          (server.has_seen_term ? cluster.revision() : start_revision_)) {
+  if (registration.highest_term() > zone_.term - (server.sent_revision == 0 ? 1 : 0) ||
+      registration.highest_revision() > std::max(server.sent_revision, start_revision_)) {
     return true;
   }
   return std::ranges::any_of(registration.replicas(), [&](const proto::ReplicaStatus& status) {

@@ -42,6 +42,7 @@ class Leader {
  private:
   void handle_commit(Result<MetadataBatch> batch);
   void handle_tick();
+  void announce_revision();
   void start_term();
   void verify_by_majority();
   [[nodiscard]] bool proves_rollback(const ServerState& server,
@@ -60,6 +61,7 @@ class Leader {
   AdminDispatcher admin_;
   TimePoint tick_time_;
   PeriodicTask tick_task_;
+  PeriodicTask announcement_task_;
 };
 
 }  // namespace catena::config

@@ -250,7 +250,7 @@ void Zone::send_commands() {
     }
     commands.set_term(term);
     commands.set_revision(committed.get_cluster().revision());
-    server.has_seen_term = true;
+    server.sent_revision = commands.revision();
     send_protobuf(transport, id, Lane::kBulk, MessageType::kServerCommands, commands);
   }
 }

@@ -45,7 +45,7 @@ struct ServerState {
   std::uint64_t previous_incarnation = 0;
   bool is_registered = false;       // With the incarnation of `heartbeat`.
   bool is_inventory_stale = false;  // Registered, and asked to register again.
-  bool has_seen_term = false;       // It has been sent the term of this leader.
+  std::uint64_t sent_revision = 0;  // With the last commands of this leader; 0 before the first.
   bool is_connection_closed = false;
 
   Liveness liveness = Liveness::kUnreachable;

@@ -8,12 +8,30 @@
 #include <utility>
 
 #include "admin/api_routes.h"
+#include "admin/dashboard_files.h"
 #include "admin/openapi.h"
 
 namespace catena {
 namespace {
 
+HttpResponse serve_file(const char* media_type, std::string content) {
+  return {
+      200,
+      {{"content-type", media_type},
+       {"cache-control", "no-store"},
+       {"x-content-type-options", "nosniff"},
+       {"content-security-policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}},
+      std::move(content)};
+}
+
+bool is_dashboard_page(const HttpRequest& request) {
+  return request.method == "GET" && request.target == "/";
+}
+
 HttpResponse encode_outcome(const AdminOutcome& outcome, const HttpRequest& request) {
+  if (is_dashboard_page(request) && outcome.leader_address.empty()) {
+    return serve_file("text/html; charset=utf-8", kDashboardHtml);
+  }
   if (outcome.result) {
     return encode_api_response(*outcome.result, get_header(request.headers, "accept"));
   }
@@ -33,7 +51,9 @@ void ApiHandler::operator()(const HttpRequest& request, HttpServer::Responder re
     respond([response = std::move(*response)] { return response; });
     return;
   }
-  Result<admin::Request> decoded = decode_api_request(request);
+  // The status request finds the leader, to which the dashboard is redirected.
+  Result<admin::Request> decoded =
+      decode_api_request(is_dashboard_page(request) ? HttpRequest{"GET", "/v1/status"} : request);
   if (!decoded) {
     respond([error = decoded.error()] { return encode_api_error(error); });
     return;
@@ -71,8 +91,17 @@ std::optional<HttpResponse> ApiHandler::answer_locally(const HttpRequest& reques
         R"(Basic realm="Catena: the password is the admin token")";
     return response;
   }
-  if (request.method == "GET" && request.target == "/v1/openapi.json") {
-    return HttpResponse{200, {{"content-type", kJsonMediaType}}, format_openapi_description()};
+  if (request.method != "GET") {
+    return std::nullopt;
+  }
+  if (request.target == "/v1/openapi.json") {
+    return serve_file(kJsonMediaType, format_openapi_description());
+  }
+  if (request.target == "/dashboard.css") {
+    return serve_file("text/css", kDashboardCss);
+  }
+  if (request.target == "/dashboard.js") {
+    return serve_file("text/javascript", kDashboardJs);
   }
   return std::nullopt;
 }

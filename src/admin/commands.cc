@@ -1,6 +1,7 @@
 #include "admin/commands.h"
 
 #include "admin/command_support.h"
+#include "admin/openapi.h"
 
 namespace catena {
 
@@ -10,6 +11,11 @@ void add_admin_commands(CLI::App& program) {
   add_server_commands(program);
   add_tenant_commands(program);
   add_recovery_commands(program);
+  set_action(*program.add_subcommand("openapi", "Print the OpenAPI description of the admin API"),
+             [] {
+               fmt::print("{}", format_openapi_description());
+               return Status();
+             });
 }
 
 }  // namespace catena

@@ -8,12 +8,12 @@
 
 #include "admin/admin_token.h"
 #include "admin/api_handler.h"
-#include "admin/config_metrics.h"
+#include "admin/cluster_metrics.h"
+#include "admin/replica_monitor.h"
 #include "base/assign_or_return.h"
 #include "config/config_service.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_store.h"
-#include "etcd/membership.h"
 #include "metrics/metrics_server.h"
 #include "node/node_transport.h"
 #include "recovery/settings.h"
@@ -50,19 +50,46 @@ std::string get_leader_address(const NodeConfig& config, NodeId leader) {
   return {};
 }
 
-Result<std::unique_ptr<HttpServer>> start_admin_api(const NodeConfig& config, UringLoop& loop,
-                                                    ConfigService& service) {
+// Passes requests to the service, on its loop, and adds what only this process knows.
+struct AdminBackend {
+  void handle_request(const admin::Request& request, ApiHandler::OutcomeCallback callback) const {
+    service.handle_admin_request(
+        request, [this, callback = std::move(callback)](Result<admin::Response> result) mutable {
+          if (result && result->has_status()) {
+            monitor.extend_status(*result->mutable_status());
+          }
+          callback({std::move(result), get_leader_address(config, service.get_leader())});
+        });
+  }
+
+  void collect_metrics(MetricsWriter& writer) const {
+    writer.add_gauge("config_is_leader", "1 if this replica is the leader.",
+                     service.get_leader() == config.id ? 1 : 0);
+    admin::Request request;
+    request.mutable_get_status()->set_include_servers(true);
+    // The service answers a status request before it returns.
+    const auto outcome = std::make_shared<std::optional<AdminOutcome>>();
+    handle_request(request, [outcome](AdminOutcome value) { *outcome = std::move(value); });
+    if (*outcome && (*outcome)->result) {
+      write_cluster_metrics((*outcome)->result->status(), writer);
+    }
+  }
+
+  const NodeConfig& config;
+  ConfigService& service;
+  const ReplicaMonitor& monitor;
+};
+
+Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend, UringLoop& loop) {
+  const NodeConfig& config = backend.config;
   CATENA_ASSIGN_OR_RETURN(std::string token, load_admin_token(config.credentials.admin_token_file));
-  const auto backend = [&](admin::Request request, ApiHandler::OutcomeCallback callback) {
-    loop.post([&, request = std::move(request), callback = std::move(callback)]() mutable {
-      service.handle_admin_request(
-          request, [&, callback = std::move(callback)](Result<admin::Response> result) mutable {
-            callback({std::move(result), get_leader_address(config, service.get_leader())});
-          });
+  const auto post_request = [&](admin::Request request, ApiHandler::OutcomeCallback callback) {
+    loop.post([&backend, request = std::move(request), callback = std::move(callback)]() mutable {
+      backend.handle_request(request, std::move(callback));
     });
   };
   return HttpServer::start(config.get_own_replica().admin_address, get_tls_files(config),
-                           ApiHandler(std::move(token), backend));
+                           ApiHandler(std::move(token), post_request));
 }
 
 }  // namespace
@@ -81,11 +108,10 @@ Status run_config(const NodeConfig& config) {
                             loop->post(std::move(callback));
                           }));
   ConfigService service(*loop, *transport, *store, std::move(options));
-  CATENA_ASSIGN_OR_RETURN(const auto promotion_thread, start_learner_promotion(config));
-  CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(config, *loop, service));
-  const auto collect = [&](MetricsWriter& writer) {
-    collect_config_metrics(service, config.id, writer);
-  };
+  CATENA_ASSIGN_OR_RETURN(const auto monitor, ReplicaMonitor::start(config));
+  const AdminBackend backend{config, service, *monitor};
+  CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(backend, *loop));
+  const auto collect = [&](MetricsWriter& writer) { backend.collect_metrics(writer); };
   CATENA_ASSIGN_OR_RETURN(const auto metrics, start_metrics_server(config.metrics_address,
                                                                    config.id, {{&*loop, collect}}));
   spdlog::info("{} listens at {}; admin API at https://{}", config.id, config.listen_address,

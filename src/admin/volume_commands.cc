@@ -7,7 +7,7 @@
 namespace catena {
 namespace {
 
-constexpr Duration kBulkTimeout = 10min;
+constexpr Duration kTimeoutPerVolume = 5ms;
 constexpr const char* kNameHelp = "Name of the volume";
 
 std::string format_member(const admin::ChainMemberInfo& member) {
@@ -99,12 +99,15 @@ void add_create_command(CLI::App& group) {
   add_volume_count_option(command, create);
   command.app.add_option("--tenant", *create->mutable_tenant(), "Owner; \"default\" if omitted");
   add_limit_options(command, create);
-  command.set_printer(
-      [=](const auto&, const auto&) {
-        fmt::print("Created {} ({})\n", format_names(create->name(), create->count()),
-                   format_size(create->size_bytes()));
-      },
-      kBulkTimeout);
+  command.set_action([=](const CommandContext& context, admin::Request& request) -> Status {
+    const Duration timeout = AdminClient::kDefaultTimeout +
+                             kTimeoutPerVolume * static_cast<std::uint32_t>(create->count());
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request, timeout));
+    context.report(response,
+                   fmt::format("Created {} ({})", format_names(create->name(), create->count()),
+                               format_size(create->size_bytes())));
+    return {};
+  });
 }
 
 Status list_volumes(const CommandContext& context, admin::Request& request) {
@@ -150,6 +153,9 @@ void add_resize_command(CLI::App& group) {
       .add_size_option(
           "size,--size", [=](std::uint64_t value) { update->set_size_bytes(value); }, "New size")
       ->required();
+  command.app.add_flag_callback(
+      "--reconnect", [=] { update->set_reconnect_clients(true); },
+      "Close its NBD connections, so that a QEMU with reconnect-delay learns the new size");
   command.set_printer(print_volume);
 }
 

@@ -261,10 +261,12 @@ Status EtcdClient::remove_member(std::uint64_t member_id) {
                             kMembershipTimeout));
 }
 
-Result<std::uint64_t> EtcdClient::get_raft_leader() {
+Result<EtcdMemberStatus> EtcdClient::get_member_status() {
   CATENA_ASSIGN_OR_RETURN(const Json response,
                           parse_response(post("/v3/maintenance/status", "{}", kPeerTimeout)));
-  return get_integer(response, "leader");
+  return EtcdMemberStatus{get_integer(get_field(response, "header"), "member_id"),
+                          get_integer(response, "leader"), get_field(response, "isLearner") == true,
+                          !get_field(response, "errors").empty()};
 }
 
 Status EtcdClient::move_raft_leader(std::uint64_t member_id) {

@@ -37,6 +37,13 @@ struct EtcdMember {
   bool is_learner = false;
 };
 
+struct EtcdMemberStatus {
+  std::uint64_t member_id = 0;
+  std::uint64_t leader_id = 0;  // The Raft leader, or 0 if there is none.
+  bool is_learner = false;
+  bool has_alarm = false;  // For example because the store exceeds its quota.
+};
+
 // Holds if `key` has `value` or, if that is absent, was last changed at `mod_revision`.
 struct EtcdCondition {
   std::string key;
@@ -75,8 +82,7 @@ class EtcdClient {
   Status add_learner(const std::string& peer_url);
   Status promote_learner(std::uint64_t member_id);
   Status remove_member(std::uint64_t member_id);
-  // Returns the Raft leader's member id, or 0 if there is none.
-  Result<std::uint64_t> get_raft_leader();
+  Result<EtcdMemberStatus> get_member_status();
   // Must be sent to the Raft leader.
   Status move_raft_leader(std::uint64_t member_id);
 

@@ -3,11 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <condition_variable>
-#include <mutex>
+#include <thread>
 
 #include "base/assign_or_return.h"
-#include "base/background_thread.h"
 #include "etcd/etcd_client.h"
 #include "http/server.h"
 
@@ -19,7 +17,6 @@ using Members = std::vector<EtcdMember>;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kJoinRetryDelay = 250ms;
 constexpr Duration kLogInterval = 10s;
-constexpr Duration kPromotionInterval = 1s;
 
 std::string get_member_name(const EtcdMember& member, NodeId replica) {
   return member.name.empty() ? fmt::format("{}.{:x}", replica, member.id) : member.name;
@@ -90,7 +87,7 @@ Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
 // to commit more than its disk has. A new leader starts without that knowledge, so a member on an
 // old disk catches up instead.
 Status replace_raft_leader(EtcdClient& client, const NodeConfig& config, const Members& members) {
-  CATENA_ASSIGN_OR_RETURN(const std::uint64_t leader_id, client.get_raft_leader());
+  CATENA_ASSIGN_OR_RETURN(const EtcdMemberStatus status, client.get_member_status());
   const ConfigReplica* leader = nullptr;
   const EtcdMember* successor = nullptr;
   for (const ConfigReplica& replica : config.config_replicas) {
@@ -98,7 +95,7 @@ Status replace_raft_leader(EtcdClient& client, const NodeConfig& config, const M
     if (member == nullptr || replica.id == config.id || member->is_learner) {
       continue;
     }
-    if (member->id == leader_id) {
+    if (member->id == status.leader_id) {
       leader = &replica;
     } else if (successor == nullptr && client.list_members_of_peer(replica.etcd_peer_address)) {
       successor = member;
@@ -109,14 +106,6 @@ Status replace_raft_leader(EtcdClient& client, const NodeConfig& config, const M
   }
   client.select_member(leader->etcd_client_address);
   return client.move_raft_leader(successor->id);
-}
-
-void promote_learners(EtcdClient& client) {
-  for (const EtcdMember& member : client.list_members().value_or(Members())) {
-    if (member.is_learner && member.has_started && client.promote_learner(member.id)) {
-      spdlog::info("etcd member {} has caught up and now votes", member.name);
-    }
-  }
 }
 
 }  // namespace
@@ -182,17 +171,12 @@ Result<bool> prepare_member_restart(const NodeConfig& config, const std::string&
   return true;
 }
 
-Result<std::jthread> start_learner_promotion(const NodeConfig& config) {
-  CATENA_ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::create(config));
-  return start_background_thread([client = std::move(client)](const std::stop_token& stop) mutable {
-    const std::stop_callback interrupt(stop, [&] { client.interrupt(); });
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any timer;
-    while (!timer.wait_for(lock, stop, kPromotionInterval, [&] { return stop.stop_requested(); })) {
-      promote_learners(client);
+void promote_learners(EtcdClient& client) {
+  for (const EtcdMember& member : client.list_members().value_or(Members())) {
+    if (member.is_learner && member.has_started && client.promote_learner(member.id)) {
+      spdlog::info("etcd member {} has caught up and now votes", member.name);
     }
-  });
+  }
 }
 
 }  // namespace catena

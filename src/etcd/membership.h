@@ -1,10 +1,10 @@
 #pragma once
 
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "base/error.h"
+#include "etcd/etcd_client.h"
 #include "settings/node_config.h"
 
 // Keeps a member with an empty or old disk from harming the etcd cluster. A founding member has
@@ -26,7 +26,7 @@ Result<JoinPlan> wait_until_joinable(const NodeConfig& config);
 // For a member with data. Returns false if the running cluster has replaced the member `name`.
 Result<bool> prepare_member_restart(const NodeConfig& config, const std::string& name);
 
-// Starts a thread that promotes each learner to a voter once it has caught up.
-Result<std::jthread> start_learner_promotion(const NodeConfig& config);
+// Promotes each learner that has caught up to a voter.
+void promote_learners(EtcdClient& client);
 
 }  // namespace catena

@@ -1,7 +1,5 @@
-#include "admin/config_metrics.h"
+#include "admin/cluster_metrics.h"
 
-#include <memory>
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -98,23 +96,19 @@ void write_leader_metrics(const ClusterStatus::Config& config, MetricsWriter& wr
   writer.add_counter("config_requests_total", "Requests to the replica.", config.requests());
   writer.add_counter("config_shed_requests_total", "Requests answered with a retry-after.",
                      config.shed_requests());
+  for (const ClusterStatus::Replica& replica : config.replicas()) {
+    const MetricLabels labels{{"replica", replica.id()}};
+    writer.add_gauge("config_replica_up", "1 if the config replica answers.",
+                     replica.reachable() ? 1 : 0, labels);
+    writer.add_gauge("etcd_member_healthy",
+                     "1 if the replica's etcd member votes and has no alarm.",
+                     replica.etcd_state() == "voter" ? 1 : 0, labels);
+  }
 }
 
 }  // namespace
 
-void collect_config_metrics(ConfigService& service, NodeId self, MetricsWriter& writer) {
-  writer.add_gauge("config_is_leader", "1 if this replica is the leader.",
-                   service.get_leader() == self ? 1 : 0);
-  admin::Request request;
-  request.mutable_get_status()->set_include_servers(true);
-  // The service answers a status request before it returns.
-  const auto response = std::make_shared<std::optional<Result<admin::Response>>>();
-  service.handle_admin_request(
-      request, [response](Result<admin::Response> result) { *response = std::move(result); });
-  if (!*response || !**response) {
-    return;
-  }
-  const ClusterStatus& status = (**response)->status();
+void write_cluster_metrics(const ClusterStatus& status, MetricsWriter& writer) {
   write_volume_metrics(status.volumes(), writer);
   write_server_metrics(status, writer);
   write_space_metrics(status.space(), writer);

@@ -1,0 +1,115 @@
+#include "admin/admin_client.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <mutex>
+
+#include "admin/api_handler.h"
+#include "http/test_tls.h"
+
+namespace catena {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kToken = "0123456789abcdef";
+
+// Runs the real handler in front of replicas that give scripted outcomes.
+class AdminClientTest : public testing::Test {
+ protected:
+  std::string start_replica(std::deque<AdminOutcome> outcomes) {
+    const auto backend = [this, outcomes](admin::Request request,
+                                          ApiHandler::OutcomeCallback callback) mutable {
+      const std::lock_guard lock(mutex_);
+      requests_.push_back(std::move(request));
+      callback(outcomes.front());
+      if (outcomes.size() > 1) {
+        outcomes.pop_front();
+      }
+    };
+    servers_.push_back(
+        HttpServer::start("127.0.0.1:0", tls_.get_files(), ApiHandler(kToken, backend)).value());
+    return servers_.back()->get_address();
+  }
+
+  AdminClient create_client(std::vector<std::string> addresses, const std::string& token = kToken) {
+    return AdminClient::create({.admin_addresses = std::move(addresses),
+                                .ca_file = tls_.get_files().ca_certificate,
+                                .admin_token_file = tls_.add_file("token", token + "\r\n")})
+        .value();
+  }
+
+  std::vector<admin::Request> get_requests() {
+    const std::lock_guard lock(mutex_);
+    return requests_;
+  }
+
+  static AdminOutcome make_failure(ErrorCode code, std::string leader_address = "") {
+    return {make_error(code, "scripted failure"), std::move(leader_address)};
+  }
+
+  TestTls tls_;
+  admin::Request request_;
+  std::mutex mutex_;
+  std::vector<admin::Request> requests_;
+  std::vector<std::unique_ptr<HttpServer>> servers_;
+};
+
+TEST_F(AdminClientTest, SkipsAStoppedReplicaFollowsARedirectAndRemembersTheLeader) {
+  const std::string leader = start_replica({AdminOutcome{}});
+  const std::string follower = start_replica({make_failure(ErrorCode::kUnavailable, leader)});
+  const std::string stopped = start_replica({AdminOutcome{}});
+  servers_.pop_back();
+  AdminClient client = create_client({stopped, follower});
+  request_.mutable_get_status();
+  EXPECT_TRUE(client.call(request_));
+  EXPECT_TRUE(client.call(request_));
+  EXPECT_EQ(get_requests().size(), 3);
+}
+
+TEST_F(AdminClientTest, WaitsForRetryAfter) {
+  AdminClient client = create_client({start_replica({make_failure(ErrorCode::kUnavailable), {}})});
+  request_.mutable_get_status();
+  const auto start_time = std::chrono::steady_clock::now();
+  EXPECT_TRUE(client.call(request_));
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 1s);
+  EXPECT_EQ(client.get_retry_after_count(), 1);
+}
+
+TEST_F(AdminClientTest, RepeatsACreationWithTheSameRequestId) {
+  request_.mutable_create_volume()->set_name("disk");
+  EXPECT_TRUE(
+      create_client({start_replica({make_failure(ErrorCode::kTimeout), {}})}).call(request_));
+  const std::vector<admin::Request> requests = get_requests();
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_NE(requests[0].create_volume().request_id(), 0);
+  EXPECT_EQ(requests[0].create_volume().request_id(), requests[1].create_volume().request_id());
+}
+
+TEST_F(AdminClientTest, DeletionIgnoresNotFoundOnlyAfterAnAmbiguousAttempt) {
+  AdminClient client = create_client(
+      {start_replica({make_failure(ErrorCode::kTimeout), make_failure(ErrorCode::kNotFound)})});
+  request_.mutable_delete_volume()->set_name("disk");
+  EXPECT_TRUE(client.call(request_));
+  EXPECT_EQ(client.call(request_).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(AdminClientTest, SaysThatAnUnansweredChangeMayHaveTakenEffect) {
+  AdminClient client = create_client({start_replica({make_failure(ErrorCode::kTimeout)})});
+  request_.mutable_pause_recovery();
+  const Error error = client.call(request_, 2s).error();
+  EXPECT_EQ(error.code, ErrorCode::kTimeout);
+  EXPECT_THAT(error.message, HasSubstr("may have applied"));
+}
+
+TEST_F(AdminClientTest, WrongTokenReachesNoService) {
+  AdminClient client = create_client({start_replica({AdminOutcome{}})}, "0123456789abcdeF");
+  request_.mutable_get_status();
+  EXPECT_EQ(client.call(request_).error().code, ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(get_requests().empty());
+}
+
+}  // namespace
+}  // namespace catena

@@ -1,0 +1,86 @@
+#include "admin/replica_monitor.h"
+
+#include <condition_variable>
+#include <utility>
+
+#include "base/assign_or_return.h"
+#include "base/background_thread.h"
+#include "etcd/membership.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kRequestTimeout = 1s;
+
+std::string poll_etcd_member(EtcdClient& client, const ConfigReplica& replica) {
+  client.select_member(replica.etcd_client_address);
+  const Result<EtcdMemberStatus> status = client.get_member_status();
+  if (!status || status->leader_id == 0) {
+    return "unavailable";
+  }
+  if (status->member_id == status->leader_id) {
+    promote_learners(client);
+  }
+  if (status->has_alarm) {
+    return "alarm";
+  }
+  return status->is_learner ? "learner" : "voter";
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ReplicaMonitor>> ReplicaMonitor::start(const NodeConfig& config) {
+  std::unique_ptr<ReplicaMonitor> monitor(new ReplicaMonitor());
+  for (const ConfigReplica& replica : config.config_replicas) {
+    CATENA_ASSIGN_OR_RETURN(HttpClient admin_api, HttpClient::create(get_tls_files(config)));
+    CATENA_ASSIGN_OR_RETURN(EtcdClient etcd, EtcdClient::create(config));
+    monitor->targets_.push_back({replica, std::move(admin_api), std::move(etcd)});
+  }
+  monitor->thread_ = start_background_thread(
+      [self = monitor.get()](const std::stop_token& stop) { self->run(stop); });
+  return monitor;
+}
+
+void ReplicaMonitor::run(const std::stop_token& stop) {
+  const std::stop_callback interrupt_requests(stop, [this] {
+    for (Target& target : targets_) {
+      target.admin_api.interrupt();
+      target.etcd.interrupt();
+    }
+  });
+  std::condition_variable_any timer;
+  std::unique_lock lock(mutex_);
+  while (!timer.wait_for(lock, stop, kPollInterval, [&] { return stop.stop_requested(); })) {
+    lock.unlock();
+    std::vector<admin::ClusterStatus::Replica> states;
+    for (auto& [replica, admin_api, etcd] : targets_) {
+      admin::ClusterStatus::Replica& state = states.emplace_back();
+      state.set_id(format_node_id(replica.id));
+      // The refusal of a request without a token shows that the process runs.
+      state.set_reachable(
+          admin_api.send(replica.admin_address, {"GET", "/"}, kRequestTimeout).has_value());
+      state.set_etcd_state(poll_etcd_member(etcd, replica));
+    }
+    lock.lock();
+    states_ = std::move(states);
+  }
+}
+
+void ReplicaMonitor::extend_status(admin::ClusterStatus& status) const {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    const admin::ClusterStatus::Replica& state = states_[index];
+    *status.mutable_config()->add_replicas() = state;
+    if (!state.reachable()) {
+      status.add_problems()->set_reason(fmt::format("{} is unreachable", state.id()));
+    }
+    if (state.etcd_state() != "voter") {
+      status.add_problems()->set_reason(
+          fmt::format("{} is in the state \"{}\"", get_etcd_member_name(targets_[index].replica.id),
+                      state.etcd_state()));
+    }
+  }
+}
+
+}  // namespace catena

@@ -1,0 +1,33 @@
+"""Opens the dashboard of a local cluster in headless Chromium."""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Iterator
+from typing import Any
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from admin_api import AdminApi
+
+
+@contextlib.contextmanager
+def open_dashboard(api: AdminApi, address: str) -> Iterator[Any]:
+    """Yields a WebDriver that has logged in at `address` as a user would, with the token."""
+    options = webdriver.ChromeOptions()
+    options.accept_insecure_certs = True  # The cluster's CA is not in the browser's store.
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    for argument in ("--headless", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run",
+                     "--disable-background-networking", "--disable-component-update",
+                     "--disable-sync", "--disable-quic", "--no-proxy-server",
+                     "--window-size=1400,1000"):
+        options.add_argument(argument)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    browser = webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+    try:
+        browser.get(f"https://operator:{api.token}@{address}/")
+        yield browser
+    finally:
+        browser.quit()

@@ -1,0 +1,108 @@
+"""Faults of config replicas and their etcd members."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster import wait_until
+
+ETCD_MEMBERS = ("etcd-1", "etcd-2", "etcd-3")
+
+
+def get_volume_names(cluster):
+    return [volume["name"] for volume in cluster.run_json("volume", "list")]
+
+
+def get_data_directory(cluster, node_id):
+    return Path(cluster.get_node(node_id)["data_directory"])
+
+
+def wait_until_etcd_states(cluster, expected):
+    wait_until(lambda: [replica["etcd_state"]
+                        for replica in cluster.get_status()["config"]["replicas"]] == expected,
+               f"the etcd members are {expected}")
+
+
+def stop_third_member(cluster):
+    cluster.kill("etcd-3")
+    wait_until_etcd_states(cluster, ["voter", "voter", "unavailable"])
+
+
+def assert_third_member_completes_a_quorum(cluster, volume_names):
+    wait_until_etcd_states(cluster, ["voter"] * 3)
+    cluster.kill("etcd-1")
+    cluster.create_volume("last")
+    cluster.kill(*cluster.get_node_ids("config"))
+    cluster.start(*cluster.get_node_ids("config"))
+    assert get_volume_names(cluster) == sorted([*volume_names, "last"])
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_commands_work_after_the_leader_and_its_etcd_member_fail(cluster, fault):
+    cluster.create_volume("before")
+    leader = cluster.get_status()["config"]["leader"]
+    nodes = (leader, leader.replace("config", "etcd"))
+    getattr(cluster, fault)(*nodes)
+    cluster.create_volume("after")
+    assert cluster.get_status()["config"]["leader"] != leader
+    wait_until(lambda: f"{leader} is unreachable" in cluster.run("status").stdout,
+               "status names the failed replica")
+
+    (cluster.start if fault == "kill" else cluster.resume)(*nodes)
+    wait_until(lambda: not cluster.get_status()["problems"], "status shows no problem")
+    assert get_volume_names(cluster) == ["after", "before"]
+
+
+def test_member_with_an_empty_disk_is_replaced(cluster):
+    cluster.create_volume("disk")
+    stop_third_member(cluster)
+    shutil.rmtree(get_data_directory(cluster, "etcd-3"))
+    cluster.start("etcd-3")
+    assert_third_member_completes_a_quorum(cluster, ["disk"])
+
+
+@pytest.mark.parametrize("is_replaced_since", [False, True])
+def test_member_with_an_old_disk_catches_up(cluster, work_directory, is_replaced_since):
+    directory = get_data_directory(cluster, "etcd-3")
+    stop_third_member(cluster)
+    (shutil.move if is_replaced_since else shutil.copytree)(directory, work_directory / "old")
+    cluster.start("etcd-3")
+    wait_until_etcd_states(cluster, ["voter"] * 3)
+    cluster.create_volume("disk")
+
+    stop_third_member(cluster)
+    shutil.rmtree(directory)
+    shutil.move(work_directory / "old", directory)
+    cluster.start("etcd-3")
+    assert_third_member_completes_a_quorum(cluster, ["disk"])
+
+
+def test_empty_members_form_no_cluster_while_one_with_data_is_down(cluster):
+    cluster.create_volume("disk")
+    wait_until_etcd_states(cluster, ["voter"] * 3)
+    cluster.kill(*ETCD_MEMBERS)
+    for member in ETCD_MEMBERS[1:]:
+        shutil.rmtree(get_data_directory(cluster, member))
+    cluster.start(*ETCD_MEMBERS[1:])
+    for member in ETCD_MEMBERS[1:]:
+        log_file = cluster.directory / "logs" / f"{member}.log"
+        wait_until(lambda: "waits for the others" in log_file.read_text(), f"{member} waits")
+        assert not (get_data_directory(cluster, member) / "store").exists()
+
+
+def test_lost_store_is_rebuilt_from_the_storage_servers(cluster):
+    cluster.create_volume("disk")
+    with cluster.connect("disk") as handle:
+        handle.pwrite(b"x" * 4096, 0)
+    cluster.kill(*ETCD_MEMBERS)
+    for member in ETCD_MEMBERS:
+        shutil.rmtree(get_data_directory(cluster, member))
+    cluster.start(*ETCD_MEMBERS)
+    wait_until(lambda: cluster.get_status()["config"]["rolled_back"], "the loss is detected")
+    assert "catena config rebuild" in cluster.run("status").stdout
+
+    assert cluster.run_json("config", "rebuild") == {"server_count": 4, "volume_count": 1}
+    cluster.wait_until_healthy()
+    with cluster.connect("disk") as handle:
+        assert handle.pread(4096, 0) == b"x" * 4096

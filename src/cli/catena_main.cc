@@ -7,6 +7,7 @@
 #include "bench/commands.h"
 #include "cli/commands.h"
 #include "command/command.h"
+#include "drill/commands.h"
 
 namespace {
 
@@ -54,6 +55,7 @@ int main(int argument_count, char** arguments) {
   catena::add_role_commands(program);
   catena::add_fsck_command(program);
   catena::add_bench_commands(program);
+  catena::add_drill_commands(program);
 
   try {
     program.parse(argument_count, arguments);

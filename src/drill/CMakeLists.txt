@@ -1,0 +1,1 @@
+catena_add_component(drill DEPENDS catena_bench catena_deploy nlohmann_json::nlohmann_json)

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "admin/admin_client.h"
+#include "drill/faults.h"
+#include "drill/load_pool.h"
+#include "drill/monitor.h"
+#include "drill/record.h"
+
+namespace catena::drill {
+
+// The servers of each volume's chain, by volume id.
+using ChainMap = std::map<VolumeId, NodeNames>;
+
+// Volumes besides those that the main load overwrites.
+enum class ExtraVolumes : std::uint8_t {
+  kNone,
+  kIdle,     // Prefilled and detached, so that the scenario can delete them.
+  kFilling,  // Empty at first, and written at a low rate.
+};
+
+enum class VictimChoice : std::uint8_t {
+  kRandom,
+  kWholeRacks,
+  kKeepOneCopy,  // At random, but every volume keeps a full member.
+};
+
+// The steps from which scenarios are built. It puts its measurements in a DrillRecord.
+class Drill {
+ public:
+  Drill(DrillRecord& record, ClusterConfig cluster, AdminClient client, FaultInjector& injector);
+
+  // Creates and prefills the volumes, and starts the load and the monitor.
+  Status start_load(ExtraVolumes extra_volumes);
+  // Sets budgets with which copying the data of `server_count` servers takes ten fault durations,
+  // then `scenario_settings`, then the settings of the options.
+  Status apply_settings(std::size_t server_count, const SettingMap& scenario_settings);
+  Status measure_baseline();
+  // Stops the load and reads everything back.
+  Status finish_load();
+  // Deletes the drill's volumes and restores the settings.
+  Status clean_up();
+
+  // Returns at least one server.
+  [[nodiscard]] std::size_t get_share(double fraction) const;
+  // Chooses reachable servers, and marks them.
+  Result<NodeNames> choose_victims(std::size_t count, VictimChoice choice);
+  // Moves the volumes of `servers` out of the untouched group.
+  Status mark_victims(const NodeNames& servers);
+  // Returns a third of the gateways, and moves their volumes to the isolated group.
+  Result<NodeNames> choose_gateways();
+  Result<admin::ClusterStatus> get_status();
+  Result<ChainMap> list_chains();
+  Result<std::uint64_t> sum_used_bytes(const NodeNames& servers);
+
+  // Each returns when the fault exists, or has ended. `nodes` must include a server.
+  Status start_partition(const NodeNames& nodes);
+  Status end_partition(const NodeNames& nodes);
+  Status kill_nodes(const NodeNames& nodes);
+  Status restart_nodes(const NodeNames& nodes);
+  Status add_servers(std::uint32_t count);
+  Status remove_servers(const NodeNames& servers);
+  Status delete_idle_volumes();
+
+  // Records the time from `begin_seconds` until a leader later than `term` answers.
+  Status wait_for_new_leader(std::uint64_t term, double begin_seconds);
+  // Waits until every one of `nodes` that is a server is up, and serves all of its chains.
+  Status wait_for_rejoin(const NodeNames& nodes);
+  // Waits until no recovery work remains, and records it as a Heal from `begin_seconds`.
+  Status wait_for_heal(double begin_seconds);
+
+  Status start_counting_missed_blocks();
+  // Records the distinct blocks written since then, once for each replica on `victims`.
+  Status record_missed_blocks(const NodeNames& victims);
+
+  // Prints `description`, adds it to the report, and returns the time.
+  double record_event(std::string description);
+  [[nodiscard]] DrillRecord& get_record() { return record_; }
+  [[nodiscard]] Monitor& get_monitor() { return *monitor_; }
+  [[nodiscard]] FaultInjector& get_injector() { return injector_; }
+
+ private:
+  Result<std::unique_ptr<LoadPool>> create_volumes(const std::string& prefix, std::uint64_t count,
+                                                   const bench::Workload& workload,
+                                                   bool is_prefilled);
+  Status start_extra_volumes(ExtraVolumes extra_volumes, std::uint64_t count);
+  Status set_setting(const std::string& key, const std::string& value);
+  Status delete_volumes(const std::string& prefix);
+  Status refresh_volumes();
+  Result<NodeNames> list_candidates(VictimChoice choice);
+  Status wait_for_state(const NodeNames& nodes, bool is_reachable);
+  Status collect_failures(const Result<bench::Report>& report);
+
+  DrillRecord& record_;
+  const DrillOptions& options_;
+  ClusterConfig cluster_;
+  AdminClient client_;
+  FaultInjector& injector_;
+  std::mt19937_64 random_;
+
+  std::vector<std::string> nbd_uris_;  // Volume i uses element i % size.
+  std::size_t server_count_ = 0;
+  std::size_t rack_count_ = 0;
+  std::uint64_t working_set_size_ = 0;
+  std::uint64_t server_bytes_ = 0;
+  std::map<std::string, std::uint64_t> volume_counts_;  // By prefix.
+  SettingMap original_settings_;
+  std::vector<admin::VolumeInfo> volumes_;  // As of the last choice of victims.
+  std::vector<std::uint32_t> groups_;
+  std::unique_ptr<LoadPool> load_;
+  std::unique_ptr<LoadPool> filling_load_;
+  std::unique_ptr<Monitor> monitor_;
+};
+
+}  // namespace catena::drill

@@ -1,0 +1,161 @@
+#include "drill/faults.h"
+
+#include <fmt/format.h>
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <fstream>
+
+#include "base/assign_or_return.h"
+#include "io/file_descriptor.h"
+
+namespace catena::drill {
+namespace {
+
+Status write_process_file(const std::string& name, const std::string& content) {
+  if (!(std::ofstream("/proc/self/" + name) << content << std::flush)) {
+    return make_system_error("write /proc/self/" + name);
+  }
+  return {};
+}
+
+Status apply_packet_filter(const std::string& rules) {
+  std::FILE* input = popen("PATH=$PATH:/usr/sbin nft -f -", "we");
+  if (input == nullptr) {
+    return make_system_error("run nft");
+  }
+  const bool is_written = std::fputs(rules.c_str(), input) >= 0;
+  if (pclose(input) != 0 || !is_written) {
+    return make_error(ErrorCode::kIo, "nft failed; a partition needs the package nftables");
+  }
+  return {};
+}
+
+class LocalInjector final : public FaultInjector {
+ public:
+  explicit LocalInjector(LocalCluster& cluster) : cluster_(cluster) {}
+
+  // An etcd member does not connect from its own address, so it is also stopped.
+  Status start_partition(const NodeNames& names) override {
+    CATENA_ASSIGN_OR_RETURN(partitioned_nodes_, find_nodes(names));
+    std::vector<std::string> addresses;
+    for (const LocalNode& node : partitioned_nodes_) {
+      addresses.push_back(node.config.source_host);
+    }
+    CATENA_RETURN_IF_ERROR(apply_packet_filter(fmt::format(
+        R"(table ip drill {{
+             set inside {{ type ipv4_addr; elements = {{ {} }} }}
+             chain input {{
+               type filter hook input priority 0
+               ip saddr @inside ip daddr != @inside drop
+               ip daddr @inside ip saddr != @inside drop
+             }}
+           }}
+        )",
+        fmt::join(addresses, ", "))));
+    signal_etcd_members(SIGSTOP);
+    return {};
+  }
+
+  Status end_partition() override {
+    signal_etcd_members(SIGCONT);
+    return apply_packet_filter("delete table ip drill\n");
+  }
+
+  Status kill_nodes(const NodeNames& names) override {
+    CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes(names));
+    return stop_nodes(nodes, 0s);
+  }
+
+  Status restart_nodes(const NodeNames& names) override {
+    CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes(names));
+    CATENA_RETURN_IF_ERROR(start_nodes(nodes));
+    return {};
+  }
+
+  Status add_servers(std::uint32_t count) override {
+    CATENA_RETURN_IF_ERROR(cluster_.add_servers(count, "", 0));
+    return {};
+  }
+
+  [[nodiscard]] bool is_immediate() const override { return true; }
+
+ private:
+  [[nodiscard]] Result<std::vector<LocalNode>> find_nodes(const NodeNames& names) const {
+    NodeNames ids = names;
+    for (const std::string& name : names) {
+      CATENA_ASSIGN_OR_RETURN(const NodeId node, parse_node_id(name));
+      if (get_role(node) == Role::kConfig) {
+        ids.push_back(get_etcd_member_name(node));
+      }
+    }
+    return ids.empty() ? std::vector<LocalNode>() : select_nodes(cluster_.get_nodes(), ids);
+  }
+
+  void signal_etcd_members(int signal_number) const {
+    for (const LocalNode& node : partitioned_nodes_) {
+      if (const auto pid = node.role == "etcd" ? node.find_pid() : std::nullopt) {
+        kill(*pid, signal_number);
+      }
+    }
+  }
+
+  LocalCluster& cluster_;
+  std::vector<LocalNode> partitioned_nodes_;
+};
+
+class OperatorInjector final : public FaultInjector {
+ public:
+  Status start_partition(const NodeNames& nodes) override { return instruct("partition", nodes); }
+  Status end_partition() override { return instruct("heal", {}); }
+  Status kill_nodes(const NodeNames& nodes) override { return instruct("kill", nodes); }
+  Status restart_nodes(const NodeNames& nodes) override { return instruct("start", nodes); }
+  Status add_servers(std::uint32_t count) override {
+    return instruct("add-servers", {std::to_string(count)});
+  }
+  [[nodiscard]] bool is_immediate() const override { return false; }
+
+ private:
+  static Status instruct(std::string_view action, const NodeNames& arguments) {
+    fmt::print("ACTION {} {}\n", action, fmt::join(arguments, " "));
+    return std::fflush(stdout) == 0 ? Status() : make_system_error("write an instruction");
+  }
+};
+
+}  // namespace
+
+Status enter_private_network() {
+  const uid_t user = geteuid();
+  const gid_t group = getegid();
+  if (unshare(CLONE_NEWNET) != 0) {
+    if (unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0) {
+      return make_system_error("create a network namespace, which needs root or user namespaces");
+    }
+    CATENA_RETURN_IF_ERROR(write_process_file("setgroups", "deny"));
+    CATENA_RETURN_IF_ERROR(write_process_file("uid_map", fmt::format("0 {} 1", user)));
+    CATENA_RETURN_IF_ERROR(write_process_file("gid_map", fmt::format("0 {} 1", group)));
+  }
+  const FileDescriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ifreq request{};
+  std::ranges::copy(std::string_view("lo"), request.ifr_name);
+  request.ifr_flags = IFF_UP;
+  if (ioctl(control.get(), SIOCSIFFLAGS, &request) != 0) {
+    return make_system_error("enable the loopback interface");
+  }
+  return {};
+}
+
+std::unique_ptr<FaultInjector> make_local_injector(LocalCluster& cluster) {
+  return std::make_unique<LocalInjector>(cluster);
+}
+
+std::unique_ptr<FaultInjector> make_operator_injector() {
+  return std::make_unique<OperatorInjector>();
+}
+
+}  // namespace catena::drill

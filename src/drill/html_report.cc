@@ -1,0 +1,222 @@
+#include "drill/html_report.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+
+#include "recovery/types.h"
+#include "wire/grant.h"
+
+namespace catena::drill {
+namespace {
+
+constexpr double kLeft = 60;
+constexpr double kRight = 990;
+constexpr double kTop = 18;
+constexpr double kBottom = 168;
+
+constexpr const char* kBlue = "#2463c9";
+constexpr const char* kGreen = "#17854b";
+constexpr const char* kOrange = "#d97c00";
+constexpr const char* kRed = "#c92a2a";
+
+constexpr std::string_view kStyle = R"(
+body { font: 14px system-ui, sans-serif; color: #1c2330; max-width: 1000px; margin: 24px auto }
+h2 { font-size: 15px; margin: 20px 0 0 } h2 span { font-weight: normal; margin-left: 14px }
+table { border-collapse: collapse; width: 100% } td { padding: 4px 8px; border-top: 1px solid #dde }
+.pass { color: #17854b; font-weight: bold } .fail { color: #c92a2a; font-weight: bold }
+svg text { font-size: 11px; fill: #566 } polyline { fill: none; stroke-width: 1.5 }
+.grid { stroke: #e4e6ee } .event { stroke: #99a; stroke-dasharray: 3 3 }
+)";
+
+struct Series {
+  std::string name;
+  const char* color;
+  std::vector<std::pair<double, double>> points;  // Seconds and value.
+};
+
+struct Chart {
+  std::string title;
+  std::vector<Series> series;
+  bool is_logarithmic = false;
+};
+
+std::string escape_html(const std::string& text) {
+  return absl::StrReplaceAll(text,
+                             {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}, {"\"", "&quot;"}});
+}
+
+// Returns 1, 2 or 5 times a power of ten that divides `range` into at most `count` steps.
+double choose_step(double range, double count) {
+  const double power = std::pow(10, std::floor(std::log10(range / count)));
+  for (const double factor : {1.0, 2.0, 5.0}) {
+    if (power * factor * count >= range) {
+      return power * factor;
+    }
+  }
+  return 10 * power;
+}
+
+// Maps the values of a chart to vertical positions. A logarithmic axis counts in exponents.
+struct ValueAxis {
+  explicit ValueAxis(const Chart& chart) : is_logarithmic(chart.is_logarithmic) {
+    for (const Series& series : chart.series) {
+      for (const auto& [seconds, value] : series.points) {
+        minimum = std::min(minimum, std::floor(transform(value)));
+        maximum = std::max(maximum, transform(value));
+      }
+    }
+    step = is_logarithmic ? 1 : choose_step(maximum, 5);
+    maximum = std::ceil(maximum / step) * step;
+  }
+
+  [[nodiscard]] double transform(double value) const {
+    return is_logarithmic ? std::log10(std::max(value, 0.01)) : value;
+  }
+  [[nodiscard]] double get_position(double transformed_value) const {
+    return kBottom - ((kBottom - kTop) * (transformed_value - minimum) / (maximum - minimum));
+  }
+
+  bool is_logarithmic;
+  double minimum = 0;
+  double maximum = 0.001;
+  double step = 1;
+};
+
+std::string format_chart(const Chart& chart, const DrillRecord& record) {
+  const double end_seconds = std::max(to_seconds(record.load.duration), 1.0);
+  const auto get_x = [&](double seconds) {
+    return kLeft + ((kRight - kLeft) * std::clamp(seconds / end_seconds, 0.0, 1.0));
+  };
+  const ValueAxis axis(chart);
+  std::string legend;
+  std::string svg;
+  for (int tick = 0; axis.minimum + (tick * axis.step) < axis.maximum + (axis.step / 2); ++tick) {
+    const double value = axis.minimum + (tick * axis.step);
+    svg += fmt::format(R"(<line class="grid" x1="{0}" x2="{1}" y1="{2:.1f}" y2="{2:.1f}"/>)"
+                       R"(<text x="{0}" y="{2:.1f}" dx="-6" dy="4" text-anchor="end">{3:g}</text>)",
+                       kLeft, kRight, axis.get_position(value),
+                       axis.is_logarithmic ? std::pow(10, value) : value);
+  }
+  const double time_step = choose_step(end_seconds, 12);
+  for (int tick = 0; tick * time_step < end_seconds; ++tick) {
+    svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{:g} s</text>)",
+                       get_x(tick * time_step), kBottom + 15, tick * time_step);
+  }
+  for (std::size_t index = 0; index < record.events.size(); ++index) {
+    svg += fmt::format(R"(<line class="event" x1="{0:.1f}" x2="{0:.1f}" y1="{1}" y2="{2}"/>)"
+                       R"(<text x="{0:.1f}" y="{1}" dy="-4" text-anchor="middle">{3}</text>)",
+                       get_x(record.events[index].seconds), kTop, kBottom, index + 1);
+  }
+  for (const Series& series : chart.series) {
+    legend +=
+        fmt::format(R"(<span style="color: {}">&#9473; {}</span>)", series.color, series.name);
+    svg += fmt::format(R"(<polyline stroke="{}" points=")", series.color);
+    for (const auto& [seconds, value] : series.points) {
+      svg +=
+          fmt::format("{:.1f},{:.1f} ", get_x(seconds), axis.get_position(axis.transform(value)));
+    }
+    svg += R"("/>)";
+  }
+  return fmt::format("<h2>{}{}</h2>\n<svg viewBox=\"0 0 1000 188\">{}</svg>\n", chart.title, legend,
+                     svg);
+}
+
+Series make_limit(std::string name, double value, const DrillRecord& record) {
+  return {std::move(name), kRed, {{0, value}, {to_seconds(record.load.duration), value}}};
+}
+
+Chart make_latency_chart(const DrillRecord& record) {
+  Chart chart{"Guest p99 by arrival time, ms",
+              {{"untouched", kGreen}, {"touched", kOrange}, {"no copy or no gateway", kRed}},
+              true};
+  for (std::size_t group = 0; group < record.load.timelines.size(); ++group) {
+    const auto& timeline = record.load.timelines[group];
+    for (std::size_t window = 0; window < timeline.size(); ++window) {
+      if (const bench::Histogram latency = timeline[window].get_combined_latency();
+          latency.count > 0) {
+        chart.series.at(group).points.emplace_back(
+            (static_cast<double>(window) + 0.5) * to_seconds(record.load.window),
+            1000 * to_seconds(latency.get_quantile(0.99)));
+      }
+    }
+  }
+  return chart;
+}
+
+Chart make_traffic_chart(const DrillRecord& record) {
+  Series copied{"copied", kBlue};
+  for (Duration time{}; time < record.load.duration; time += 1s) {
+    const double seconds = to_seconds(time);
+    copied.points.emplace_back(seconds + 0.5,
+                               record.observations.traffic.sum_bytes(seconds, seconds + 1) / kMiB);
+  }
+  const double budget = static_cast<double>(record.settings.zone_bandwidth) / kMiB;
+  return {"Recovery traffic, MiB/s", {make_limit("zone budget", budget, record), copied}};
+}
+
+Chart make_space_chart(const DrillRecord& record) {
+  Series lowest{"lowest", kBlue};
+  for (const StatusSample& status : record.observations.statuses) {
+    lowest.points.emplace_back(status.seconds, 100 * status.lowest_free_fraction);
+  }
+  return {"Free space of a server, %",
+          {make_limit("reserve", kSpaceReservePercent, record), lowest}};
+}
+
+Chart make_copy_count_chart(const DrillRecord& record) {
+  Chart chart{"Volumes by reachable full copies",
+              {{"none", kRed}, {"one", kOrange}, {"two", kBlue}, {"three", kGreen}}};
+  for (const StatusSample& status : record.observations.statuses) {
+    for (int count = 0; count < status.volumes.by_copy_count_size(); ++count) {
+      chart.series.at(count).points.emplace_back(status.seconds,
+                                                 status.volumes.by_copy_count(count));
+    }
+  }
+  return chart;
+}
+
+Chart make_config_chart(const DrillRecord& record) {
+  std::map<double, double> maxima;
+  for (const ProbeSample& probe : record.observations.probes) {
+    double& maximum = maxima[std::floor(probe.seconds) + 0.5];
+    maximum = std::max(maximum, 1000 * probe.latency_seconds);
+  }
+  return {"Config service latency, ms",
+          {make_limit("limit", 2000, record),
+           {"longest in each second", kBlue, {maxima.begin(), maxima.end()}}},
+          true};
+}
+
+}  // namespace
+
+std::string format_html_report(const DrillRecord& record, const std::vector<Check>& checks) {
+  std::string page = fmt::format(
+      "<!DOCTYPE html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>Catena drill: "
+      "{0}</title>\n"
+      "<style>{1}</style>\n<h1>Drill: {0}</h1>\n<p>{2}. {3}</p>\n<table>\n",
+      escape_html(record.options.scenario), kStyle, escape_html(record.description),
+      escape_html(fmt::format("{}", fmt::join(record.options.settings, " "))));
+  for (const Check& check : checks) {
+    page += fmt::format("<tr><td class=\"{0}\">{0}</td><td>{1}</td><td>{2}</td></tr>\n",
+                        check.is_passed ? "pass" : "fail", escape_html(check.promise),
+                        escape_html(check.measured));
+  }
+  page += "</table>\n<p>";
+  for (std::size_t index = 0; index < record.events.size(); ++index) {
+    page +=
+        fmt::format("<b>{}</b>&nbsp;{} ({:.1f}&nbsp;s) &ensp;", index + 1,
+                    escape_html(record.events[index].description), record.events[index].seconds);
+  }
+  page += "</p>\n";
+  for (const auto make_chart : {make_latency_chart, make_traffic_chart, make_space_chart,
+                                make_copy_count_chart, make_config_chart}) {
+    page += format_chart(make_chart(record), record);
+  }
+  return page + "</html>\n";
+}
+
+}  // namespace catena::drill

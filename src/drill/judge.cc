@@ -1,0 +1,238 @@
+#include "drill/judge.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/units.h"
+#include "wire/grant.h"
+
+namespace catena::drill {
+namespace {
+
+using Checks = std::vector<Check>;
+
+constexpr double kMaxLatencyRatio = 1.2;
+constexpr double kMaxCopyRatio = 1.2;
+constexpr double kMaxHealSeconds = 60;
+constexpr double kMaxMissedFraction = 0.05;  // Above it, only the published deadline applies.
+
+// Returns 0 if `denominator` is 0.
+double divide(auto numerator, auto denominator) {
+  return denominator == 0 ? 0 : static_cast<double>(numerator) / static_cast<double>(denominator);
+}
+
+double get_quantile(std::vector<double> values, double quantile) {
+  std::ranges::sort(values);
+  return values.empty()
+             ? 0
+             : values[static_cast<std::size_t>(quantile * static_cast<double>(values.size() - 1))];
+}
+
+void check_correctness(const DrillRecord& record, Checks& checks) {
+  checks.push_back({"completed", "The scenario runs to its end, and no process crashes",
+                    record.error ? record.error->message : "yes", !record.error});
+  const bench::Failures& failures = record.failures;
+  const auto reached_count = std::ranges::count_if(
+      record.load.volumes,
+      [](const bench::VolumeReport& volume) { return volume.request_count > 0; });
+  checks.push_back(
+      {"correctness", "No wrong read, lost write or error",
+       fmt::format("{} wrong, {} errors, {} ENOSPC, {} unanswered in {} requests to {} volumes{}",
+                   failures.wrong_read_count, failures.error_count, failures.no_space_count,
+                   failures.unanswered_count,
+                   record.load.sum_windows().get_combined_latency().count, reached_count,
+                   failures.messages.empty() ? "" : "; " + failures.messages.front()),
+       reached_count > 0 && !failures.has_any() &&
+           (record.is_filling || failures.no_space_count == 0)});
+}
+
+void check_latency(const DrillRecord& record, Checks& checks) {
+  const auto get_p99 = [&](double begin_seconds, Duration end) {
+    return to_seconds(record.load.sum_windows(kUntouched, from_seconds(begin_seconds), end)
+                          .get_combined_latency()
+                          .get_quantile(0.99));
+  };
+  const double baseline =
+      get_p99(record.baseline.begin_seconds, from_seconds(record.baseline.end_seconds));
+  const double storm = get_p99(record.baseline.end_seconds, Duration::max());
+  checks.push_back({"untouched_latency", "Untouched volumes' p99 is at most 1.2x the baseline",
+                    fmt::format("{:.2f}x: {:.2f} ms against {:.2f} ms", divide(storm, baseline),
+                                1000 * storm, 1000 * baseline),
+                    storm <= kMaxLatencyRatio * baseline});
+  if (!record.resume_allowance) {
+    return;
+  }
+  std::vector<double> stalls;
+  for (const bench::VolumeReport& volume : record.load.volumes) {
+    if (volume.group == kTouched) {
+      stalls.push_back(to_seconds(volume.longest_stall));
+    }
+  }
+  const double p99_limit = to_seconds(3s + *record.resume_allowance);
+  const double limit = to_seconds(5s + *record.resume_allowance);
+  checks.push_back({"resume",
+                    fmt::format("Volumes with a reachable copy resume: p99 in {} s, all in {} s",
+                                p99_limit, limit),
+                    fmt::format("p99 {:.2f} s, longest {:.2f} s, over {} volumes",
+                                get_quantile(stalls, 0.99), get_quantile(stalls, 1), stalls.size()),
+                    get_quantile(stalls, 0.99) <= p99_limit && get_quantile(stalls, 1) <= limit});
+}
+
+void check_outage(const DrillRecord& record, Checks& checks) {
+  if (!record.missed_bytes || record.heals.empty()) {
+    return;
+  }
+  const std::uint64_t new_copy_count = record.observations.new_copy_count;
+  checks.push_back(
+      {"new_copies", "No new full copy", std::to_string(new_copy_count), new_copy_count == 0});
+  const auto copied_bytes = static_cast<std::uint64_t>(
+      record.observations.traffic.sum_bytes(0, to_seconds(record.load.duration) + 1));
+  const double ratio = divide(copied_bytes, *record.missed_bytes);
+  checks.push_back({"copied_bytes", "At most 1.2x the missed blocks are copied",
+                    fmt::format("{:.2f}x: {} of {}", ratio, format_size(copied_bytes),
+                                format_size(*record.missed_bytes)),
+                    ratio <= kMaxCopyRatio});
+  const Heal& heal = record.heals.back();
+  const double missed_fraction = divide(*record.missed_bytes, record.victim_bytes);
+  checks.push_back(
+      {"heal_time", "Three copies within 60 s, if at most 5% of the cut-off data was missed",
+       fmt::format("{:.1f} s with {:.1f}% missed", heal.period.get_seconds(),
+                   100 * missed_fraction),
+       heal.is_finished &&
+           (heal.period.get_seconds() <= kMaxHealSeconds || missed_fraction > kMaxMissedFraction)});
+  if (record.rejoin_seconds) {
+    checks.push_back({"rejoin", "Restarted servers have their chains within 5 s",
+                      fmt::format("{:.1f} s", *record.rejoin_seconds),
+                      *record.rejoin_seconds <= 5});
+  }
+}
+
+void check_deadlines(const DrillRecord& record, Checks& checks) {
+  std::vector<std::string> results;
+  bool is_passed = true;
+  for (const Heal& heal : record.heals) {
+    const std::string limit =
+        heal.deadline_seconds
+            ? fmt::format(" of {:.1f} s", *heal.deadline_seconds - heal.period.begin_seconds)
+            : "";
+    const std::string blocked = heal.blocked_volume_count > 0
+                                    ? fmt::format(" ({} blocked)", heal.blocked_volume_count)
+                                    : "";
+    results.push_back(fmt::format("{:.1f} s{}{}", heal.period.get_seconds(), limit, blocked));
+    is_passed =
+        is_passed && heal.is_finished &&
+        (heal.blocked_volume_count > 0 ||
+         heal.period.end_seconds <= heal.deadline_seconds.value_or(heal.period.end_seconds));
+  }
+  if (!results.empty()) {
+    checks.push_back({"deadline", "The published heal deadline is met where there is space",
+                      fmt::format("{}", fmt::join(results, ", ")), is_passed});
+  }
+}
+
+void check_resources(const DrillRecord& record, Checks& checks) {
+  const Observations& observed = record.observations;
+  const double zone = divide(observed.traffic.zone_peak, record.settings.zone_bandwidth);
+  const double rack = divide(observed.traffic.rack_peak, record.settings.rack_bandwidth);
+  const double server = divide(observed.traffic.server_peak, record.settings.server_bandwidth);
+  checks.push_back(
+      {"budget", "Recovery stays within its budgets in every 1 s window",
+       fmt::format("zone {:.1f}% of {}/s, rack {:.1f}%, server {:.1f}%", 100 * zone,
+                   format_size(record.settings.zone_bandwidth), 100 * rack, 100 * server),
+       std::max({zone, rack, server}) <= 1});
+  double bytes = 0;
+  double seconds = 0;
+  for (const Period& period : record.copy_periods) {
+    bytes += observed.traffic.sum_bytes(period.begin_seconds, period.end_seconds);
+    seconds += period.get_seconds();
+  }
+  if (seconds > 0) {
+    const double share = divide(bytes / seconds, record.settings.zone_bandwidth);
+    checks.push_back({"budget_use", "At least 90% of the zone's budget is used while work remains",
+                      fmt::format("{:.1f}% over {:.1f} s", 100 * share, seconds), share >= 0.9});
+  }
+  const double free_percent = 100 * (record.is_filling ? observed.lowest_free_fraction_after_copy
+                                                       : observed.lowest_free_fraction);
+  checks.push_back({"free_space", "Recovery leaves at least 5% free on every server",
+                    fmt::format("{:.1f}%", free_percent), free_percent >= kSpaceReservePercent});
+}
+
+void check_config(const DrillRecord& record, Checks& checks) {
+  std::vector<double> latencies;
+  std::size_t unanswered_count = 0;
+  for (const ProbeSample& probe : record.observations.probes) {
+    const bool overlaps_election = std::ranges::any_of(record.elections, [&](const Period& period) {
+      return probe.seconds < period.end_seconds &&
+             probe.seconds + probe.latency_seconds > period.begin_seconds;
+    });
+    if (!overlaps_election) {
+      latencies.push_back(probe.latency_seconds);
+      unanswered_count += probe.is_answered ? 0 : 1;
+    }
+  }
+  std::string elections;
+  for (const Period& election : record.elections) {
+    elections += fmt::format("; excludes an election of {:.1f} s", election.get_seconds());
+  }
+  checks.push_back(
+      {"config_latency", "The config service answers within 2 s, p99 within 200 ms",
+       fmt::format("longest {:.0f} ms, p99 {:.0f} ms, {} of {} unanswered{}",
+                   1000 * get_quantile(latencies, 1), 1000 * get_quantile(latencies, 0.99),
+                   unanswered_count, latencies.size(), elections),
+       !latencies.empty() && unanswered_count == 0 && get_quantile(latencies, 1) <= 2 &&
+           get_quantile(latencies, 0.99) <= 0.2});
+  if (record.missed_bytes) {
+    const Observations& observed = record.observations;
+    checks.push_back({"retry_afters", "Under 1% of config requests get a retry-after",
+                      fmt::format("{} of {}, with {} chain changes", observed.shed_request_count,
+                                  observed.request_count, observed.chain_change_count),
+                      divide(observed.shed_request_count, observed.request_count) < 0.01});
+  }
+}
+
+void check_leaks(const DrillRecord& record, Checks& checks) {
+  const StoreAudit audit = record.audit.value_or(StoreAudit{});
+  const std::string stores =
+      record.audit ? fmt::format(
+                         "fsck of {} stores: {} leaked and {} damaged blocks, {} leaked, {} "
+                         "missing and {} diverged replicas",
+                         audit.store_count, audit.leaked_block_count, audit.damaged_block_count,
+                         audit.leaked_replica_count, audit.missing_replica_count,
+                         audit.diverged_volume_count)
+                   : "stores not checked; run `catena fsck` on each";
+  checks.push_back(
+      {"leaks", "No block, replica or reservation leaks",
+       fmt::format("{} reserved, {} volumes unhealthy; {}", format_size(record.reserved_bytes),
+                   record.unhealthy_volume_count, stores),
+       record.reserved_bytes + record.unhealthy_volume_count + audit.leaked_block_count +
+               audit.damaged_block_count + audit.leaked_replica_count +
+               audit.missing_replica_count + audit.diverged_volume_count ==
+           0});
+}
+
+}  // namespace
+
+std::vector<Check> judge_drill(const DrillRecord& record) {
+  Checks checks;
+  for (const auto add_checks : {check_correctness, check_latency, check_outage, check_deadlines,
+                                check_resources, check_config, check_leaks}) {
+    add_checks(record, checks);
+  }
+  return checks;
+}
+
+nlohmann::ordered_json describe_drill(const DrillRecord& record, const std::vector<Check>& checks) {
+  nlohmann::ordered_json result{{"scenario", record.options.scenario},
+                                {"description", record.description},
+                                {"passed", std::ranges::all_of(checks, &Check::is_passed)}};
+  for (const Check& check : checks) {
+    result["checks"][check.key] = {
+        {"promise", check.promise}, {"measured", check.measured}, {"passed", check.is_passed}};
+  }
+  for (const Event& event : record.events) {
+    result["events"].push_back({{"seconds", event.seconds}, {"description", event.description}});
+  }
+  return result;
+}
+
+}  // namespace catena::drill

@@ -1,0 +1,125 @@
+#include "drill/monitor.h"
+
+#include <algorithm>
+
+#include "base/assign_or_return.h"
+#include "base/background_thread.h"
+#include "drill/interruption.h"
+
+namespace catena::drill {
+namespace {
+
+constexpr Duration kStatusInterval = 100ms;
+constexpr Duration kStatusTimeout = 1s;
+constexpr Duration kProbeInterval = 50ms;
+constexpr Duration kProbeTimeout = 2s;
+
+}  // namespace
+
+Result<std::unique_ptr<Monitor>> Monitor::start(const ClusterConfig& cluster, TimePoint start_time,
+                                                const std::string& probed_volume) {
+  CATENA_ASSIGN_OR_RETURN(AdminClient status_client, AdminClient::create(cluster));
+  CATENA_ASSIGN_OR_RETURN(AdminClient probe_client, AdminClient::create(cluster));
+  std::unique_ptr<Monitor> monitor(new Monitor(start_time));
+  monitor->status_thread_ = start_background_thread(
+      [&self = *monitor, client = std::move(status_client)](const std::stop_token& token) mutable {
+        self.poll_statuses(token, std::move(client));
+      });
+  monitor->probe_thread_ =
+      start_background_thread([&self = *monitor, client = std::move(probe_client),
+                               probed_volume](const std::stop_token& token) mutable {
+        self.probe_config(token, std::move(client), probed_volume);
+      });
+  return monitor;
+}
+
+double Monitor::get_seconds() const { return to_seconds(get_time() - start_time_); }
+
+void Monitor::poll_statuses(const std::stop_token& stop_token, AdminClient client) {
+  admin::Request request;
+  request.mutable_get_status()->set_include_servers(true);
+  while (!stop_token.stop_requested()) {
+    const TimePoint request_time = get_time();
+    if (Result<admin::Response> response = client.call(request, kStatusTimeout)) {
+      record_status(std::move(*response->mutable_status()), request_time);
+    }
+    std::this_thread::sleep_until(request_time + kStatusInterval);
+  }
+}
+
+void Monitor::record_status(admin::ClusterStatus status, TimePoint request_time) {
+  const std::scoped_lock lock(mutex_);
+  const double seconds = get_seconds();
+  Observations& observed = observations_;
+  const double free_fraction = status.servers().up() > 0 ? status.space().lowest_free_fraction()
+                                                         : observed.lowest_free_fraction;
+  observed.statuses.push_back({seconds, status.volumes(), free_fraction});
+  observed.lowest_free_fraction = std::min(observed.lowest_free_fraction, free_fraction);
+  for (const admin::ServerInfo& server : status.server_list()) {
+    if (traffic_.add_reading(server, seconds)) {
+      observed.lowest_free_fraction_after_copy =
+          std::min(observed.lowest_free_fraction_after_copy,
+                   1 - (static_cast<double>(server.used_bytes()) /
+                        static_cast<double>(server.capacity_bytes())));
+    }
+  }
+  const auto get_increase = [](std::uint64_t previous, std::uint64_t current) {
+    return current - std::min(previous, current);
+  };
+  const admin::ClusterStatus::Config& previous = status_.config();
+  const admin::ClusterStatus::Config& current = status.config();
+  if (status_.has_config()) {
+    observed.new_copy_count += get_increase(status_.recovery().new_copies_started(),
+                                            status.recovery().new_copies_started());
+  }
+  if (previous.term() == current.term()) {
+    observed.chain_change_count +=
+        get_increase(previous.completed_chain_changes(), current.completed_chain_changes());
+    observed.request_count += get_increase(previous.requests(), current.requests());
+    observed.shed_request_count += get_increase(previous.shed_requests(), current.shed_requests());
+  }
+  status_ = std::move(status);
+  status_request_time_ = request_time;
+}
+
+// A request that is sent late, because the previous one was slow, counts the wait as latency.
+void Monitor::probe_config(const std::stop_token& stop_token, AdminClient client,
+                           const std::string& volume) {
+  admin::Request request;
+  request.mutable_show_volume()->set_name(volume);
+  for (TimePoint time = get_time(); !stop_token.stop_requested(); time += kProbeInterval) {
+    std::this_thread::sleep_until(time);
+    const bool is_answered = client.call(request, kProbeTimeout).has_value();
+    const std::scoped_lock lock(mutex_);
+    observations_.probes.push_back(
+        {to_seconds(time - start_time_), to_seconds(get_time() - time), is_answered});
+  }
+}
+
+Result<admin::ClusterStatus> Monitor::wait_for_status(const Condition& condition, Duration timeout,
+                                                      std::string_view description) {
+  TimePoint checked_time = get_time();
+  admin::ClusterStatus status;
+  const auto is_satisfied = [&] {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (status_request_time_ <= checked_time) {
+        return false;
+      }
+      checked_time = status_request_time_;
+      status = status_;
+    }
+    return condition(status);
+  };
+  CATENA_RETURN_IF_ERROR(wait_for_condition(is_satisfied, timeout, description));
+  return status;
+}
+
+Observations Monitor::stop() {
+  status_thread_ = {};
+  probe_thread_ = {};
+  observations_.traffic = traffic_.summarize();
+  return std::move(observations_);
+}
+
+}  // namespace catena::drill

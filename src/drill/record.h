@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/report.h"
+#include "drill/monitor.h"
+#include "drill/options.h"
+#include "recovery/settings.h"
+
+// What a drill measured. Times are in seconds since the start of the load.
+namespace catena::drill {
+
+enum VolumeGroup : std::uint32_t {
+  kUntouched,
+  kTouched,   // It lost a member, and keeps a reachable copy and its gateway.
+  kIsolated,  // It lost all of its members or its gateway.
+};
+
+struct Event {
+  double seconds = 0;
+  std::string description;
+};
+
+struct Period {
+  double begin_seconds = 0;
+  double end_seconds = 0;
+
+  [[nodiscard]] double get_seconds() const { return end_seconds - begin_seconds; }
+};
+
+// From the end of a fault until no recovery work remained.
+struct Heal {
+  Period period;
+  std::optional<double> deadline_seconds;  // Empty if it ended before one was published.
+  bool is_finished = false;
+  std::uint64_t blocked_volume_count = 0;
+};
+
+struct StoreAudit {
+  std::uint64_t store_count = 0;
+  std::uint64_t leaked_block_count = 0;  // Includes misallocated ones.
+  std::uint64_t damaged_block_count = 0;
+  std::uint64_t leaked_replica_count = 0;
+  std::uint64_t missing_replica_count = 0;
+  std::uint64_t diverged_volume_count = 0;
+};
+
+struct DrillRecord {
+  DrillOptions options;
+  std::string description;  // Of the cluster and the load.
+  RecoverySettings settings;
+  std::optional<Error> error;  // Why the scenario ended early.
+  std::vector<Event> events;
+
+  Period baseline;
+  std::vector<Heal> heals;
+  std::vector<Period> elections;     // The config service had no leader.
+  std::vector<Period> copy_periods;  // Lost servers were replaced.
+
+  // Set by the scenarios in which every server returns before it is replaced.
+  std::optional<std::uint64_t> missed_bytes;
+  std::uint64_t victim_bytes = 0;
+  std::optional<Duration> resume_allowance;  // Added to the targets for resuming I/O.
+  std::optional<double> rejoin_seconds;      // After the last restarted server started.
+  bool is_filling = false;                   // Tenants allocate space, and may get ENOSPC.
+
+  bench::Report load;
+  bench::Failures failures;  // Of all loads, prefills and read-backs.
+  Observations observations;
+  std::uint64_t reserved_bytes = 0;  // At the end.
+  std::uint64_t unhealthy_volume_count = 0;
+  std::optional<StoreAudit> audit;
+};
+
+}  // namespace catena::drill

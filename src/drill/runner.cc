@@ -1,0 +1,170 @@
+#include "drill/runner.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/assign_or_return.h"
+#include "base/file.h"
+#include "base/units.h"
+#include "drill/html_report.h"
+#include "drill/interruption.h"
+#include "drill/judge.h"
+#include "drill/scenarios.h"
+#include "drill/store_audit.h"
+
+namespace catena::drill {
+namespace {
+
+constexpr std::uint64_t kVolumesPerGateway = 7500;
+constexpr std::uint32_t kMinGatewayCount = 4;
+
+Result<Scenario> resolve_options(DrillOptions& options) {
+  CATENA_ASSIGN_OR_RETURN(const Scenario scenario, find_scenario(options.scenario));
+  CATENA_RETURN_IF_ERROR(check_workload(options.workload));
+  options.scenario = scenario.name;
+  if (options.fault_duration == 0s) {
+    options.fault_duration = scenario.fault_duration;
+  }
+  // An unwritable report fails now rather than after the run.
+  CATENA_RETURN_IF_ERROR(write_file(options.report_file, "", kPublicFileMode));
+  install_interruption_handler();
+  return scenario;
+}
+
+void record_error(DrillRecord& record, const Status& status) {
+  if (!status && !record.error) {
+    record.error = status.error();
+  }
+}
+
+// Fails if there is nothing to report.
+Status run_scenario(const Scenario& scenario, Drill& drill) {
+  CATENA_RETURN_IF_ERROR(drill.start_load(scenario.extra_volumes));
+  record_error(drill.get_record(), scenario.run(drill));
+  record_error(drill.get_record(), drill.finish_load());
+  return check_interruption();
+}
+
+Status publish_results(const DrillRecord& record) {
+  const std::vector<Check> checks = judge_drill(record);
+  std::vector<std::string> failed_keys;
+  for (const Check& check : checks) {
+    fmt::print("{}  {}: {}\n", check.is_passed ? "pass" : "FAIL", check.promise, check.measured);
+    if (!check.is_passed) {
+      failed_keys.push_back(check.key);
+    }
+  }
+  const DrillOptions& options = record.options;
+  CATENA_RETURN_IF_ERROR(
+      write_file(options.report_file, format_html_report(record, checks), kPublicFileMode));
+  if (!options.json_file.empty()) {
+    CATENA_RETURN_IF_ERROR(write_file(
+        options.json_file, describe_drill(record, checks).dump(2) + "\n", kPublicFileMode));
+  }
+  fmt::print("report: {}\n", options.report_file.string());
+  if (!failed_keys.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "drill '{}' failed: {}", options.scenario,
+                      fmt::join(failed_keys, ", "));
+  }
+  return {};
+}
+
+// Stops the config service first, so that stopping the servers changes no chain.
+Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
+  CATENA_ASSIGN_OR_RETURN(const ChainMap chains, drill.list_chains());
+  CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, drill.get_status());
+  std::vector<LocalNode> servers;
+  std::vector<LocalNode> other_nodes;
+  for (const LocalNode& node : cluster.get_nodes()) {
+    if (node.role != "storage") {
+      other_nodes.push_back(node);
+    } else if (std::ranges::any_of(status.server_list(), [&](const admin::ServerInfo& server) {
+                 return server.id() == node.id && server.mode() != "removed";
+               })) {
+      servers.push_back(node);
+    }
+  }
+  DrillRecord& record = drill.get_record();
+  for (const auto* nodes : {&other_nodes, &servers}) {
+    // A crash explains a timeout, so it replaces the scenario's error.
+    if (const Status running = check_nodes_running(*nodes); !running) {
+      record.error = running.error();
+    }
+    CATENA_RETURN_IF_ERROR(stop_nodes(*nodes, 0s));
+  }
+  CATENA_ASSIGN_OR_RETURN(record.audit,
+                          audit_stores(servers, chains, record.options.directory / "fsck"));
+  return {};
+}
+
+Status run_on_local_cluster(const Scenario& scenario, DrillRecord& record, LocalCluster& cluster) {
+  CATENA_RETURN_IF_ERROR(cluster.start());
+  CATENA_ASSIGN_OR_RETURN(const ClusterConfig config,
+                          load_cluster_config(cluster.get_cluster_file()));
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(config));
+  const std::unique_ptr<FaultInjector> injector = make_local_injector(cluster);
+  Drill drill(record, config, std::move(client), *injector);
+  CATENA_RETURN_IF_ERROR(run_scenario(scenario, drill));
+  record_error(record, audit_cluster(cluster, drill));
+  return publish_results(record);
+}
+
+Status check_directory(const DrillOptions& options) {
+  if (exists(options.directory)) {
+    return make_error(ErrorCode::kAlreadyExists, "--dir '{}' must not exist yet",
+                      options.directory.string());
+  }
+  std::error_code error;
+  const auto space = std::filesystem::space(absolute(options.directory).parent_path(), error);
+  const std::uint64_t needed_bytes = options.capacity_bytes / 4 * 5 * options.server_count;
+  if (error || space.available < needed_bytes) {
+    return make_error(ErrorCode::kNoSpace, "the parent of '{}' must have {} free for the stores",
+                      options.directory.string(), format_size(needed_bytes));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status run_local_drill(DrillOptions options) {
+  CATENA_ASSIGN_OR_RETURN(const Scenario scenario, resolve_options(options));
+  if (options.directory.empty()) {
+    options.directory = fmt::format("/dev/shm/catena-drill-{}", getpid());
+  }
+  if (options.gateway_count == 0) {
+    const std::uint64_t volume_count = get_volume_count(options, options.server_count);
+    options.gateway_count = std::max<std::uint32_t>(
+        kMinGatewayCount, (volume_count + kVolumesPerGateway - 1) / kVolumesPerGateway);
+  }
+  CATENA_RETURN_IF_ERROR(check_directory(options));
+  CATENA_RETURN_IF_ERROR(enter_private_network());
+  Result<LocalCluster> cluster = LocalCluster::configure(
+      options.directory, {options.server_count, options.rack_count, options.gateway_count,
+                          options.capacity_bytes, options.settings});
+  DrillRecord record{.options = options};
+  const Status status =
+      cluster ? run_on_local_cluster(scenario, record, *cluster) : std::unexpected(cluster.error());
+  if (cluster) {
+    CATENA_RETURN_IF_ERROR(stop_nodes(cluster->get_nodes(), 0s));
+  }
+  if (!options.keeps_directory) {
+    std::filesystem::remove_all(options.directory);
+  }
+  return status;
+}
+
+Status run_operator_drill(DrillOptions options, const ClusterConfig& cluster) {
+  CATENA_ASSIGN_OR_RETURN(const Scenario scenario, resolve_options(options));
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  const std::unique_ptr<FaultInjector> injector = make_operator_injector();
+  DrillRecord record{.options = std::move(options)};
+  Drill drill(record, cluster, std::move(client), *injector);
+  const Status status = run_scenario(scenario, drill);
+  record_error(record, drill.clean_up());
+  CATENA_RETURN_IF_ERROR(status);
+  return publish_results(record);
+}
+
+}  // namespace catena::drill

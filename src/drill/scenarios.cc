@@ -1,0 +1,240 @@
+#include "drill/scenarios.h"
+
+#include <absl/strings/match.h>
+
+#include <array>
+
+#include "base/assign_or_return.h"
+#include "drill/interruption.h"
+
+namespace catena::drill {
+namespace {
+
+constexpr double kPartitionFraction = 0.3;
+constexpr double kRestartFraction = 400.0 / 900;
+
+Status wait_for_fault_duration(Drill& drill, double fraction = 1) {
+  return wait_for_duration(
+      from_seconds(fraction * to_seconds(drill.get_record().options.fault_duration)));
+}
+
+// Chooses the victims first, so that the baseline covers the same untouched volumes as the fault.
+Result<NodeNames> prepare_outage(Drill& drill, double fraction, VictimChoice choice) {
+  CATENA_RETURN_IF_ERROR(drill.apply_settings(drill.get_share(fraction), {}));
+  return drill.choose_victims(drill.get_share(fraction), choice);
+}
+
+// Returns the time until the victims served all of their chains again.
+Result<double> finish_outage(Drill& drill, const NodeNames& victims) {
+  const double begin_seconds = drill.get_monitor().get_seconds();
+  CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin(victims));
+  const double rejoin_seconds = drill.record_event("rejoined") - begin_seconds;
+  CATENA_RETURN_IF_ERROR(drill.record_missed_blocks(victims));
+  CATENA_RETURN_IF_ERROR(drill.wait_for_heal(begin_seconds));
+  return rejoin_seconds;
+}
+
+Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
+  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
+                          prepare_outage(drill, kPartitionFraction, choice));
+  CATENA_ASSIGN_OR_RETURN(NodeNames nodes, includes_leader ? drill.choose_gateways() : NodeNames());
+  nodes.insert(nodes.end(), victims.begin(), victims.end());
+  CATENA_RETURN_IF_ERROR(drill.measure_baseline());
+  CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, drill.get_status());
+  if (includes_leader) {
+    nodes.push_back(status.config().leader());
+  }
+  drill.get_record().resume_allowance = includes_leader ? 3s : 0s;
+  CATENA_RETURN_IF_ERROR(drill.start_counting_missed_blocks());
+  const double request_seconds = drill.get_monitor().get_seconds();
+  CATENA_RETURN_IF_ERROR(drill.start_partition(nodes));
+  const TimePoint end_time = get_time() + drill.get_record().options.fault_duration;
+  if (includes_leader) {
+    CATENA_RETURN_IF_ERROR(drill.wait_for_new_leader(status.config().term(), request_seconds));
+  }
+  CATENA_RETURN_IF_ERROR(wait_for_duration(end_time - get_time()));
+  CATENA_RETURN_IF_ERROR(drill.end_partition(nodes));
+  CATENA_RETURN_IF_ERROR(finish_outage(drill, victims));
+  return {};
+}
+
+Status run_restart(Drill& drill) {
+  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
+                          prepare_outage(drill, kRestartFraction, VictimChoice::kRandom));
+  CATENA_RETURN_IF_ERROR(drill.measure_baseline());
+  CATENA_RETURN_IF_ERROR(drill.start_counting_missed_blocks());
+  CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
+  CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill));
+  CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
+  CATENA_ASSIGN_OR_RETURN(drill.get_record().rejoin_seconds, finish_outage(drill, victims));
+  return {};
+}
+
+// Kills and restarts a source and a destination of the running copies, and deletes volumes.
+Status disturb_copies(Drill& drill) {
+  CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus before, drill.get_status());
+  NodeNames servers;
+  const auto find_active_servers = [&](const admin::ClusterStatus& status) {
+    std::string source;
+    std::string destination;
+    for (int index = 0; index < before.server_list_size(); ++index) {
+      const admin::ServerInfo& previous = before.server_list(index);
+      const admin::ServerInfo& server = status.server_list(index);
+      if (source.empty() && server.sent_recovery_bytes() > previous.sent_recovery_bytes()) {
+        source = server.id();
+      } else if (server.received_recovery_bytes() > previous.received_recovery_bytes()) {
+        destination = server.id();
+      }
+    }
+    servers = {source, destination};
+    return !source.empty() && !destination.empty();
+  };
+  CATENA_RETURN_IF_ERROR(drill.get_monitor().wait_for_status(
+      find_active_servers, drill.get_record().options.heal_timeout, "copies are running"));
+  CATENA_RETURN_IF_ERROR(drill.mark_victims(servers));
+  CATENA_RETURN_IF_ERROR(drill.kill_nodes(servers));
+  CATENA_RETURN_IF_ERROR(drill.delete_idle_volumes());
+  return drill.restart_nodes(servers);
+}
+
+Status replace_until(Drill& drill, std::size_t victim_count, double fraction, bool is_disturbed) {
+  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
+                          drill.choose_victims(victim_count, VictimChoice::kKeepOneCopy));
+  CATENA_ASSIGN_OR_RETURN(const std::uint64_t victim_bytes, drill.sum_used_bytes(victims));
+  CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus before, drill.get_status());
+  const auto wait_for_progress = [&](double progress) {
+    return drill.get_monitor().wait_for_status(
+        [&](const admin::ClusterStatus& status) {
+          const std::uint64_t bytes =
+              status.recovery().copied_bytes() - before.recovery().copied_bytes();
+          return static_cast<double>(bytes) >= progress * static_cast<double>(victim_bytes) ||
+                 (bytes > 0 && !status.recovery().has_heal_deadline());
+        },
+        drill.get_record().options.heal_timeout, "the replacement has progressed");
+  };
+  CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
+  if (is_disturbed) {
+    CATENA_RETURN_IF_ERROR(wait_for_progress(fraction / 2));
+    CATENA_RETURN_IF_ERROR(disturb_copies(drill));
+  }
+  CATENA_RETURN_IF_ERROR(wait_for_progress(fraction));
+  CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
+  return drill.wait_for_heal(drill.get_monitor().get_seconds());
+}
+
+Status run_return(Drill& drill) {
+  const std::size_t victim_count = drill.get_share(0.02);
+  CATENA_RETURN_IF_ERROR(
+      drill.apply_settings(victim_count, {{"recovery.replace_delay", "3s"},
+                                          {"recovery.correlated_replace_delay", "3s"},
+                                          {"recovery.rebalance", "false"}}));
+  CATENA_RETURN_IF_ERROR(drill.measure_baseline());
+  CATENA_RETURN_IF_ERROR(replace_until(drill, victim_count, 0.01, false));
+  CATENA_RETURN_IF_ERROR(replace_until(drill, victim_count, 0.5, true));
+  return replace_until(drill, victim_count, 0.99, false);
+}
+
+Status lose_servers(Drill& drill, std::size_t count) {
+  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
+                          drill.choose_victims(count, VictimChoice::kKeepOneCopy));
+  CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
+  CATENA_RETURN_IF_ERROR(drill.remove_servers(victims));
+  CATENA_RETURN_IF_ERROR(drill.wait_for_heal(drill.get_monitor().get_seconds()));
+  const Heal& heal = drill.get_record().heals.back();
+  if (heal.blocked_volume_count == 0) {
+    drill.get_record().copy_periods.push_back(heal.period);
+  }
+  return {};
+}
+
+Status run_loss(Drill& drill) {
+  const std::size_t count = drill.get_share(0.05);
+  CATENA_RETURN_IF_ERROR(drill.apply_settings(count, {}));
+  CATENA_RETURN_IF_ERROR(drill.measure_baseline());
+  for (const std::size_t lost_count : {std::size_t{1}, count, count}) {
+    CATENA_RETURN_IF_ERROR(lose_servers(drill, lost_count));
+  }
+  CATENA_RETURN_IF_ERROR(drill.add_servers(1 + (2 * count)));
+  return drill.wait_for_heal(drill.get_monitor().get_seconds());
+}
+
+Status cut_repeatedly(Drill& drill, const NodeNames& servers, int count, double fraction) {
+  for (int cut = 0; cut < count; ++cut) {
+    CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill, cut == 0 ? 0 : fraction / 2));
+    CATENA_RETURN_IF_ERROR(drill.start_partition(servers));
+    CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill, fraction));
+    CATENA_RETURN_IF_ERROR(drill.end_partition(servers));
+  }
+  return {};
+}
+
+Status run_flapping(Drill& drill) {
+  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
+                          prepare_outage(drill, kPartitionFraction, VictimChoice::kRandom));
+  CATENA_RETURN_IF_ERROR(drill.measure_baseline());
+  const NodeNames flapping(victims.begin(), victims.begin() + std::ssize(victims) / 6 + 1);
+  CATENA_RETURN_IF_ERROR(cut_repeatedly(drill, flapping, 4, 0.2));
+  CATENA_RETURN_IF_ERROR(cut_repeatedly(drill, victims, 3, 0.5));
+
+  const auto is_fully_granted = [](const admin::ClusterStatus& status) {
+    return status.recovery().granted_bandwidth() * 10 >= status.recovery().zone_bandwidth() * 8 ||
+           status.volumes().healthy() == status.volumes().total();
+  };
+  CATENA_ASSIGN_OR_RETURN(
+      const admin::ClusterStatus status,
+      drill.get_monitor().wait_for_status(is_fully_granted, drill.get_record().options.heal_timeout,
+                                          "the budget is granted"));
+  const double kill_seconds = drill.record_event(fmt::format(
+      "kill the leader with {}% of the budget granted",
+      100 * status.recovery().granted_bandwidth() / status.recovery().zone_bandwidth()));
+  CATENA_RETURN_IF_ERROR(drill.get_injector().kill_nodes({status.config().leader()}));
+  CATENA_RETURN_IF_ERROR(drill.wait_for_new_leader(status.config().term(), kill_seconds));
+  CATENA_RETURN_IF_ERROR(drill.get_injector().restart_nodes({status.config().leader()}));
+  return drill.wait_for_heal(drill.get_monitor().get_seconds());
+}
+
+Status run_steady(Drill& drill) {
+  CATENA_RETURN_IF_ERROR(prepare_outage(drill, kPartitionFraction, VictimChoice::kRandom));
+  CATENA_RETURN_IF_ERROR(drill.measure_baseline());
+  return wait_for_fault_duration(drill);
+}
+
+constexpr auto kScenarios = std::to_array<Scenario>({
+    {"partition", "A", "Cuts off a random 30% of the servers", 90s, ExtraVolumes::kNone,
+     [](Drill& drill) { return run_partition(drill, VictimChoice::kRandom, false); }},
+    {"rack-partition", "A-racks", "Cuts off 30% of the racks", 90s, ExtraVolumes::kNone,
+     [](Drill& drill) { return run_partition(drill, VictimChoice::kWholeRacks, false); }},
+    {"leader-partition", "A-leader", "Cuts off 30% of the servers, the config leader and gateways",
+     90s, ExtraVolumes::kNone,
+     [](Drill& drill) { return run_partition(drill, VictimChoice::kRandom, true); }},
+    {"restart", "B", "Kills and restarts four of every nine servers", 20s, ExtraVolumes::kNone,
+     run_restart},
+    {"return", "C", "Servers return at 1%, 50% and 99% of their replacement; copies are disturbed",
+     4s, ExtraVolumes::kIdle, run_return},
+    {"loss", "D",
+     "Loses one server, 5%, and 5% more, then adds servers, while tenants fill volumes", 4s,
+     ExtraVolumes::kFilling, run_loss},
+    {"flapping", "E", "Flapping servers, repeated cuts, and a leader change under a full budget",
+     12s, ExtraVolumes::kNone, run_flapping},
+    {"steady", "none", "No fault; shows the noise of the measurements", 30s, ExtraVolumes::kNone,
+     run_steady},
+});
+
+}  // namespace
+
+std::span<const Scenario> list_scenarios() { return kScenarios; }
+
+Result<Scenario> find_scenario(std::string_view name) {
+  std::vector<std::string_view> names;
+  for (const Scenario& scenario : kScenarios) {
+    if (name == scenario.name ||
+        absl::EqualsIgnoreCase(std::string(name), std::string(scenario.alias))) {
+      return scenario;
+    }
+    names.push_back(scenario.name);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "unknown scenario '{}': expected one of {}", name,
+                    fmt::join(names, ", "));
+}
+
+}  // namespace catena::drill

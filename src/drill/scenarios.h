@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "drill/drill.h"
+
+namespace catena::drill {
+
+struct Scenario {
+  std::string_view name;
+  std::string_view alias;
+  std::string_view description;
+  Duration fault_duration;
+  ExtraVolumes extra_volumes;
+  Status (*run)(Drill& drill);  // Called while the load runs.
+};
+
+std::span<const Scenario> list_scenarios();
+// Accepts a name or an alias.
+Result<Scenario> find_scenario(std::string_view name);
+
+}  // namespace catena::drill

@@ -1,0 +1,90 @@
+#include "drill/store_audit.h"
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
+#include <thread>
+
+#include "base/assign_or_return.h"
+#include "base/file.h"
+#include "deploy/process.h"
+#include "drill/interruption.h"
+
+namespace catena::drill {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kFsckTimeout = 1h;
+
+Result<std::vector<json>> run_fsck(std::span<const LocalNode> servers,
+                                   const std::filesystem::path& directory) {
+  CATENA_RETURN_IF_ERROR(create_private_directory(directory));
+  const std::size_t process_count =
+      std::min<std::size_t>(servers.size(), 1 + (std::thread::hardware_concurrency() / 2));
+  const auto get_file = [&](std::size_t process, const char* extension) {
+    return directory / fmt::format("{}.{}", process, extension);
+  };
+  for (std::size_t process = 0; process < process_count; ++process) {
+    std::vector<std::string> arguments{"fsck", "--json"};
+    for (std::size_t index = process; index < servers.size(); index += process_count) {
+      arguments.push_back(servers[index].config_file);
+    }
+    CATENA_RETURN_IF_ERROR(
+        spawn_process(arguments, get_file(process, "json"), get_file(process, "pid")));
+  }
+  std::vector<json> stores;
+  for (std::size_t process = 0; process < process_count; ++process) {
+    CATENA_RETURN_IF_ERROR(wait_for_condition(
+        [&] { return !find_process(get_file(process, "pid")); }, kFsckTimeout, "fsck has ended"));
+    std::ifstream output(get_file(process, "json"));
+    if (output.peek() != '[') {
+      std::string line;
+      std::getline(output, line);
+      return make_error(ErrorCode::kCorruption, "fsck failed: {}", line);
+    }
+    json entries;
+    output >> entries;
+    std::ranges::move(entries, std::back_inserter(stores));
+  }
+  return stores;
+}
+
+}  // namespace
+
+Result<StoreAudit> audit_stores(std::span<const LocalNode> servers, const ChainMap& chains,
+                                const std::filesystem::path& output_directory) {
+  CATENA_ASSIGN_OR_RETURN(const std::vector<json> stores, run_fsck(servers, output_directory));
+  StoreAudit audit{.store_count = stores.size()};
+  for (const auto& [id, chain] : chains) {
+    audit.missing_replica_count += chain.size();
+  }
+  // Replicas persist their commit index lazily, so only those with the same one are comparable.
+  std::map<std::pair<VolumeId, LogIndex>, std::string> digests;
+  std::set<VolumeId> diverged_volumes;
+  for (const json& store : stores) {
+    const auto get_count = [&](const char* key) { return store.at(key).get<std::uint64_t>(); };
+    audit.leaked_block_count += get_count("leaked_blocks") + get_count("misallocated_blocks");
+    audit.damaged_block_count += get_count("damaged_blocks") + get_count("damaged_pages");
+    for (const json& replica : store.at("replicas")) {
+      const VolumeId id = replica.at("volume_id");
+      const auto chain = chains.find(id);
+      if (chain == chains.end() ||
+          std::ranges::count(chain->second, store.at("server").get<std::string>()) == 0) {
+        ++audit.leaked_replica_count;
+        continue;
+      }
+      --audit.missing_replica_count;
+      const std::string digest = replica.at("digest");
+      if (digests.try_emplace({id, replica.at("commit_index").get<LogIndex>()}, digest)
+              .first->second != digest) {
+        diverged_volumes.insert(id);
+      }
+    }
+  }
+  audit.diverged_volume_count = diverged_volumes.size();
+  return audit;
+}
+
+}  // namespace catena::drill

@@ -16,7 +16,14 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
   if (!is_new) {
     return;
   }
-  repair.may_have_unreachable_copy = !log_.get_activation().retained().empty();
+  // The last peer is asked first. A retained replica may hold the only other copy of the block, and
+  // the store ignores its version if that is outdated.
+  for (const proto::RetainedReplica& retained : log_.get_activation().retained()) {
+    if (!retained.address().empty()) {
+      context_.transport.set_address(NodeId{retained.server()}, retained.address());
+    }
+    repair.remaining_peers.push_back(NodeId{retained.server()});
+  }
   for (const proto::Member& member : log_.get_activation().members()) {
     if (const NodeId peer{member.server()}; peer != context_.self) {
       repair.remaining_peers.push_back(peer);

@@ -11,7 +11,7 @@
 
 namespace catena {
 
-// Replaces blocks that fail their checksum with another member's copy.
+// Replaces blocks that fail their checksum with the copy of another member or a retained replica.
 class BlockRepairer {
  public:
   // The error is kCorruption if no good copy exists, and kUnavailable if one may exist on a server

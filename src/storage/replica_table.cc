@@ -39,7 +39,7 @@ Status ReplicaTable::load() {
     update_inventory(volume);
   }
   // Claims the slot before replicas can use up the metadata area.
-  context_.store.set_metadata(kServerMetadataVolume, metadata_.SerializeAsString());
+  is_metadata_dirty_ = true;
   run_maintenance();
   return {};
 }
@@ -56,8 +56,8 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
   metadata_.set_highest_revision(std::max(metadata_.highest_revision(), commands.revision()));
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
                              !commands.delete_orders().empty();
-  if (changes_store && std::exchange(is_metadata_dirty_, false)) {
-    context_.store.set_metadata(kServerMetadataVolume, metadata_.SerializeAsString());
+  if (changes_store) {
+    store_metadata();
   }
 
   // An activation may share a message with the seal of the next epoch, which must come after it.
@@ -213,7 +213,15 @@ void ReplicaTable::handle_tick() {
   }
 }
 
+void ReplicaTable::store_metadata() {
+  if (std::exchange(is_metadata_dirty_, false)) {
+    context_.store.set_metadata(kServerMetadataVolume, metadata_.SerializeAsString());
+  }
+}
+
 void ReplicaTable::run_maintenance() {
+  // A rollback of the config store is detected only through the revisions on the servers' disks.
+  store_metadata();
   const TimePoint now = context_.loop.get_time();
   std::erase_if(entries_, [this, now](const auto& entry) {
     return entry.second.replica->is_obsolete(now) && !ticking_volumes_.contains(entry.first) &&

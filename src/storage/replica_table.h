@@ -53,6 +53,7 @@ class ReplicaTable final : public ReplicaHost {
   void handle_grant(const proto::Grant& grant);
   void send_reports();
   void handle_tick();
+  void store_metadata();
   void run_maintenance();
   void measure_disk_delay();
   [[nodiscard]] proto::SpaceStatus make_space_status() const;

@@ -9,7 +9,7 @@ TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist pyth
 	libnbd-bin fio qemu-system-x86 busybox-static e2fsprogs nftables iproute2 spin
 DEB_PACKAGES := dpkg-dev file
 
-INSTALL_PACKAGES := scripts/install-packages.sh
+INSTALL_PACKAGES := @scripts/install-packages.sh
 # One job for each core, but at most one for each GiB of memory.
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
 	'/MemTotal/ { limit = int($$2 / 1048576) + 1; print cores < limit ? cores : limit }' /proc/meminfo)

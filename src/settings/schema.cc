@@ -1,5 +1,6 @@
 #include "settings/schema.h"
 
+#include <absl/strings/str_split.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -11,6 +12,8 @@
 
 namespace catena {
 namespace {
+
+constexpr std::size_t kMaxQuotedLength = 40;
 
 template <typename Entry>
 const Entry* find_entry(const std::vector<Entry>& entries, std::string_view key) {
@@ -195,7 +198,13 @@ Status load_toml_file(const std::filesystem::path& path, const Schema& schema) {
   try {
     return reader.read_table(toml::parse(content), schema);
   } catch (const toml::parse_error& error) {
-    return reader.make_located_error(error.source(), error.description());
+    const std::vector<std::string> lines = absl::StrSplit(content, '\n');
+    const std::string& line =
+        lines[std::min<std::size_t>(error.source().begin.line - 1, lines.size() - 1)];
+    return reader.make_located_error(
+        error.source(), fmt::format("invalid TOML '{}': {}",
+                                    line.substr(0, std::min(line.find('\r'), kMaxQuotedLength)),
+                                    error.description()));
   }
 }
 

@@ -94,7 +94,7 @@ TEST_F(SettingsTest, ErrorNamesLineKeyAndValue) {
   EXPECT_THAT(get_load_error("0.5s", "1ms"), HasSubstr("lease_duration: invalid value '1ms'"));
   EXPECT_THAT(get_load_error("\"../data\"", "\"\""), HasSubstr("missing key 'data_directory'"));
   EXPECT_THAT(get_load_error("rack =", "#"), HasSubstr("storage-3 requires rack"));
-  EXPECT_THAT(get_load_error("\"1G\"", "1G"), HasSubstr("node.toml:12: "));
+  EXPECT_THAT(get_load_error("\"1G\"", "1G"), HasSubstr(":12: invalid TOML 'capacity = 1G'"));
 }
 
 TEST_F(SettingsTest, DataDirectoryHasOneUserAtATime) {

@@ -17,9 +17,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// The service answers a read within 2 s. A change may wait for storage servers.
+// The service answers a read within 2 s.
 constexpr Duration kReadAttemptTimeout = 3s;
-constexpr Duration kChangeAttemptTimeout = 15s;
 constexpr Duration kUnreachableTimeout = 5s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
@@ -54,8 +53,9 @@ Result<admin::Response> AdminClient::call(admin::Request request, Duration timeo
   }
   HttpRequest encoded = encode_api_request(request);
   encoded.headers["authorization"] = "Bearer " + token_;
+  // A change may wait for storage servers, but leaves time for an attempt at the next leader.
   const Duration attempt_timeout =
-      std::min(timeout, encoded.method == "GET" ? kReadAttemptTimeout : kChangeAttemptTimeout);
+      encoded.method == "GET" ? std::min(timeout, kReadAttemptTimeout) : timeout / 2;
 
   const auto deadline = Clock::now() + timeout;
   auto last_contact_time = Clock::now();
@@ -90,7 +90,7 @@ Result<admin::Response> AdminClient::call(admin::Request request, Duration timeo
 AdminClient::Attempt AdminClient::send_request(const HttpRequest& request, Duration timeout) {
   const Result<HttpResponse> response = http_.send(current_address_, request, timeout);
   Attempt attempt{response ? decode_api_response(*response) : std::unexpected(response.error()),
-                  response.has_value()};
+                  response || response.error().code == ErrorCode::kTimeout};
   if (!is_retryable(attempt.result)) {
     return attempt;
   }

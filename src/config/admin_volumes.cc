@@ -17,7 +17,7 @@ namespace {
 
 constexpr std::uint64_t kMaxVolumesPerRequest = 100'000;
 // Bounds the work of one step, and the commits that an urgent chain change may wait behind.
-constexpr std::size_t kMaxVolumesInProgress = 1024;
+constexpr std::size_t kMaxVolumesInProgress = 4096;
 constexpr Duration kProgressTimeout = 8s;
 // A longer creation is answered with kTimeout, and continues when the client repeats it.
 constexpr Duration kAttemptTimeout = 10s;

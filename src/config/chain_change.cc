@@ -112,6 +112,12 @@ bool is_any_awaited(const ChainChange& change, std::size_t participant_count) {
   return false;
 }
 
+void handle_progress(Zone& zone, VolumeState& volume) {
+  if (!is_any_awaited(*volume.change, volume.change->members.size())) {
+    zone.queue.push(volume);
+  }
+}
+
 void send_phase_commands(Zone& zone, VolumeState& volume) {
   if (!check_resend_timer(zone, volume)) {
     return;
@@ -359,7 +365,7 @@ void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& serv
   SealOutcome& outcome = volume.change->outcomes[*index];
   outcome.report = std::move(report);
   outcome.report_time = zone.get_time();
-  zone.queue.push(volume);
+  handle_progress(zone, volume);
 }
 
 void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
@@ -372,7 +378,7 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
   if (report.status().prepared_epoch() == change.epoch) {
     change.participants[*index].is_prepared = true;
     change.participants[*index].is_full = report.status().gaps().empty();
-    zone.queue.push(volume);
+    handle_progress(zone, volume);
     return;
   }
   count_probe("config.prepare_failed");

@@ -16,8 +16,8 @@ using namespace config;  // NOLINT(google-build-using-namespace)
 constexpr Duration kPeerStatusInterval = 500ms;
 
 // Records per lane and iteration of the event loop; each takes a few microseconds.
-constexpr std::size_t kReportWorkLimit = 4096;
-constexpr std::size_t kRegistrationWorkLimit = 4096;
+constexpr std::size_t kReportWorkLimit = 16384;
+constexpr std::size_t kRegistrationWorkLimit = 8192;
 constexpr std::size_t kGatewayWorkLimit = 8192;
 
 constexpr std::size_t kMaxLaneLength = 16384;

@@ -77,7 +77,8 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   const auto get_chain_state = [](const ReplicaState& state) {
     return std::tie(state.is_full, state.prepared_epoch, state.sealed_epoch, state.active_epoch);
   };
-  if (get_chain_state(previous) != get_chain_state(*replica)) {
+  // A running change reads its own reports, and the volume is evaluated when it ends.
+  if (!volume->change && get_chain_state(previous) != get_chain_state(*replica)) {
     zone.queue.push(*volume);
   }
   return volume;

@@ -3,8 +3,9 @@
 namespace catena::config {
 namespace {
 
-// Per priority and loop iteration. Every priority gets a share, so that none starves.
-constexpr std::array<std::size_t, 3> kEvaluationLimits = {1024, 512, 256};
+// Per priority and loop iteration. Every priority gets a share, so that none starves. Smaller
+// limits put fewer commands in each message, and sending dominates (journal/config-throughput.md).
+constexpr std::array<std::size_t, 3> kEvaluationLimits = {4096, 2048, 1024};
 constexpr Duration kStallReportLifetime = 1500ms;
 
 }  // namespace

@@ -5,7 +5,7 @@ install(DIRECTORY systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME catena.conf)
 install(FILES completion/catena.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
         RENAME catena)
-install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/catena)
+install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/catena)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 

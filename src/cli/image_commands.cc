@@ -15,12 +15,15 @@
 #include "cli/progress_bar.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
+#include "deploy/wait_until.h"
 
 // qemu-img does the copying: it knows every image format, skips holes and reconnects.
 namespace catena {
 namespace {
 
 constexpr int kCopyReconnectDelaySeconds = 120;
+// A gateway reports a closed connection to the config service asynchronously.
+constexpr Duration kDetachReportTimeout = 3s;
 
 struct ImageOptions {
   std::string volume;
@@ -161,8 +164,7 @@ Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
   return {};
 }
 
-Status check_export(const admin::VolumeInfo& volume, const std::filesystem::path& path,
-                    const ImageOptions& options) {
+Status check_output_file(const std::filesystem::path& path, const ImageOptions& options) {
   if (exists(path) && !is_regular_file(path)) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not a regular file", options.file);
   }
@@ -170,21 +172,31 @@ Status check_export(const admin::VolumeInfo& volume, const std::filesystem::path
     return make_error(ErrorCode::kAlreadyExists, "'{}' exists: pass --force to replace it",
                       options.file);
   }
-  if (!volume.attached_gateways().empty() && !volume.read_only() && !options.is_forced) {
+  return {};
+}
+
+Result<admin::VolumeInfo> get_exportable_volume(AdminClient& client, const ImageOptions& options) {
+  Result<admin::VolumeInfo> volume;
+  const auto is_decided = [&] {
+    volume = get_volume(client, options.volume);
+    return !volume || volume->attached_gateways().empty() || volume->read_only() ||
+           options.is_forced;
+  };
+  if (!wait_until(is_decided, kDetachReportTimeout)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume '{}' is attached through {}, so the image may be inconsistent: pass "
                       "--force to export it anyway",
-                      volume.name(), volume.attached_gateways(0));
+                      volume->name(), volume->attached_gateways(0));
   }
-  return {};
+  return volume;
 }
 
 Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   const std::filesystem::path path = std::filesystem::absolute(options.file);
   CATENA_ASSIGN_OR_RETURN(const std::string source, get_volume_image_name(cluster, options));
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
-  CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_volume(client, options.volume));
-  CATENA_RETURN_IF_ERROR(check_export(volume, path, options));
+  CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_exportable_volume(client, options));
+  CATENA_RETURN_IF_ERROR(check_output_file(path, options));
 
   const std::string temporary_path = fmt::format("{}.{}.partial", path.string(), getpid());
   CATENA_RETURN_IF_ERROR(write_file(temporary_path, "", kSecretFileMode));

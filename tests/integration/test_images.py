@@ -5,7 +5,7 @@ import os
 import shlex
 from xml.etree import ElementTree
 
-from cluster import MIB, run_program
+from cluster import MIB, run_program, wait_until
 
 
 def write_sparse_image(path, size=256 * MIB):
@@ -80,6 +80,19 @@ def test_import_and_export_overwrite_nothing(cluster, work_directory):
     assert other.read_bytes() == b"other" * 1024
     cluster.run("volume", "export", "data", other, "--force")
     assert filecmp.cmp(source, other, shallow=False)
+
+
+def test_export_of_an_attached_volume_needs_force(cluster, work_directory):
+    cluster.create_volume("data", "1M")
+    data, image = os.urandom(MIB), work_directory / "disk.img"
+    with cluster.connect("data") as handle:
+        handle.pwrite(data, 0)
+        wait_until(lambda: cluster.run_json("volume", "show", "data")["attached_gateways"],
+                   "the volume is reported as attached")
+        assert "through gateway-1" in cluster.run_failing("volume", "export", "data", image)
+        cluster.run("volume", "export", "data", image, "--force")
+        handle.pwrite(data, 0)  # The export has not fenced this writer.
+    assert image.read_bytes() == data
 
 
 def test_qemu_writes_through_the_printed_arguments(make_cluster):

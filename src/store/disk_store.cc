@@ -138,7 +138,7 @@ void DiskStore::set_listener(StoreListener* listener) {
 SpaceUsage DiskStore::get_space_usage() const {
   const StoreGeometry& geometry = state_->superblock.geometry;
   return {geometry.capacity_blocks, geometry.withheld_blocks, state_->maps.get_used_blocks(),
-          state_->replicas.get_uncommitted_blocks() + waiting_blocks_};
+          state_->replicas.get_uncommitted_blocks() + waiting_blocks_, geometry.max_replica_count};
 }
 
 std::uint64_t DiskStore::get_used_blocks(VolumeId volume) const {

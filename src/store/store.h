@@ -88,6 +88,7 @@ struct SpaceUsage {
   // include blocks that were recently overwritten.
   std::uint64_t used_blocks = 0;
   std::uint64_t uncommitted_blocks = 0;  // Blocks of uncommitted records and unfinished installs.
+  std::uint64_t max_replica_count = 0;
 };
 
 class StoreListener {

@@ -14,13 +14,15 @@ namespace catena::sim {
 namespace {
 
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
+constexpr std::uint64_t kLargeCapacityBlocks = 2048;
+constexpr double kFullZoneFreeFraction = 0.08;  // No new copy starts below it.
 
 ClusterOptions draw_cluster_options(Random& random, bool is_tracing) {
   ClusterOptions options{.is_tracing = is_tracing};
   options.server_count = random.draw_choice({3, 4, 4, 5, 5, 6});
   options.rack_count = options.server_count == 6 ? 3 : options.server_count;
   options.config_count = random.draw_choice({1, 2, 3});
-  options.capacity_blocks = random.draw_chance(0.1) ? kSmallCapacityBlocks : 2048;
+  options.capacity_blocks = random.draw_chance(0.1) ? kSmallCapacityBlocks : kLargeCapacityBlocks;
   options.log_blocks = random.draw_choice({16, 64, 256});
   options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
                    .max_page_entries = random.draw_choice({8U, 0U})};
@@ -132,17 +134,29 @@ class SeedRun {
     injector_.stop();
   }
 
+  // A chain that has lost copies cannot serve I/O if that would take a server below the space
+  // reserve. It must resume once the operator has added servers.
+  void wait_for_guests(std::string_view context) {
+    if (is_space_scarce() && !world_.run_until([this] { return workload_.is_idle(); }, 60s) &&
+        get_cluster_status(cluster_).space().lowest_free_fraction() < kFullZoneFreeFraction) {
+      count_probe("sim.servers_added_to_full_zone");
+      cluster_.add_servers(2, kLargeCapacityBlocks);
+    }
+    workload_.wait_until_idle(context);
+  }
+
   void complete_operations() {
-    if (is_space_scarce()) {
-      workload_.wait_until_idle("liveness on full disks");
+    const Duration deadline = world_.get_time() + (2 * kLivenessTimeout);
+    while (workload_.get_success_count() < kMinOperationCount) {
+      require(world_.get_time() < deadline, "liveness: only {} operations succeeded",
+              workload_.get_success_count());
+      for (int round = 0; round < 20 && workload_.get_success_count() < kMinOperationCount;
+           ++round) {
+        world_.run_for(queue_burst() * random_.draw_duration(0ms, 5ms));
+      }
+      wait_for_guests("liveness after the faults");
     }
-    const Duration deadline = world_.get_time() + kLivenessTimeout;
-    while (workload_.get_success_count() < kMinOperationCount && world_.get_time() < deadline) {
-      world_.run_for(queue_burst() * random_.draw_duration(0ms, 10ms));
-    }
-    workload_.wait_until_idle("liveness after the faults");
-    require(workload_.get_success_count() >= kMinOperationCount,
-            "liveness: {} operations succeeded", workload_.get_success_count());
+    wait_for_guests("liveness after the faults");
     workload_.read_volumes();
   }
 
@@ -153,14 +167,14 @@ class SeedRun {
         guest.zero({8, guest.get_volume().checker.get_sector_count()});
       }
     }
-    workload_.wait_until_idle("liveness of a trim on full disks");
+    wait_for_guests("liveness of a trim on full disks");
   }
 
   void check_healed_cluster() {
     if (is_space_scarce()) {
       for (Guest& guest : workload_.get_guests()) {
         workload_.attach_volume(guest);
-        workload_.wait_until_idle("liveness of an attach on full disks");
+        wait_for_guests("liveness of an attach on full disks");
         trim_volumes();
       }
     }

@@ -166,9 +166,12 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
 void InvariantMonitor::check_delete_order(const proto::Volume& volume, NodeId server) {
   std::map<NodeId, ReplicaState>& replicas = volumes_[volume.spec().id()].replicas;
   const Epoch last_member_epoch = replicas[server].last_member_epoch;
-  const auto holder_count = std::ranges::count_if(volume.members(), [&](const auto& member) {
-    return replicas[NodeId{member.server()}].last_full_epoch > last_member_epoch;
-  });
+  const auto is_holder = [&](const auto& replica) {
+    return replicas[NodeId{replica.server()}].last_full_epoch > last_member_epoch;
+  };
+  // The order may share its commit with a later activation, which retains one of the holders.
+  const auto holder_count = std::ranges::count_if(volume.members(), is_holder) +
+                            std::ranges::count_if(volume.retained(), is_holder);
   require(last_member_epoch == 0 || holder_count >= 2,
           "I5: volume={} on {} is ordered deleted while {} full members hold its coverage",
           volume.spec().id(), server, holder_count);

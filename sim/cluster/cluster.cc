@@ -14,10 +14,10 @@ constexpr std::uint64_t kWithheldBlocks = 1024;  // The smallest share of a prod
 constexpr std::uint64_t kPageBlocks = 512;
 constexpr std::uint64_t kMaxReplicaCount = 32;
 
-StoreGeometry make_geometry(const ClusterOptions& options) {
+StoreGeometry make_geometry(std::uint64_t capacity_blocks, std::uint64_t log_blocks) {
   StoreGeometry geometry =
-      StoreGeometry::for_test(options.capacity_blocks, kWithheldBlocks, kMaxReplicaCount);
-  geometry.log_blocks = options.log_blocks;
+      StoreGeometry::for_test(capacity_blocks, kWithheldBlocks, kMaxReplicaCount);
+  geometry.log_blocks = log_blocks;
   geometry.page_blocks = kPageBlocks;
   return geometry;
 }
@@ -37,7 +37,7 @@ Cluster::Cluster(World& world, const ClusterOptions& options)
     : world_(world),
       options_(options),
       trace_log_(world, options.is_tracing),
-      geometry_(make_geometry(options)),
+
       network_(world, options.network),
       metadata_cluster_(network_),
       budget_monitor_(world, options.zone_bandwidth, options.server_bandwidth,
@@ -48,7 +48,7 @@ Cluster::Cluster(World& world, const ClusterOptions& options)
     monitor_.handle_metadata_commit(changes);
   });
   observe_messages();
-  add_nodes(Role::kStorage, options.server_count);
+  add_nodes(Role::kStorage, options.server_count, options.capacity_blocks);
   add_nodes(Role::kGateway, options.gateway_count);
   add_nodes(Role::kConfig, options.config_count);
   for (const NodeId id : list_nodes()) {
@@ -63,13 +63,22 @@ Cluster::~Cluster() {
   }
 }
 
-void Cluster::add_nodes(Role role, std::uint32_t count) {
-  for (std::uint32_t number = 0; number < count; ++number) {
-    const NodeId id = make_node_id(role, number);
+void Cluster::add_servers(std::uint32_t count, std::uint64_t capacity_blocks) {
+  add_nodes(Role::kStorage, count, capacity_blocks);
+  const std::vector<NodeId> servers = list_nodes(Role::kStorage);
+  for (const NodeId id : std::span(servers).last(count)) {
+    start_node(id);
+  }
+}
+
+void Cluster::add_nodes(Role role, std::uint32_t count, std::uint64_t capacity_blocks) {
+  for (; count > 0; --count) {
+    const NodeId id = make_node_id(role, list_nodes(role).size());
     Node& node = nodes_[id];
     node.id = id;
     node.address = role == Role::kGateway ? "" : fmt::format("{}:1", id);
-    node.image = DiskImage(geometry_.get_disk_size());
+    node.geometry = make_geometry(capacity_blocks, options_.log_blocks);
+    node.image = DiskImage(node.geometry.get_disk_size());
     node.disk_faults.max_latency = options_.maximum_disk_latency;
   }
 }
@@ -146,7 +155,7 @@ void Cluster::open_server_store(Node& node) {
   open_store(node.process->get_loop(), *node.disk, identity, options_.store,
              [this, &node, identity, handle_format](Result<std::unique_ptr<Store>> store) {
                if (!store && store.error().code == ErrorCode::kNotFound) {
-                 format_store(node.process->get_loop(), *node.disk, identity, geometry_,
+                 format_store(node.process->get_loop(), *node.disk, identity, node.geometry,
                               handle_format);
                } else {
                  start_server(node, std::move(store));
@@ -205,7 +214,8 @@ void Cluster::stop_node(NodeId id, StopMode mode) {
 
 void Cluster::erase_disk(NodeId id) {
   spdlog::info("fault: erase the disk of {}", id);
-  get_node(id).image = DiskImage(geometry_.get_disk_size());
+  DiskImage& image = get_node(id).image;
+  image = DiskImage(image.get_size());
 }
 
 }  // namespace catena::sim

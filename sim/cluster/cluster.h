@@ -42,6 +42,7 @@ struct ClusterOptions {
 struct Node {
   NodeId id = NodeId::kNone;
   std::string address;
+  StoreGeometry geometry;
   DiskImage image{0};
   MemoryDiskFaults disk_faults;      // Applied at each start.
   bool may_be_damaged = false;       // Otherwise the store must open.
@@ -81,6 +82,8 @@ class Cluster {
   // Returns a hash of the time, the endpoints and the size of every message so far.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
 
+  // Adds and starts empty servers.
+  void add_servers(std::uint32_t count, std::uint64_t capacity_blocks);
   // Both do nothing if the node is already in that state.
   void start_node(NodeId id);
   void stop_node(NodeId id, StopMode mode);
@@ -92,7 +95,7 @@ class Cluster {
   void set_message_observer(Network::Observer observer) { message_observer_ = std::move(observer); }
 
  private:
-  void add_nodes(Role role, std::uint32_t count);
+  void add_nodes(Role role, std::uint32_t count, std::uint64_t capacity_blocks = 0);
   void observe_messages();
   void open_server_store(Node& node);
   void start_server(Node& node, Result<std::unique_ptr<Store>> store);
@@ -101,7 +104,7 @@ class Cluster {
   World& world_;
   ClusterOptions options_;
   TraceLog trace_log_;
-  StoreGeometry geometry_;
+
   Network network_;
   MetadataCluster metadata_cluster_;
   InvariantMonitor monitor_;

@@ -70,17 +70,17 @@ std::uint64_t Workload::get_success_count() const {
   return count;
 }
 
+bool Workload::is_idle() const {
+  return pending_request_count_ == 0 && std::ranges::all_of(guests_, &Guest::is_idle);
+}
+
 void Workload::wait_until_idle(std::string_view context, Duration timeout) {
-  const auto find_busy_guest = [this] {
-    return std::ranges::find_if_not(guests_, &Guest::is_idle);
-  };
-  if (cluster_.get_world().run_until(
-          [&] { return pending_request_count_ == 0 && find_busy_guest() == guests_.end(); },
-          timeout)) {
+  if (cluster_.get_world().run_until([this] { return is_idle(); }, timeout)) {
     return;
   }
   std::string explanation = "an admin request is pending";
-  if (const auto guest = find_busy_guest(); guest != guests_.end()) {
+  if (const auto guest = std::ranges::find_if_not(guests_, &Guest::is_idle);
+      guest != guests_.end()) {
     const std::string& name = guest->get_volume().checker.get_name();
     const auto response = execute_admin_request(
         cluster_, parse_admin_request(fmt::format("explain_volume {{ name: '{}' }}", name)));

@@ -28,7 +28,9 @@ class Workload {
 
   std::deque<Guest>& get_guests() { return guests_; }
   [[nodiscard]] std::uint64_t get_success_count() const;
-  // Runs the world until every operation and admin request has completed.
+  // Returns whether every operation and admin request has completed.
+  [[nodiscard]] bool is_idle() const;
+  // Runs the world until is_idle, which is a violation of `context` if it takes too long.
   void wait_until_idle(std::string_view context, Duration timeout = kLivenessTimeout);
   // Reads every sector of every volume, which checks it.
   void read_volumes();

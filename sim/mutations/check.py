@@ -41,16 +41,26 @@ def apply_edits(root: pathlib.Path, edits: Edits) -> dict[pathlib.Path, str]:
     return originals
 
 
-def find_failure(root: pathlib.Path, seed_count: int, job_count: int) -> str | None:
-    """Builds and runs the simulator, and returns the first line about a failed seed."""
-    build_command = ["ninja", "-C", "build", f"-j{job_count}", "catena_simulator"]
-    build = subprocess.run(build_command, cwd=root, capture_output=True, text=True)
+def build_simulator(root: pathlib.Path, job_count: int) -> pathlib.Path:
+    """Returns the path of the program."""
+    command = ["ninja", "-C", "build", f"-j{job_count}", "catena_simulator"]
+    build = subprocess.run(command, cwd=root, capture_output=True, text=True)
     if build.returncode != 0:
         sys.exit(f"the build failed:\n{build.stdout}")
-    command = ["build/catena_sim", f"--count={seed_count}", f"--jobs={job_count}"]
-    output = subprocess.run([*command, "--max-failures=1"], cwd=root, capture_output=True, text=True)
-    failure = re.search(r"^seed \d+ failed.*", output.stdout, re.MULTILINE)
-    return failure.group() if failure else None
+    return root / "build" / "catena_sim"
+
+
+def find_failure(
+    mutant: pathlib.Path, original: pathlib.Path, seed_count: int, job_count: int
+) -> str | None:
+    """Returns the report of the lowest seed that fails in `mutant` and passes in `original`."""
+    command = [str(mutant), f"--count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    failures = re.findall(r"^seed (\d+) failed: (.*)", output, re.MULTILINE)
+    for seed, message in sorted(failures, key=lambda failure: int(failure[0])):
+        if subprocess.run([original, f"--seed={seed}"], capture_output=True).returncode == 0:
+            return f"seed {seed}: {message[:140]}"
+    return None
 
 
 def main() -> int:
@@ -67,16 +77,15 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as directory:
         root = pathlib.Path(directory)
         copy_sources(root)
+        original = build_simulator(root, arguments.jobs).rename(root / "original")
         for name in arguments.names or mutations:
-            originals = apply_edits(root, mutations[name])
-            failure = find_failure(root, arguments.count, arguments.jobs)
-            for path, text in originals.items():
+            original_texts = apply_edits(root, mutations[name])
+            mutant = build_simulator(root, arguments.jobs)
+            failure = find_failure(mutant, original, arguments.count, arguments.jobs)
+            for path, text in original_texts.items():
                 path.write_text(text)
-            if failure is None:
-                missed_count += 1
-                print(f"MISSED {name}", flush=True)
-                continue
-            print(f"caught {name}: {failure[:160]}", flush=True)
+            missed_count += failure is None
+            print(f"caught {name}: {failure}" if failure else f"MISSED {name}", flush=True)
     return 1 if missed_count else 0
 
 

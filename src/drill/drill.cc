@@ -494,6 +494,10 @@ Status Drill::wait_for_heal(double begin_seconds) {
       heal.deadline_seconds = seconds + recovery.heal_deadline() - status.time();
     }
     heal.blocked_volume_count = recovery.volumes_blocked_on_space();
+    // A blocked volume is tried again within a second of a change.
+    if (heal.blocked_volume_count > 0 && seconds < begin_seconds + kDeadlineSettleSeconds) {
+      return false;
+    }
     return is_stable && !recovery.has_heal_deadline() &&
            status.volumes().by_copy_count(kCopyCount) + heal.blocked_volume_count >=
                status.volumes().total();

@@ -100,6 +100,15 @@ void ChangeQueue::retry_blocked_volumes() {
   }
 }
 
+// Space has appeared, so the volumes that may fit now wait for bandwidth, and get a deadline.
+void ChangeQueue::unblock_queued_volumes() {
+  absl::erase_if(blocked_volumes_, [&](const auto& entry) {
+    const bool is_queued = new_copies_.contains(entry.first);
+    blocked_bytes_ -= is_queued ? entry.second : 0;
+    return is_queued;
+  });
+}
+
 std::vector<ChainRequest> ChangeQueue::schedule() {
   absl::erase_if(in_flight_, [&](const auto& entry) {
     const bool is_expired = zone_.now >= entry.second.start_time + kInFlightTimeout;
@@ -147,6 +156,9 @@ void ChangeQueue::admit_new_copies() {
     const AdmissionResult result =
         volume != nullptr ? admit_new_copy(*volume) : AdmissionResult::kDone;
     const bool is_blocked = result == AdmissionResult::kBlocked;
+    if (!is_blocked && blocked_volumes_.contains(entry->second)) {
+      unblock_queued_volumes();
+    }
     set_blocked(entry->second, is_blocked ? std::optional(volume->used_bytes) : std::nullopt);
     blocked_count += is_blocked ? 1 : 0;
     if (result == AdmissionResult::kBusy) {
@@ -181,7 +193,8 @@ ChangeQueue::AdmissionResult ChangeQueue::admit_new_copy(Volume& volume) {
 
   // The new member takes over from the temporary ones, of which it may be one.
   const auto [first, last] = std::ranges::remove_if(plan.members, [&](const Replica* member) {
-    return member->server == destination || (member->is_temporary && !volume.is_full(*member));
+    return member->server == destination ||
+           (member->is_temporary && !volume.is_full(*member) && volume.copy_count > 0);
   });
   plan.members.erase(first, last);
   PlannedChain members = make_chain(zone_, volume, plan.members);

@@ -27,6 +27,7 @@ class VolumeQueue {
   void erase(VolumeId id);
   // Returns the first entry, or the first one after `cursor`.
   [[nodiscard]] std::optional<Entry> find_next(const std::optional<Entry>& cursor) const;
+  [[nodiscard]] bool contains(VolumeId id) const { return priorities_.contains(id); }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
 
  private:
@@ -50,7 +51,7 @@ class ChangeQueue {
   std::vector<ChainRequest> schedule();
 
   [[nodiscard]] const BlockedVolumes& get_blocked_volumes() const { return blocked_volumes_; }
-  [[nodiscard]] bool is_idle() const { return changes_.size() + new_copies_.size() == 0; }
+
   void add_to_status(RecoveryStatus& status) const;
 
  private:
@@ -60,6 +61,7 @@ class ChangeQueue {
   };
   enum class AdmissionResult : std::uint8_t { kDone, kBlocked, kBusy };
 
+  void unblock_queued_volumes();
   void admit_new_copies();
   AdmissionResult admit_new_copy(Volume& volume);
   ServerIndex choose_destination(const Volume& volume, const VolumePlan& plan);

@@ -158,7 +158,12 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   grant.copied_bytes += new_bytes;
   copied_bytes_ += is_scrub(key.kind) ? 0 : new_bytes;
   grant.report_time = zone_.now;
-  if (report.state() == proto::GrantReport::RUNNING || grant.is_cancelled) {
+  if (report.state() == proto::GrantReport::RUNNING) {
+    return;
+  }
+  // The destination pulls the data, and never resumes a grant that it has ended.
+  if (grant.is_cancelled) {
+    release_grant(report.id());
     return;
   }
 
@@ -174,12 +179,10 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   } else if (!is_scrub(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
     record_failure(grant, copy, report.state() == proto::GrantReport::OUT_OF_SPACE);
   }
-  // A renewal that crosses the report could restart unfinished work, so the grant keeps its budget.
-  if (is_complete || !grant.is_renewed) {
-    release_grant(report.id());
-  } else {
+  if (!is_finished) {
     cancel_grant(report.id());
   }
+  release_grant(report.id());
   enqueue(key, copy);
   if (is_complete || is_scrub(key.kind)) {
     scrubbed_replica_count_ += is_finished && is_scrub(key.kind) ? 1 : 0;
@@ -227,7 +230,6 @@ void CopyQueue::renew_grants() {
       if (zone_.now < grant.report_time + kReportTimeout &&
           zone_.get_server(grant.route.source).is_up() &&
           zone_.get_server(grant.route.destination).is_up()) {
-        grant.is_renewed = true;
         send_grant(id, grant);
       } else {
         count_probe("recovery.grant_abandoned");
@@ -257,7 +259,6 @@ void CopyQueue::raise_rates(bool is_beyond_preferred) {
     scrub_rate_ += is_scrub(grant.key.kind) ? rate - grant.rate : 0;
     ledger_.remove_grant(grant.route, std::exchange(grant.rate, rate));
     ledger_.add_grant(grant.route, rate);
-    grant.is_renewed = true;
     send_grant(id, grant);
   }
 }
@@ -310,6 +311,7 @@ void CopyQueue::preempt_grants() {
 // The head of the queue is examined on each call. A cursor visits the rest, so that copies that
 // wait for one busy server do not leave the budgets of the other servers unused.
 void CopyQueue::start_grants() {
+  is_scrub_share_used_ = false;
   WaitingEntry head_cursor({.virtual_time = TimePoint::min()}, {});
   is_zone_exhausted_ = !start_grants_from(head_cursor, kHeadScanCount);
   if (!is_zone_exhausted_ && waiting_.upper_bound(head_cursor) != waiting_.end()) {
@@ -350,9 +352,10 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
       (grants_.size() >= kMaxZoneGrantCount && !settings.is_reflex_enabled)) {
     return StartResult::kZoneExhausted;
   }
-  const bool is_scrub_share_used =
+  // Later scrubs wait too, or smaller ones would overtake this one for ever.
+  is_scrub_share_used_ |=
       is_scrub(key.kind) && scrub_rate_ + min_rate > settings.zone_bandwidth / kScrubShareDivisor;
-  if (zone_.now < copy.retry_time || is_scrub_share_used) {
+  if (zone_.now < copy.retry_time || (is_scrub(key.kind) && is_scrub_share_used_)) {
     return StartResult::kSkipped;
   }
   const Volume* volume = zone_.find_volume(key.volume_id);

@@ -89,8 +89,8 @@ class CopyQueue {
     std::uint64_t copied_bytes = 0;
     TimePoint send_time;
     TimePoint report_time;
-    bool is_renewed = false;
-    bool is_cancelled = false;  // It keeps its budget until it has expired.
+
+    bool is_cancelled = false;  // It keeps its budget until it has ended or expired.
   };
   using WaitingEntry = std::pair<Priority, Key>;
   enum class StartResult : std::uint8_t { kStarted, kSkipped, kZoneExhausted, kObsolete };
@@ -127,6 +127,7 @@ class CopyQueue {
   std::vector<proto::Grant> messages_;
   WaitingEntry scan_cursor_;
   bool is_zone_exhausted_ = true;
+  bool is_scrub_share_used_ = false;
 
   std::array<std::uint64_t, kScrubUrgency + 1> waiting_window_bytes_{};
   std::size_t scrub_count_ = 0;

@@ -38,8 +38,10 @@ Result<PlannedChain> Placement::place_volume() {
                         available_count);
     }
     return make_error(ErrorCode::kNoSpace,
-                      "a volume needs {} servers above the {}% space reserve, but only {} are",
-                      kCopyCount, kSpaceReservePercent, request.peers.size());
+                      "a volume needs {} servers above the {}% space reserve and below their "
+                      "replica limit, but only {} are; {} servers are at their replica limit",
+                      kCopyCount, kSpaceReservePercent, request.peers.size(),
+                      std::ranges::count(zone_.get_servers(), false, &Server::has_replica_slot));
   }
 
   ServerList& servers = request.peers;
@@ -131,7 +133,7 @@ bool Placement::is_admissible(const Server& server, const PlacementRequest& requ
   const Replica* replica =
       request.volume != nullptr ? request.volume->find_replica(server.index) : nullptr;
   if (replica == nullptr || zone_.is_destroyed(*replica)) {
-    return true;
+    return replica != nullptr || server.has_replica_slot();
   }
   return zone_.now >= replica->exclusion_end &&
          (replica->is_temporary || replica->role == ReplicaRole::kUnrecorded);

@@ -155,7 +155,27 @@ std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan
   return needs_reactivation ? std::optional(ChangeReason::kReactivate) : std::nullopt;
 }
 
+// Whether the members together hold everything, but the backfills that merge them keep failing.
+bool is_merge_stuck(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
+  if (!plan.targets.empty() || plan.members.empty() || plan.members.size() == kMaxMemberCount) {
+    return false;
+  }
+  IntervalSet uncovered = plan.members.front()->gaps;
+  bool has_failed = false;
+  for (const Replica* member : plan.members) {
+    if (!volume.is_active(*member)) {
+      return false;
+    }
+    uncovered = uncovered.intersect(member->gaps);
+    has_failed = has_failed || zone.now < member->exclusion_end;
+  }
+  return has_failed && uncovered.empty();
+}
+
 std::size_t count_new_copies(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
+  if (volume.copy_count == 0) {
+    return is_merge_stuck(zone, volume, plan) ? 1 : 0;
+  }
   const std::size_t deficit =
       subtract_saturating(kCopyCount, plan.targets.size() + plan.awaited.size());
   const bool is_single_copy_overdue =
@@ -218,7 +238,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
   plan.awaited = find_awaited_replicas(zone, volume);
   plan.members = choose_members(zone, volume, plan.targets);
   plan.change = choose_change(volume, plan);
-  plan.new_copy_count = volume.copy_count > 0 ? count_new_copies(zone, volume, plan) : 0;
+  plan.new_copy_count = count_new_copies(zone, volume, plan);
   plan.deletions = choose_deletions(zone, volume, plan);
   // Partial holders with no permanent member among them are merged into the head.
   const bool is_merging_temporaries = volume.copy_count == 0 && plan.targets.empty();
@@ -297,6 +317,16 @@ Result<PlannedChain> plan_urgent_chain(const Zone& zone, Placement& placement, c
     count_probe("recovery.add_urgent_member");
     request.peers.push_back(server);
     chain.push_back({zone.get_server(server).view.id, !is_new_volume});
+  }
+  // A replica that has no room to catch up may still have room for new writes.
+  for (const Replica& replica : volume.replicas) {
+    const Server& server = zone.get_server(replica.server);
+    if (may_add && chain.size() < kMinMemberCount && is_joinable(zone, replica) &&
+        std::ranges::count(request.peers, replica.server) == 0 && !is_listed(excluded, replica) &&
+        server.get_headroom(kSpaceReservePercent) > 0) {
+      count_probe("recovery.retained_replica_as_temporary");
+      chain.push_back({server.view.id, true});
+    }
   }
   if (chain.size() < kMinMemberCount) {
     return make_error(ErrorCode::kUnavailable,

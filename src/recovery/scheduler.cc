@@ -50,6 +50,10 @@ class RecoveryScheduler::Implementation {
       next_hold_down_time_ = zone.now + kHoldDownInterval;
       hold_down.update();
     }
+    if (topology_version_ != zone.get_topology_version()) {
+      topology_version_ = zone.get_topology_version();
+      changes.retry_blocked_volumes();
+    }
     if (zone.now >= next_maintenance_time_) {
       next_maintenance_time_ = zone.now + kMaintenanceInterval;
       run_maintenance();
@@ -197,6 +201,7 @@ class RecoveryScheduler::Implementation {
   recovery::Rebalancer rebalancer_{zone, placement};
   absl::btree_set<std::pair<TimePoint, VolumeId>> timers_;  // When to plan a volume again.
   absl::flat_hash_map<VolumeId, Retry> retries_;
+  std::uint64_t topology_version_ = 0;
   TimePoint next_hold_down_time_;
   TimePoint next_maintenance_time_;
   VolumeId scrub_cursor_;

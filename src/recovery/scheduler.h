@@ -37,6 +37,7 @@ class RecoveryScheduler {
   void replace_inventory(NodeId server,
                          const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& replicas);
   // Takes every status, also from seal and prepare reports. Outdated ones are ignored.
+  // A completed deletion is a status with prepared_epoch 0.
   void update_replica(NodeId server, const proto::ReplicaStatus& status);
   // Also applies report.status.
   void handle_grant_report(NodeId server, const proto::GrantReport& report, TimePoint now);

@@ -28,6 +28,7 @@ struct ServerView {
   std::uint64_t disk_id = 0;  // A replica recorded with another disk_id is lost. 0 if unknown.
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;
+  std::uint64_t max_replica_count = 0;  // That its store can hold; 0 if unknown.
   // Registered with this leader and sending heartbeats. The scheduler times the hold-down from the
   // call that first reports false.
   bool is_reachable = false;

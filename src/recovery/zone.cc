@@ -160,8 +160,12 @@ void Zone::replace_replicas(Volume& volume, const proto::Volume& record) {
     if (volume.find_replica(replica.server) != nullptr) {
       continue;
     }
-    if (replica.role == ReplicaRole::kUnrecorded) {
-      volume.replicas.push_back(replica);
+    // A replica can leave the record and still exist, for example when its order is withdrawn.
+    if (replica.role == ReplicaRole::kUnrecorded ||
+        (replica.prepared_epoch != 0 && !servers_[replica.server].view.is_lost)) {
+      Replica& kept = volume.replicas.emplace_back(replica);
+      kept.role = ReplicaRole::kUnrecorded;
+      kept.disk_id = 0;
     } else {
       servers_[replica.server].volumes.erase(volume.id);
     }

@@ -49,6 +49,9 @@ struct Server {
   [[nodiscard]] bool accepts_new_replicas() const {
     return is_up() && !view.is_draining && !view.is_in_maintenance && !view.is_held_down;
   }
+  [[nodiscard]] bool has_replica_slot() const {
+    return view.max_replica_count == 0 || volumes.size() < view.max_replica_count;
+  }
   [[nodiscard]] std::uint64_t get_floor_bytes(std::uint64_t floor_percent) const {
     return ((view.capacity_bytes * floor_percent) + 99) / 100;
   }

@@ -242,7 +242,9 @@ void FlowSimulation::apply_decisions(RecoveryDecisions decisions) {
   }
   for (const proto::Grant& grant : decisions.grants) {
     if (grant.bytes_per_second() == 0) {
-      flows_.erase(grant.id());
+      if (const auto cancelled = flows_.extract(grant.id())) {
+        report_flow(cancelled.mapped(), proto::GrantReport::FAILED);
+      }
       continue;
     }
     const auto [entry, is_new] = flows_.try_emplace(grant.id(), Flow{.start_time = now_});
@@ -319,6 +321,7 @@ void FlowSimulation::purge_replicas(Volume& volume) {
   for (auto* replica = volume.replicas.begin(); replica != volume.replicas.end();) {
     if (replica->is_deleting && servers_[replica->server].is_reachable) {
       servers_[replica->server].used_bytes -= replica->used_bytes;
+      publish_status(volume, {.server = replica->server, .prepared_epoch = 0, .is_active = false});
       replica = volume.replicas.erase(replica);
       publish_record(volume);
     } else {

@@ -51,9 +51,13 @@ class SeedRun {
     if (random_.draw_chance(0.05)) {
       check_config_outage();
     }
+    const MetadataBatch backup = cluster_.get_metadata_cluster().make_snapshot();
     run_faults();
     complete_operations();
     check_healed_cluster();
+    if (random_.draw_chance(0.05)) {
+      check_rebuild(random_.draw_chance(0.7) ? backup : MetadataBatch());
+    }
     get_probe_counts()["sim.operations"] += workload_.get_success_count();
     get_probe_counts()["sim.virtual_seconds"] += world_.get_time() / 1s;
     return cluster_.get_digest();
@@ -184,6 +188,30 @@ class SeedRun {
     }
     workload_.read_volumes();
     check_healed_stores(cluster_);
+  }
+
+  // The config service must change nothing on a lost or old store until it is rebuilt.
+  void check_rebuild(const MetadataBatch& backup) {
+    const std::vector<NodeId> servers = cluster_.list_nodes(Role::kStorage);
+    if (std::ranges::any_of(servers,
+                            [&](NodeId id) { return cluster_.get_node(id).is_decommissioned; })) {
+      return;
+    }
+    count_probe("sim.rebuild_checked");
+    cluster_.roll_back_metadata(backup);
+    const NodeId restarted_server = random_.draw_element(servers);
+    cluster_.stop_node(restarted_server, StopMode::kPowerLoss);
+    for (int round = 0; round < 5; ++round) {
+      queue_burst();
+      world_.run_for(random_.draw_duration(0s, 2s));
+    }
+    cluster_.start_node(restarted_server);
+    world_.run_for(2s);
+    const auto response = execute_admin_request(cluster_, parse_admin_request("rebuild {}"));
+    require(response || !get_cluster_status(cluster_).config().rolled_back(), "rebuild: {}",
+            response ? "" : response.error().message);
+    wait_for_guests("liveness after a rebuild");
+    check_healed_cluster();
   }
 
   World world_;

@@ -28,6 +28,7 @@ class InvariantMonitor {
   void handle_sent_message(const Message& message);
   void handle_delivered_message(const Message& message);
   void handle_metadata_commit(const MetadataBatch& changes);
+  void handle_metadata_restore(const MetadataBatch& snapshot) { metadata_.load_snapshot(snapshot); }
   void handle_durable_record(NodeId server, const RecordSummary& record);
   void handle_committed_record(NodeId server, VolumeId volume, const RecordSummary& record);
   void handle_replica_removal(NodeId server, VolumeId volume);

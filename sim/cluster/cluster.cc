@@ -212,6 +212,18 @@ void Cluster::stop_node(NodeId id, StopMode mode) {
   }
 }
 
+void Cluster::roll_back_metadata(const MetadataBatch& snapshot) {
+  spdlog::info("fault: the config store is rolled back to {} keys", snapshot.size());
+  for (const NodeId id : list_nodes(Role::kConfig)) {
+    stop_node(id, StopMode::kCrash);
+  }
+  metadata_cluster_.restore_snapshot(snapshot);
+  monitor_.handle_metadata_restore(snapshot);
+  for (const NodeId id : list_nodes(Role::kConfig)) {
+    start_node(id);
+  }
+}
+
 void Cluster::erase_disk(NodeId id) {
   spdlog::info("fault: erase the disk of {}", id);
   DiskImage& image = get_node(id).image;

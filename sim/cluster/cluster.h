@@ -89,6 +89,8 @@ class Cluster {
   void stop_node(NodeId id, StopMode mode);
   // Requires a stopped server.
   void erase_disk(NodeId id);
+  // Restarts the config service on an old snapshot of its store.
+  void roll_back_metadata(const MetadataBatch& snapshot);
 
   void set_gateway_observer(GatewayObserver observer) { gateway_observer_ = std::move(observer); }
   // `observer` sees each message when it is sent.

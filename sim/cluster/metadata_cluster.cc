@@ -103,11 +103,7 @@ class MetadataCluster::Client final : public MetadataStore {
   void deliver_content() {
     const std::size_t first_commit = std::exchange(commit_count_, cluster_.commits_.size());
     if (std::exchange(needs_snapshot_, false)) {
-      MetadataBatch entries;
-      for (const auto& [key, value] : cluster_.entries_) {
-        entries.push_back({key, value});
-      }
-      observer_->handle_snapshot(std::move(entries));
+      observer_->handle_snapshot(cluster_.make_snapshot());
       return;
     }
     for (std::size_t index = first_commit; index < commit_count_; ++index) {
@@ -143,6 +139,22 @@ void MetadataCluster::depose_leader() {
   leader_node_ = NodeId::kNone;
   ++term_;
   notify_clients();
+}
+
+MetadataBatch MetadataCluster::make_snapshot() const {
+  MetadataBatch snapshot;
+  for (const auto& [key, value] : entries_) {
+    snapshot.push_back({key, value});
+  }
+  return snapshot;
+}
+
+void MetadataCluster::restore_snapshot(const MetadataBatch& snapshot) {
+  depose_leader();
+  entries_.clear();
+  for (const MetadataChange& entry : snapshot) {
+    entries_[entry.key] = entry.value.value();
+  }
 }
 
 void MetadataCluster::check_leader() {

@@ -26,7 +26,6 @@ struct MetadataOptions {
 // Stands in for etcd: one linearizable store, whose clients may lag and disagree about the leader.
 class MetadataCluster {
  public:
-  using Entries = std::map<std::string, std::string>;
   using CommitObserver = std::function<void(const MetadataBatch&)>;
 
   explicit MetadataCluster(Network& network);
@@ -39,6 +38,9 @@ class MetadataCluster {
   [[nodiscard]] NodeId get_leader() const;
   // Ends the leadership. The leader learns of it only after a delay.
   void depose_leader();
+  [[nodiscard]] MetadataBatch make_snapshot() const;
+  // Replaces the content, as a restore from a backup does. Requires that no client exists.
+  void restore_snapshot(const MetadataBatch& snapshot);
 
  private:
   class Client;
@@ -53,7 +55,7 @@ class MetadataCluster {
   World& world_;
   MetadataOptions options_;
   CommitObserver commit_observer_;
-  Entries entries_;
+  std::map<std::string, std::string> entries_;
   std::vector<MetadataBatch> commits_;
   std::vector<Client*> clients_;
   Client* leader_ = nullptr;  // Null once the leader's process has ended, even before its timeout.

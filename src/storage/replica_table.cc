@@ -252,6 +252,8 @@ proto::SpaceStatus ReplicaTable::make_space_status() const {
   proto::SpaceStatus status;
   status.set_capacity_bytes(usage.capacity_blocks * kBlockSize);
   status.set_used_bytes(usage.used_blocks * kBlockSize);
+  // One slot holds the server's own metadata.
+  status.set_max_replica_count(usage.max_replica_count - 1);
   status.set_reserved_bytes(context_.ledger.get_recovery_reservations() * kBlockSize);
   return status;
 }

@@ -33,7 +33,8 @@ std::string poll_etcd_member(EtcdClient& client, const ConfigReplica& replica) {
 Result<std::unique_ptr<ReplicaMonitor>> ReplicaMonitor::start(const NodeConfig& config) {
   std::unique_ptr<ReplicaMonitor> monitor(new ReplicaMonitor());
   for (const ConfigReplica& replica : config.config_replicas) {
-    CATENA_ASSIGN_OR_RETURN(HttpClient admin_api, HttpClient::create(get_tls_files(config)));
+    CATENA_ASSIGN_OR_RETURN(HttpClient admin_api,
+                            HttpClient::create(get_tls_files(config), config.source_host));
     CATENA_ASSIGN_OR_RETURN(EtcdClient etcd, EtcdClient::create(config));
     monitor->targets_.push_back({replica, std::move(admin_api), std::move(etcd)});
   }

@@ -136,7 +136,8 @@ TlsFiles get_tls_files(const NodeConfig& config) {
 }
 
 Result<EtcdClient> EtcdClient::create(const NodeConfig& config) {
-  CATENA_ASSIGN_OR_RETURN(HttpClient http, HttpClient::create(get_tls_files(config)));
+  CATENA_ASSIGN_OR_RETURN(HttpClient http,
+                          HttpClient::create(get_tls_files(config), config.source_host));
   std::vector<std::string> addresses;
   addresses.reserve(config.config_replicas.size());
   for (const ConfigReplica& replica : config.config_replicas) {

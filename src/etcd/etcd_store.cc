@@ -31,7 +31,8 @@ constexpr Duration kCampaignStagger = 40ms;  // Per replica, so that campaigns s
 constexpr Duration kCampaignRetryDelay = 100ms;
 
 // The first attempts are short so that a hung member costs less than kLeaderTimeout.
-constexpr std::array<Duration, 5> kCommitTimeouts{400ms, 400ms, 400ms, 1s, 2s};
+constexpr std::array<Duration, 8> kCommitTimeouts{200ms, 200ms, 200ms, 200ms, 200ms, 500ms, 1s, 2s};
+constexpr Duration kTimeoutPerChange = 300us;
 constexpr Duration kCommitDeadline = 4s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kMinReadTimeout = 600ms;
@@ -358,7 +359,8 @@ class EtcdStore::Implementation {
     const auto start_time = Clock::now();
     std::size_t timeout_index = 0;
     while (is_in_phase(attempt, Phase::kLeading)) {
-      const Duration timeout = kCommitTimeouts.at(timeout_index);
+      const Duration timeout =
+          kCommitTimeouts.at(timeout_index) + kTimeoutPerChange * changes.size();
       const auto send_time = Clock::now();
       const Result<std::string> value = writer_.transact(condition, changes, timeout);
       if (value == next_value) {

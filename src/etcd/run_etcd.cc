@@ -66,7 +66,7 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
       "--listen-peer-urls=https://" + peer.to_string(),
       "--initial-advertise-peer-urls=" + get_peer_url(replica),
       "--pre-vote",
-      "--heartbeat-interval=50",
+      "--heartbeat-interval=100",
       "--election-timeout=500",
       // A commit also writes and reads the leader key.
       fmt::format("--max-txn-ops={}", kMaxCommitChangeCount + 2),

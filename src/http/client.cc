@@ -10,8 +10,10 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <limits>
+#include <optional>
 #include <utility>
 
+#include "base/assign_or_return.h"
 #include "base/block.h"
 #include "http/asio_support.h"
 
@@ -33,7 +35,12 @@ class HttpClient::Implementation {
     buffer_.reserve(kReadBufferBytes);
   }
 
-  Status load_files(const TlsFiles& tls) { return load_tls_files(tls_context_, tls); }
+  Status configure(const TlsFiles& tls, const std::string& source_host) {
+    if (!source_host.empty()) {
+      CATENA_ASSIGN_OR_RETURN(source_, resolve_endpoint(context_, source_host, "0"));
+    }
+    return load_tls_files(tls_context_, tls);
+  }
 
   Result<HttpResponse> send(const std::string& address, const HttpRequest& request,
                             Duration timeout, const BodyHandler& body_handler) {
@@ -74,16 +81,28 @@ class HttpClient::Implementation {
     return poll(&descriptor, 1, 0) != 0;
   }
 
+  Status bind_source() {
+    try {
+      if (source_) {
+        stream_->next_layer().socket() = asio::ip::tcp::socket(context_, *source_);
+      }
+    } catch (const boost::system::system_error& error) {
+      return make_error(ErrorCode::kUnavailable, "cannot connect from {}: {}",
+                        source_->address().to_string(), error.code().message());
+    }
+    return {};
+  }
+
   Status connect(const std::string& address, Duration timeout) {
     address_ = address;
     const auto [host, port] = split_host_and_port(address);
-    auto endpoint = resolve_endpoint(context_, host, port);
-    CATENA_RETURN_IF_ERROR(endpoint);
+    CATENA_ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(context_, host, port));
     buffer_.clear();
     stream_ = std::make_unique<TlsStream>(context_, tls_context_);
     stream_->set_verify_callback(asio::ssl::host_name_verification(host));
+    CATENA_RETURN_IF_ERROR(bind_source());
     CATENA_RETURN_IF_ERROR(run_operation(timeout, ErrorCode::kUnavailable, [&](auto completion) {
-      stream_->next_layer().async_connect(*endpoint, completion);
+      stream_->next_layer().async_connect(endpoint, completion);
     }));
     beast::error_code error;
     std::ignore = stream_->next_layer().socket().set_option(asio::ip::tcp::no_delay(true), error);
@@ -136,13 +155,14 @@ class HttpClient::Implementation {
   asio::ssl::context tls_context_{asio::ssl::context::tlsv13_client};
   std::unique_ptr<TlsStream> stream_;
   beast::flat_buffer buffer_;
+  std::optional<asio::ip::tcp::endpoint> source_;
   std::string address_;
   bool is_reusable_ = false;
 };
 
-Result<HttpClient> HttpClient::create(const TlsFiles& tls) {
+Result<HttpClient> HttpClient::create(const TlsFiles& tls, const std::string& source_host) {
   auto implementation = std::make_unique<Implementation>();
-  CATENA_RETURN_IF_ERROR(implementation->load_files(tls));
+  CATENA_RETURN_IF_ERROR(implementation->configure(tls, source_host));
   return HttpClient(std::move(implementation));
 }
 

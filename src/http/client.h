@@ -20,7 +20,8 @@ class HttpClient {
   // Receives the next part of a response body and returns whether to continue.
   using BodyHandler = std::function<bool(std::string_view)>;
 
-  static Result<HttpClient> create(const TlsFiles& tls);
+  // Connections originate from `source_host` unless it is empty.
+  static Result<HttpClient> create(const TlsFiles& tls, const std::string& source_host = {});
   HttpClient(HttpClient&& other) noexcept;
   HttpClient& operator=(HttpClient&& other) noexcept;
   ~HttpClient();

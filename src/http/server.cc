@@ -11,6 +11,7 @@
 #include <list>
 #include <utility>
 
+#include "base/assign_or_return.h"
 #include "base/background_thread.h"
 #include "base/clock.h"
 #include "http/asio_support.h"
@@ -201,10 +202,9 @@ Result<std::unique_ptr<HttpServer>> HttpServer::start(const std::string& address
         load_tls_files(state->tls_context.emplace(asio::ssl::context::tlsv13_server), *tls));
   }
   const auto [host, port] = split_host_and_port(address);
-  auto endpoint = resolve_endpoint(state->context, host, port);
-  CATENA_RETURN_IF_ERROR(endpoint);
+  CATENA_ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(state->context, host, port));
   try {
-    state->acceptor = tcp::acceptor(state->context, *endpoint, /*reuse_addr=*/true);
+    state->acceptor = tcp::acceptor(state->context, endpoint, /*reuse_addr=*/true);
     state->endpoint = state->acceptor.local_endpoint();
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kIo, "cannot listen at {}: {}", address, error.code().message());

@@ -6,25 +6,19 @@
 #include "base/block.h"
 
 namespace catena {
-namespace {
-
-constexpr std::align_val_t kAlignment{kBlockSize};
-
-}  // namespace
 
 Buffer Buffer::allocate(std::size_t size) {
   Buffer buffer;
   auto* memory = static_cast<std::byte*>(::operator new(sizeof(Allocation) + size));
-  buffer.allocation_ = new (memory) Allocation{.reference_count = 1, .aligned_memory = nullptr};
+  buffer.allocation_ = new (memory) Allocation{.reference_count = 1};
   buffer.bytes_ = {memory + sizeof(Allocation), size};
   return buffer;
 }
 
 Buffer Buffer::allocate_aligned(std::size_t size) {
-  Buffer buffer = allocate(0);
-  buffer.allocation_->aligned_memory = static_cast<std::byte*>(::operator new(size, kAlignment));
-  buffer.bytes_ = {buffer.allocation_->aligned_memory, size};
-  return buffer;
+  // The aligned operator new is slower, and glibc does not reuse its freed blocks for equal sizes.
+  const Buffer buffer = allocate(size + kBlockSize - 1);
+  return buffer.slice(-reinterpret_cast<std::uintptr_t>(buffer.data()) % kBlockSize, size);
 }
 
 Buffer Buffer::copy_from(ByteSpan bytes) {
@@ -33,11 +27,6 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
   return buffer;
 }
 
-void Buffer::release(Allocation* allocation) {
-  if (allocation->aligned_memory != nullptr) {
-    ::operator delete(allocation->aligned_memory, kAlignment);
-  }
-  ::operator delete(allocation);
-}
+void Buffer::release(Allocation* allocation) { ::operator delete(allocation); }
 
 }  // namespace catena

@@ -83,9 +83,9 @@ class Buffer {
   }
 
  private:
-  struct Allocation {
+  // The bytes follow this header.
+  struct alignas(std::max_align_t) Allocation {
     std::size_t reference_count;
-    std::byte* aligned_memory;  // Null when the bytes follow this header.
   };
 
   static void release(Allocation* allocation);

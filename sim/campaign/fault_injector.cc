@@ -75,6 +75,15 @@ void FaultInjector::start(Duration mean_interval) {
   inject_fault(NodeId::kNone);
 }
 
+void FaultInjector::inject_lasting_fault() {
+  count_probe("fault.lasting");
+  using Self = FaultInjector;
+  lasting_fault_server_ = draw_node(Role::kStorage);
+  const auto inject = random_.draw_choice({&Self::stop_node, &Self::pause_node, &Self::isolate_node,
+                                           &Self::isolate_node, &Self::cut_link, &Self::cut_link});
+  (this->*inject)(lasting_fault_server_);
+}
+
 void FaultInjector::stop() {
   spdlog::info("fault: all faults end");
   timer_.cancel();
@@ -91,6 +100,9 @@ void FaultInjector::stop() {
     if (Node& node = cluster_.get_node(id); !node.is_decommissioned) {
       cluster_.start_node(id);
     }
+  }
+  if (const NodeId server = std::exchange(lasting_fault_server_, {}); server != NodeId::kNone) {
+    cluster_.get_node(server).process->get_loop().pause(0ns);
   }
   require(world_.run_until([&] { return victim.is_decommissioned || victim.server; }, 60s),
           "liveness: {} did not open its store", victim_);
@@ -167,6 +179,9 @@ NodeId FaultInjector::draw_node(Role role) {
 }
 
 Duration FaultInjector::draw_fault_duration() {
+  if (lasting_fault_server_ != NodeId::kNone) {
+    return 24h;
+  }
   return random_.draw_duration(0ns, random_.draw_chance(0.25) ? 20ms : maximum_duration_);
 }
 

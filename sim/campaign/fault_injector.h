@@ -23,6 +23,8 @@ class FaultInjector {
 
   // Injects the first fault at once.
   void start(Duration mean_interval);
+  // Stops, pauses or partitions one server until the call of stop.
+  void inject_lasting_fault();
   // Ends every fault, restarts the stopped nodes and replaces an unreadable disk.
   void stop();
 
@@ -87,6 +89,7 @@ class FaultInjector {
   std::set<NodeId> retired_servers_;  // Drained or removed.
   Duration mean_interval_{0};
   Duration maximum_duration_;
+  NodeId lasting_fault_server_ = NodeId::kNone;
   std::optional<MessageType> trigger_;  // The next fault follows a message of this type.
   int pending_request_count_ = 0;
   Timer timer_;

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
+constexpr Duration kFailoverTimeout = 20s;
 constexpr double kFullZoneFreeFraction = 0.08;  // No new copy starts below it.
 
 ClusterOptions draw_cluster_options(Random& random, bool is_tracing) {
@@ -50,6 +51,9 @@ class SeedRun {
     create_volumes();
     if (random_.draw_chance(0.05)) {
       check_config_outage();
+    }
+    if (!is_space_scarce() && random_.draw_chance(0.1)) {
+      check_lasting_fault();
     }
     const MetadataBatch backup = cluster_.get_metadata_cluster().make_snapshot();
     run_faults();
@@ -87,7 +91,9 @@ class SeedRun {
                              .zero_share = random_.draw_choice({0.0, 0.03, 0.15}),
                              .sub_block_share = random_.draw_choice({0.0, 0.1, 0.5}),
                              .large_share = random_.draw_choice({0.0, 0.01}),
-                             .queue_depth = random_.draw_choice({1U, 4U, 16U})};
+                             .queue_depth = random_.draw_chance(0.02)
+                                                ? kRequestWindow + 20
+                                                : random_.draw_choice({1U, 4U, 16U})};
       const std::uint64_t block_count = is_space_scarce() ? 120 : random_.draw_choice({4, 24, 80});
       workload_.create_volume(block_count, gateways, mix, expected_errors);
     }
@@ -106,6 +112,22 @@ class SeedRun {
     return count;
   }
 
+  void check_progress(std::string_view context) {
+    for (int round = 0; round < 10; ++round) {
+      random_.draw_element(workload_.get_guests()).queue_operations(10);
+      workload_.wait_until_idle(context, kFailoverTimeout);
+      world_.run_for(random_.draw_duration(0s, 2s));
+    }
+  }
+
+  // The chains must work around one faulty server or link for as long as the fault lasts.
+  void check_lasting_fault() {
+    wait_until_healthy(cluster_);
+    injector_.inject_lasting_fault();
+    check_progress("liveness during a lasting fault");
+    injector_.stop();
+  }
+
   // Invariant I7.
   void check_config_outage() {
     count_probe("sim.config_outage_checked");
@@ -114,11 +136,7 @@ class SeedRun {
     for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
       cluster_.stop_node(node, random_.draw_choice({StopMode::kCrash, StopMode::kPowerLoss}));
     }
-    for (int round = 0; round < 10; ++round) {
-      world_.run_for(random_.draw_duration(0s, 2s));
-      random_.draw_element(workload_.get_guests()).queue_operations(10);
-      workload_.wait_until_idle("I7 during an outage of the config service", 20s);
-    }
+    check_progress("I7 during an outage of the config service");
     for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
       cluster_.start_node(node);
     }
@@ -210,6 +228,12 @@ class SeedRun {
     const auto response = execute_admin_request(cluster_, parse_admin_request("rebuild {}"));
     require(response || !get_cluster_status(cluster_).config().rolled_back(), "rebuild: {}",
             response ? "" : response.error().message);
+    // A rebuild cannot tell a deleted volume from one whose disks were replaced, and keeps it.
+    for (Guest& guest : workload_.get_guests()) {
+      if (guest.get_volume().expected_errors.contains(IoStatus::kDeleted)) {
+        workload_.delete_volume(guest.get_volume());
+      }
+    }
     wait_for_guests("liveness after a rebuild");
     check_healed_cluster();
   }

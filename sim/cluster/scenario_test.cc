@@ -274,6 +274,29 @@ TEST_F(ScenarioTest, TemporaryMemberAndReturningReplicaMergeAfterTheSurvivorIsLo
   check_healing();
 }
 
+TEST_F(ScenarioTest, OnlyFullMemberRepairsDamagedBlocksFromRetainedReplicas) {
+  const std::vector<NodeId> chain = start_with_volume();
+  world_.run_for(1s);
+  for (const NodeId server : {chain[1], chain[2]}) {
+    cluster_->stop_node(server, StopMode::kCrash);
+  }
+  complete_write(kFirstBlock);
+  complete_write(kFirstBlock);
+  Node& survivor = cluster_->get_node(chain[0]);
+  for (std::uint64_t block = 10; block < 20; ++block) {
+    survivor.image.flip_bit(survivor.geometry.get_data_offset() + (block * kBlockSize));
+  }
+  // The replicas return, but cannot rejoin the chain.
+  for (const NodeId server : {chain[1], chain[2]}) {
+    for (const NodeId config_node : cluster_->list_nodes(Role::kConfig)) {
+      cluster_->get_network().partition(server, config_node);
+    }
+    cluster_->start_node(server);
+  }
+  workload_->read_volumes();
+  EXPECT_EQ(survivor.server->get_metrics().repaired_block_count, 10);
+}
+
 TEST_F(ScenarioTest, HealthyVolumeServesThroughFiveMinutesWithoutConfigService) {
   start_with_volume();
   for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {

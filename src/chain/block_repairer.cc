@@ -16,6 +16,8 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
   if (!is_new) {
     return;
   }
+  // A retained replica serves its uncommitted records only after it has rejoined.
+  repair.may_have_unreachable_copy = !log_.get_activation().retained().empty();
   // The last peer is asked first. A retained replica may hold the only other copy of the block, and
   // the store ignores its version if that is outdated.
   for (const proto::RetainedReplica& retained : log_.get_activation().retained()) {

@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::uint64_t kMaxRetryTickInterval = 8;
 constexpr Duration kIdleCreditTimeout = 1s;
+// Longer than the interval at which a waiting gateway resends through each member.
+constexpr Duration kForwardingMemory = 5s;
 
 }  // namespace
 
@@ -46,6 +48,8 @@ void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer paylo
   if (!sequencer_) {
     if (get_role(sender) == Role::kGateway) {
       count_probe("chain.write_relayed");
+      unanswered_relay_time_ = context_.loop.get_time();
+      start_ticks();
       context_.transport.send(position_.members.front(), Lane::kData, MessageType::kWriteRequest,
                               get_object_bytes(request), payload);
     }
@@ -65,6 +69,10 @@ void ChainMember::handle_read(NodeId gateway, const ReadRequest& request) {
 void ChainMember::handle_progress(NodeId sender, const Progress& progress,
                                   std::optional<Record> record) {
   if (sender == position_.get_predecessor()) {
+    unanswered_relay_time_.reset();
+    if (progress.needs_reply != 0 && !position_.is_tail()) {
+      unanswered_probe_time_ = context_.loop.get_time();
+    }
     replicator_.handle_progress(progress, std::move(record));
     start_ticks();
   }
@@ -72,6 +80,7 @@ void ChainMember::handle_progress(NodeId sender, const Progress& progress,
 
 void ChainMember::handle_commit(NodeId sender, const Commit& commit) {
   if (sender == position_.get_successor()) {
+    unanswered_probe_time_.reset();
     replicator_.handle_commit(commit);
   }
 }
@@ -90,7 +99,11 @@ void ChainMember::handle_volume_update() {
 }
 
 bool ChainMember::handle_tick(TimePoint now) {
-  const bool is_waiting = has_waiting_writes();
+  const auto is_recent = [now](const std::optional<TimePoint>& time) {
+    return time && now - *time < kForwardingMemory;
+  };
+  const bool is_waiting = has_waiting_writes() || is_recent(unanswered_relay_time_) ||
+                          is_recent(unanswered_probe_time_);
   const bool holds_credit =
       sequencer_ && replicator_.has_requested_credit() && log_.get_records().empty();
   if (write_stall_.update(is_waiting, log_.get_commit_index(), now)) {

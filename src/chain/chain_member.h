@@ -37,6 +37,8 @@ class ChainMember {
 
   // The caller has checked the epoch of each message.
   void handle_write(NodeId sender, WriteRequest request, Buffer payload);
+  // The head has answered a write that this member relayed.
+  void handle_relayed_reply() { unanswered_relay_time_.reset(); }
   void handle_read(NodeId gateway, const ReadRequest& request);
   void handle_progress(NodeId sender, const Progress& progress, std::optional<Record> record);
   void handle_commit(NodeId sender, const Commit& commit);
@@ -63,6 +65,10 @@ class ChainMember {
   std::unique_ptr<Sequencer> sequencer_;  // Only on the head.
 
   bool is_ticking_ = false;
+  // A member without records still waits for the head to act on a relayed write, and for its
+  // successor to answer a probe. It may be the only one that can tell which link is broken.
+  std::optional<TimePoint> unanswered_relay_time_;
+  std::optional<TimePoint> unanswered_probe_time_;
   StallDetector write_stall_;
   StallDetector lease_stall_;
   StallDetector idle_credit_;

@@ -82,6 +82,9 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
 void relay_write_reply(ReplicaTable& table, Buffer body) {
   if (const auto reply = body.take_value<WriteReply>();
       reply && get_role(reply->gateway) == Role::kGateway) {
+    if (ChainMember* member = find_member(table, *reply)) {
+      member->handle_relayed_reply();
+    }
     table.get_context().transport.send(reply->gateway, Lane::kData, MessageType::kWriteReply,
                                        get_object_bytes(*reply));
   }

@@ -187,6 +187,14 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
                                 zone.unknown_volumes.size()),
                     "catena config rebuild"});
   }
+  for (const auto& [id, server] : zone.servers) {
+    if (server.is_held_down && server.recent_eviction_count > 1 &&
+        server.record.mode() == proto::ServerRecord::ACTIVE) {
+      add_problem(0, {fmt::format("{} was evicted {} times: {}", id, server.recent_eviction_count,
+                                  server.hold_down_reason),
+                      fmt::format("catena server drain {}", id)});
+    }
+  }
   for (const auto& [id, obstacle] : zone.obstacles) {
     add_problem(id, obstacle);
   }

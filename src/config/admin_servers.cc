@@ -6,6 +6,7 @@
 
 #include "base/assign_or_return.h"
 #include "config/admin_reports.h"
+#include "config/inventory.h"
 
 namespace catena::config {
 namespace {
@@ -107,8 +108,7 @@ AdminResult remove_server(Zone& zone, const admin::ServerName& request) {
                       "server drain {0}`",
                       server->id, quote_text(volume->record.volume().spec().name()));
   }
-  server->is_registered = false;
-  server->liveness = Liveness::kUnreachable;
+  discard_registration(zone, *server);
   return set_mode(zone, *server, proto::ServerRecord::REMOVED);
 }
 

@@ -230,9 +230,14 @@ Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequ
   CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
   std::vector<VolumeId> ids;
   for (std::uint64_t index = 0; index < names.get_size(); ++index) {
-    CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
-                            find_named_volume(zone, names.get_name(index)));
-    ids.push_back(volume->id);
+    // Missing names are skipped, so that an interrupted request can be repeated.
+    if (const auto named = zone.volume_names.find(names.get_name(index));
+        named != zone.volume_names.end()) {
+      ids.push_back(named->second);
+    }
+  }
+  if (ids.empty()) {
+    return std::unexpected(find_named_volume(zone, names.get_name(0)).error());
   }
   return [&zone, ids = std::move(ids), is_allowed = request.force(),
           deadline = zone.get_time() + kDeliveryTimeout]() mutable -> std::optional<AdminResult> {

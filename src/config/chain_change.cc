@@ -215,7 +215,7 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
   }
   for (const NodeId server : unresponsive) {
     avoid_server(zone, volume, server);
-    detector.hold_down(zone.get_server(server));
+    detector.evict_server(zone.get_server(server), "it does not answer commands");
   }
   return true;
 }
@@ -230,6 +230,7 @@ void retain_dropped_members(const ChainChange& change, LogIndex base_index, prot
     if (record.epoch() != 0 && !is_new_member(member)) {
       proto::RetainedReplica& retained = *record.add_retained();
       retained.set_server(member.server());
+      retained.set_address(member.address());
       retained.set_disk_id(member.disk_id());
       retained.set_dropped_from_epoch(record.epoch());
       retained.set_base_index(base_index);
@@ -369,7 +370,7 @@ void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& serv
 }
 
 void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
-                           const ServerState& server, const proto::PrepareReport& report) {
+                           ServerState& server, const proto::PrepareReport& report) {
   const std::optional<std::size_t> index = find_reporter(volume, server, report.epoch());
   if (!index || !volume.change->reconciliation || !is_awaited(*volume.change, *index)) {
     return;
@@ -382,14 +383,21 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
     return;
   }
   count_probe("config.prepare_failed");
-  if (report.is_source_unreachable() && change.reconciliation) {
-    detector.handle_link_failure(server.id, change.reconciliation->source);
+  const bool is_joining = find_member(volume.record.volume(), server.id) == nullptr;
+  if (report.is_source_unreachable()) {
+    const NodeId source = change.reconciliation->source;
+    detector.handle_link_failure(server.id, source);
+    // Otherwise each attempt to add it would stall a working chain again.
+    if (is_joining && !change.members[*index].is_temporary &&
+        std::ranges::count(detector.list_unlinked_servers(server.id), source) != 0) {
+      detector.evict_server(server, "it cannot reach its chain neighbors");
+    }
   }
   if (report.is_out_of_space()) {
     zone.obstacles[volume.id] = {fmt::format("{} has no space for the replica", server.id),
                                  "catena server add"};
   }
-  if (report.is_out_of_space() || find_member(volume.record.volume(), server.id) == nullptr) {
+  if (report.is_out_of_space() || is_joining) {
     avoid_server(zone, volume, server.id);
   }
   abandon_change_with_backoff(zone, volume);

@@ -20,7 +20,7 @@ void cancel_change(Zone& zone, VolumeState& volume);
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
                         proto::SealReport report);
 void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
-                           const ServerState& server, const proto::PrepareReport& report);
+                           ServerState& server, const proto::PrepareReport& report);
 
 // Returns whether the unanswered commands of `volume` are to be sent now, and has the volume
 // evaluated when they are to be sent next.

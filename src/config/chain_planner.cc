@@ -88,7 +88,7 @@ bool drop_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& vol
   for (const NodeId id : ServerList(survivors)) {
     ServerState& server = zone.get_server(id);
     if (id != find_required_member(volume, survivors) &&
-        detector.is_slow_outlier(server, survivors) && detector.try_evict(server)) {
+        detector.evict_if_slow(server, survivors)) {
       count_probe("config.slow_member_evicted");
       drop_unless_required(volume, survivors, id);
       avoid_server(zone, volume, id);
@@ -101,7 +101,7 @@ bool drop_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& vol
       return survivors.size() != initial_count;
     }
     count_probe("config.half_connected_member_evicted");
-    detector.hold_down(zone.get_server(id));
+    detector.evict_server(zone.get_server(id), "it cannot reach its chain neighbors");
     avoid_server(zone, volume, id);
   }
 }

@@ -12,10 +12,17 @@ namespace {
 
 // In failure timeouts.
 constexpr int kRegistrationTimeoutFactor = 3;
-constexpr int kSlowDiskFactor = 2;
+// A disk is slow if this fraction of recent heartbeats found a sync unfinished for kSlowSyncDelay.
+// A hung disk reaches it after 7 heartbeats.
+constexpr Duration kSlowSyncDelay = 200ms;
+constexpr double kSlowDiskFraction = 0.35;
+constexpr double kHeartbeatWeight = 1.0 / 16;
+constexpr double kSlowDiskOutlierRatio = 8;
 
-constexpr Duration kMinHoldDown = 1s;
-constexpr int kMaxHoldDownDoublings = 4;
+// A hold-down lasts 2^exponent seconds. Readmitting an evicted server may stall I/O again.
+constexpr int kMaxFlappingExponent = 4;
+constexpr int kMinEvictionExponent = 2;
+constexpr int kMaxEvictionExponent = 7;
 constexpr int kFreeFailureCount = 2;          // A server that fails more often is flapping.
 constexpr Duration kFailureMemory = 40s;      // Without a failure for this long it is stable.
 constexpr Duration kLinkFailureMemory = 10s;  // Affects the choice of servers for this long.
@@ -45,7 +52,8 @@ void FailureDetector::check_servers(Duration delay) {
 }
 
 void FailureDetector::check_server(ServerState& server, TimePoint now) {
-  if (server.is_held_down && now >= server.hold_down_end) {
+  if (server.is_held_down && now >= server.hold_down_end &&
+      server.slow_sync_fraction < kSlowDiskFraction) {
     server.is_held_down = false;
     zone_.handle_server_change(server);
   }
@@ -75,13 +83,19 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
     server.is_registered = false;
     server.commands.Clear();
   }
+  const double is_sync_slow = Duration(heartbeat.disk_delay_ns()) > kSlowSyncDelay ? 1 : 0;
+  server.slow_sync_fraction += kHeartbeatWeight * (is_sync_slow - server.slow_sync_fraction);
   server.heartbeat = std::move(heartbeat);
-  server.heartbeat_time = zone_.get_time();
   server.is_connection_closed = false;
-  if (server.is_registered) {
+  if (!server.is_registered) {
+    server.heartbeat_time = zone_.get_time();
+    if (is_new_process && server.liveness == Liveness::kReachable) {
+      set_liveness(server, Liveness::kUnknown);
+    }
+  } else if (zone_.transport.connect(server.id, Lane::kBulk)) {
+    // Commands need the bulk lane, which may outlast a partition as a half-open connection.
+    server.heartbeat_time = zone_.get_time();
     set_liveness(server, Liveness::kReachable);
-  } else if (is_new_process && server.liveness == Liveness::kReachable) {
-    set_liveness(server, Liveness::kUnknown);
   }
   if (has_new_flags) {
     zone_.handle_server_change(server);
@@ -121,7 +135,9 @@ void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
     }
   } else if (liveness == Liveness::kReachable && server.recent_failure_count > kFreeFailureCount) {
     count_probe("config.flapping_server_held_down");
-    start_hold_down(server, server.recent_failure_count - kFreeFailureCount - 1);
+    start_hold_down(
+        server, std::min(server.recent_failure_count - kFreeFailureCount - 1, kMaxFlappingExponent),
+        "it is flapping");
   }
   zone_.handle_server_change(server);
 }
@@ -134,27 +150,40 @@ void FailureDetector::count_failure(ServerState& server) {
   ++server.recent_failure_count;
 }
 
-void FailureDetector::start_hold_down(ServerState& server, int doubling_count) {
-  const Duration duration = kMinHoldDown * (1 << std::min(doubling_count, kMaxHoldDownDoublings));
+void FailureDetector::start_hold_down(ServerState& server, int exponent, std::string_view reason) {
+  const std::chrono::seconds duration(1 << exponent);
   server.is_held_down = true;
-  server.hold_down_end = zone_.get_time() + duration;
-  spdlog::info("{} joins no chain for {} s after recent_failure_count={}", server.id,
-               to_seconds(duration), server.recent_failure_count);
+  server.hold_down_end = std::max(server.hold_down_end, zone_.get_time() + duration);
+  server.hold_down_reason = reason;
+  spdlog::info("{} joins no chain for {} s: {}", server.id, duration.count(), reason);
 }
 
-void FailureDetector::hold_down(ServerState& server) {
-  if (!server.is_held_down) {
-    count_failure(server);
-    start_hold_down(server, server.recent_failure_count);
-    zone_.publish_server(server);
+void FailureDetector::evict_server(ServerState& server, std::string_view reason) {
+  if (server.is_held_down) {
+    return;
   }
+  if (zone_.get_time() - server.hold_down_end > kFailureMemory) {
+    server.recent_eviction_count = 0;
+  }
+  start_hold_down(
+      server, std::min(kMinEvictionExponent + server.recent_eviction_count++, kMaxEvictionExponent),
+      reason);
+  zone_.publish_server(server);
 }
 
-bool FailureDetector::try_evict(ServerState& server) {
-  if (!server.is_held_down && eviction_tokens_.try_consume(1, zone_.get_time())) {
-    hold_down(server);
+bool FailureDetector::evict_if_slow(ServerState& server, std::span<const NodeId> members) {
+  // The members persist the same records, so load delays all of them (I9).
+  const bool is_outlier =
+      server.slow_sync_fraction >= kSlowDiskFraction &&
+      std::ranges::all_of(members, [&](NodeId member) {
+        return member == server.id || zone_.get_server(member).slow_sync_fraction <
+                                          server.slow_sync_fraction / kSlowDiskOutlierRatio;
+      });
+  if (!is_outlier || (!server.is_held_down && !eviction_tokens_.try_consume(1, zone_.get_time()))) {
+    return false;
   }
-  return server.is_held_down;
+  evict_server(server, "its disk is slow");
+  return true;
 }
 
 void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledVolume& report) {
@@ -257,16 +286,6 @@ ServerList FailureDetector::list_unlinked_servers(NodeId server) {
     }
   }
   return peers;
-}
-
-bool FailureDetector::is_slow_outlier(const ServerState& server, std::span<const NodeId> members) {
-  const Duration delay(server.heartbeat.disk_delay_ns());
-  // The members persist the same records, so load delays all of them (I9).
-  return delay > kSlowDiskFactor * zone_.failure_timeout &&
-         std::ranges::all_of(members, [&](NodeId member) {
-           return member == server.id ||
-                  Duration(zone_.get_server(member).heartbeat.disk_delay_ns()) < delay / 8;
-         });
 }
 
 void avoid_server(Zone& zone, VolumeState& volume, NodeId server) {

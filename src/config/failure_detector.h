@@ -29,19 +29,19 @@ class FailureDetector {
   [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers, NodeId required);
   // Returns the servers that recently could not reach `server`, or that it could not reach.
   [[nodiscard]] ServerList list_unlinked_servers(NodeId server);
-  // Returns whether the disk of `server` hangs while the disks of `members` do not.
-  [[nodiscard]] bool is_slow_outlier(const ServerState& server, std::span<const NodeId> members);
 
-  // Keeps `server` from joining chains, for longer after each recent failure.
-  void hold_down(ServerState& server);
-  // As hold_down, within the zone's rate limit for evictions. Returns whether it is held down.
-  bool try_evict(ServerState& server);
+  // Keeps `server` from joining chains, for longer after each recent eviction. `reason` must be a
+  // string literal.
+  void evict_server(ServerState& server, std::string_view reason);
+  // Evicts `server` if its disk is slow while those of the other `members` are not, within the
+  // zone's rate limit. Returns whether it should leave their chain.
+  bool evict_if_slow(ServerState& server, std::span<const NodeId> members);
 
  private:
   void set_liveness(ServerState& server, Liveness liveness);
   void check_server(ServerState& server, TimePoint now);
   void count_failure(ServerState& server);
-  void start_hold_down(ServerState& server, int doubling_count);
+  void start_hold_down(ServerState& server, int exponent, std::string_view reason);
 
   Zone& zone_;
   Duration recent_delay_{};

@@ -23,6 +23,14 @@ void erase_replica(Zone& zone, VolumeState& volume, ServerState& server) {
   }
 }
 
+void erase_replicas(Zone& zone, ServerState& server, const absl::flat_hash_set<VolumeId>& kept) {
+  for (const VolumeId id : std::vector(server.volumes.begin(), server.volumes.end())) {
+    if (!kept.contains(id)) {
+      erase_replica(zone, zone.volumes.at(id), server);
+    }
+  }
+}
+
 // Returns the volume of `status`. A replica of a deleted volume brings back the volume's record, so
 // that it gets a committed delete order.
 VolumeState* find_or_restore_volume(Zone& zone, ServerState& server,
@@ -125,6 +133,7 @@ void update_server_record(Zone& zone, ServerState& server,
   const std::string previous = record.SerializeAsString();
   record.set_address(registration.address());
   record.set_rack(registration.rack());
+  zone.transport.set_address(server.id, registration.address());
   if (registration.disk_id() == 0) {
     server.heartbeat.set_is_disk_failed(true);
   } else {
@@ -150,11 +159,7 @@ void apply_registration(Zone& zone, ServerState& server, const proto::Registrati
       listed.insert(status.volume_id());
     }
   }
-  for (const VolumeId id : std::vector(server.volumes.begin(), server.volumes.end())) {
-    if (!listed.contains(id)) {
-      erase_replica(zone, zone.volumes.at(id), server);
-    }
-  }
+  erase_replicas(zone, server, listed);
   server.has_unknown_replica = false;
   for (const proto::ReplicaStatus& status : registration.replicas()) {
     apply_status(zone, server, status);
@@ -162,6 +167,12 @@ void apply_registration(Zone& zone, ServerState& server, const proto::Registrati
   server.is_inventory_stale = false;
   server.digest_mismatch_time = kNever;
   zone.scheduler.replace_inventory(server.id, registration.replicas());
+}
+
+void discard_registration(Zone& zone, ServerState& server) {
+  server.is_registered = false;
+  server.liveness = Liveness::kUnreachable;
+  erase_replicas(zone, server, {});
 }
 
 std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& server,

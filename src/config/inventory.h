@@ -10,6 +10,9 @@ namespace catena::config {
 // Records the server and replaces its replicas with those of `registration`.
 void apply_registration(Zone& zone, ServerState& server, const proto::Registration& registration);
 
+// Makes the server unreachable, with no known replica, until it registers again.
+void discard_registration(Zone& zone, ServerState& server);
+
 // Returns the number of reports that it applied.
 std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& server,
                           proto::ServerReports& reports);

@@ -56,7 +56,10 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   reply.set_is_leader(true);
   reply.set_term(zone_.term);
   ServerState& server = zone_.get_server(sender);
-  if (heartbeat.incarnation() == server.previous_incarnation) {
+  // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
+  // silent, and its live process is heard again.
+  if (heartbeat.incarnation() == server.previous_incarnation &&
+      server.liveness != Liveness::kUnreachable) {
     return reply;
   }
   google::protobuf::RepeatedPtrField<proto::StalledVolume> stalls;

@@ -206,6 +206,7 @@ void Zone::publish_server(const ServerState& server) {
                            .disk_id = record.disk_id(),
                            .capacity_bytes = record.capacity_bytes(),
                            .used_bytes = server.heartbeat.space().used_bytes(),
+                           .max_replica_count = server.heartbeat.space().max_replica_count(),
                            .is_reachable = is_commandable(server),
                            .is_lost = is_disk_lost(server, record.disk_id()),
                            .is_draining = record.mode() == proto::ServerRecord::DRAINING,

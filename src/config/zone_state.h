@@ -54,7 +54,10 @@ struct ServerState {
   TimePoint report_time = kDistantPast;
   bool is_held_down = false;
   TimePoint hold_down_end = kDistantPast;
+  std::string_view hold_down_reason;
   int recent_failure_count = 0;
+  int recent_eviction_count = 0;
+  double slow_sync_fraction = 0;  // Moving average over heartbeats.
   TimePoint failure_time = kDistantPast;
   std::map<NodeId, LinkFailure> link_failures;
 

@@ -1,0 +1,249 @@
+// Failure detection, leader changes and overload, on the simulated cluster. All times are virtual.
+
+#include "config/config_service.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sim/cluster/admin_client.h"
+#include "sim/cluster/convergence.h"
+#include "sim/cluster/workload.h"
+#include "wire/codec.h"
+
+namespace catena::sim {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr NodeId kGateway = make_node_id(Role::kGateway, 0);
+constexpr Interval kSectors{0, 8};
+
+class ConfigServiceTest : public ::testing::Test {
+ protected:
+  ConfigServiceTest() {
+    world_.run_for(2s);
+    workload_.create_volume(16, {kGateway}, {});
+    workload_.wait_until_idle("volume creation");
+    run_load(1s);
+    chain_ = get_chain();
+  }
+
+  const proto::Volume& get_volume() { return cluster_.get_metadata().find_volume(1)->volume(); }
+  NodeId get_leader() { return cluster_.get_metadata_cluster().get_leader(); }
+  Network& get_network() { return cluster_.get_network(); }
+
+  std::vector<NodeId> get_chain() {
+    std::vector<NodeId> chain;
+    for (const proto::Member& member : get_volume().members()) {
+      chain.push_back(NodeId{member.server()});
+    }
+    return chain;
+  }
+
+  // Returns the longest latency of a write and a read, which alternate for `duration`.
+  Duration run_load(Duration duration) {
+    Duration longest{};
+    for (const Duration end = world_.get_time() + duration; world_.get_time() < end;) {
+      const Duration start = world_.get_time();
+      workload_.get_guests().front().write(kSectors);
+      workload_.wait_until_idle("write");
+      workload_.get_guests().front().read(kSectors);
+      workload_.wait_until_idle("read");
+      longest = std::max(longest, world_.get_time() - start);
+      world_.run_for(50ms);
+    }
+    return longest;
+  }
+
+  void set_disk_latency(NodeId server, Duration latency) {
+    MemoryDiskFaults& faults = cluster_.get_node(server).disk->get_faults();
+    faults.min_latency = latency;
+    faults.max_latency = latency;
+  }
+
+  Result<admin::Response> execute_request(const std::string& text) {
+    return execute_admin_request(cluster_, parse_admin_request(text));
+  }
+
+  World world_{1};
+  Cluster cluster_{world_, {.server_count = 5, .rack_count = 5}};
+  Workload workload_{cluster_};
+  std::vector<NodeId> chain_;
+};
+
+class MemberFaultTest : public ConfigServiceTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(MemberFaultTest, IoResumesWithin700MillisecondsOfACrash) {
+  cluster_.stop_node(chain_[GetParam()], StopMode::kCrash);
+  EXPECT_LT(run_load(2s), 700ms);
+}
+
+TEST_P(MemberFaultTest, IoResumesWithinTwoSecondsOfAPause) {
+  cluster_.get_node(chain_[GetParam()]).process->get_loop().pause(60s);
+  EXPECT_LT(run_load(5s), 2s);
+}
+
+TEST_P(MemberFaultTest, DISABLED_OneWayPartitionBetweenMembersConvergesWithoutOscillation) {
+  get_network().block_link(chain_[GetParam()], chain_[(GetParam() + 1) % 3]);
+  EXPECT_LT(run_load(300s), 5s);
+  EXPECT_LT(get_cluster_status(cluster_).config().completed_chain_changes(), 20);
+  get_network().heal();
+  wait_until_healthy(cluster_);
+}
+
+TEST_P(MemberFaultTest, MemberThatReachesNoOtherServerIsTheOneThatLeaves) {
+  const NodeId member = chain_[GetParam()];
+  for (const NodeId server : cluster_.list_nodes(Role::kStorage)) {
+    get_network().partition(member, server);
+  }
+  EXPECT_LT(run_load(1s), 6s);
+  EXPECT_THAT(get_chain(), Not(Contains(member)));
+}
+
+TEST_P(MemberFaultTest, SlowDiskIsEvictedAndReadmittedEverMoreRarely) {
+  const NodeId member = chain_[GetParam()];
+  set_disk_latency(member, 400ms);
+  run_load(8s);
+  EXPECT_THAT(get_chain(), Not(Contains(member)));
+  run_load(300s);
+  const admin::ClusterStatus status = get_cluster_status(cluster_);
+  EXPECT_LT(status.config().completed_chain_changes(), 20);
+  ASSERT_EQ(status.problems_size(), 1);
+  EXPECT_EQ(status.problems(0).command(), fmt::format("catena server drain {}", member));
+}
+
+INSTANTIATE_TEST_SUITE_P(EachPosition, MemberFaultTest, ::testing::Range(0, 3));
+
+TEST_F(ConfigServiceTest, SlownessOfEveryMemberEvictsNone) {
+  const Epoch epoch = get_volume().epoch();
+  for (const NodeId member : chain_) {
+    set_disk_latency(member, 900ms);
+  }
+  run_load(60s);
+  EXPECT_EQ(get_volume().epoch(), epoch);
+}
+
+TEST_F(ConfigServiceTest, ServerThatOnlyTheConfigServiceCannotHearStaysInItsChain) {
+  for (const NodeId replica : cluster_.list_nodes(Role::kConfig)) {
+    get_network().partition(chain_[1], replica);
+  }
+  EXPECT_LT(run_load(60s), 100ms);
+  EXPECT_EQ(get_cluster_status(cluster_).servers().unreachable(), 1);
+  EXPECT_EQ(get_chain(), chain_);
+}
+
+TEST_F(ConfigServiceTest, LeaderThatWasPausedDeclaresNoServerUnreachable) {
+  cluster_.get_metadata_cluster().get_options().leader_timeout = 60s;
+  const NodeId leader = get_leader();
+  cluster_.get_node(leader).process->get_loop().pause(2500ms);
+  world_.run_for(2501ms);
+  const admin::ClusterStatus status = get_cluster_status(cluster_);
+  EXPECT_EQ(status.config().leader(), format_node_id(leader));
+  EXPECT_EQ(status.servers().unreachable(), 0);
+}
+
+TEST_F(ConfigServiceTest, FlappingServerIsHeldDown) {
+  for (int round = 0; round < 6; ++round) {
+    cluster_.stop_node(chain_[0], StopMode::kCrash);
+    run_load(1s);
+    cluster_.start_node(chain_[0]);
+    run_load(2s);
+  }
+  EXPECT_THAT(get_chain(), Not(Contains(chain_[0])));
+  wait_until_healthy(cluster_);
+  EXPECT_THAT(get_chain(), Contains(chain_[0]));
+}
+
+TEST_F(ConfigServiceTest, NewLeaderRepairsAnIdleChainThatItsPredecessorSealed) {
+  const Epoch epoch = get_volume().epoch();
+  bool is_preparing = false;
+  cluster_.set_message_observer([&](const Message& message) {
+    is_preparing |= message.type == MessageType::kServerCommands &&
+                    !parse_protobuf<proto::ServerCommands>(message.body)->prepares().empty();
+  });
+  cluster_.stop_node(chain_[0], StopMode::kCrash);
+  cluster_.start_node(chain_[0]);
+  ASSERT_TRUE(world_.run_until([&] { return is_preparing; }, 10s));
+  cluster_.set_message_observer(nullptr);
+  cluster_.stop_node(get_leader(), StopMode::kPowerLoss);
+  ASSERT_EQ(get_volume().epoch(), epoch);
+
+  wait_until_healthy(cluster_);
+  EXPECT_EQ(get_volume().epoch() / 1'000'000, 2);
+  EXPECT_EQ(get_chain(), chain_);
+}
+
+TEST_F(ConfigServiceTest, GatewayThatReachesOnlyFollowersGetsItsChainRepaired) {
+  get_network().partition(kGateway, get_leader());
+  world_.run_for(10s);
+  cluster_.stop_node(chain_[0], StopMode::kCrash);
+  EXPECT_LT(run_load(1s), 5s);
+}
+
+TEST_F(ConfigServiceTest, CreationBeyondTheStoresReplicaLimitIsRefused) {
+  const auto result =
+      execute_request("create_volume { name: 'bulk' size_bytes: 4096 count: 50000 }");
+  ASSERT_FALSE(result.has_value());
+  EXPECT_EQ(result.error().code, ErrorCode::kNoSpace);
+  EXPECT_THAT(result.error().message, HasSubstr("after creating"));
+  wait_until_healthy(cluster_);
+  ASSERT_TRUE(execute_request("delete_volume { name: 'bulk' count: 50000 }").has_value());
+  EXPECT_EQ(get_cluster_status(cluster_).volumes().total(), 1);
+}
+
+TEST_F(ConfigServiceTest, IdentityOfARevokedCredentialIsNeverReused) {
+  const std::string addition = "add_credential { tenant: 'default' identity: 'client' }";
+  ASSERT_TRUE(execute_request(addition).has_value());
+  ASSERT_TRUE(execute_request("revoke_credential { identity: 'client' }").has_value());
+  cluster_.stop_node(get_leader(), StopMode::kCrash);
+  EXPECT_THAT(execute_request(addition).error().message, HasSubstr("was revoked"));
+}
+
+class ReplyCounter final : public TransportHandler {
+ public:
+  void handle_message(NodeId /*sender*/, Lane /*lane*/, MessageType /*type*/,
+                      Buffer body) override {
+    const auto update = parse_protobuf<proto::GatewayUpdate>(body);
+    answered_count += update->volumes_size();
+    if (update->retry_after_ns() != 0) {
+      retry_afters.push_back(Duration(update->retry_after_ns()));
+    }
+  }
+  void handle_connection_closed(NodeId /*peer*/, Lane /*lane*/) override {}
+
+  int answered_count = 0;
+  std::vector<Duration> retry_afters;
+};
+
+TEST_F(ConfigServiceTest, EveryRequestOfABurstGetsAnAnswerOrASpreadRetryAfter) {
+  constexpr int kRequestCount = 50'000;
+  Process client(get_network(), make_node_id(Role::kGateway, 9));
+  ReplyCounter replies;
+  client.get_transport().set_handler(&replies);
+  const NodeId leader = get_leader();
+  client.get_transport().set_address(leader, cluster_.get_node(leader).address);
+  ASSERT_TRUE(
+      world_.run_until([&] { return client.get_transport().connect(leader, Lane::kBulk); }, 1s));
+  // The whole burst arrives in one iteration of the leader's event loop.
+  cluster_.get_node(leader).process->get_loop().pause(100ms);
+  proto::GatewayRequest request;
+  request.add_lookup_names(get_volume().spec().name());
+  for (int id = 1; id <= kRequestCount; ++id) {
+    request.set_request_id(id);
+    send_protobuf(client.get_transport(), leader, Lane::kBulk, MessageType::kGatewayRequest,
+                  request);
+  }
+  world_.run_for(1s);
+
+  EXPECT_GT(replies.answered_count, 10'000);
+  ASSERT_EQ(replies.answered_count + replies.retry_afters.size(), kRequestCount);
+  ASSERT_FALSE(replies.retry_afters.empty());
+  const auto [shortest, longest] = std::ranges::minmax(replies.retry_afters);
+  EXPECT_GT(longest - shortest, 800ms);
+  EXPECT_EQ(get_cluster_status(cluster_).servers().unreachable(), 0);
+}
+
+}  // namespace
+}  // namespace catena::sim

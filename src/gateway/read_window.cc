@@ -18,7 +18,7 @@ Interval get_block_range(const Fragment& fragment) {
 ReadWindow::ReadWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler)
     : RequestWindow(context, volume, handler), next_request_id_(context.loop.get_random() / 2) {}
 
-bool ReadWindow::has_capacity() const {
+bool ReadWindow::can_admit(const GuestRequest& /*request*/) const {
   return entries_.size() < kRequestWindow && has_byte_capacity();
 }
 

@@ -10,7 +10,7 @@ class ReadWindow final : public RequestWindow {
  public:
   ReadWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler);
 
-  [[nodiscard]] bool has_capacity() const;
+  [[nodiscard]] bool can_admit(const GuestRequest& request) const;
   void add_fragment(Fragment fragment) { add_entry(next_request_id_++, std::move(fragment)); }
   void handle_reply(NodeId sender, const ReadReply& reply, Buffer payload);
 

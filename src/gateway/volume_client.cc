@@ -201,7 +201,7 @@ void VolumeClient::dispatch_requests() {
 
 template <typename Window>
 bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) {
-  if (waiting.empty() || !window.has_capacity()) {
+  if (waiting.empty() || !window.can_admit(waiting.front())) {
     return false;
   }
   const TimePoint now = rate_limiter_.is_enabled() ? context_.loop.get_time() : TimePoint{};

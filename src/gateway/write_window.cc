@@ -55,13 +55,25 @@ std::uint64_t WriteWindow::get_watermark() const {
                                                              : entries_.begin()->first - 1;
 }
 
-bool WriteWindow::has_capacity() const {
+bool WriteWindow::can_admit(const GuestRequest& request) const {
+  const auto [begin, end] = request.remaining_range;
+  if (request.kind == RequestKind::kWrite && CongestionWindow::is_large(end - begin) &&
+      !congestion_window_.has_capacity()) {
+    return false;
+  }
   if (session_state_ != SessionState::kOpen || is_close_requested_ || is_new_token_requested_) {
     return false;
   }
   const std::uint64_t watermark = get_watermark();
   return watermark >= drain_number_ && last_number_ - watermark < kRequestWindow &&
          has_byte_capacity();
+}
+
+void WriteWindow::add_fragment(Fragment fragment) {
+  if (CongestionWindow::is_large(fragment.get_transfer_size())) {
+    congestion_window_.add_write(fragment.get_transfer_size());
+  }
+  add_entry(++last_number_, std::move(fragment));
 }
 
 // The preferred route enters at the head and returns from the tail. Each other route enters at and
@@ -129,6 +141,13 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     // Another copy of the failed write may still be in transit. Later writes must carry a watermark
     // that rejects it, or it could overwrite them.
     drain_number_ = std::max(drain_number_, reply.request_number);
+  }
+  if (const std::uint64_t size = entry.fragment->get_transfer_size();
+      CongestionWindow::is_large(size)) {
+    congestion_window_.remove_write(size);
+    if (*status == IoStatus::kOk) {
+      congestion_window_.adjust_limit(size, entry.start_time, context_.loop.get_time());
+    }
   }
   finish_entry(position, *status);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/congestion_window.h"
 #include "gateway/request_window.h"
 #include "wire/client_messages.h"
 
@@ -21,8 +22,8 @@ class WriteWindow final : public RequestWindow {
   // Holds new writes until every write that is in the window now has finished.
   void drain_current_writes() { drain_number_ = last_number_; }
 
-  [[nodiscard]] bool has_capacity() const;
-  void add_fragment(Fragment fragment) { add_entry(++last_number_, std::move(fragment)); }
+  [[nodiscard]] bool can_admit(const GuestRequest& request) const;
+  void add_fragment(Fragment fragment);
   void handle_reply(const WriteReply& reply);
 
  private:
@@ -45,6 +46,7 @@ class WriteWindow final : public RequestWindow {
   std::uint64_t session_token_ = 0;
   std::uint64_t last_number_ = 0;
   std::uint64_t drain_number_ = 0;
+  CongestionWindow congestion_window_;
 };
 
 }  // namespace catena

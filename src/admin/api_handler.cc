@@ -58,12 +58,10 @@ void ApiHandler::operator()(const HttpRequest& request, HttpServer::Responder re
     respond([error = decoded.error()] { return encode_api_error(error); });
     return;
   }
-  backend_(std::move(*decoded),
-           [request, respond = std::move(respond)](AdminOutcome outcome) mutable {
-             respond([request = std::move(request), outcome = std::move(outcome)] {
-               return encode_outcome(outcome, request);
-             });
-           });
+  backend_(std::move(*decoded), [request,
+                                 respond = std::move(respond)](AdminOutcome outcome) mutable {
+    respond([request, outcome = std::move(outcome)] { return encode_outcome(outcome, request); });
+  });
 }
 
 // A browser sends the token as a Basic password, also with requests that another site causes. So

@@ -35,6 +35,7 @@ ConfigClient::ConfigClient(EventLoop& loop, Transport& transport, std::vector<No
       handler_(handler),
       request_id_(loop.get_random() / 2),
       failover_backoff_(10ms, 400ms),
+      poll_backoff_(5ms, kKeepAliveInterval),
       request_timer_(loop),
       deadline_timer_(loop) {
   CATENA_CHECK(!replicas_.empty(), "a gateway needs at least one config replica");
@@ -175,14 +176,22 @@ void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& upda
   if (sender != replica_) {
     return;
   }
-  const NodeId leader{update.leader()};
-  leader_ = std::ranges::find(replicas_, leader) != replicas_.end() ? leader : NodeId::kNone;
-  if (leader_ != NodeId::kNone) {
-    leader_time_ = loop_.get_time();
-    transport_.connect(leader_, Lane::kBulk);
-  }
+  set_leader(NodeId{update.leader()});
   if (is_request_in_flight_ && update.request_id() == request_id_) {
     handle_reply(update);
+  }
+}
+
+void ConfigClient::set_leader(NodeId leader) {
+  if (std::ranges::find(replicas_, leader) == replicas_.end()) {
+    leader_ = NodeId::kNone;
+    return;
+  }
+  leader_time_ = loop_.get_time();
+  if (std::exchange(leader_, leader) != leader && leader != replica_) {
+    // Until the gateway has moved, the leader does not know which volumes are attached.
+    poll_backoff_.reset();
+    schedule_request();
   }
 }
 
@@ -227,8 +236,14 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
   }
   is_request_in_flight_ = false;
   has_unsent_work_ = has_unsent_work_ || !changed_volumes_.empty() || !listings_.empty();
-  const Duration idle_delay = lookups_.empty() ? kKeepAliveInterval : kLookupRetryInterval;
-  start_request_timer(has_unsent_work_ ? 0ns : idle_delay);
+  start_request_timer(has_unsent_work_ ? 0ns : take_poll_delay());
+}
+
+Duration ConfigClient::take_poll_delay() {
+  if (!lookups_.empty()) {
+    return kLookupRetryInterval;
+  }
+  return leader_ == replica_ ? kKeepAliveInterval : poll_backoff_.take_delay(loop_.get_random());
 }
 
 void ConfigClient::finish_lookups(const std::string& name, const Status& status,

@@ -76,8 +76,10 @@ class ConfigClient {
   void add_subscription_changes(proto::GatewayRequest& request);
   void add_listing(proto::GatewayRequest& request);
 
+  void set_leader(NodeId leader);
   void apply_update(const proto::GatewayUpdate& update);
   void handle_reply(const proto::GatewayUpdate& reply);
+  Duration take_poll_delay();
   void finish_lookups(const std::string& name, const Status& status, TimePoint max_start_time);
   void continue_listing(const proto::GatewayUpdate& reply);
   void start_deadline_timer();
@@ -112,7 +114,8 @@ class ConfigClient {
   bool has_unsent_work_ = false;
   TimePoint earliest_request_time_;
   Backoff failover_backoff_;
-  Timer request_timer_;  // The timeout of the request in flight, or the time of the next one.
+  Backoff poll_backoff_;  // While the replica is not the leader.
+  Timer request_timer_;   // The timeout of the request in flight, or the time of the next one.
   Timer deadline_timer_;
 };
 

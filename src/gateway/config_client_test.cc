@@ -54,6 +54,22 @@ TEST_F(ConfigClientTest, SubscribesAgainAfterAFailoverAndOnReturningToTheLeader)
   EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kFirstReplica));
 }
 
+TEST_F(ConfigClientTest, MovesToANewLeaderAsSoonAsItIsConnected) {
+  const auto attachment = attach_with_session();
+  run_for(2100ms);
+  take_subscribed_replicas();
+  leader_ = kSecondReplica;
+  transport_.unconnected_peers = {kSecondReplica};
+  proto::GatewayUpdate update;
+  update.set_leader(std::to_underlying(leader_));
+  send_update(kFirstReplica, update);
+  run_for(5ms);
+
+  transport_.unconnected_peers.clear();
+  run_for(20ms);
+  EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kSecondReplica));
+}
+
 TEST_F(ConfigClientTest, LeavesAReplicaThatKnowsNoLeaderWhileIoIsStalled) {
   const auto attachment = attach_with_session();
   run_for(2s);

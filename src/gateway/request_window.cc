@@ -79,6 +79,7 @@ void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
   auto& [number, entry] = item;
   const std::optional<Route> route = select_route(entry, now);
   if (!route) {
+    entry.excluded_members = 0;  // The only members that were not excluded have become partial.
     refuse_entry(entry, 0ns);
     return;
   }

@@ -172,5 +172,17 @@ TEST_F(RequestWindowTest, ReadFailsOnlyWhenEveryFullMemberIsDamaged) {
   EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kDamaged));
 }
 
+TEST_F(RequestWindowTest, DamagedMemberIsAskedAgainWhenTheOthersBecomePartial) {
+  attachment_->read(0, kBlockSize, record_result());
+  reply_to(take_read(), ReplyStatus::kDamaged);
+  const SentRead second = take_read();
+  record_.mutable_members(0)->set_is_full(false);
+  record_.mutable_members(1)->set_is_full(false);
+  push_record();
+  reply_to(second, ReplyStatus::kRetryLater);
+  run_for(100ms);
+  EXPECT_EQ(take_read().server, kTail);
+}
+
 }  // namespace
 }  // namespace catena

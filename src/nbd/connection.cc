@@ -11,7 +11,9 @@ namespace {
 constexpr std::size_t kMaxRequestCount = 512;
 constexpr std::size_t kMaxBufferedBytes = 8 * kMiB;
 
-bool has_payload(Command command) { return command == Command::kRead || command == Command::kWrite; }
+bool has_payload(Command command) {
+  return command == Command::kRead || command == Command::kWrite;
+}
 
 unsigned get_permitted_flags(Command command) {
   switch (command) {
@@ -40,7 +42,8 @@ Failure describe_failure(IoStatus status, Command command) {
     case IoStatus::kReadOnly:
       return {ErrorNumber::kPermission, "the volume is read-only"};
     case IoStatus::kFenced:
-      return {ErrorNumber::kPermission, "another gateway has taken the volume over"};
+      return {ErrorNumber::kPermission,
+              "another gateway has taken the volume over; see `catena volume attach`"};
     case IoStatus::kNoSpace:
       return {ErrorNumber::kNoSpace, "a storage server of the volume is full"};
     case IoStatus::kDamaged:
@@ -251,11 +254,10 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
   } else {
     const Failure failure = describe_failure(result.status, command);
     send_error(request, failure.error, failure.cause);
-  }
-  if (result.status == IoStatus::kFenced && !std::exchange(has_logged_fencing_, true)) {
-    spdlog::warn("writes to volume {} are refused because another gateway has taken it over; "
-                 "`catena volume attach` gives it back",
-                 volume_.name());
+    if (!std::exchange(has_logged_failure_, true)) {
+      spdlog::warn("first failed request of a connection to volume {}: offset={} length={}: {}",
+                   volume_.name(), request.offset.get(), request.length.get(), failure.cause);
+    }
   }
   if (phase_ == Phase::kDraining && request_count_ == 0) {
     close_stream();

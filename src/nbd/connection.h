@@ -75,7 +75,7 @@ class Connection final : private StreamHandler {
   bool has_started_ = false;
   bool is_paused_ = true;
   bool is_stream_closed_ = false;
-  bool has_logged_fencing_ = false;
+  bool has_logged_failure_ = false;
 
   std::optional<Request> pending_write_;  // Its payload has not arrived yet.
   std::size_t discarded_byte_count_ = 0;  // Of the payload of an oversized pending_write_.

@@ -20,6 +20,7 @@ list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standar
 
 .NOTPARALLEL:
 .PHONY: build run stop test unit-test integration-test lint deb configure build-all clean
+.PHONY: lint-format lint-python lint-shell lint-tidy
 
 build: configure
 	cmake --build build --parallel $(JOBS) --target catena
@@ -41,17 +42,22 @@ integration-test: build-all
 	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES) $(DEB_PACKAGES)
 	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --durations 10
 
+# The second make expands the file lists after git is installed.
 lint: build-all
 	$(INSTALL_PACKAGES) $(LINT_PACKAGES)
-	@$(MAKE) --no-print-directory run-linters
+	@$(MAKE) --no-print-directory --keep-going lint-format lint-python lint-shell lint-tidy
 
-# A separate target, so that the file lists are expanded after git is installed.
-.PHONY: run-linters
-run-linters:
+lint-format:
 	@clang-format-19 --dry-run --Werror $(call list_files,'*.cc' '*.h')
-	/usr/bin/flake8 $(call list_files,'*.py')
-	/usr/bin/mypy $(call list_files,'*.py' ':!*test_*.py' ':!tests/')
-	shellcheck $(call list_files,'*.sh' '*.bash') .ci/run
+
+lint-python:
+	@/usr/bin/flake8 $(call list_files,'*.py')
+	@/usr/bin/mypy $(call list_files,'*.py' ':!tests/')
+
+lint-shell:
+	@shellcheck $(call list_files,'*.sh' '*.bash') .ci/run
+
+lint-tidy:
 	run-clang-tidy-19 -p build -j $(JOBS) -quiet '^(?!.*\.pb\.cc$$)' >build/clang-tidy.log 2>&1 || \
 		{ grep -A4 -E '(error|warning): ' build/clang-tidy.log; exit 1; }
 

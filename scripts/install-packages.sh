@@ -1,3 +1,30 @@
+#!/bin/bash
+# Usage: install-packages.sh PACKAGE...
+# Installs those Debian packages that are missing, through sudo unless run as root.
+set -euo pipefail
+
+missing_packages=()
+for package in "$@"; do
+  if [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+    missing_packages+=("$package")
+  fi
+done
+if ((${#missing_packages[@]} == 0)); then
+  exit 0
+fi
+
+as_root=(env DEBIAN_FRONTEND=noninteractive)
+if ((EUID != 0)); then
+  if ! command -v sudo >/dev/null; then
+    echo "sudo is not installed; as root, run: apt-get install ${missing_packages[*]}" >&2
+    exit 1
+  fi
+  as_root=(sudo "${as_root[@]}")
+fi
+apt_get=("${as_root[@]}" apt-get -qq -o DPkg::Lock::Timeout=300)
+echo "Installing ${missing_packages[*]}"
+"${apt_get[@]}" update
+"${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}" >/dev/null
 
 # These packages are needed for their programs only, so stop the servers that they just started.
 for package in "${missing_packages[@]}"; do

@@ -75,6 +75,10 @@ Result<std::string> get_volume_image_name(const ClusterConfig& cluster,
                                           const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const GatewayEndpoint gateway, find_gateway(cluster, options.gateway));
   CATENA_ASSIGN_OR_RETURN(const NbdServer server, get_local_server(gateway));
+  if (!server.socket_path.empty() && access(server.socket_path.c_str(), W_OK) != 0) {
+    return make_system_error(
+        fmt::format("cannot use the socket '{}' of {}", server.socket_path, gateway.id));
+  }
   const nlohmann::ordered_json image = {
       {"file", make_nbd_options(server, options.volume, kCopyReconnectDelaySeconds)}};
   return "json:" + image.dump();

@@ -21,7 +21,7 @@ void ProgressBar::set_fraction(double fraction) {
   const double elapsed_seconds = to_seconds(std::chrono::steady_clock::now() - start_time_);
   const double byte_count = fraction * static_cast<double>(total_bytes_);
   std::string estimate;
-  if (fraction > 0) {
+  if (fraction > 0 && fraction < 1) {
     const Duration remaining = from_seconds(elapsed_seconds * (1 - fraction) / fraction);
     estimate = fmt::format(", {}/s, {} left",
                            format_size(static_cast<std::uint64_t>(byte_count / elapsed_seconds)),

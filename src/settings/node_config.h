@@ -56,7 +56,7 @@ struct GatewaySettings {
   std::filesystem::path nbd_socket;  // Unix socket, without authentication.
   std::string nbd_address;           // TCP without authentication; loopback only.
   std::string nbd_tls_address;       // TCP that requires TLS and a tenant's credential.
-  std::uint32_t thread_count = 1;    // At most kMaxShardCount.
+  std::uint32_t thread_count = 4;    // At most kMaxShardCount.
 
   bool operator==(const GatewaySettings&) const = default;
 };

@@ -15,9 +15,10 @@ namespace {
 
 constexpr std::uint32_t kCopyCount = 3;
 constexpr std::size_t kMaxGuestCount = 8;
+constexpr std::size_t kMaxServerCount = 7;
 // A clock that jumps ahead would end the leases and grants that its process relies on too early, so
 // the process also pauses until they have expired, as it does when its host is suspended.
-constexpr Duration kStorageJumpPause = 500ms;
+
 constexpr Duration kConfigJumpPause = 5s;
 
 }  // namespace
@@ -44,6 +45,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
           {"fault.fail_disk_requests", &Self::fail_disk_requests, Role::kNone, 1},
           {"fault.remove_server", &Self::remove_server, Role::kNone, 1},
           {"fault.drain_server", &Self::drain_server, Role::kStorage, 1},
+          {"fault.add_server", &Self::add_server, Role::kNone, 1},
           {"fault.change_settings", &Self::change_settings, Role::kNone, 1},
           {"fault.create_volume", &Self::create_volume, Role::kGateway, 1},
           {"fault.delete_volume", &Self::delete_volume, Role::kNone, 1},
@@ -271,7 +273,8 @@ void FaultInjector::jump_clock(NodeId node) {
     return;
   }
   const Role role = get_role(node);
-  const Duration pause = role == Role::kConfig ? kConfigJumpPause : kStorageJumpPause;
+  const Duration pause =
+      role == Role::kConfig ? kConfigJumpPause : cluster_.get_options().lease_duration * 6 / 5;
   process->get_loop().pause(role == Role::kGateway ? 0ns : pause);
   process->get_loop().advance_clock(random_.draw_choice<Duration>({1s, 1min, 2h}));
 }
@@ -401,9 +404,17 @@ void FaultInjector::drain_server(NodeId server) {
   }
 }
 
+void FaultInjector::add_server(NodeId /*node*/) {
+  if (cluster_.list_nodes(Role::kStorage).size() < kMaxServerCount) {
+    cluster_.add_servers(1, cluster_.get_options().capacity_blocks);
+  }
+}
+
 void FaultInjector::change_settings(NodeId /*node*/) {
   submit_request(random_.draw_choice<std::string>(
       {"pause_recovery {}", "resume_recovery {}",
+       "update_volume { name: 'v1' size_bytes: 1048576 }",
+       "update_volume { name: 'v1' iops_limit: 2000 }",
        "set_setting { key: 'recovery.scrub_interval' value: '1s' }"}));
 }
 

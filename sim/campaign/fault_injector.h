@@ -73,6 +73,7 @@ class FaultInjector {
   void fail_disk_requests(NodeId node);
   void remove_server(NodeId node);
   void drain_server(NodeId server);
+  void add_server(NodeId node);
   void change_settings(NodeId node);
   void create_volume(NodeId gateway);
   void delete_volume(NodeId node);

@@ -27,6 +27,8 @@ ClusterOptions draw_cluster_options(Random& random, bool is_tracing) {
   options.log_blocks = random.draw_choice({16, 64, 256});
   options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
                    .max_page_entries = random.draw_choice({8U, 0U})};
+  options.lease_duration =
+      random.draw_choice<Duration>({options.lease_duration, options.lease_duration, 2s});
   options.maximum_disk_latency = random.draw_choice<Duration>({50us, 300us, 3ms});
   options.maximum_clock_drift = random.draw_choice({0.0, 0.001, 0.05});
   options.network = {.maximum_latency = random.draw_choice<Duration>({50us, 500us}),
@@ -147,7 +149,7 @@ class SeedRun {
     const Duration end_time = world_.get_time() + duration;
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
-    injector_.start(duration / random_.draw_choice({5, 12, 30}));
+    injector_.start(duration / random_.draw_choice({5, 15, 40}));
     while (world_.get_time() < end_time) {
       const Duration mean_delay = duration * queue_burst() / kMinOperationCount;
       world_.run_for(random_.draw_duration(0ns, 2 * mean_delay));

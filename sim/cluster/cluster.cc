@@ -177,7 +177,8 @@ void Cluster::start_server(Node& node, Result<std::unique_ptr<Store>> store) {
       StorageOptions{.id = node.id,
                      .address = node.address,
                      .rack = fmt::format("rack-{}", get_number(node.id) % options_.rack_count),
-                     .config_nodes = list_nodes(Role::kConfig)});
+                     .config_nodes = list_nodes(Role::kConfig),
+                     .lease_duration = options_.lease_duration});
 }
 
 void Cluster::start_config_replica(Node& node) {

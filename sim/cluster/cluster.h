@@ -27,6 +27,7 @@ struct ClusterOptions {
   std::uint64_t capacity_blocks = 2048;
   std::uint64_t log_blocks = 64;
   StoreOptions store;
+  Duration lease_duration = StorageOptions().lease_duration;
   Duration maximum_disk_latency = 200us;
   double maximum_clock_drift = 0;  // Each process runs up to this share fast or slow.
   NetworkOptions network;

@@ -211,7 +211,7 @@ void Replica::handle_map_damage() {
   context_.host.report_status(volume_);
 }
 
-proto::ReplicaStatus Replica::make_status() const {
+proto::ReplicaStatus Replica::make_status() {
   proto::ReplicaStatus status;
   status.set_volume_id(volume_);
   status.set_sequence(++context_.status_sequence);
@@ -223,13 +223,18 @@ proto::ReplicaStatus Replica::make_status() const {
     status.set_commit_index(log_->get_commit_index());
     status.set_last_index(log_->get_last_index());
     *status.mutable_gaps() = encode_intervals(log_->get_gaps());
-    status.set_used_bytes(context_.store.get_used_blocks(volume_) * kBlockSize);
+    reported_used_blocks_ = context_.store.get_used_blocks(volume_);
+    status.set_used_bytes(reported_used_blocks_ * kBlockSize);
     status.set_written_bytes(counters.written_blocks * kBlockSize);
     status.set_missing_bytes(log_->get_missing_bytes());
     status.set_record_revision(log_->get_activation().revision());
     status.set_attachment_sequence(counters.attachment_sequence);
   }
   return status;
+}
+
+bool Replica::has_unreported_usage() const {
+  return context_.store.get_used_blocks(volume_) != reported_used_blocks_;
 }
 
 bool Replica::is_obsolete(TimePoint now) const {

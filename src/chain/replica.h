@@ -41,7 +41,10 @@ class Replica {
   // Both return null if nothing is stored.
   [[nodiscard]] const ReplicaLog* find_log() const { return log_ ? &*log_ : nullptr; }
   [[nodiscard]] BlockRepairer* find_repairer() { return repairer_ ? &*repairer_ : nullptr; }
-  [[nodiscard]] proto::ReplicaStatus make_status() const;
+  // The caller sends the status to the config leader.
+  [[nodiscard]] proto::ReplicaStatus make_status();
+  // Returns whether the used space differs from that in the last status.
+  [[nodiscard]] bool has_unreported_usage() const;
   // Returns whether the object can be dropped: it stores nothing and had no recent command.
   [[nodiscard]] bool is_obsolete(TimePoint now) const;
 
@@ -67,6 +70,7 @@ class Replica {
   Epoch sealed_epoch_ = 0;
   Epoch deleted_epoch_ = 0;
   Epoch first_prepared_epoch_ = 0;
+  std::uint64_t reported_used_blocks_ = 0;
   TimePoint last_command_time_;
   std::map<NodeId, TimePoint> lease_expiries_;  // Of the leases that this process granted.
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.

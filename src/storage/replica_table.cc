@@ -114,7 +114,7 @@ void ReplicaTable::send_registration(proto::Registration registration, bool incl
   registration.set_highest_term(metadata_.highest_term());
   *registration.mutable_space() = make_space_status();
   for (const VolumeId volume : stored_volumes_) {
-    const Replica& replica = *find_replica(volume);
+    Replica& replica = *find_replica(volume);
     *registration.add_replicas() = replica.make_status();
     if (const proto::Volume& activation = replica.find_log()->get_activation();
         include_activations && activation.epoch() != 0) {
@@ -132,8 +132,8 @@ Replica* ReplicaTable::find_replica(VolumeId volume) const {
 }
 
 bool ReplicaTable::has_active_replica() const {
-  return std::ranges::any_of(entries_,
-                             [](const auto& entry) { return entry.second.replica->is_active(); });
+  return std::ranges::any_of(owned_replicas_,
+                             [](const auto& entry) { return entry.second->is_active(); });
 }
 
 void ReplicaTable::start_ticks(VolumeId volume) {
@@ -165,7 +165,7 @@ Replica& ReplicaTable::get_or_add_replica(VolumeId volume) {
 void ReplicaTable::add_replica(VolumeId volume, std::optional<ReplicaLog> log) {
   auto replica = std::make_unique<Replica>(context_, volume, std::move(log));
   replicas_.emplace(volume, replica.get());
-  entries_.emplace(volume, Entry{std::move(replica)});
+  owned_replicas_.emplace(volume, std::move(replica));
 }
 
 void ReplicaTable::update_inventory(VolumeId volume) {
@@ -223,13 +223,13 @@ void ReplicaTable::run_maintenance() {
   // A rollback of the config store is detected only through the revisions on the servers' disks.
   store_metadata();
   const TimePoint now = context_.loop.get_time();
-  std::erase_if(entries_, [this, now](const auto& entry) {
-    return entry.second.replica->is_obsolete(now) && !ticking_volumes_.contains(entry.first) &&
+  std::erase_if(owned_replicas_, [this, now](const auto& entry) {
+    return entry.second->is_obsolete(now) && !ticking_volumes_.contains(entry.first) &&
            replicas_.erase(entry.first) > 0;
   });
+  const bool reports_all = std::exchange(may_have_lost_reports_, false);
   for (const VolumeId volume : stored_volumes_) {
-    const std::uint64_t used_blocks = context_.store.get_used_blocks(volume);
-    if (std::exchange(entries_.at(volume).reported_used_blocks, used_blocks) != used_blocks) {
+    if (reports_all || find_replica(volume)->has_unreported_usage()) {
       report_status(volume);
     }
   }

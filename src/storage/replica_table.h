@@ -26,6 +26,8 @@ class ReplicaTable final : public ReplicaHost {
   Status load();
 
   void handle_commands(NodeId sender, const proto::ServerCommands& commands);
+  // Nobody asks again for a lost unrequested status, so the next maintenance repeats them all.
+  void handle_lost_reports() { may_have_lost_reports_ = true; }
   void fill_heartbeat(proto::Heartbeat& heartbeat);
   // Adds the inventory and sends `registration` once that is durable.
   void send_registration(proto::Registration registration, bool include_activations);
@@ -42,11 +44,6 @@ class ReplicaTable final : public ReplicaHost {
   void report_status(VolumeId volume) override;
 
  private:
-  struct Entry {
-    std::unique_ptr<Replica> replica;
-    std::uint64_t reported_used_blocks = 0;
-  };
-
   Replica& get_or_add_replica(VolumeId volume);
   void add_replica(VolumeId volume, std::optional<ReplicaLog> log);
   void update_inventory(VolumeId volume);
@@ -63,12 +60,13 @@ class ReplicaTable final : public ReplicaHost {
   PeerMonitor peer_monitor_;
   BlockServer block_server_;
 
-  std::map<VolumeId, Entry> entries_;
+  std::map<VolumeId, std::unique_ptr<Replica>> owned_replicas_;
   absl::flat_hash_map<VolumeId, Replica*> replicas_;  // The same objects, for the data path.
   std::set<VolumeId> stored_volumes_;
   std::uint64_t inventory_digest_ = 0;
   proto::ServerMetadata metadata_;
   bool is_metadata_dirty_ = false;
+  bool may_have_lost_reports_ = false;
   std::optional<proto::ServerReports> reports_;
 
   std::set<VolumeId> ticking_volumes_;

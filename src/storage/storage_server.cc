@@ -64,6 +64,9 @@ void StorageServer::handle_message(NodeId sender, Lane /*lane*/, MessageType typ
 
 void StorageServer::handle_connection_closed(NodeId peer, Lane lane) {
   config_link_.handle_connection_closed(peer, lane);
+  if (replicas_ && get_role(peer) == Role::kConfig && lane == Lane::kBulk) {
+    replicas_->handle_lost_reports();
+  }
 }
 
 void StorageServer::handle_store_failure(const Error& error) {

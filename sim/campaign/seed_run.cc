@@ -176,7 +176,8 @@ class SeedRun {
               workload_.get_success_count());
       for (int round = 0; round < 20 && workload_.get_success_count() < kMinOperationCount;
            ++round) {
-        world_.run_for(queue_burst() * random_.draw_duration(0ms, 5ms));
+        queue_burst();
+        world_.run_for(random_.draw_duration(0ms, 30ms));
       }
       wait_for_guests("liveness after the faults");
     }

@@ -52,7 +52,8 @@ lint-format:
 
 lint-python:
 	@/usr/bin/flake8 $(call list_files,'*.py')
-	@/usr/bin/mypy $(call list_files,'*.py' ':!tests/')
+	@for directory in $(sort $(dir $(call list_files,'*.py' ':!tests/'))); do \
+		/usr/bin/mypy --no-error-summary $$directory*.py || exit 1; done
 
 lint-shell:
 	@shellcheck $(call list_files,'*.sh' '*.bash') .ci/run

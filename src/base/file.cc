@@ -15,16 +15,6 @@ namespace {
 
 constexpr std::size_t kMaxFileSize = 16 * kMiB;
 
-std::unexpected<Error> make_file_error(std::string_view action, const std::filesystem::path& path) {
-  const int error_number = errno;
-  auto error =
-      make_system_error(fmt::format("cannot {} '{}'", action, path.string()), error_number);
-  if (error_number == ENOENT) {
-    error.error().code = ErrorCode::kNotFound;
-  }
-  return error;
-}
-
 Status flush_path(const std::filesystem::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) {
@@ -69,6 +59,20 @@ Status rename_file(const std::string& source, const std::filesystem::path& desti
 }
 
 }  // namespace
+
+std::unexpected<Error> make_file_error(std::string_view action, const std::filesystem::path& path,
+                                       int error_number) {
+  auto error =
+      make_system_error(fmt::format("cannot {} '{}'", action, path.string()), error_number);
+  if (error_number == ENOENT) {
+    error.error().code = ErrorCode::kNotFound;
+  } else if (error_number == EEXIST) {
+    error.error().code = ErrorCode::kAlreadyExists;
+  } else if (error_number == ENOSPC) {
+    error.error().code = ErrorCode::kNoSpace;
+  }
+  return error;
+}
 
 Result<std::string> read_file(const std::filesystem::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -118,8 +122,7 @@ Status create_private_directory(const std::filesystem::path& path) {
     std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
   }
   if (error) {
-    return make_system_error(fmt::format("cannot create directory '{}'", path.string()),
-                             error.value());
+    return make_file_error("create directory", path, error.value());
   }
   return {};
 }

@@ -14,6 +14,10 @@ namespace catena {
 inline constexpr mode_t kSecretFileMode = 0600;
 inline constexpr mode_t kPublicFileMode = 0644;
 
+// Returns the error "cannot <action> '<path>': <cause>", with the code that matches `error_number`.
+std::unexpected<Error> make_file_error(std::string_view action, const std::filesystem::path& path,
+                                       int error_number = errno);
+
 // Returns the content of a file of at most 16 MiB. Fails with kNotFound if it does not exist.
 Result<std::string> read_file(const std::filesystem::path& path);
 // Replaces the file atomically and durably.

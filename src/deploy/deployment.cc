@@ -116,8 +116,7 @@ Status remove_obsolete_nodes(const std::vector<NodeAssignment>& old_assignments,
            {std::filesystem::path(kNodeFileName), files.node_key_file, files.ca_file,
             files.certificate_file, files.private_key_file, files.admin_token_file}) {
         if (std::filesystem::remove(path / name, error); error) {
-          return make_system_error(fmt::format("cannot remove '{}'", (path / name).string()),
-                                   error.value());
+          return make_file_error("remove", path / name, error.value());
         }
       }
       std::filesystem::remove(path, error);  // Stays if it holds files that are not generated.

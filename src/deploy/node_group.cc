@@ -132,8 +132,7 @@ Result<std::vector<LocalNode>> load_local_nodes(
       }
     }
     if (error) {
-      return make_system_error(fmt::format("cannot list '{}'", host_directory.string()),
-                               error.value());
+      return make_file_error("list", host_directory, error.value());
     }
   }
   std::ranges::sort(nodes, {}, [](const LocalNode& node) {

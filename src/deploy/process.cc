@@ -83,7 +83,7 @@ Result<FileDescriptor> wait_for_directory_lock(const std::filesystem::path& dire
   CATENA_RETURN_IF_ERROR(create_private_directory(directory));
   FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock.is_valid() || flock(lock.get(), LOCK_EX) != 0) {
-    return make_system_error(fmt::format("cannot lock directory '{}'", directory.string()));
+    return make_file_error("lock directory", directory);
   }
   return lock;
 }

@@ -1,1 +1,1 @@
-catena_add_component(settings DEPENDS catena_base tomlplusplus::tomlplusplus)
+catena_add_component(settings DEPENDS catena_io tomlplusplus::tomlplusplus)

@@ -4,30 +4,22 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <thread>
-
-#include "base/clock.h"
 #include "base/file.h"
+#include "io/release_wait.h"
 
 namespace catena {
 namespace {
 
-// A killed process holds its lock until the kernel has closed its descriptors.
-constexpr Duration kLockTimeout = 1s;
-
 Status lock_directory(int descriptor, const std::filesystem::path& directory) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  while (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) {
-      return make_system_error(fmt::format("cannot lock data directory '{}'", directory.string()));
-    }
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "data directory '{}' is in use by another process", directory.string());
-    }
-    std::this_thread::sleep_for(10ms);
+  if (retry_until_released(EWOULDBLOCK, [=] { return flock(descriptor, LOCK_EX | LOCK_NB); }) ==
+      0) {
+    return {};
   }
-  return {};
+  if (errno == EWOULDBLOCK) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "data directory '{}' is in use by another process", directory.string());
+  }
+  return make_file_error("lock data directory", directory);
 }
 
 Status check_owner(const std::filesystem::path& directory, const std::string& expected_owner) {
@@ -54,7 +46,7 @@ Result<DataDirectoryLock> DataDirectoryLock::acquire(const std::filesystem::path
   CATENA_RETURN_IF_ERROR(create_private_directory(directory));
   DataDirectoryLock lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (lock.descriptor_ < 0) {
-    return make_system_error(fmt::format("cannot open data directory '{}'", directory.string()));
+    return make_file_error("open data directory", directory);
   }
   CATENA_RETURN_IF_ERROR(lock_directory(lock.descriptor_, directory));
   CATENA_RETURN_IF_ERROR(

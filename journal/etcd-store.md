@@ -58,6 +58,14 @@ Connections to etcd first left from the default source address. On one machine, 
 would then have left a cut-off leader free to renew through the other members. They now bind
 `source_host`. etcd's own peer connections cannot be bound, so such a test must also stop the member.
 
+### A resumed leader answered from the past
+
+Fencing protects commits, and stale reads seemed harmless. Then a test resumed a paused leader and ran
+`catena volume list`, which lacked a volume that the successor had created. No replica campaigns within
+400 ms of a commit, so each commit is also a read lease. A request outside the lease waits for the next
+commit rather than failing, because commits on a slow disk could otherwise lock the operator out. An idle
+leader renews within the lease, so a request normally waits for nothing.
+
 ## A watch on a replaced store
 
 When all members are wiped, the new cluster has the same id and soon the same revision numbers, and a

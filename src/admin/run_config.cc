@@ -22,6 +22,9 @@
 namespace catena {
 namespace {
 
+constexpr Duration kConfirmationTimeout = 1500ms;
+constexpr Duration kConfirmationPollInterval = 5ms;
+
 Result<ConfigOptions> make_service_options(const NodeConfig& config) {
   RecoverySettings settings;
   for (const auto& [key, value] : config.recovery_settings) {
@@ -62,6 +65,23 @@ struct AdminBackend {
         });
   }
 
+  // A leader that was paused or cut off may have a successor without knowing it, and would answer
+  // without the successor's changes.
+  void handle_request_if_current(admin::Request request, ApiHandler::OutcomeCallback callback,
+                                 TimePoint arrival_time) const {
+    if (service.get_leader() != config.id || store.has_led_until(arrival_time)) {
+      handle_request(request, std::move(callback));
+    } else if (loop.get_time() > arrival_time + kConfirmationTimeout) {
+      callback({make_error(ErrorCode::kUnavailable, "{} cannot commit to etcd", config.id), ""});
+    } else {
+      loop.start_timer(
+          kConfirmationPollInterval, [this, request = std::move(request),
+                                      callback = std::move(callback), arrival_time]() mutable {
+            handle_request_if_current(std::move(request), std::move(callback), arrival_time);
+          });
+    }
+  }
+
   void collect_metrics(MetricsWriter& writer) const {
     writer.add_gauge("config_is_leader", "1 if this replica is the leader.",
                      service.get_leader() == config.id ? 1 : 0);
@@ -76,17 +96,21 @@ struct AdminBackend {
   }
 
   const NodeConfig& config;
+  UringLoop& loop;
+  const EtcdStore& store;
   ConfigService& service;
   const ReplicaMonitor& monitor;
 };
 
-Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend, UringLoop& loop) {
+Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend) {
   const NodeConfig& config = backend.config;
   CATENA_ASSIGN_OR_RETURN(std::string token, load_admin_token(config.credentials.admin_token_file));
   const auto post_request = [&](admin::Request request, ApiHandler::OutcomeCallback callback) {
-    loop.post([&backend, request = std::move(request), callback = std::move(callback)]() mutable {
-      backend.handle_request(request, std::move(callback));
-    });
+    backend.loop.post(
+        [&backend, request = std::move(request), callback = std::move(callback)]() mutable {
+          backend.handle_request_if_current(std::move(request), std::move(callback),
+                                            backend.loop.get_time());
+        });
   };
   return HttpServer::start(config.get_own_replica().admin_address, get_tls_files(config),
                            ApiHandler(std::move(token), post_request));
@@ -109,8 +133,8 @@ Status run_config(const NodeConfig& config) {
                           }));
   ConfigService service(*loop, *transport, *store, std::move(options));
   CATENA_ASSIGN_OR_RETURN(const auto monitor, ReplicaMonitor::start(config));
-  const AdminBackend backend{config, service, *monitor};
-  CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(backend, *loop));
+  const AdminBackend backend{config, *loop, *store, service, *monitor};
+  CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(backend));
   const auto collect = [&](MetricsWriter& writer) { backend.collect_metrics(writer); };
   CATENA_ASSIGN_OR_RETURN(const auto metrics, start_metrics_server(config.metrics_address,
                                                                    config.id, {{&*loop, collect}}));

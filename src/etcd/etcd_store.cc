@@ -27,6 +27,8 @@ constexpr Duration kRenewInterval = 250ms;
 // How long the leader key must be unchanged before a replica campaigns.
 constexpr Duration kLeaderTimeout = 1200ms;
 constexpr Duration kSuspectedLeaderTimeout = 400ms;
+// After a commit starts, no other replica campaigns for this long. Has a margin for clock drift.
+constexpr Duration kLeaseDuration = kSuspectedLeaderTimeout * 9 / 10;
 constexpr Duration kCampaignStagger = 40ms;  // Per replica, so that campaigns seldom collide.
 constexpr Duration kCampaignRetryDelay = 100ms;
 
@@ -100,6 +102,11 @@ class EtcdStore::Implementation {
     }
   }
 
+  bool has_led_until(TimePoint time) {
+    const std::lock_guard lock(mutex_);
+    return attempt_ && attempt_->phase == Phase::kLeading && time < attempt_->lease_expiry;
+  }
+
  private:
   enum class Phase : std::uint8_t { kLoading, kFollowing, kLeading, kEnded };
 
@@ -115,6 +122,7 @@ class EtcdStore::Implementation {
     EtcdEntry leader;
     Clock::time_point leader_change_time;
     Clock::time_point last_write_time;
+    Clock::time_point lease_expiry;
     bool is_leader_suspected = false;
     std::optional<NodeId> announced_leader;
     std::uint64_t commit_count = 0;  // Only the writer thread uses it.
@@ -334,7 +342,9 @@ class EtcdStore::Implementation {
     lock.unlock();
     Status status = write_with_retries(attempt, std::move(commit.changes));
     lock.lock();
-    if (!status && attempt->phase == Phase::kLeading) {
+    if (status) {
+      attempt->lease_expiry = attempt->last_write_time + kLeaseDuration;
+    } else if (attempt->phase == Phase::kLeading) {
       spdlog::warn("{} lost the leadership: {}", self_, status.error().message);
       attempt->phase = Phase::kEnded;
       announce_leader(attempt, NodeId::kNone);
@@ -418,6 +428,7 @@ void EtcdStore::start(MetadataObserver* observer) { implementation_->start(obser
 void EtcdStore::commit(MetadataBatch changes, CommitCallback callback) {
   implementation_->commit(std::move(changes), std::move(callback));
 }
+bool EtcdStore::has_led_until(TimePoint time) const { return implementation_->has_led_until(time); }
 void EtcdStore::resign() { implementation_->resign(); }
 void EtcdStore::suspect_leader(NodeId leader) { implementation_->suspect_leader(leader); }
 

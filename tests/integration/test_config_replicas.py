@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from admin_api import AdminApi
 from cluster import wait_until
 
 ETCD_MEMBERS = ("etcd-1", "etcd-2", "etcd-3")
@@ -52,6 +53,20 @@ def test_commands_work_after_the_leader_and_its_etcd_member_fail(cluster, fault)
     (cluster.start if fault == "kill" else cluster.resume)(*nodes)
     wait_until(lambda: not cluster.get_status()["problems"], "status shows no problem")
     assert get_volume_names(cluster) == ["after", "before"]
+
+
+def test_resumed_leader_does_not_answer_without_its_successors_changes(cluster):
+    api = AdminApi(cluster)
+    leader = cluster.get_status()["config"]["leader"]
+    connection = api.connect()
+    connection.connect()
+    cluster.pause(leader)
+    cluster.create_volume("disk")
+    # Without a quorum the old leader cannot learn that it was replaced.
+    cluster.kill(*ETCD_MEMBERS)
+    connection.request("GET", "/v1/volumes/disk", headers={"Authorization": f"Bearer {api.token}"})
+    cluster.resume(leader)
+    assert connection.getresponse().status in (307, 503)
 
 
 def test_member_with_an_empty_disk_is_replaced(cluster):

@@ -1,3 +1,6 @@
 catena_add_component(config DEPENDS catena_recovery catena_wire spdlog::spdlog absl::btree
                                     absl::flat_hash_map absl::node_hash_map absl::strings
                      TEST_DEPENDS catena_sim_cluster)
+if(CATENA_BUILD_TESTS)
+  add_subdirectory(benchmark)
+endif()

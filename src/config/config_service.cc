@@ -20,8 +20,11 @@ constexpr std::size_t kReportWorkLimit = 16384;
 constexpr std::size_t kRegistrationWorkLimit = 8192;
 constexpr std::size_t kGatewayWorkLimit = 8192;
 
-constexpr std::size_t kMaxLaneLength = 16384;
-constexpr std::size_t kMaxLaneBytes = 64 * kMiB;
+constexpr std::size_t kMaxServerLaneBytes = 64 * kMiB;
+constexpr std::size_t kMaxBytesPerServer = 8 * kMiB;
+// A megabyte of lookups is about 200 ms of work.
+constexpr std::size_t kMaxGatewayLaneBytes = 2 * kMiB;
+constexpr std::size_t kMaxBytesPerGateway = 64 * kKiB;
 // The sender has given up on a request that is older.
 constexpr Duration kRequestExpiry = 1s;
 constexpr Duration kMinRetryAfter = 100ms;
@@ -155,11 +158,17 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   }
 
   void handle_gateway_request(NodeId sender, const Buffer& body) {
+    ++counters_.request_count;
+    // Parsing and rejecting a request costs about as much as a lookup, so a sender that ignores its
+    // retry-after gets no second one (journal/config-overload.md).
+    if (!gateway_requests_.has_room(sender) && loop_.get_time() < retry_times_[sender]) {
+      ++counters_.shed_request_count;
+      return;
+    }
     auto request = parse_protobuf<proto::GatewayRequest>(body);
     if (!request) {
       return;
     }
-    ++counters_.request_count;
     if (leader_) {
       leader_->handle_gateway_stalls(request->stalled_volumes());
     } else if (!request->stalled_volumes().empty()) {
@@ -169,6 +178,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     }
     const std::uint64_t request_id = request->request_id();
     if (!enqueue(gateway_requests_, sender, std::move(*request), body.size())) {
+      retry_times_[sender] = loop_.get_time() + kMinRetryAfter;
       gateways_.reject_request(sender, request_id, shed_request());
     }
   }
@@ -176,7 +186,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   // Returns false if the lane is full.
   template <typename Body>
   bool enqueue(RequestLane<Body>& lane, NodeId sender, Body body, std::size_t byte_count) {
-    if (lane.is_full()) {
+    if (!lane.has_room(sender)) {
       return false;
     }
     lane.push({sender, std::move(body), byte_count, loop_.get_time()});
@@ -255,9 +265,10 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   proto::PeerStatus status_;
   NodeId leader_id_ = NodeId::kNone;
 
-  RequestLane<Buffer> reports_{kMaxLaneLength, kMaxLaneBytes};
-  RequestLane<Buffer> registrations_{kMaxLaneLength, kMaxLaneBytes};
-  RequestLane<proto::GatewayRequest> gateway_requests_{kMaxLaneLength, kMaxLaneBytes};
+  RequestLane<Buffer> reports_{kMaxServerLaneBytes, kMaxBytesPerServer};
+  RequestLane<Buffer> registrations_{kMaxServerLaneBytes, kMaxBytesPerServer};
+  RequestLane<proto::GatewayRequest> gateway_requests_{kMaxGatewayLaneBytes, kMaxBytesPerGateway};
+  absl::flat_hash_map<NodeId, TimePoint> retry_times_;  // No retry-after has ended earlier.
   Task lane_task_;
   Timer resignation_timer_;
   PeriodicTask peer_task_;

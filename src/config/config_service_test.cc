@@ -85,7 +85,7 @@ TEST_P(MemberFaultTest, IoResumesWithinTwoSecondsOfAPause) {
   EXPECT_LT(run_load(5s), 2s);
 }
 
-TEST_P(MemberFaultTest, DISABLED_OneWayPartitionBetweenMembersConvergesWithoutOscillation) {
+TEST_P(MemberFaultTest, OneWayPartitionBetweenMembersConvergesWithoutOscillation) {
   get_network().block_link(chain_[GetParam()], chain_[(GetParam() + 1) % 3]);
   EXPECT_LT(run_load(300s), 5s);
   EXPECT_LT(get_cluster_status(cluster_).config().completed_chain_changes(), 20);
@@ -201,47 +201,58 @@ TEST_F(ConfigServiceTest, IdentityOfARevokedCredentialIsNeverReused) {
   EXPECT_THAT(execute_request(addition).error().message, HasSubstr("was revoked"));
 }
 
-class ReplyCounter final : public TransportHandler {
+// Sends lookups to the leader as a gateway, and counts the replies.
+class LookupClient final : TransportHandler {
  public:
+  LookupClient(Cluster& cluster, std::uint32_t number)
+      : process_(cluster.get_network(), make_node_id(Role::kGateway, number)),
+        leader_(cluster.get_metadata_cluster().get_leader()) {
+    process_.get_transport().set_handler(this);
+    process_.get_transport().set_address(leader_, cluster.get_node(leader_).address);
+    process_.get_transport().connect(leader_, Lane::kBulk);
+  }
+
+  void send_lookups(const std::string& name, int count) {
+    proto::GatewayRequest request;
+    request.add_lookup_names(name);
+    for (int id = 1; id <= count; ++id) {
+      request.set_request_id(id);
+      send_protobuf(process_.get_transport(), leader_, Lane::kBulk, MessageType::kGatewayRequest,
+                    request);
+    }
+  }
+
+  int answer_count = 0;
+  int retry_after_count = 0;
+
+ private:
   void handle_message(NodeId /*sender*/, Lane /*lane*/, MessageType /*type*/,
                       Buffer body) override {
     const auto update = parse_protobuf<proto::GatewayUpdate>(body);
-    answered_count += update->volumes_size();
-    if (update->retry_after_ns() != 0) {
-      retry_afters.push_back(Duration(update->retry_after_ns()));
-    }
+    answer_count += update->volumes_size();
+    retry_after_count += update->retry_after_ns() != 0 ? 1 : 0;
   }
   void handle_connection_closed(NodeId /*peer*/, Lane /*lane*/) override {}
 
-  int answered_count = 0;
-  std::vector<Duration> retry_afters;
+  Process process_;
+  NodeId leader_;
 };
 
-TEST_F(ConfigServiceTest, EveryRequestOfABurstGetsAnAnswerOrASpreadRetryAfter) {
-  constexpr int kRequestCount = 50'000;
-  Process client(get_network(), make_node_id(Role::kGateway, 9));
-  ReplyCounter replies;
-  client.get_transport().set_handler(&replies);
-  const NodeId leader = get_leader();
-  client.get_transport().set_address(leader, cluster_.get_node(leader).address);
-  ASSERT_TRUE(
-      world_.run_until([&] { return client.get_transport().connect(leader, Lane::kBulk); }, 1s));
-  // The whole burst arrives in one iteration of the leader's event loop.
-  cluster_.get_node(leader).process->get_loop().pause(100ms);
-  proto::GatewayRequest request;
-  request.add_lookup_names(get_volume().spec().name());
-  for (int id = 1; id <= kRequestCount; ++id) {
-    request.set_request_id(id);
-    send_protobuf(client.get_transport(), leader, Lane::kBulk, MessageType::kGatewayRequest,
-                  request);
-  }
+TEST_F(ConfigServiceTest, FloodingGatewayGetsOneRetryAfterAndDisplacesNoOther) {
+  LookupClient flooding(cluster_, 8);
+  LookupClient other(cluster_, 9);
+  world_.run_for(1s);
+  // Every request arrives in one iteration of the leader's event loop.
+  cluster_.get_node(get_leader()).process->get_loop().pause(100ms);
+  flooding.send_lookups(get_volume().spec().name(), 100'000);
+  world_.run_for(50ms);
+  other.send_lookups(get_volume().spec().name(), 1);
   world_.run_for(1s);
 
-  EXPECT_GT(replies.answered_count, 10'000);
-  ASSERT_EQ(replies.answered_count + replies.retry_afters.size(), kRequestCount);
-  ASSERT_FALSE(replies.retry_afters.empty());
-  const auto [shortest, longest] = std::ranges::minmax(replies.retry_afters);
-  EXPECT_GT(longest - shortest, 800ms);
+  EXPECT_GT(flooding.answer_count, 1000);
+  EXPECT_LT(flooding.answer_count, 10'000);
+  EXPECT_EQ(flooding.retry_after_count, 1);
+  EXPECT_EQ(other.answer_count, 1);
   EXPECT_EQ(get_cluster_status(cluster_).servers().unreachable(), 0);
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
 #include <cstddef>
 #include <deque>
 #include <utility>
@@ -9,7 +12,8 @@
 
 namespace catena::config {
 
-// A bounded queue of one kind of message.
+// A queue of one kind of message that is bounded in total and per sender, so that a few senders
+// cannot fill it.
 template <typename Body>
 class RequestLane {
  public:
@@ -20,11 +24,13 @@ class RequestLane {
     TimePoint arrival_time;
   };
 
-  RequestLane(std::size_t max_count, std::size_t max_bytes)
-      : max_count_(max_count), max_bytes_(max_bytes) {}
+  RequestLane(std::size_t max_bytes, std::size_t max_sender_bytes)
+      : max_bytes_(max_bytes), max_sender_bytes_(max_sender_bytes) {}
 
-  [[nodiscard]] bool is_full() const {
-    return entries_.size() >= max_count_ || byte_count_ >= max_bytes_;
+  [[nodiscard]] bool has_room(NodeId sender) const {
+    const auto queued = sender_bytes_.find(sender);
+    return byte_count_ < max_bytes_ &&
+           (queued == sender_bytes_.end() || queued->second < max_sender_bytes_);
   }
   [[nodiscard]] bool empty() const { return entries_.empty(); }
   [[nodiscard]] Duration get_delay(TimePoint now) const {
@@ -32,7 +38,9 @@ class RequestLane {
   }
 
   void push(Entry entry) {
+    entry.byte_count = std::max(entry.byte_count, kMinEntryBytes);
     byte_count_ += entry.byte_count;
+    sender_bytes_[entry.sender] += entry.byte_count;
     entries_.push_back(std::move(entry));
   }
 
@@ -43,14 +51,18 @@ class RequestLane {
       Entry entry = std::move(entries_.front());
       entries_.pop_front();
       byte_count_ -= entry.byte_count;
+      sender_bytes_[entry.sender] -= entry.byte_count;
       work += handler(entry);
     }
   }
 
  private:
-  std::size_t max_count_;
+  static constexpr std::size_t kMinEntryBytes = 32;
+
   std::size_t max_bytes_;
+  std::size_t max_sender_bytes_;
   std::size_t byte_count_ = 0;
+  absl::flat_hash_map<NodeId, std::size_t> sender_bytes_;
   std::deque<Entry> entries_;
 };
 

@@ -1,0 +1,2 @@
+add_executable(config_overload overload_main.cc)
+target_link_libraries(config_overload PRIVATE catena_admin catena_bench catena_node CLI11::CLI11)

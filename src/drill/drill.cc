@@ -22,8 +22,6 @@ constexpr std::uint64_t kMinVolumeSize = kGiB;
 constexpr std::uint64_t kMinBandwidth = 256 * kKiB;
 constexpr Duration kBulkTimeout = 5min;
 constexpr Duration kOperatorTimeout = 30min;
-// The config leader revises its deadline for about this long after a change of servers.
-constexpr double kDeadlineSettleSeconds = 3;
 
 // Returns the index of a volume of the main load.
 std::optional<std::size_t> parse_load_index(const admin::VolumeInfo& volume) {
@@ -222,10 +220,11 @@ Status Drill::measure_baseline() {
 }
 
 Status Drill::finish_load() {
-  if (monitor_ == nullptr) {
-    return {};
-  }
-  // Rebalancing would otherwise continue while the stores are audited.
+  CATENA_RETURN_IF_ERROR(check_interruption());
+  if (record_.error && is_partitioned_) {
+CATENA_RETURN_IF_ERROR(end_partition({}));
+}
+// Rebalancing would otherwise continue while the stores are audited.
   const Status settings_status = set_setting("recovery.rebalance", "false");
   CATENA_RETURN_IF_ERROR(wait_for_duration(options_.tail_duration));
   record_event("end of load");
@@ -398,7 +397,7 @@ Status Drill::wait_for_state(const NodeNames& nodes, bool is_reachable) {
              return (server.state() != "unreachable") == is_reachable;
            }) > 0;
   };
-  if (!injector_.is_immediate()) {
+  if (!injector_.is_immediate() && !nodes.empty()) {
     CATENA_RETURN_IF_ERROR(
         monitor_->wait_for_status(has_changed, kOperatorTimeout, "the operator has acted"));
   }
@@ -407,6 +406,7 @@ Status Drill::wait_for_state(const NodeNames& nodes, bool is_reachable) {
 
 Status Drill::start_partition(const NodeNames& nodes) {
   CATENA_RETURN_IF_ERROR(injector_.start_partition(nodes));
+is_partitioned_ = true;
   CATENA_RETURN_IF_ERROR(wait_for_state(nodes, false));
   record_event(fmt::format("cut off {} nodes", nodes.size()));
   return {};
@@ -414,6 +414,7 @@ Status Drill::start_partition(const NodeNames& nodes) {
 
 Status Drill::end_partition(const NodeNames& nodes) {
   CATENA_RETURN_IF_ERROR(injector_.end_partition());
+is_partitioned_ = false;
   CATENA_RETURN_IF_ERROR(wait_for_state(nodes, true));
   record_event("heal");
   return {};
@@ -463,6 +464,14 @@ Status Drill::wait_for_new_leader(std::uint64_t term, double begin_seconds) {
   return {};
 }
 
+Status Drill::wait_for_registration(const NodeNames& servers) {
+const auto has_registered = [&](const admin::ClusterStatus& status) {
+return count_servers(status, servers, [](const admin::ServerInfo& server) { return server.state() == "unreachable"; }) == 0;
+};
+CATENA_RETURN_IF_ERROR(monitor_->wait_for_status(has_registered, options_.heal_timeout, "the servers have registered"));
+return {};
+}
+
 Status Drill::wait_for_rejoin(const NodeNames& nodes) {
   // The leader requests the rejoins shortly after the servers are up, so the condition must last.
   std::size_t sample_count = 0;
@@ -482,26 +491,13 @@ Status Drill::wait_for_rejoin(const NodeNames& nodes) {
 
 Status Drill::wait_for_heal(double begin_seconds) {
   Heal& heal = record_.heals.emplace_back(Heal{.period = {begin_seconds}});
-  std::optional<double> stable_seconds;
-  const auto is_healed = [&](const admin::ClusterStatus& status) {
-    const double seconds = monitor_->get_seconds();
-    const bool is_stable = status.servers().up() == status.servers().total();
-    stable_seconds = stable_seconds || !is_stable ? stable_seconds : seconds;
-    const admin::ClusterStatus::Recovery& recovery = status.recovery();
-    if (recovery.has_heal_deadline() &&
-        (!heal.deadline_seconds ||
-         seconds < stable_seconds.value_or(seconds) + kDeadlineSettleSeconds)) {
-      heal.deadline_seconds = seconds + recovery.heal_deadline() - status.time();
-    }
-    heal.blocked_volume_count = recovery.volumes_blocked_on_space();
-    // A blocked volume is tried again within a second of a change.
-    if (heal.blocked_volume_count > 0 && seconds < begin_seconds + kDeadlineSettleSeconds) {
-      return false;
-    }
-    return is_stable && !recovery.has_heal_deadline() &&
-           status.volumes().by_copy_count(kCopyCount) + heal.blocked_volume_count >=
-               status.volumes().total();
-  };
+const auto is_healed = [&](const admin::ClusterStatus& status) {
+heal.blocked_volume_count = status.recovery().volumes_blocked_on_space();
+// A blocked volume is tried again within a second of a change.
+const bool may_unblock = heal.blocked_volume_count > 0 && monitor_->get_seconds() < begin_seconds + 2;
+return !may_unblock && status.servers().up() == status.servers().total() && !status.recovery().has_heal_deadline() &&
+status.volumes().by_copy_count(kCopyCount) + heal.blocked_volume_count >= status.volumes().total();
+};
   const auto status = monitor_->wait_for_status(is_healed, options_.heal_timeout, "the zone heals");
   heal.is_finished = status.has_value();
   heal.period.end_seconds = monitor_->get_seconds();

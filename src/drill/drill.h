@@ -69,7 +69,9 @@ class Drill {
 
   // Records the time from `begin_seconds` until a leader later than `term` answers.
   Status wait_for_new_leader(std::uint64_t term, double begin_seconds);
-  // Waits until every one of `nodes` that is a server is up, and serves all of its chains.
+  // Waits until all of `servers` have registered with the leader.
+Status wait_for_registration(const NodeNames& servers);
+// Waits until all of `nodes` serve their chains, and no chain is changing.
   Status wait_for_rejoin(const NodeNames& nodes);
   // Waits until no recovery work remains, and records it as a Heal from `begin_seconds`.
   Status wait_for_heal(double begin_seconds);
@@ -112,7 +114,8 @@ class Drill {
   SettingMap original_settings_;
   std::vector<admin::VolumeInfo> volumes_;  // As of the last choice of victims.
   std::vector<std::uint32_t> groups_;
-  std::unique_ptr<LoadPool> load_;
+  bool is_partitioned_ = false;
+std::unique_ptr<LoadPool> load_;
   std::unique_ptr<LoadPool> filling_load_;
   std::unique_ptr<Monitor> monitor_;
 };

@@ -9,9 +9,10 @@
 namespace catena::drill {
 namespace {
 
-constexpr Duration kStatusInterval = 100ms;
+constexpr Duration kStatusInterval = 200ms;
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kProbeInterval = 50ms;
+constexpr int kProbeThreadCount = 16;
 constexpr Duration kProbeTimeout = 2s;
 
 }  // namespace
@@ -19,17 +20,18 @@ constexpr Duration kProbeTimeout = 2s;
 Result<std::unique_ptr<Monitor>> Monitor::start(const ClusterConfig& cluster, TimePoint start_time,
                                                 const std::string& probed_volume) {
   CATENA_ASSIGN_OR_RETURN(AdminClient status_client, AdminClient::create(cluster));
-  CATENA_ASSIGN_OR_RETURN(AdminClient probe_client, AdminClient::create(cluster));
+  
   std::unique_ptr<Monitor> monitor(new Monitor(start_time));
   monitor->status_thread_ = start_background_thread(
       [&self = *monitor, client = std::move(status_client)](const std::stop_token& token) mutable {
         self.poll_statuses(token, std::move(client));
       });
-  monitor->probe_thread_ =
-      start_background_thread([&self = *monitor, client = std::move(probe_client),
-                               probed_volume](const std::stop_token& token) mutable {
-        self.probe_config(token, std::move(client), probed_volume);
-      });
+for (int index = 0; index < kProbeThreadCount; ++index) {
+CATENA_ASSIGN_OR_RETURN(AdminClient probe_client, AdminClient::create(cluster));
+monitor->probe_threads_.push_back(start_background_thread([&self = *monitor, client = std::move(probe_client), probed_volume, time = get_time() + (index * kProbeInterval)](const std::stop_token& token) mutable {
+self.probe_config(token, std::move(client), probed_volume, time);
+}));
+}
   return monitor;
 }
 
@@ -53,7 +55,11 @@ void Monitor::record_status(admin::ClusterStatus status, TimePoint request_time)
   Observations& observed = observations_;
   const double free_fraction = status.servers().up() > 0 ? status.space().lowest_free_fraction()
                                                          : observed.lowest_free_fraction;
-  observed.statuses.push_back({seconds, status.volumes(), free_fraction});
+  const bool are_all_servers_up = std::ranges::all_of(status.server_list(), [](const admin::ServerInfo& server) { return server.state() == "up" || server.mode() == "removed"; });
+observed.statuses.push_back({seconds, status.volumes(), free_fraction, are_all_servers_up});
+if (status.recovery().has_heal_deadline()) {
+observed.statuses.back().deadline_seconds = seconds + status.recovery().heal_deadline() - status.time();
+}
   observed.lowest_free_fraction = std::min(observed.lowest_free_fraction, free_fraction);
   for (const admin::ServerInfo& server : status.server_list()) {
     if (traffic_.add_reading(server, seconds)) {
@@ -84,10 +90,10 @@ void Monitor::record_status(admin::ClusterStatus status, TimePoint request_time)
 
 // A request that is sent late, because the previous one was slow, counts the wait as latency.
 void Monitor::probe_config(const std::stop_token& stop_token, AdminClient client,
-                           const std::string& volume) {
+                           const std::string& volume, TimePoint time) {
   admin::Request request;
   request.mutable_show_volume()->set_name(volume);
-  for (TimePoint time = get_time(); !stop_token.stop_requested(); time += kProbeInterval) {
+  for (; !stop_token.stop_requested(); time += kProbeInterval * kProbeThreadCount) {
     std::this_thread::sleep_until(time);
     const bool is_answered = client.call(request, kProbeTimeout).has_value();
     const std::scoped_lock lock(mutex_);
@@ -116,8 +122,9 @@ Result<admin::ClusterStatus> Monitor::wait_for_status(const Condition& condition
 }
 
 Observations Monitor::stop() {
-  status_thread_ = {};
-  probe_thread_ = {};
+  std::ranges::for_each(probe_threads_, &std::jthread::request_stop);
+probe_threads_.clear();
+status_thread_ = {};
   observations_.traffic = traffic_.summarize();
   return std::move(observations_);
 }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -17,6 +18,8 @@ struct StatusSample {
   double seconds = 0;
   admin::ClusterStatus::Volumes volumes;
   double lowest_free_fraction = 1;
+bool are_all_servers_up = false;
+std::optional<double> deadline_seconds;
 };
 
 struct ProbeSample {
@@ -38,7 +41,7 @@ struct Observations {
   std::uint64_t shed_request_count = 0;
 };
 
-// Polls the cluster's status, and probes the config service in an open loop, from two threads.
+// Polls the cluster's status, and probes the config service in an open loop, from its own threads.
 class Monitor {
  public:
   using Condition = std::function<bool(const admin::ClusterStatus&)>;
@@ -57,7 +60,7 @@ class Monitor {
 
   void poll_statuses(const std::stop_token& stop_token, AdminClient client);
   void probe_config(const std::stop_token& stop_token, AdminClient client,
-                    const std::string& volume);
+                    const std::string& volume, TimePoint time);
   void record_status(admin::ClusterStatus status, TimePoint request_time);
 
   TimePoint start_time_;
@@ -67,7 +70,7 @@ class Monitor {
   TrafficRecorder traffic_;
   Observations observations_;
   std::jthread status_thread_;
-  std::jthread probe_thread_;
+  std::vector<std::jthread> probe_threads_;
 };
 
 }  // namespace catena::drill

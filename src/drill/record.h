@@ -34,7 +34,7 @@ struct Period {
 // From the end of a fault until no recovery work remained.
 struct Heal {
   Period period;
-  std::optional<double> deadline_seconds;  // Empty if it ended before one was published.
+  
   bool is_finished = false;
   std::uint64_t blocked_volume_count = 0;
 };
@@ -64,7 +64,9 @@ struct DrillRecord {
   std::optional<std::uint64_t> missed_bytes;
   std::uint64_t victim_bytes = 0;
   std::optional<Duration> resume_allowance;  // Added to the targets for resuming I/O.
-  std::optional<double> rejoin_seconds;      // After the last restarted server started.
+  // After the last restarted server started: all have registered, and all chains have changed.
+std::optional<double> registration_seconds;
+double rejoin_seconds = 0;
   bool is_filling = false;                   // Tenants allocate space, and may get ENOSPC.
 
   bench::Report load;

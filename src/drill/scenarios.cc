@@ -24,14 +24,17 @@ Result<NodeNames> prepare_outage(Drill& drill, double fraction, VictimChoice cho
   return drill.choose_victims(drill.get_share(fraction), choice);
 }
 
-// Returns the time until the victims served all of their chains again.
-Result<double> finish_outage(Drill& drill, const NodeNames& victims) {
-  const double begin_seconds = drill.get_monitor().get_seconds();
-  CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin(victims));
-  const double rejoin_seconds = drill.record_event("rejoined") - begin_seconds;
-  CATENA_RETURN_IF_ERROR(drill.record_missed_blocks(victims));
-  CATENA_RETURN_IF_ERROR(drill.wait_for_heal(begin_seconds));
-  return rejoin_seconds;
+Status finish_outage(Drill& drill, const NodeNames& victims, bool is_restart) {
+DrillRecord& record = drill.get_record();
+const double begin_seconds = drill.get_monitor().get_seconds();
+CATENA_RETURN_IF_ERROR(drill.wait_for_registration(victims));
+if (is_restart) {
+record.registration_seconds = drill.record_event("registered") - begin_seconds;
+}
+CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin(victims));
+record.rejoin_seconds = drill.record_event("rejoined") - begin_seconds;
+CATENA_RETURN_IF_ERROR(drill.record_missed_blocks(victims));
+return drill.wait_for_heal(begin_seconds);
 }
 
 Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
@@ -54,8 +57,7 @@ Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
   }
   CATENA_RETURN_IF_ERROR(wait_for_duration(end_time - get_time()));
   CATENA_RETURN_IF_ERROR(drill.end_partition(nodes));
-  CATENA_RETURN_IF_ERROR(finish_outage(drill, victims));
-  return {};
+  return finish_outage(drill, victims, false);
 }
 
 Status run_restart(Drill& drill) {
@@ -66,8 +68,7 @@ Status run_restart(Drill& drill) {
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
   CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill));
   CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
-  CATENA_ASSIGN_OR_RETURN(drill.get_record().rejoin_seconds, finish_outage(drill, victims));
-  return {};
+  return finish_outage(drill, victims, true);
 }
 
 // Kills and restarts a source and a destination of the running copies, and deletes volumes.

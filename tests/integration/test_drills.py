@@ -1,0 +1,114 @@
+"""Small versions of the recovery drills. They assert only what does not depend on speed."""
+
+import json
+import signal
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import CATENA, Cluster, get_error_line, run_program, wait_until
+
+LOAD_OPTIONS = ("--rate", "500", "--baseline", "1s", "--tail", "1s", "--heal-timeout", "2m")
+CLUSTER_OPTIONS = ("--servers", "20", "--capacity", "8M", "--volumes", "400")
+SAFETY_CHECKS = ("completed", "correctness", "free_space", "leaks")
+OUTAGE_CHECKS = (*SAFETY_CHECKS, "new_copies", "copied_bytes")
+# A server's counter is read every 250 ms, so a window of 1 s can include bytes of 1.5 s.
+MAX_MEASURED_BUDGET_FRACTION = 1.5
+
+
+def get_report_options(directory: Path) -> list[str]:
+    return ["--report", str(directory / "report.html"),
+            "--json-report", str(directory / "report.json")]
+
+
+def run_drill(directory: Path, *arguments: str) -> Any:
+    """Runs a local drill and returns its JSON report."""
+    result = run_program(CATENA, "drill", *arguments, *CLUSTER_OPTIONS, *LOAD_OPTIONS,
+                         "--dir", directory / "cluster", *get_report_options(directory),
+                         check=False, timeout=600)
+    print(result.stdout, result.stderr)
+    report = json.loads((directory / "report.json").read_text())
+    assert (result.returncode == 0) == report["passed"]
+    assert not (directory / "cluster").exists()
+    return report
+
+
+def list_failed_checks(report: Any, keys: tuple[str, ...]) -> list[Any]:
+    return [report["checks"][key] for key in keys if not report["checks"][key]["passed"]]
+
+
+@pytest.mark.parametrize("scenario, fault, keys", [
+    ("partition", "5s", OUTAGE_CHECKS),
+    ("rack-partition", "5s", OUTAGE_CHECKS),
+    ("leader-partition", "8s", OUTAGE_CHECKS),
+    ("restart", "3s", OUTAGE_CHECKS),
+    ("return", "1s", SAFETY_CHECKS),
+    ("loss", "500ms", SAFETY_CHECKS),
+    ("flapping", "7s", SAFETY_CHECKS),
+], ids=lambda value: value if isinstance(value, str) else "")
+def test_scenario_keeps_its_promises(work_directory: Path, scenario: str, fault: str,
+                                     keys: tuple[str, ...]) -> None:
+    report = run_drill(work_directory, scenario, "--fault", fault)
+    assert list_failed_checks(report, keys) == []
+    assert 0 < report["peak_zone_budget_fraction"] <= MAX_MEASURED_BUDGET_FRACTION
+    assert (work_directory / "report.html").read_text().count("<svg") == 5
+
+
+def test_reflex_policy_fails_the_drill(work_directory: Path) -> None:
+    report = run_drill(work_directory, "partition", "--fault", "8s",
+                       "--set", "recovery.reflex=true")
+    assert not report["checks"]["new_copies"]["passed"]
+    assert not report["checks"]["copied_bytes"]["passed"]
+    assert report["checks"]["correctness"]["passed"]
+
+
+def test_operator_injects_the_fault(make_cluster: Callable[..., Cluster],
+                                    work_directory: Path) -> None:
+    cluster = make_cluster(servers=9, capacity="8M")
+    settings = cluster.run_json("recovery", "settings")
+    actions = {"kill": cluster.kill, "start": cluster.start}
+    with subprocess.Popen([CATENA, "drill", "restart", "--operator", cluster.cluster_file,
+                           "--volumes", "90", "--fault", "2s", *LOAD_OPTIONS,
+                           *get_report_options(work_directory)],
+                          stdout=subprocess.PIPE, text=True) as drill:
+        for line in drill.stdout or ():
+            print(line, end="")
+            if line.startswith("ACTION "):
+                _, action, *nodes = line.split()
+                actions.pop(action)(*nodes)
+    assert not actions
+    report = json.loads((work_directory / "report.json").read_text())
+    assert list_failed_checks(report, OUTAGE_CHECKS) == []
+    assert cluster.get_status()["volumes"]["total"] == 0
+    assert cluster.run_json("recovery", "settings") == settings
+
+
+def test_refuses_a_cluster_that_has_volumes(cluster: Cluster, work_directory: Path) -> None:
+    cluster.create_volume("tenant-data")
+    error = cluster.run_failing("drill", "restart", "--operator", cluster.cluster_file,
+                                *get_report_options(work_directory))
+    assert "found 1 volumes" in error
+    assert cluster.get_status()["volumes"]["total"] == 1
+
+
+def test_rejects_bad_input(work_directory: Path) -> None:
+    for arguments, cause in [(["storm"], "storm"),
+                             (["A", "--dir", str(work_directory)], "must not exist"),
+                             (["A", "--set", "recovery.zone_bandwidth=fast"], "fast")]:
+        result = run_program(CATENA, "drill", *arguments, *get_report_options(work_directory),
+                             *CLUSTER_OPTIONS, check=False)
+        assert cause in get_error_line(result)
+    assert work_directory.exists()
+
+
+def test_interrupted_drill_removes_its_cluster(work_directory: Path) -> None:
+    directory = work_directory / "cluster"
+    with subprocess.Popen([CATENA, "drill", "steady", *CLUSTER_OPTIONS, "--fault", "10m",
+                           "--dir", directory, *get_report_options(work_directory)]) as drill:
+        wait_until(lambda: list(directory.glob("data/gateway-*/nbd.sock")), "a gateway runs")
+        drill.send_signal(signal.SIGINT)
+    assert drill.returncode == 1
+    assert not directory.exists()

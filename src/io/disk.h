@@ -23,6 +23,15 @@ class Disk {
   // Makes durable every write that completed before this call. After a failed flush the content of
   // those writes is unknown, even if a later flush succeeds.
   virtual void flush(Completion completion) = 0;
+  // Like write, but this write, and possibly no other, is durable when it completes.
+  virtual void write_durably(std::uint64_t offset, Buffer source, Completion completion) {
+    write(offset, std::move(source),
+          [this, completion = std::move(completion)](Status status) mutable {
+            status ? flush(std::move(completion)) : completion(std::move(status));
+          });
+  }
+  // Returns false if a flush does nothing, as on tmpfs.
+  [[nodiscard]] virtual bool needs_flush() const { return true; }
 };
 
 }  // namespace catena

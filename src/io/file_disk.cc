@@ -66,7 +66,7 @@ bool fill_with_zeros(const FileDescriptor& file, std::uint64_t size) {
 }  // namespace
 
 struct FileDisk::File : std::enable_shared_from_this<File> {
-  enum class Direction : std::uint8_t { kRead, kWrite };
+  enum class Direction : std::uint8_t { kRead, kWrite, kDurableWrite };
 
   File(UringLoop& loop, FileDescriptor descriptor, std::filesystem::path path)
       : loop(loop), descriptor(std::move(descriptor)), path(std::move(path)) {}
@@ -75,6 +75,7 @@ struct FileDisk::File : std::enable_shared_from_this<File> {
     io_uring_sqe request{};
     io_uring_prep_rw(direction == Direction::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request,
                      descriptor.get(), buffer.data(), buffer.size(), offset);
+    request.rw_flags = direction == Direction::kDurableWrite ? RWF_DSYNC : 0;
     loop.start_operation(request, [file = shared_from_this(), direction, offset,
                                    buffer = std::move(buffer),
                                    completion = std::move(completion)](int result) mutable {
@@ -183,6 +184,12 @@ void FileDisk::write(std::uint64_t offset, Buffer source, Completion completion)
                offset, source.size(), size_);
   file_->transfer(File::Direction::kWrite, offset, std::move(source), std::move(completion));
 }
+
+void FileDisk::write_durably(std::uint64_t offset, Buffer source, Completion completion) {
+  file_->transfer(File::Direction::kDurableWrite, offset, std::move(source), std::move(completion));
+}
+
+bool FileDisk::needs_flush() const { return !is_on_tmpfs(file_->descriptor); }
 
 void FileDisk::flush(Completion completion) { file_->flush(std::move(completion)); }
 

@@ -41,6 +41,8 @@ class FileDisk final : public Disk {
   void read(std::uint64_t offset, Buffer destination, Completion completion) override;
   void write(std::uint64_t offset, Buffer source, Completion completion) override;
   void flush(Completion completion) override;
+  void write_durably(std::uint64_t offset, Buffer source, Completion completion) override;
+  [[nodiscard]] bool needs_flush() const override;
 
  private:
   struct File;

@@ -10,27 +10,13 @@
 #include <algorithm>
 
 #include "base/block.h"
+#include "base/file.h"
 #include "io/release_wait.h"
 
 namespace catena {
 namespace {
 
 constexpr std::size_t kFillSize = 4 * kMiB;
-
-std::unexpected<Error> make_file_error(std::string_view operation,
-                                       const std::filesystem::path& path,
-                                       int error_number = errno) {
-  auto error =
-      make_system_error(fmt::format("cannot {} '{}'", operation, path.native()), error_number);
-  if (error_number == ENOENT) {
-    error.error().code = ErrorCode::kNotFound;
-  } else if (error_number == EEXIST) {
-    error.error().code = ErrorCode::kAlreadyExists;
-  } else if (error_number == ENOSPC) {
-    error.error().code = ErrorCode::kNoSpace;
-  }
-  return error;
-}
 
 bool is_on_tmpfs(const FileDescriptor& file) {
   struct stat status{};

@@ -17,6 +17,9 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 8);
 
+// An empty frame that the receiver ignores. A peer that no longer has the connection resets it.
+inline constexpr MessageType kProbeFrameType{0};
+
 struct Frame {
   MessageType type;
   Buffer body;

@@ -81,6 +81,10 @@ void PeerConnection::close() {
   stream_.reset();
 }
 
+void PeerConnection::send_probe() {
+  stream_->write_copy(get_object_bytes(FrameHeader{.type = kProbeFrameType}));
+}
+
 void PeerConnection::check_connected() {
   if (SocketAddress::get_peer(stream_->get_socket())) {
     start_handshake_timer();
@@ -162,7 +166,10 @@ Status PeerConnection::read_frames() {
     if (!complete_frame) {
       break;
     }
-    handler_.handle_frame(*this, std::move(*complete_frame));
+    if (complete_frame->type != kProbeFrameType) {
+      has_activity_ = true;
+      handler_.handle_frame(*this, std::move(*complete_frame));
+    }
   }
   return {};
 }

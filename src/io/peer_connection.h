@@ -33,6 +33,12 @@ class PeerConnection final : public std::enable_shared_from_this<PeerConnection>
   // Closes the socket. The handler is not called again.
   void close();
 
+  // Makes the connection fail soon if the peer closed it during a partition, which an idle
+  // connection would otherwise not notice. Requires an open, authenticated connection.
+  void send_probe();
+  // Returns whether a frame has arrived since the previous call.
+  bool take_activity() { return std::exchange(has_activity_, false); }
+
   // Writes to it must be whole frames. Requires an open, authenticated connection.
   [[nodiscard]] Stream& get_stream() const { return *stream_; }
   [[nodiscard]] bool is_authenticated() const { return !handshake_; }
@@ -58,6 +64,7 @@ class PeerConnection final : public std::enable_shared_from_this<PeerConnection>
   FrameReader frame_reader_;
   NodeId peer_ = NodeId::kNone;
   Lane lane_ = Lane::kControl;
+  bool has_activity_ = true;
 };
 
 }  // namespace catena

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxQueuedBytes = 128 * kMiB;
 // Above this, the oldest unauthenticated connection is closed.
 constexpr std::size_t kMaxHandshakeCount = 4096;
 constexpr Backoff kReconnectBackoff(10ms, 500ms);
+constexpr Duration kProbeInterval = 1s;
 constexpr double kLogLinesPerSecond = 2;
 constexpr double kMaxLogBurst = 20;
 
@@ -66,6 +67,7 @@ struct Link {
   ByteQueue unsent;                  // Frames that wait for a sender.
   Backoff backoff = kReconnectBackoff;
   TimePoint next_dial_time;
+  TimePoint next_probe_time;
   Timer timer;  // Runs until the next dial.
 };
 
@@ -147,6 +149,11 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
     Link& link = get_link(peer, lane);
     if (link.sender == nullptr) {
       schedule_dial(link);
+    } else if (const TimePoint now = loop_.get_time(); now >= link.next_probe_time) {
+      link.next_probe_time = now + kProbeInterval;
+      if (!link.sender->take_activity()) {
+        link.sender->send_probe();
+      }
     }
     return link.sender != nullptr;
   }
@@ -267,6 +274,12 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
     }
     link.select_sender();
     reset_backoff(peer);
+    // A new connection may follow a partition in which the peer gave up the others too.
+    for (const auto& other : peer.links) {
+      if (other && other->sender != nullptr && other->sender != &connection) {
+        other->sender->send_probe();
+      }
+    }
     for (const Link* closed_link : closed_links) {
       count_probe("transport.connection_superseded");
       report_closed(*closed_link, {ErrorCode::kUnavailable, "replaced by a new connection"});

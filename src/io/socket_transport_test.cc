@@ -196,6 +196,18 @@ TEST_P(SocketTransportTest, DisconnectInsideTheHandlerStopsDelivery) {
   EXPECT_EQ(server->close_count, 0);
 }
 
+TEST_P(SocketTransportTest, ProbesAreNotDelivered) {
+  const auto server = start_node(kFirstServer);
+  const auto gateway = start_node(kGateway);
+  gateway->set_address(kFirstServer, *server);
+  for (const Lane lane : {Lane::kData, Lane::kControl}) {  // The second lane probes the first.
+    ASSERT_TRUE(run_until(*loop_, [&] { return gateway->transport->connect(kFirstServer, lane); }));
+  }
+  gateway->send(kFirstServer, "after the probe");
+  ASSERT_TRUE(wait_for_messages(*server, 1));
+  EXPECT_THAT(server->messages, ElementsAre("after the probe"));
+}
+
 TEST_P(SocketTransportTest, FullQueueClosesTheConnection) {
   const auto server = start_node(kFirstServer);
   const auto gateway = start_node(kGateway);

@@ -53,7 +53,8 @@ class Transport {
   virtual void send(NodeId peer, Lane lane, MessageType type, ByteSpan header,
                     const Buffer& first = {}, const Buffer& second = {}) = 0;
 
-  // Starts to connect unless a connection exists. Returns whether one is established.
+  // Starts to connect unless a connection exists. Returns whether one is established. Repeated
+  // calls also detect within seconds that the peer no longer has an idle connection.
   virtual bool connect(NodeId peer, Lane lane) = 0;
   // Closes every connection with `peer` and drops the queued messages.
   virtual void disconnect(NodeId peer) = 0;

@@ -112,5 +112,6 @@ def test_reports_unanswered_requests(image: Path) -> None:
     (["--sizes", "1000"], "1000"), (["--read-fraction", 2], "read fraction 2"),
     (["--depth", 0], "depth 0"), ([], "image.sock"), (["volume"], "listed twice")])
 def test_rejects_bad_input(image: Path, arguments: list[object], expected: str) -> None:
-    result = run_program(CATENA, "bench", "volume", *arguments, "--uri", get_uri(image), check=False)
+    result = run_program(CATENA, "bench", "volume", *arguments, "--uri", get_uri(image),
+                         check=False)
     assert expected in get_error_line(result)

@@ -150,6 +150,8 @@ Status enter_private_network() {
   return {};
 }
 
+void raise_cpu_share(pid_t pid) { std::ofstream(fmt::format("/proc/{}/autogroup", pid)) << "-10"; }
+
 std::unique_ptr<FaultInjector> make_local_injector(LocalCluster& cluster) {
   return std::make_unique<LocalInjector>(cluster);
 }

@@ -32,6 +32,10 @@ class FaultInjector {
 // interface. Without root privileges it also enters a new user namespace.
 Status enter_private_network();
 
+// Raises the CPU share of the session of process `pid`, if the user may. A busy single thread would
+// otherwise get no more of a saturated machine than each of hundreds of storage servers.
+void raise_cpu_share(pid_t pid);
+
 // Requires that `cluster` was started after enter_private_network.
 std::unique_ptr<FaultInjector> make_local_injector(LocalCluster& cluster);
 // Prints each fault as an instruction to the operator.

@@ -100,36 +100,40 @@ void check_outage(const DrillRecord& record, Checks& checks) {
                    100 * missed_fraction),
        heal.is_finished &&
            (heal.period.get_seconds() <= kMaxHealSeconds || missed_fraction > kMaxMissedFraction)});
-if (record.registration_seconds) {
-checks.push_back({"registration", "Restarted servers are registered, with their replicas, within 5 s", fmt::format("{:.1f} s; the last chain changed after {:.1f} s", *record.registration_seconds, record.rejoin_seconds), *record.registration_seconds <= 5});
-}
+  if (record.registration_seconds) {
+    checks.push_back({"registration",
+                      "Restarted servers are registered, with their replicas, within 5 s",
+                      fmt::format("{:.1f} s; the last chain changed after {:.1f} s",
+                                  *record.registration_seconds, record.rejoin_seconds),
+                      *record.registration_seconds <= 5});
+  }
 }
 
 // Returns the deadline that stood shortly after every server was up. Later ones do not count.
 std::optional<double> find_deadline(const DrillRecord& record, const Period& period) {
-constexpr double kSettleSeconds = 3;  // The leader revises its first estimate.
-std::optional<double> deadline_seconds;
-std::optional<double> stable_seconds;
-for (const StatusSample& status : record.observations.statuses) {
-if (status.seconds < period.begin_seconds || status.seconds > period.end_seconds) {
-continue;
-}
-if (!stable_seconds && status.are_all_servers_up) {
-stable_seconds = status.seconds;
-}
-const bool is_settled = stable_seconds && status.seconds > *stable_seconds + kSettleSeconds;
-if (status.deadline_seconds && (!deadline_seconds || !is_settled)) {
-deadline_seconds = status.deadline_seconds;
-}
-}
-return deadline_seconds;
+  constexpr double kSettleSeconds = 3;  // The leader revises its first estimate.
+  std::optional<double> deadline_seconds;
+  std::optional<double> stable_seconds;
+  for (const StatusSample& status : record.observations.statuses) {
+    if (status.seconds < period.begin_seconds || status.seconds > period.end_seconds) {
+      continue;
+    }
+    if (!stable_seconds && status.are_all_servers_up) {
+      stable_seconds = status.seconds;
+    }
+    const bool is_settled = stable_seconds && status.seconds > *stable_seconds + kSettleSeconds;
+    if (status.deadline_seconds && (!deadline_seconds || !is_settled)) {
+      deadline_seconds = status.deadline_seconds;
+    }
+  }
+  return deadline_seconds;
 }
 
 void check_deadlines(const DrillRecord& record, Checks& checks) {
   std::vector<std::string> results;
   bool is_passed = true;
   for (const Heal& heal : record.heals) {
-const std::optional<double> deadline_seconds = find_deadline(record, heal.period);
+    const std::optional<double> deadline_seconds = find_deadline(record, heal.period);
     const std::string limit =
         deadline_seconds
             ? fmt::format(" of {:.1f} s", *deadline_seconds - heal.period.begin_seconds)
@@ -138,10 +142,9 @@ const std::optional<double> deadline_seconds = find_deadline(record, heal.period
                                     ? fmt::format(" ({} blocked)", heal.blocked_volume_count)
                                     : "";
     results.push_back(fmt::format("{:.1f} s{}{}", heal.period.get_seconds(), limit, blocked));
-    is_passed =
-        is_passed && heal.is_finished &&
-        (heal.blocked_volume_count > 0 ||
-         heal.period.end_seconds <= deadline_seconds.value_or(heal.period.end_seconds));
+    is_passed = is_passed && heal.is_finished &&
+                (heal.blocked_volume_count > 0 ||
+                 heal.period.end_seconds <= deadline_seconds.value_or(heal.period.end_seconds));
   }
   if (!results.empty()) {
     checks.push_back({"deadline", "The published heal deadline is met where there is space",
@@ -181,7 +184,8 @@ void check_config(const DrillRecord& record, Checks& checks) {
   std::size_t unanswered_count = 0;
   for (const ProbeSample& probe : record.observations.probes) {
     const bool overlaps_election = std::ranges::any_of(record.elections, [&](const Period& period) {
-      return probe.seconds < period.end_seconds &&
+      // Each probing client finds the new leader with its next request, within a second.
+      return probe.seconds < period.end_seconds + 1 &&
              probe.seconds + probe.latency_seconds > period.begin_seconds;
     });
     if (!overlaps_election) {
@@ -244,7 +248,8 @@ nlohmann::ordered_json describe_drill(const DrillRecord& record, const std::vect
   nlohmann::ordered_json result{{"scenario", record.options.scenario},
                                 {"description", record.description},
                                 {"passed", std::ranges::all_of(checks, &Check::is_passed)}};
-  result["peak_zone_budget_fraction"] = divide(record.observations.traffic.zone_peak, record.settings.zone_bandwidth);
+  result["peak_zone_budget_fraction"] =
+      divide(record.observations.traffic.zone_peak, record.settings.zone_bandwidth);
   for (const Check& check : checks) {
     result["checks"][check.key] = {
         {"promise", check.promise}, {"measured", check.measured}, {"passed", check.is_passed}};

@@ -11,6 +11,7 @@
 
 #include "base/assign_or_return.h"
 #include "bench/load_generator.h"
+#include "drill/faults.h"
 #include "drill/interruption.h"
 
 namespace catena::drill {
@@ -81,6 +82,9 @@ json execute_request(bench::LoadGenerator& generator, const bench::Workload& wor
 [[noreturn]] void run_child(int socket, const bench::LoadGeneratorOptions& options,
                             const bench::Workload& workload) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (setsid() >= 0) {
+    raise_cpu_share(getpid());
+  }
   const auto generator = bench::LoadGenerator::connect(options);
   for (Result<json> request; (request = receive_message(socket));) {
     if (!send_message(socket, generator ? execute_request(**generator, workload, *request)

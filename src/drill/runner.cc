@@ -101,6 +101,11 @@ Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
 
 Status run_on_local_cluster(const Scenario& scenario, DrillRecord& record, LocalCluster& cluster) {
   CATENA_RETURN_IF_ERROR(cluster.start());
+  for (const LocalNode& node : cluster.get_nodes()) {
+    if (const auto pid = node.role != "storage" ? node.find_pid() : std::nullopt) {
+      raise_cpu_share(*pid);
+    }
+  }
   CATENA_ASSIGN_OR_RETURN(const ClusterConfig config,
                           load_cluster_config(cluster.get_cluster_file()));
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(config));

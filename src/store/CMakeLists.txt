@@ -1,4 +1,4 @@
-catena_add_component(store DEPENDS catena_io OpenSSL::Crypto TEST_DEPENDS catena_store_testing catena_sim_runtime)
+catena_add_component(store DEPENDS catena_io OpenSSL::Crypto TEST_DEPENDS catena_store_testing)
 if(CATENA_BUILD_TESTS)
   add_subdirectory(bench)
   add_subdirectory(testing)

@@ -6,8 +6,22 @@
 namespace catena {
 namespace {
 
-// The cursor accepts the emptiest 1/kSelectivity of all regions.
+// The cursor accepts the 1/kSelectivity of all regions with the highest scores.
 constexpr std::size_t kSelectivity = 32;
+
+// Returns the free blocks that are in runs of at least 4, or else of at least 2, or else all. A
+// shorter run that is left alone may grow when a neighbour is freed.
+std::uint64_t select_longest_runs(std::uint64_t free_mask) {
+  const auto extend = [](std::uint64_t mask, unsigned distance) {
+    return mask | (mask << distance);
+  };
+  const std::uint64_t pairs = free_mask & (free_mask >> 1U);
+  const std::uint64_t quadruples = pairs & (pairs >> 2U);
+  if (quadruples != 0) {
+    return extend(extend(quadruples, 1), 2);
+  }
+  return pairs != 0 ? extend(pairs, 1) : free_mask;
+}
 
 }  // namespace
 
@@ -19,7 +33,7 @@ BlockAllocator::BlockAllocator(std::uint64_t location_count, ReferenceCounts all
     allocated_.add_word(region_, ~std::uint64_t{0} << remainder);
   }
   for (std::size_t region = 0; region <= region_; ++region) {
-    free_count_ += count_free_blocks(region);
+    free_count_ += std::popcount(~allocated_.get_words()[region]);
     record_region(region);
   }
 }
@@ -32,25 +46,24 @@ Location BlockAllocator::allocate() {
   const auto location =
       static_cast<Location>((region_ * kRegionBlocks) + std::countr_zero(available_mask_));
   available_mask_ &= available_mask_ - 1;
-  const unsigned free_blocks = count_free_blocks(region_);
-  --region_counts_[free_blocks];
-  ++region_counts_[free_blocks - 1];
+  --region_counts_[compute_score(region_)];
   allocated_.add(location);
+  record_region(region_);
   --free_count_;
   return location;
 }
 
 void BlockAllocator::free(Location location) {
-  if (allocated_.remove(location)) {
-    const std::size_t region = location / kRegionBlocks;
-    --region_counts_[count_free_blocks(region) - 1];
-    record_region(region);
-    ++free_count_;
-  }
+  const std::size_t region = location / kRegionBlocks;
+  --region_counts_[compute_score(region)];
+  free_count_ += allocated_.remove(location) ? 1 : 0;
+  record_region(region);
 }
 
-unsigned BlockAllocator::count_free_blocks(std::size_t region) const {
-  return std::popcount(~allocated_.get_words()[region]);
+// Returns 0 for a full region, and else 1 plus the number of free blocks that follow a free block.
+unsigned BlockAllocator::compute_score(std::size_t region) const {
+  const std::uint64_t free_mask = ~allocated_.get_words()[region];
+  return free_mask == 0 ? 0 : 1 + std::popcount(free_mask & (free_mask >> 1U));
 }
 
 unsigned BlockAllocator::compute_threshold() const {
@@ -73,8 +86,8 @@ void BlockAllocator::select_region() {
       continue;
     }
     for (region_ = first; region_ < next; ++region_) {
-      if (count_free_blocks(region_) >= threshold) {
-        available_mask_ = ~allocated_.get_words()[region_];
+      if (compute_score(region_) >= threshold) {
+        available_mask_ = select_longest_runs(~allocated_.get_words()[region_]);
         return;
       }
     }
@@ -85,10 +98,10 @@ void BlockAllocator::select_region() {
 }
 
 void BlockAllocator::record_region(std::size_t region) {
-  const unsigned free_blocks = count_free_blocks(region);
-  ++region_counts_[free_blocks];
+  const unsigned score = compute_score(region);
+  ++region_counts_[score];
   std::uint8_t& bound = section_bounds_[region / kSectionRegions];
-  bound = std::max<unsigned>(bound, free_blocks);
+  bound = std::max<unsigned>(bound, score);
 }
 
 void ReleaseQueue::close_batch(std::uint64_t position) {

@@ -11,7 +11,7 @@
 namespace catena {
 
 // Allocates the locations of one area. A cursor circles over regions of 64 blocks and fills only
-// the emptiest ones, so consecutive allocations are as contiguous as the free space allows.
+// those with the most contiguous free space, so that consecutive allocations share disk requests.
 class BlockAllocator {
  public:
   BlockAllocator(std::uint64_t location_count, ReferenceCounts allocated);
@@ -26,15 +26,15 @@ class BlockAllocator {
   static constexpr std::size_t kRegionBlocks = ReferenceCounts::kWordBits;
   static constexpr std::size_t kSectionRegions = 512;
 
-  [[nodiscard]] unsigned count_free_blocks(std::size_t region) const;
+  [[nodiscard]] unsigned compute_score(std::size_t region) const;
   [[nodiscard]] unsigned compute_threshold() const;
   void select_region();
   void record_region(std::size_t region);
 
   ReferenceCounts allocated_;
   std::uint64_t free_count_ = 0;
-  std::array<std::uint64_t, kRegionBlocks + 1> region_counts_{};  // By number of free blocks.
-  // For each section, an upper bound of the free blocks of its regions.
+  std::array<std::uint64_t, kRegionBlocks + 1> region_counts_{};  // By score.
+  // For each section, an upper bound of the scores of its regions.
   std::vector<std::uint8_t> section_bounds_;
   std::size_t region_;
   std::uint64_t available_mask_ = 0;  // Blocks of `region_` that allocate has yet to return.

@@ -32,7 +32,7 @@ bool BlockMap::is_covered_by_overlay(Interval range) const {
 std::vector<Interval> BlockMap::list_damaged_ranges() const {
   std::vector<Interval> ranges;
   for (auto page = pages.begin(); page != pages.end(); ++page) {
-    if (page->second.is_damaged) {
+    if (page->second.is_damaged || (is_oversized && page->second.count_excess_tombstones() > 0)) {
       ranges.push_back(get_page_range(page));
     }
   }

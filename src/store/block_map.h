@@ -54,6 +54,8 @@ struct PageSummary {
   std::uint8_t data_count = 0;
   bool is_damaged = false;
 
+  // Returns the number of tombstones that merging would remove at least.
+  [[nodiscard]] int count_excess_tombstones() const { return entry_count - (2 * data_count) - 1; }
   [[nodiscard]] bool is_loaded() const {
     return cached != nullptr && cached->state != CachedPage::State::kLoading;
   }
@@ -88,12 +90,14 @@ struct BlockMap {
   std::uint64_t used_blocks = 0;  // Data entries in the overlay and in the pages.
   bool is_complete = false;       // See Store::mark_complete.
   bool is_removed = false;
+  bool is_oversized = false;  // Its pages of mostly tombstones count as damaged until dropped.
 
   // State of the MapUpdater.
   bool is_queued = false;
   bool needs_another_pass = false;
   std::uint64_t merge_cursor = 0;
-  absl::btree_set<std::uint32_t> join_candidates;  // Pages that may fit into their predecessor.
+  // Pages that may fit into their predecessor, or whose tombstones may be merged.
+  absl::btree_set<std::uint32_t> sparse_pages;
 
   // Returns the page whose range contains `block`. Requires a page.
   Directory::iterator find_page(std::uint64_t block) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "base/probe.h"
 
 namespace catena {
@@ -23,7 +24,7 @@ Buffer collect_checksums(const StoredBlocks& blocks) {
   for (const StoredBlock& block : blocks) {
     const std::uint32_t checksum =
         block.location == kNoLocation ? get_zero_checksum() : block.checksum;
-    output = std::ranges::copy(get_object_bytes(checksum), output).out;
+    output = copy_bytes(get_object_bytes(checksum), output);
   }
   return checksums;
 }
@@ -141,11 +142,9 @@ void BlockReader::load_blocks(StoredBlocks blocks, LoadCallback callback) {
     Location& location = blocks[index].location;
     if (location == kNoLocation) {
       std::ranges::fill(output, std::byte{0});
-    } else if (journal_ != nullptr) {
-      if (const ByteSpan block = journal_->find_unwritten_block(location); !block.empty()) {
-        std::ranges::copy(block, output.begin());
-        location = kNoLocation;
-      }
+    } else if (const ByteSpan block = state_.data.find_unwritten_block(location); !block.empty()) {
+      copy_bytes(block, output.data());
+      location = kNoLocation;
     }
   }
   for (Interval run{0, 1}; run.begin < blocks.size(); run = {run.end, run.end + 1}) {

@@ -5,7 +5,6 @@
 #include <memory>
 #include <vector>
 
-#include "store/journal.h"
 #include "store/store.h"
 #include "store/store_state.h"
 
@@ -24,8 +23,7 @@ class BlockReader {
  public:
   using LoadCallback = std::move_only_function<void(LoadedBlocks)>;
 
-  // `journal` supplies the blocks that are still being written. It is null if nothing writes.
-  BlockReader(StoreState& state, const Journal* journal) : state_(state), journal_(journal) {}
+  explicit BlockReader(StoreState& state) : state_(state) {}
 
   // Returns the content of `blocks`. Those without a location are zero.
   void load_blocks(StoredBlocks blocks, LoadCallback callback);
@@ -38,7 +36,6 @@ class BlockReader {
 
  private:
   StoreState& state_;
-  const Journal* journal_;
 };
 
 // Returns kNotFound if `map` was removed, and kCorruption if `lookup` met a damaged page.

@@ -74,8 +74,8 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
       return true;
     }
     replica_.used_blocks += blocks.size();
-    BlockReader(*state_, nullptr)
-        .load_blocks(std::move(blocks), [self = shared_from_this()](const LoadedBlocks& loaded) {
+    BlockReader(*state_).load_blocks(
+        std::move(blocks), [self = shared_from_this()](const LoadedBlocks& loaded) {
           self->replica_.damaged_blocks += loaded.damaged_indexes.size();
           self->check_remaining_maps();
         });

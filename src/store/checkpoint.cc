@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "base/probe.h"
 
 namespace catena {
@@ -9,15 +10,6 @@ namespace {
 
 constexpr std::size_t kChunkSize = 256 * kKiB;
 constexpr std::uint64_t kMaxReplayWork = 1U << 21U;  // About one second of recovery.
-
-struct PageRecord {
-  LogIndex max_version;
-  StoredBlock stored;
-  std::uint32_t first_block;
-  std::uint16_t entry_count;
-  std::uint16_t data_count;
-};
-static_assert(sizeof(PageRecord) == 24);
 
 class CheckpointReader {
  public:
@@ -134,7 +126,7 @@ void CheckpointWriter::make_progress() {
   if (phase_ == Phase::kEncoding || phase_ == Phase::kWritingRemainder) {
     write_chunk();
   } else if (phase_ == Phase::kWaitingForLog &&
-             journal_.get_durable_position() >= next_superblock_.log_start.position) {
+             journal_.get_settled_position() >= next_superblock_.log_start.position) {
     commit();
   }
 }
@@ -209,7 +201,7 @@ void CheckpointWriter::finish_encoding() {
     encoder_.add_entry(EntryType::kSweepPending, 0);
   }
   maps_.clear();
-  replaced_locations_ = state_.cache.advance_generation();
+  state_.cache.advance_generation();
   state_.maps.set_frozen(false);
   phase_ = Phase::kWritingRemainder;
   state_.io.request_progress();
@@ -226,22 +218,24 @@ void CheckpointWriter::write_chunk() {
     return;
   }
   const Buffer chunk = Buffer::allocate_aligned(count_blocks(bytes.size()) * kBlockSize);
-  std::fill(std::ranges::copy(bytes, chunk.data()).out, chunk.data() + chunk.size(), std::byte{0});
+  std::fill(copy_bytes(bytes, chunk.data()), chunk.data() + chunk.size(), std::byte{0});
   next_superblock_.checkpoint_size += bytes.size();
   next_superblock_.checkpoint_checksum =
       compute_crc32c(bytes, next_superblock_.checkpoint_checksum);
   written_size_ += bytes.size();
   is_writing_ = true;
   state_.io.write(geometry.get_checkpoint_offset(next_superblock_.checkpoint_sequence) + offset,
-                  chunk, [this] { is_writing_ = false; });
+                  chunk, Durability::kCached, [this] { is_writing_ = false; });
 }
 
 void CheckpointWriter::commit() {
   phase_ = Phase::kCommitting;
-  write_superblock(state_.io, next_superblock_, [this] {
-    state_.superblock = next_superblock_;
-    state_.cache.free_locations(std::exchange(replaced_locations_, {}));
-    phase_ = Phase::kIdle;
+  state_.io.flush([this] {
+    state_.io.write(0, encode_superblock(next_superblock_), Durability::kDurable, [this] {
+      state_.superblock = next_superblock_;
+      state_.cache.finish_checkpoint();
+      phase_ = Phase::kIdle;
+    });
   });
 }
 

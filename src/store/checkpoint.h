@@ -17,7 +17,6 @@ class CheckpointWriter {
   // Counts map entries that recovery would have to replay.
   void add_replay_work(std::uint64_t entry_count) { replay_work_ += entry_count; }
   void make_progress();
-  [[nodiscard]] bool is_running() const { return phase_ != Phase::kIdle; }
   [[nodiscard]] bool is_writing_pages() const { return phase_ == Phase::kWritingPages; }
 
  private:
@@ -51,7 +50,6 @@ class CheckpointWriter {
   EntryEncoder encoder_;
   std::size_t written_size_ = 0;  // Of the bytes in `encoder_`.
   bool is_writing_ = false;
-  std::vector<Location> replaced_locations_;
 };
 
 // Restores `state` from a checkpoint, which may be empty.

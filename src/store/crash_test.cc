@@ -64,7 +64,9 @@ class CrashRun {
  public:
   explicit CrashRun(std::uint64_t seed)
       : random_(seed),
-        harness_(make_geometry(), {1 + draw(12), static_cast<std::uint32_t>(8 + draw(24))}, seed) {}
+        harness_(make_geometry(),
+                 {1 + draw(12), static_cast<std::uint32_t>(8 + draw(24)), draw(3) * draw(8)},
+                 seed) {}
 
   void run() {
     ASSERT_TRUE(harness_.format());
@@ -362,8 +364,9 @@ TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     CrashRun(seed).run();
   }
-  for (const char* probe : {"store.checkpoint", "store.backlog", "store.torn_data",
-                            "store.pages_joined", "store.tombstones_compacted"}) {
+  for (const char* probe :
+       {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
+        "store.pages_joined", "store.tombstones_compacted"}) {
     EXPECT_TRUE(seed_count < 100 || get_probe_counts()[probe] > 0) << probe;
   }
 }

@@ -33,13 +33,22 @@ BlockAllocator make_data_allocator(StoreState& state) {
 
 DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredReplica> recovered)
     : state_(std::move(state)),
-      journal_(state_->io, state_->superblock, state_->log_end, make_data_allocator(*state_),
-               state_->releases),
+      journal_(*state_, make_data_allocator(*state_)),
       checkpoints_(*state_, journal_),
-      reader_(*state_, &journal_),
+      reader_(*state_),
+      trimmer_(*state_),
       recovered_(std::move(recovered)) {
-  // The first flush makes the recovered log durable. The write replaces a stale or damaged copy.
-  write_superblock(state_->io, state_->superblock, [this] { start(); });
+  // The flush settles the recovered groups. The write replaces a stale or damaged superblock copy.
+  const auto settle = [this] {
+    state_->data.flush([this] {
+      state_->io.write(0, encode_superblock(state_->superblock), Durability::kDurable,
+                       [this] { start(); });
+    });
+  };
+  state_->data.close_group(state_->log_end.position);
+  state_->data.get_staged_count() == 0
+      ? settle()
+      : state_->data.write_staged_blocks(Durability::kCached, settle);
 }
 
 bool DiskStore::has_room(const Demand& demand) const {
@@ -91,6 +100,7 @@ template <typename Value, typename Function>
 void DiskStore::submit_query(VolumeId volume, Completion<Value> completion, Function function) {
   submit({}, [this, volume, completion = std::move(completion),
               function = std::move(function)]() mutable {
+    trimmer_.record_activity();
     const StoredReplica* replica = state_->replicas.find(volume);
     if (const std::optional<Error>& failure = state_->io.get_failure()) {
       complete_later(state_->io, std::move(completion), std::unexpected(*failure));
@@ -106,9 +116,10 @@ void DiskStore::submit_query(VolumeId volume, Completion<Value> completion, Func
 void DiskStore::start() {
   state_->io.set_progress_handler([this] { make_progress(); });
   state_->maps.set_frozen(false);
+  trimmer_.record_activity();
   checkpoints_.add_replay_work(state_->maps.get_overlay_size());
   for (const auto& [id, map] : state_->maps.get_maps()) {
-    state_->maps.find_join_candidates(*map);
+    state_->maps.find_sparse_pages(*map);
   }
   // This group overwrites a torn one and confirms the recovered ones, before any block is reused.
   submit_mutation(0, [this] { journal_.seal_group(); });
@@ -127,7 +138,7 @@ Result<bool> DiskStore::is_started() const {
   if (const std::optional<Error>& failure = state_->io.get_failure()) {
     return std::unexpected(*failure);
   }
-  return recovery_end_ && journal_.get_durable_position() >= *recovery_end_;
+  return recovery_end_ && journal_.get_settled_position() >= *recovery_end_;
 }
 
 void DiskStore::set_listener(StoreListener* listener) {
@@ -246,7 +257,6 @@ void DiskStore::drop_damaged_pages(VolumeId volume) {
   for (const Interval range : replica->map->list_damaged_ranges()) {
     submit_mutation(sizeof(MapEntry), [this, map = replica->map, range] {
       if (!map->is_removed) {
-        map->is_complete = false;
         apply_entries(*map, {{MapEntry::for_range(range, 0, EntryKind::kHole)}});
       }
     });
@@ -254,9 +264,11 @@ void DiskStore::drop_damaged_pages(VolumeId volume) {
 }
 
 void DiskStore::mark_complete(VolumeId volume) {
-  submit({}, [this, volume] {
-    if (StoredReplica* replica = state_->replicas.find(volume); replica != nullptr) {
-      replica->map->is_complete = true;
+  submit_mutation(0, [this, volume] {
+    const StoredReplica* replica = state_->replicas.find(volume);
+    if (replica != nullptr && !replica->map->is_complete) {
+      journal_.get_open_group().add_entry(EntryType::kComplete, volume);
+      state_->maps.mark_complete(*replica->map);
     }
   });
 }
@@ -292,7 +304,7 @@ void DiskStore::make_progress() {
     journal_.make_progress(!backlog_.empty());
     checkpoints_.make_progress();
     state_->cache.make_progress(checkpoints_.is_writing_pages());
-    if (state_->cache.is_area_full() && !checkpoints_.is_running() && state_->maps.is_busy()) {
+    if (state_->cache.is_area_full() && state_->maps.is_busy()) {
       state_->io.fail({ErrorCode::kNoSpace, fmt::format("block map area of {} pages is full",
                                                         state_->superblock.geometry.page_blocks)});
     }
@@ -354,6 +366,7 @@ void DiskStore::apply_append(VolumeId volume, const Record& record) {
   const LogIndex last_index = records.empty() ? replica.commit_index : records.back().header.index;
   CATENA_CHECK(record.index == last_index + 1, "volume={} index={} last_index={}", volume,
                record.index, last_index);
+  trimmer_.record_activity();
   StoredRecord stored{{record.index, record.first_block, record.block_count, record.tag}, {}};
   for (std::size_t index = 0; index < record.blocks.get_block_count(); ++index) {
     stored.blocks.push_back(

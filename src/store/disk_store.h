@@ -8,6 +8,7 @@
 #include "store/checkpoint.h"
 #include "store/install_plan.h"
 #include "store/journal.h"
+#include "store/memory_trimmer.h"
 #include "store/store.h"
 #include "store/store_state.h"
 
@@ -93,6 +94,7 @@ class DiskStore final : public Store {
   Journal journal_;
   CheckpointWriter checkpoints_;
   BlockReader reader_;
+  MemoryTrimmer trimmer_;
   std::vector<RecoveredReplica> recovered_;
   StoreListener* listener_ = nullptr;
   std::deque<Operation> backlog_;

@@ -10,32 +10,28 @@ namespace {
 constexpr std::size_t kMaxGroupsInFlight = 2;  // Full groups are written in addition.
 constexpr std::size_t kMaxGroupSize = 256 * kKiB;
 constexpr std::size_t kMaxGroupDataBlocks = 256;
+// Each durable write flushes the disk's cache, so a group with more runs shares one flush instead.
+constexpr std::size_t kMaxDurableRuns = 3;
+constexpr std::size_t kInlineBatchBlocks = 16;  // Inline blocks go to the data area in batches.
 // The longest time that a mutation without a sync, or the confirmation of a group, is delayed.
 constexpr Duration kLazyDelay = 200ms;
 
-ByteSpan find_in_runs(const std::vector<BlockRun>& runs, Location location) {
-  for (const BlockRun& run : runs) {
-    const std::size_t offset = Location{location - run.location} * kBlockSize;
-    if (offset < run.data.size()) {
-      return run.data.get_bytes().subspan(offset, kBlockSize);
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
-Journal::Journal(StoreIo& io, const Superblock& superblock, LogCursor end, BlockAllocator allocator,
-                 ReleaseQueue& releases)
-    : io_(io),
-      superblock_(superblock),
+Journal::Journal(StoreState& state, BlockAllocator allocator)
+    : io_(state.io),
+      superblock_(state.superblock),
+      data_(state.data),
+      releases_(state.releases),
       allocator_(std::move(allocator)),
-      releases_(releases),
-      group_size_limit_(std::min(kMaxGroupSize, superblock.geometry.log_blocks * kBlockSize / 8)),
-      lazy_timer_(io.get_loop()),
-      end_(end),
-      content_end_(end.position),
-      durable_position_(end.position) {}
+      group_size_limit_(std::min(kMaxGroupSize, superblock_.geometry.log_blocks * kBlockSize / 8)),
+      max_inline_blocks_(state.options.max_inline_blocks.value()),
+      max_unflushed_blocks_(
+          std::clamp<std::size_t>(superblock_.geometry.spare_blocks / 2, 16, 1024)),
+      lazy_timer_(io_.get_loop()),
+      end_(state.log_end),
+      content_end_(end_.position),
+      durable_position_(end_.position) {}
 
 bool Journal::has_room(std::uint64_t block_count, std::size_t entry_size) const {
   const std::size_t group_size =
@@ -44,8 +40,14 @@ bool Journal::has_room(std::uint64_t block_count, std::size_t entry_size) const 
          get_used_log_blocks() + count_blocks(group_size) <= superblock_.geometry.log_blocks;
 }
 
+Location Journal::add_block(ByteSpan block) {
+  const Location location = allocator_.allocate();
+  open_blocks_.push_back(data_.stage_block(location, block));
+  return location;
+}
+
 void Journal::finish_mutation() {
-  if (entries_.size() >= group_size_limit_ || data_.get_block_count() >= kMaxGroupDataBlocks) {
+  if (entries_.size() >= group_size_limit_ || open_blocks_.size() >= kMaxGroupDataBlocks) {
     seal_group();
   }
   start_lazy_timer();
@@ -59,102 +61,142 @@ void Journal::sync(Callback callback) {
 }
 
 void Journal::seal_group() {
+  const bool is_inline =
+      open_blocks_.size() <= max_inline_blocks_ && has_room(0, open_blocks_.size() * kBlockSize);
   const ByteSpan payload = entries_.finish();
   Group& group = groups_.emplace_back();
-  group.header = {.disk_id = superblock_.disk_id,
-                  .position = end_.position,
-                  .id = io_.get_loop().get_random(),
-                  .previous_id = end_.previous_id,
-                  .durable_position = durable_position_,
-                  .payload_size = payload.size(),
-                  .payload_checksum = compute_crc32c(payload)};
+  group.header = {
+      .disk_id = superblock_.disk_id,
+      .position = end_.position,
+      .id = io_.get_loop().get_random(),
+      .previous_id = end_.previous_id,
+      .durable_position = durable_position_,
+      .settled_position = get_settled_position(),
+      .payload_size = static_cast<std::uint32_t>(payload.size()),
+      .inline_block_count = static_cast<std::uint32_t>(is_inline ? open_blocks_.size() : 0),
+      .payload_checksum = compute_crc32c(payload)};
   group.header.header_checksum = group.header.compute_header_checksum();
   stage_log_blocks(group.header, payload);
   end_ = {group.header.get_end(), group.header.id};
   if (!payload.empty()) {
     content_end_ = end_.position;
   }
-  entries_.clear();
+  data_.close_group(end_.position);
   releases_.close_batch(content_end_);
+  write_group(group);
+  entries_.clear();
+  open_blocks_.clear();
   is_group_due_ = false;
-
-  const StoreGeometry& geometry = superblock_.geometry;
-  group.data = data_.take_runs();
-  group.pending_write_count = group.data.empty() ? 1 : 2;
-  if (!group.data.empty()) {
-    io_.write_runs(geometry.get_data_offset(), group.data, [this, &group] { handle_write(group); });
-  }
-  io_.write_runs(geometry.get_log_offset(0), log_blocks_.take_runs(),
-                 [this, &group] { handle_write(group); });
+  write_inline_data();
 }
 
 LogCursor Journal::cut_log() {
   if (entries_.size() != 0) {
     seal_group();
   }
+  settle_target_ = end_.position;
+  write_inline_data();
+  io_.request_progress();
   return end_;
 }
 
 void Journal::make_progress(bool is_urgent) {
-  if ((is_group_due_ || is_urgent) && groups_.size() < kMaxGroupsInFlight && needs_group()) {
+  if ((is_group_due_ || is_urgent) && can_seal_group()) {
     seal_group();
   }
+  if (is_urgent) {
+    settle_target_ = end_.position;
+  }
+  settle_groups();
   if (entries_.size() == 0) {
     releases_.close_batch(content_end_);
   }
   releases_.reclaim(confirmed_position_, allocator_);
   run_sync_callbacks();
-  if (confirmed_position_ < content_end_) {
+  if (needs_confirmation()) {
     start_lazy_timer();
   }
 }
 
-ByteSpan Journal::find_unwritten_block(Location location) const {
-  ByteSpan block = find_in_runs(data_.get_runs(), location);
-  for (auto group = groups_.begin(); block.empty() && group != groups_.end(); ++group) {
-    block = find_in_runs(group->data, location);
+bool Journal::can_seal_group() const {
+  if (entries_.size() != 0) {
+    return groups_.size() < kMaxGroupsInFlight;
   }
-  return block;
-}
-
-bool Journal::needs_group() const {
-  return entries_.size() != 0 ||
-         (groups_.empty() && confirmed_position_ < content_end_ && has_room(0, 0));
+  return groups_.empty() && needs_confirmation() && get_settled_position() >= content_end_ &&
+         has_room(0, 0);
 }
 
 void Journal::start_lazy_timer() {
   if (!lazy_timer_.is_running()) {
     lazy_timer_.start(kLazyDelay, [this] {
-      is_group_due_ |= needs_group();
+      is_group_due_ = entries_.size() != 0 || needs_confirmation();
+      settle_target_ = end_.position;
       io_.request_progress();
     });
   }
 }
 
 void Journal::stage_log_blocks(const GroupHeader& header, ByteSpan payload) {
-  ByteSpan prefix = get_object_bytes(header);
-  for (std::uint64_t position = header.position; position < header.get_end(); ++position) {
+  const std::uint64_t log_blocks = superblock_.geometry.log_blocks;
+  std::uint64_t position = header.position;
+  for (ByteSpan prefix = get_object_bytes(header); !prefix.empty() || !payload.empty();) {
     const std::size_t size = std::min(payload.size(), kBlockSize - prefix.size());
-    log_blocks_.add_block(position % superblock_.geometry.log_blocks, std::exchange(prefix, {}),
-                          payload.first(size));
+    log_blocks_.add_block(position++ % log_blocks, std::exchange(prefix, {}), payload.first(size));
     payload = payload.subspan(size);
   }
-}
-
-void Journal::handle_write(Group& group) {
-  if (--group.pending_write_count == 0) {
-    group.data.clear();
-    io_.flush([this, &group] { handle_flush(group); });
+  for (const ByteSpan block : std::span(open_blocks_).first(header.inline_block_count)) {
+    log_blocks_.add_block(position++ % log_blocks, block);
   }
 }
 
-void Journal::handle_flush(Group& group) {
-  group.is_flushed = true;
-  for (; !groups_.empty() && groups_.front().is_flushed; groups_.pop_front()) {
+void Journal::write_group(Group& group) {
+  const std::uint64_t log_offset = superblock_.geometry.get_log_offset(0);
+  if (group.header.inline_block_count == open_blocks_.size()) {
+    io_.write_runs(log_offset, log_blocks_.take_runs(), Durability::kDurable,
+                   [this, &group] { handle_durable_group(group); });
+    return;
+  }
+  const Durability durability =
+      data_.get_staged_run_count() <= kMaxDurableRuns ? Durability::kDurable : Durability::kCached;
+  const auto handle_write = [this, &group, durability] {
+    if (--group.pending_write_count != 0) {
+      return;
+    }
+    if (durability == Durability::kDurable) {
+      handle_durable_group(group);
+    } else {
+      data_.flush([this, &group] { handle_durable_group(group); });
+    }
+  };
+  group.pending_write_count = 2;
+  data_.write_staged_blocks(durability, handle_write);
+  io_.write_runs(log_offset, log_blocks_.take_runs(), durability, handle_write);
+}
+
+void Journal::handle_durable_group(Group& group) {
+  group.is_durable = true;
+  for (; !groups_.empty() && groups_.front().is_durable; groups_.pop_front()) {
     durable_position_ = groups_.front().header.get_end();
-    confirmed_position_ = groups_.front().header.durable_position;
+    confirmed_position_ = groups_.front().header.settled_position;
   }
   run_sync_callbacks();
+}
+
+void Journal::write_inline_data() {
+  const bool is_due = data_.get_written_position() < settle_target_;
+  if (open_blocks_.empty() && data_.get_staged_count() >= (is_due ? 1 : kInlineBatchBlocks)) {
+    data_.write_staged_blocks(Durability::kCached, [] {});
+  }
+}
+
+void Journal::settle_groups() {
+  const bool is_due = data_.get_flushed_position() < settle_target_;
+  write_inline_data();
+  if (!is_settling_flush_running_ && ((is_due && data_.get_written_position() >= settle_target_) ||
+                                      data_.get_unflushed_count() >= max_unflushed_blocks_)) {
+    is_settling_flush_running_ = true;
+    data_.flush([this] { is_settling_flush_running_ = false; });
+  }
 }
 
 void Journal::run_sync_callbacks() {

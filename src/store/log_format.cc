@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/copy_bytes.h"
 
 namespace catena {
 
@@ -32,7 +33,7 @@ void GroupEncoder::add_commit(VolumeId volume, LogIndex index, ByteSpan commit_s
   CommitSlot& slot = commit_slots_[volume];
   if (slot.payload_size == payload_size) {
     std::byte* payload = commits_.get_bytes().data() + slot.payload_offset;
-    std::ranges::copy(commit_state, std::ranges::copy(get_object_bytes(index), payload).out);
+    copy_bytes(commit_state, copy_bytes(get_object_bytes(index), payload));
     return;
   }
   slot = {commits_.size() + sizeof(EntryHeader), payload_size};

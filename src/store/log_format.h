@@ -24,6 +24,7 @@ enum class EntryType : std::uint32_t {
   kCommit,
   kDiscard,
   kPut,
+  kComplete,
   // The following occur only in checkpoints.
   kPages,
   kMappedBlocks,
@@ -50,6 +51,16 @@ struct StoredRecord {
   absl::InlinedVector<StoredBlock, 4> blocks;
 };
 
+// A PageSummary in a checkpoint.
+struct PageRecord {
+  LogIndex max_version;
+  StoredBlock stored;
+  std::uint32_t first_block;
+  std::uint16_t entry_count;
+  std::uint16_t data_count;
+};
+static_assert(sizeof(PageRecord) == 24);
+
 // Starts a group, which is the unit of atomicity of the log.
 struct GroupHeader {
   std::uint64_t disk_id = 0;
@@ -57,17 +68,19 @@ struct GroupHeader {
   std::uint64_t id = 0;  // Random, so that a group from before a crash follows no later group.
   std::uint64_t previous_id = 0;
   std::uint64_t durable_position = 0;  // The log was durable below this when the group was sealed.
-  std::uint64_t payload_size = 0;
+  std::uint64_t settled_position = 0;  // The same for the data area; at most durable_position.
+  std::uint32_t payload_size = 0;
+  std::uint32_t inline_block_count = 0;  // Copies of all data blocks follow the payload, or none.
   std::uint32_t payload_checksum = 0;
   std::uint32_t header_checksum = 0;
 
   [[nodiscard]] std::uint32_t compute_header_checksum() const;
   [[nodiscard]] std::uint64_t get_end() const {
-    return position + count_blocks(sizeof(GroupHeader) + payload_size);
+    return position + count_blocks(sizeof(GroupHeader) + payload_size) + inline_block_count;
   }
 };
 static_assert(sizeof(EntryHeader) == 16 && sizeof(StoredRecordHeader) == 64 &&
-              sizeof(GroupHeader) == 56);
+              sizeof(GroupHeader) == 64);
 
 class EntryEncoder {
  public:

@@ -47,6 +47,10 @@ void MapUpdater::remove_map(BlockMap& map) {
 
 void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
   map.used_blocks += entry.is_data() ? 1 : 0;
+  if (entry.get_kind() == EntryKind::kHole) {
+    map.is_complete = false;
+    map.is_oversized = false;
+  }
   const auto newer = map.overlay.lower_bound(entry.get_begin());
   if (can_merge() && (newer == map.overlay.end() || newer->get_begin() >= entry.get_end())) {
     const auto page = find_or_create_page(map, entry.get_begin());
@@ -57,6 +61,12 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
     }
   }
   replace_in_overlay(map, entry);
+}
+
+void MapUpdater::mark_complete(BlockMap& map) {
+  map.is_complete = true;
+  map.is_oversized = false;
+  find_sparse_pages(map);
 }
 
 void MapUpdater::make_progress() {
@@ -80,6 +90,9 @@ void MapUpdater::make_progress() {
     }
   }
   has_background_release_ |= get_used_blocks() < used_blocks;
+  if (cache_.is_area_nearly_full()) {
+    find_oversized_map();
+  }
   if (remaining_steps_ == 0) {
     io_.request_progress_after_poll();
   }
@@ -89,9 +102,9 @@ bool MapUpdater::is_busy() const {
   return !queue_.empty() || load_count_ != 0 || mapped_.is_sweeping();
 }
 
-void MapUpdater::find_join_candidates(BlockMap& map) {
+void MapUpdater::find_sparse_pages(BlockMap& map) {
   for (auto page = map.pages.begin(); page != map.pages.end(); ++page) {
-    check_neighbours(map, page);
+    check_density(map, page);
   }
 }
 
@@ -137,7 +150,11 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
   cache_.mark_dirty(summary);
   summary.max_version = std::max(summary.max_version, entry.get_version());
   const auto handle_removed = [&](const MapEntry& removed) {
-    mapped_.remove(map, removed);
+    if (!mapped_.remove(map, removed)) {
+      io_.fail({ErrorCode::kCorruption,
+                fmt::format("block {} of volume={} is at location {}, which is not allocated",
+                            removed.get_begin(), map.volume, removed.get_location())});
+    }
     --map.used_blocks;
     --summary.data_count;
   };
@@ -162,16 +179,15 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
   if (entry.get_kind() != EntryKind::kHole) {
     entries.insert(position, entry);
   }
-  if (map.is_complete &&
-      entries.size() > (2U * summary.data_count) + 1 + (max_page_entries_ / 12)) {
-    compact_tombstones(entries, true);
-  }
-
   const std::size_t previous_count = std::exchange(summary.entry_count, entries.size());
+  if (can_compact(map, summary)) {
+    compact_tombstones(entries, true);
+    summary.entry_count = entries.size();
+  }
   if (entries.size() > max_page_entries_) {
     split_page(map, page, index);
   } else if (entries.size() < previous_count || entries.empty()) {
-    check_neighbours(map, page);
+    check_density(map, page);
   }
 }
 
@@ -191,36 +207,43 @@ void MapUpdater::split_page(BlockMap& map, Page page, std::size_t changed_index)
     summarize_page(half->second);
   }
   for (const Page half : {left, right}) {
-    check_neighbours(map, half);
+    check_density(map, half);
   }
 }
 
-void MapUpdater::check_neighbours(BlockMap& map, Page page) {
-  const auto add_candidate = [&](Page right) {
-    if (right != map.pages.begin() && right != map.pages.end() &&
-        can_join(std::prev(right)->second, right->second)) {
-      map.join_candidates.insert(right->first);
-      enqueue(map);
-    }
-  };
-  add_candidate(page);
-  add_candidate(std::next(page));
-  if (page->second.entry_count == 0) {
+void MapUpdater::check_density(BlockMap& map, Page page) {
+  const auto next = std::next(page);
+  if (can_join(map, page) || can_compact(map, page->second) || page->second.entry_count == 0) {
+    map.sparse_pages.insert(page->first);
+    enqueue(map);
+  }
+  if (next != map.pages.end() && can_join(map, next)) {
+    map.sparse_pages.insert(next->first);
     enqueue(map);
   }
 }
 
-bool MapUpdater::can_join(const PageSummary& left, const PageSummary& right) const {
-  return std::size_t{left.entry_count} + right.entry_count <= max_page_entries_ * 2 / 3 &&
-         !left.is_damaged && !right.is_damaged;
+bool MapUpdater::can_join(const BlockMap& map, Page right) const {
+  if (right == map.pages.begin()) {
+    return false;
+  }
+  const PageSummary& left = std::prev(right)->second;
+  return std::size_t{left.entry_count} + right->second.entry_count <= max_page_entries_ * 2 / 3 &&
+         !left.is_damaged && !right->second.is_damaged;
+}
+
+bool MapUpdater::can_compact(const BlockMap& map, const PageSummary& summary) const {
+  return map.is_complete && !summary.is_damaged &&
+         std::cmp_greater(summary.count_excess_tombstones(), max_page_entries_ / 12);
 }
 
 // Returns false if work remains that no page load will resume.
 bool MapUpdater::work_on_map(BlockMap& map) {
   Interval range{map.merge_cursor, kMaxVolumeBlockCount};
-  const bool is_pass_finished = join_pages(map) && merge_range(map, range);
+  const bool is_pass_finished = shrink_sparse_pages(map) && merge_range(map, range);
   map.merge_cursor = is_pass_finished ? 0 : range.begin;
-  if (!is_pass_finished || std::exchange(map.needs_another_pass, false) || !join_pages(map)) {
+  if (!is_pass_finished || std::exchange(map.needs_another_pass, false) ||
+      !shrink_sparse_pages(map)) {
     return false;
   }
   remove_empty_page(map);
@@ -262,42 +285,78 @@ bool MapUpdater::merge_range(BlockMap& map, Interval& range) {
   return true;
 }
 
-// Joins each candidate with its predecessor, or starts loading both. Returns false if it had to
-// stop.
-bool MapUpdater::join_pages(BlockMap& map) {
-  while (!map.join_candidates.empty()) {
+// Returns false if it had to stop.
+bool MapUpdater::shrink_sparse_pages(BlockMap& map) {
+  while (!map.sparse_pages.empty()) {
     if (load_count_ >= kMaxLoadCount || !consume_step()) {
       return false;
     }
-    const std::uint32_t key = map.join_candidates.extract(map.join_candidates.begin()).value();
-    const auto right = map.pages.find(key);
-    if (right == map.pages.end() || !can_join(std::prev(right)->second, right->second)) {
+    const std::uint32_t key = map.sparse_pages.extract(map.sparse_pages.begin()).value();
+    const auto page = map.pages.find(key);
+    if (page == map.pages.end()) {
       continue;
     }
-    const auto left = std::prev(right);
-    if (!left->second.is_loaded() || !right->second.is_loaded()) {
-      ++load_count_;
-      cache_.fetch(map, {left->first, key},
-                   [this, key, owner = maps_.at(map.id)](const PageCache::Pins&) {
-                     --load_count_;
-                     if (owner->pages.contains(key)) {
-                       owner->join_candidates.insert(key);
-                       enqueue(*owner);
-                     }
-                   });
-      continue;
+    if (can_join(map, page)) {
+      if (require_pages(map, {std::prev(page)->first, key})) {
+        join_pages(map, page);
+      }
+    } else if (can_compact(map, page->second) && require_pages(map, {key})) {
+      cache_.mark_dirty(page->second);
+      compact_tombstones(page->second.cached->entries, true);
+      summarize_page(page->second);
+      check_density(map, page);
     }
-    count_probe("store.pages_joined");
-    std::vector<MapEntry>& entries = left->second.cached->entries;
-    const std::vector<MapEntry>& moved = right->second.cached->entries;
-    entries.insert(entries.end(), moved.begin(), moved.end());
-    compact_tombstones(entries, false);
-    cache_.mark_dirty(left->second);
-    summarize_page(left->second);
-    cache_.remove_page(right->second);
-    check_neighbours(map, std::prev(map.pages.erase(right)));
   }
   return true;
+}
+
+// Returns whether the pages are loaded. If not, it loads them and then queues the last one again.
+bool MapUpdater::require_pages(BlockMap& map, const PageKeys& keys) {
+  if (std::ranges::all_of(keys, [&](std::uint32_t key) { return map.pages.at(key).is_loaded(); })) {
+    return true;
+  }
+  ++load_count_;
+  cache_.fetch(map, keys,
+               [this, key = keys.back(), owner = maps_.at(map.id)](const PageCache::Pins&) {
+                 --load_count_;
+                 if (owner->pages.contains(key)) {
+                   owner->sparse_pages.insert(key);
+                   enqueue(*owner);
+                 }
+               });
+  return false;
+}
+
+void MapUpdater::join_pages(BlockMap& map, Page right) {
+  count_probe("store.pages_joined");
+  PageSummary& left = std::prev(right)->second;
+  std::vector<MapEntry>& entries = left.cached->entries;
+  const std::vector<MapEntry>& moved = right->second.cached->entries;
+  entries.insert(entries.end(), moved.begin(), moved.end());
+  compact_tombstones(entries, false);
+  cache_.mark_dirty(left);
+  summarize_page(left);
+  cache_.remove_page(right->second);
+  check_density(map, std::prev(map.pages.erase(right)));
+}
+
+// Only the tombstones of an incomplete map can outgrow its share of the page area. Dropping the
+// pages of the largest such map costs one backfill, while a full area would fail the whole store.
+void MapUpdater::find_oversized_map() {
+  BlockMap* largest = nullptr;
+  std::uint64_t largest_excess = 1;
+  for (const auto& [id, map] : maps_) {
+    // The overlay has an entry for each page that is being dropped.
+    const std::uint64_t share = (map->used_blocks * 6 / max_page_entries_) + map->overlay.size();
+    if (!map->is_complete && !map->is_removed && map->pages.size() > share + largest_excess) {
+      largest = map.get();
+      largest_excess = map->pages.size() - share;
+    }
+  }
+  if (largest != nullptr && !std::exchange(largest->is_oversized, true)) {
+    count_probe("store.map_oversized");
+    damaged_volumes_.insert(largest->volume);
+  }
 }
 
 // Frees the only page of a map that has no entries.
@@ -320,7 +379,7 @@ void MapUpdater::drop_page(BlockMap& map, Page page) {
   cache_.create_page(map, page);
   mapped_.request_sweep();
   io_.request_progress();
-  check_neighbours(map, page);
+  check_density(map, page);
 }
 
 void MapUpdater::handle_page_load(BlockMap& map, Page page) {

@@ -24,14 +24,16 @@ class MapUpdater {
   // Replaces whatever `map` holds in the range of `entry`, and releases the replaced data.
   void put(BlockMap& map, const MapEntry& entry);
 
+  void mark_complete(BlockMap& map);
+
   // While frozen, no page and no mapped reference changes. The initial state is frozen.
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
   void make_progress();
   // Returns whether background work remains that does not depend on a damaged page.
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool can_merge() const { return !is_frozen_ && cache_.can_modify_pages(); }
-  // Queues the joins that were pending when the checkpoint was written.
-  void find_join_candidates(BlockMap& map);
+  // Queues the pages of `map` that can be joined or compacted.
+  void find_sparse_pages(BlockMap& map);
 
   [[nodiscard]] const MapRegistry& get_maps() const { return maps_; }
   [[nodiscard]] MappedBlocks& get_mapped_blocks() { return mapped_; }
@@ -53,12 +55,16 @@ class MapUpdater {
   Page find_or_create_page(BlockMap& map, std::uint64_t block);
   void apply_to_page(BlockMap& map, Page page, const MapEntry& entry);
   void split_page(BlockMap& map, Page page, std::size_t changed_index);
-  void check_neighbours(BlockMap& map, Page page);
-  [[nodiscard]] bool can_join(const PageSummary& left, const PageSummary& right) const;
+  void check_density(BlockMap& map, Page page);
+  [[nodiscard]] bool can_join(const BlockMap& map, Page right) const;
+  [[nodiscard]] bool can_compact(const BlockMap& map, const PageSummary& summary) const;
 
   bool work_on_map(BlockMap& map);
   bool merge_range(BlockMap& map, Interval& range);
-  bool join_pages(BlockMap& map);
+  bool shrink_sparse_pages(BlockMap& map);
+  bool require_pages(BlockMap& map, const PageKeys& keys);
+  void join_pages(BlockMap& map, Page right);
+  void find_oversized_map();
   void remove_empty_page(BlockMap& map);
   void drop_page(BlockMap& map, Page page);
   void handle_page_load(BlockMap& map, Page page);

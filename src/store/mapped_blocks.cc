@@ -11,12 +11,16 @@ void MappedBlocks::add(const BlockMap& map, const MapEntry& entry) {
   }
 }
 
-void MappedBlocks::remove(const BlockMap& map, const MapEntry& entry) {
+bool MappedBlocks::remove(const BlockMap& map, const MapEntry& entry) {
+  if (!references_.contains(entry.get_location())) {
+    return false;
+  }
   references_.remove(entry.get_location());
   if (is_marked(map, entry)) {
     marked_->remove(entry.get_location());
   }
   releases_.release(entry.get_location());
+  return true;
 }
 
 void MappedBlocks::request_sweep() {

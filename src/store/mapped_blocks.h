@@ -23,8 +23,9 @@ class MappedBlocks {
   [[nodiscard]] ReferenceCounts& get_references() { return references_; }
   // `entry` is a data entry that enters a page of `map`.
   void add(const BlockMap& map, const MapEntry& entry);
-  // `entry` is a data entry that leaves a page of `map`. Releases its location.
-  void remove(const BlockMap& map, const MapEntry& entry);
+  // `entry` is a data entry that leaves a page of `map`. Releases its location. Returns false if
+  // the location has no reference, so that the checkpoint contradicts the page.
+  [[nodiscard]] bool remove(const BlockMap& map, const MapEntry& entry);
 
   // Starts or restarts the sweep.
   void request_sweep();

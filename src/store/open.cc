@@ -56,17 +56,16 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
       return;
     }
     ++pending_count_;
-    BlockReader(*state_, nullptr)
-        .load_blocks(stored.blocks, [self = shared_from_this(), replica_index,
-                                     record_index](LoadedBlocks loaded) {
-          std::vector<Record>& result = self->replicas_[replica_index].uncommitted_records;
-          if (record_index < result.size() && loaded.damaged_indexes.empty()) {
-            result[record_index].blocks = std::move(loaded.blocks);
-          } else if (record_index < result.size()) {
-            result.resize(record_index);
-          }
-          self->finish_load();
-        });
+    BlockReader(*state_).load_blocks(stored.blocks, [self = shared_from_this(), replica_index,
+                                                     record_index](LoadedBlocks loaded) {
+      std::vector<Record>& result = self->replicas_[replica_index].uncommitted_records;
+      if (record_index < result.size() && loaded.damaged_indexes.empty()) {
+        result[record_index].blocks = std::move(loaded.blocks);
+      } else if (record_index < result.size()) {
+        result.resize(record_index);
+      }
+      self->finish_load();
+    });
   }
 
   void finish_load() {
@@ -105,14 +104,7 @@ void format_store(EventLoop& loop, Disk& disk, const StoreIdentity& identity,
                               .node = std::to_underlying(identity.node),
                               .disk_id = std::max<std::uint64_t>(loop.get_random(), 1),
                               .geometry = geometry};
-  disk.write(0, encode_superblock(superblock),
-             [&disk, completion = std::move(completion)](Status status) mutable {
-               if (status) {
-                 disk.flush(std::move(completion));
-               } else {
-                 completion(std::move(status));
-               }
-             });
+  disk.write_durably(0, encode_superblock(superblock), std::move(completion));
 }
 
 void open_store(EventLoop& loop, Disk& disk, const StoreIdentity& identity,

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "io/disk.h"
 #include "io/event_loop.h"
@@ -17,11 +18,15 @@ struct StoreIdentity {
 };
 
 struct StoreOptions {
-  // Block map pages of 4 KiB to keep in memory. 0 selects 600 MiB per TiB, and at least 64 MiB.
+  // Block map pages of 4 KiB to keep in memory. 0 selects 600 MiB per TiB, and at least 64 MiB
+  // while the store is not idle.
   std::uint64_t map_cache_pages = 0;
   // Entries per block map page, from 8; 0 selects as many as fit. Tests lower it to split and evict
   // pages with little data, and then raise StoreGeometry::page_blocks in proportion.
   std::uint32_t max_page_entries = 0;
+  // A group commit with at most this many data blocks copies them into the log, which makes it one
+  // disk request. The default is 8, less with a small log, and 0 if the disk needs no flush.
+  std::optional<std::uint32_t> max_inline_blocks;
 };
 
 // In both functions `loop` and `disk` must outlive the operation and the store.

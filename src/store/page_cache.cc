@@ -114,17 +114,23 @@ bool PageCache::needs_checkpoint() const {
          replaced_locations_.size() + kMaxPagesPerChange > count_available_locations();
 }
 
+bool PageCache::is_area_nearly_full() const {
+  return replaced_locations_.size() + retiring_locations_.size() + count_available_locations() <
+         geometry_.page_blocks / 8;
+}
+
 bool PageCache::is_area_full() const {
-  return replaced_locations_.empty() && count_available_locations() < kMaxPagesPerChange;
+  return replaced_locations_.empty() && retiring_locations_.empty() &&
+         count_available_locations() < kMaxPagesPerChange;
 }
 
-std::vector<Location> PageCache::advance_generation() {
+void PageCache::advance_generation() {
   ++generation_;
-  return std::exchange(replaced_locations_, {});
+  retiring_locations_ = std::exchange(replaced_locations_, {});
 }
 
-void PageCache::free_locations(const std::vector<Location>& locations) {
-  for (const Location location : locations) {
+void PageCache::finish_checkpoint() {
+  for (const Location location : std::exchange(retiring_locations_, {})) {
     allocator_->free(location);
   }
 }
@@ -210,20 +216,21 @@ void PageCache::write_dirty_pages() {
     set_state(cached, State::kWriting);
   }
   ++write_count_;
-  io_.write_runs(geometry_.get_page_offset(), runs_.take_runs(), [this, batch = std::move(batch)] {
-    --write_count_;
-    for (const auto& [cached, location] : batch) {
-      if (cached->map != nullptr &&
-          cached->map->pages.at(cached->first_block).stored.location == location) {
-        set_state(*cached, State::kClean);
-      }
-    }
-  });
+  io_.write_runs(geometry_.get_page_offset(), runs_.take_runs(), Durability::kCached,
+                 [this, batch = std::move(batch)] {
+                   --write_count_;
+                   for (const auto& [cached, location] : batch) {
+                     if (cached->map != nullptr &&
+                         cached->map->pages.at(cached->first_block).stored.location == location) {
+                       set_state(*cached, State::kClean);
+                     }
+                   }
+                 });
 }
 
 void PageCache::evict_clean_pages() {
   for (std::size_t steps = 2 * clean_.size();
-       steps != 0 && !clean_.empty() && clean_.size() + dirty_.size() > max_page_count_; --steps) {
+       steps != 0 && !clean_.empty() && get_page_count() > max_page_count_; --steps) {
     CachedPage& cached = *clean_.front();
     if (std::exchange(cached.is_referenced, false) || clean_.front().use_count() > 1) {
       set_state(cached, State::kClean);

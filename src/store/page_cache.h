@@ -30,6 +30,8 @@ class PageCache {
   ~PageCache();
 
   void set_load_handler(LoadHandler handler) { load_handler_ = std::move(handler); }
+  void set_max_page_count(std::uint64_t count) { max_page_count_ = count; }
+  [[nodiscard]] std::uint64_t get_page_count() const { return clean_.size() + dirty_.size(); }
   // Ends recovery. `used_locations` holds the locations of all pages.
   void start_allocating(ReferenceCounts used_locations);
 
@@ -51,11 +53,12 @@ class PageCache {
 
   // Returns whether a checkpoint should run to free the locations of replaced pages.
   [[nodiscard]] bool needs_checkpoint() const;
+  [[nodiscard]] bool is_area_nearly_full() const;
   [[nodiscard]] bool is_area_full() const;
-  // Declares that a new checkpoint refers to the current pages. Returns the locations to pass to
-  // free_locations once it is durable.
-  std::vector<Location> advance_generation();
-  void free_locations(const std::vector<Location>& locations);
+  // Declares that a new checkpoint refers to the current pages.
+  void advance_generation();
+  // Declares that the new checkpoint is durable.
+  void finish_checkpoint();
 
  private:
   using PageList = std::list<std::shared_ptr<CachedPage>>;
@@ -78,7 +81,8 @@ class PageCache {
   PageList dirty_;  // Oldest first.
   PageList busy_;   // Loading or being written.
   std::optional<BlockAllocator> allocator_;
-  std::vector<Location> replaced_locations_;
+  std::vector<Location> replaced_locations_;  // The newest checkpoint may refer to these.
+  std::vector<Location> retiring_locations_;  // Free once the newest checkpoint is durable.
   std::uint32_t generation_ = 1;
   RunBuilder runs_;
   unsigned write_count_ = 0;  // Batches in flight.

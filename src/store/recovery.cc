@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/assign_or_return.h"
 #include "base/probe.h"
 #include "store/block_reader.h"
 #include "store/checkpoint.h"
@@ -44,6 +45,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   struct Group {
     GroupHeader header;
     Buffer payload;
+    Buffer inline_blocks;
   };
 
   void finish_step(Status status) {
@@ -145,7 +147,6 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     const bool is_valid = header.disk_id == state_->superblock.disk_id &&
                           header.position == position &&
                           header.header_checksum == header.compute_header_checksum() &&
-                          header.payload_size < get_geometry().log_blocks * kBlockSize &&
                           header.get_end() <= get_log_limit();
     return is_valid ? std::optional(header) : std::nullopt;
   }
@@ -168,8 +169,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         break;
       }
       cursor_ = {header->get_end(), header->id};
-      groups_.push_back({*header, std::move(payload)});
-      CATENA_RETURN_IF_ERROR(replay_through(header->durable_position));
+      groups_.push_back(
+          {*header, std::move(payload),
+           buffer_.slice(get_window_offset(cursor_.position - header->inline_block_count),
+                         header->inline_block_count * kBlockSize)});
+      CATENA_RETURN_IF_ERROR(apply_confirmation(*header));
     }
     search_position_ = cursor_.position;
     return search_later_groups();
@@ -193,28 +197,74 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                           get_geometry().get_log_offset(cursor_.position),
                           get_geometry().get_log_offset(search_position_));
       }
-      CATENA_RETURN_IF_ERROR(replay_through(header->durable_position));
+      CATENA_RETURN_IF_ERROR(apply_confirmation(*header));
     }
     return verify_next_group();
+  }
+
+  Status apply_confirmation(const GroupHeader& header) {
+    CATENA_RETURN_IF_ERROR(replay_through(header.durable_position));
+    while (!unsettled_groups_.empty() &&
+           unsettled_groups_.front().header.get_end() <= header.settled_position) {
+      unsettled_groups_.pop_front();
+    }
+    return {};
   }
 
   // Replays an unconfirmed group only if all its data reached the disk.
   Status verify_next_group() {
     if (groups_.empty()) {
-      completion_(std::move(state_));
+      return finish();
+    }
+    const Group& group = groups_.front();
+    CATENA_ASSIGN_OR_RETURN(const std::vector<StoredBlock> blocks, list_blocks(group));
+    const auto resume = [self = shared_from_this()](const LoadedBlocks& loaded) {
+      self->finish_step(self->handle_group_data(loaded));
+    };
+    if (group.inline_blocks.empty()) {
+      BlockReader(*state_).load_blocks({blocks.begin(), blocks.end()}, resume);
       return {};
     }
-    const auto blocks =
-        list_group_blocks(groups_.front().payload, get_geometry().get_data_blocks());
-    if (!blocks) {
-      return describe_invalid_group(blocks.error());
+    LoadedBlocks loaded;
+    for (std::size_t index = 0; index < blocks.size(); ++index) {
+      if (get_inline_block(group, blocks, index).empty()) {
+        loaded.damaged_indexes.push_back(index);
+      }
     }
-    BlockReader(*state_, nullptr)
-        .load_blocks({blocks->begin(), blocks->end()},
-                     [self = shared_from_this()](const LoadedBlocks& loaded) {
-                       self->finish_step(self->handle_group_data(loaded));
-                     });
+    loop_.defer([resume, loaded] { resume(loaded); });
     return {};
+  }
+
+  // Stages the inline blocks that may be missing from the data area, and completes the recovery.
+  Status finish() {
+    for (const Group& group : unsettled_groups_) {
+      CATENA_ASSIGN_OR_RETURN(const std::vector<StoredBlock> blocks, list_blocks(group));
+      for (std::size_t index = 0; index < blocks.size(); ++index) {
+        if (const ByteSpan block = get_inline_block(group, blocks, index); !block.empty()) {
+          count_probe("store.inline_block_recovered");
+          state_->data.stage_block(blocks[index].location, block);
+        }
+      }
+    }
+    completion_(std::move(state_));
+    return {};
+  }
+
+  [[nodiscard]] Result<std::vector<StoredBlock>> list_blocks(const Group& group) const {
+    auto blocks = list_group_blocks(group.payload, get_geometry().get_data_blocks());
+    const std::size_t inline_count = group.header.inline_block_count;
+    if (blocks && inline_count != 0 && inline_count != blocks->size()) {
+      blocks = make_error(ErrorCode::kCorruption, "it has {} blocks but inline_block_count={}",
+                          blocks->size(), inline_count);
+    }
+    return blocks ? blocks : describe_invalid_group(group, blocks.error());
+  }
+
+  // Returns an empty span if the block fails its checksum.
+  static ByteSpan get_inline_block(const Group& group, const std::vector<StoredBlock>& blocks,
+                                   std::size_t index) {
+    const ByteSpan block = group.inline_blocks.get_bytes().subspan(index * kBlockSize, kBlockSize);
+    return compute_crc32c(block) == blocks[index].checksum ? block : ByteSpan();
   }
 
   Status handle_group_data(const LoadedBlocks& loaded) {
@@ -237,18 +287,21 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
         return state_->replicas.replay(entry, get_geometry().get_data_blocks());
       });
       if (!status) {
-        return describe_invalid_group(status.error());
+        return describe_invalid_group(group, status.error());
       }
       state_->releases.discard_open_batch();  // The allocator is built from the final state.
       state_->log_end = {group.header.get_end(), group.header.id};
+      if (!group.inline_blocks.empty()) {
+        unsettled_groups_.push_back(group);
+      }
     }
     return {};
   }
 
-  [[nodiscard]] Status describe_invalid_group(const Error& error) const {
+  [[nodiscard]] std::unexpected<Error> describe_invalid_group(const Group& group,
+                                                              const Error& error) const {
     return make_error(ErrorCode::kCorruption, "log group at offset {} is invalid: {}",
-                      get_geometry().get_log_offset(groups_.front().header.position),
-                      error.message);
+                      get_geometry().get_log_offset(group.header.position), error.message);
   }
 
   [[nodiscard]] const StoreGeometry& get_geometry() const { return state_->superblock.geometry; }
@@ -269,7 +322,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   std::uint64_t window_position_ = 0;  // Log position of `buffer_`.
   LogCursor cursor_;
   std::uint64_t search_position_ = 0;
-  std::deque<Group> groups_;  // Intact but not yet replayed.
+  std::deque<Group> groups_;            // Intact but not yet replayed.
+  std::deque<Group> unsettled_groups_;  // Replayed, with inline blocks.
 };
 
 }  // namespace

@@ -33,13 +33,12 @@ std::size_t ReplicaIndex::commit(StoredReplica& replica, LogIndex index, ByteSpa
   std::size_t entry_count = 0;
   for (auto& records = replica.uncommitted_records;
        !records.empty() && records.front().header.index <= index; records.pop_front()) {
-    entry_count += apply_record(*replica.map, records.front());
+    replica.map->is_complete &= records.front().header.index == replica.commit_index + 1;
     replica.commit_index = records.front().header.index;
+    entry_count += apply_record(*replica.map, records.front());
   }
-  if (replica.commit_index != index) {
-    replica.map->is_complete = false;
-    replica.commit_index = index;
-  }
+  replica.map->is_complete &= replica.commit_index == index;
+  replica.commit_index = index;
   assign_state(replica.commit_state, to_string_view(commit_state));
   return entry_count;
 }
@@ -66,6 +65,9 @@ bool ReplicaIndex::replay(LogEntry& entry, std::uint64_t data_blocks) {
   switch (entry.type) {
     case EntryType::kRemove:
       remove(entry.key);
+      return true;
+    case EntryType::kComplete:
+      maps_.mark_complete(*replica->map);
       return true;
     case EntryType::kAppend:
       if (auto record = decode_record(entry.payload, data_blocks)) {
@@ -116,6 +118,9 @@ void ReplicaIndex::encode_snapshot(EntryEncoder& encoder) const {
     if (!map->overlay.empty()) {
       const std::vector<MapEntry> entries(map->overlay.begin(), map->overlay.end());
       encoder.add_entry(EntryType::kPut, volume, std::as_bytes(std::span(entries)));
+    }
+    if (map->is_complete) {
+      encoder.add_entry(EntryType::kComplete, volume);
     }
   }
 }

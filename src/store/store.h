@@ -98,7 +98,8 @@ class StoreListener {
   // A write or flush failed, or shared metadata is damaged. No later sync completes.
   virtual void handle_store_failure(const Error& error) = 0;
   // Part of the block map of `volume` is unreadable. Reads, scans and installs that need that part
-  // fail with kCorruption until Store::drop_damaged_pages is called.
+  // fail with kCorruption until Store::drop_damaged_pages is called. Also reported for a replica
+  // that is not complete and whose tombstones are about to exhaust the metadata area.
   virtual void handle_map_damage(VolumeId volume) = 0;
   // SpaceUsage has more free blocks than before, for a reason other than a call that just returned.
   virtual void handle_space_released() = 0;
@@ -156,7 +157,7 @@ class Store {
   virtual void drop_damaged_pages(VolumeId volume) = 0;
   // Declares that the replica holds every write through its commit index, which allows the store to
   // merge neighbouring tombstones and so bounds the size of the block map. It holds until a commit
-  // skips an index, pages are dropped or the store is closed.
+  // skips an index or pages are dropped.
   virtual void mark_complete(VolumeId volume) = 0;
 
   // Starts a group commit and runs `callback` when all earlier mutations are durable. Callbacks

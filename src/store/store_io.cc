@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
+
 namespace catena {
 namespace {
 
@@ -17,8 +19,8 @@ ByteSpan RunBuilder::add_block(Location location, ByteSpan first, ByteSpan secon
     replace_chunk();
   }
   const std::span<std::byte> block = chunk_.get_bytes().subspan(chunk_offset_, kBlockSize);
-  std::byte* end = std::ranges::copy(second, std::ranges::copy(first, block.data()).out).out;
-  std::fill(end, block.data() + kBlockSize, std::byte{0});
+  std::byte* end = copy_bytes(second, copy_bytes(first, block.data()));
+  std::memset(end, 0, block.data() + kBlockSize - end);
 
   if (chunk_offset_ != 0 && !runs_.empty() &&
       runs_.back().location + (runs_.back().data.size() / kBlockSize) == location) {
@@ -93,22 +95,25 @@ void StoreIo::read(std::uint64_t offset, Buffer destination, Disk::Completion co
   disk_.read(offset, std::move(destination), guard_completion(std::move(completion)));
 }
 
-void StoreIo::write(std::uint64_t offset, Buffer source, Callback callback) {
-  if (!failure_) {
-    disk_.write(offset, std::move(source), require_success(std::move(callback)));
+void StoreIo::write(std::uint64_t offset, Buffer source, Durability durability, Callback callback) {
+  if (failure_) {
+    return;
   }
+  const auto function = durability == Durability::kDurable ? &Disk::write_durably : &Disk::write;
+  (disk_.*function)(offset, std::move(source), require_success(std::move(callback)));
 }
 
 void StoreIo::write_runs(std::uint64_t area_offset, const std::vector<BlockRun>& runs,
-                         Callback callback) {
+                         Durability durability, Callback callback) {
   if (runs.size() == 1) {
-    write(area_offset + (runs[0].location * kBlockSize), runs[0].data, std::move(callback));
+    write(area_offset + (runs[0].location * kBlockSize), runs[0].data, durability,
+          std::move(callback));
     return;
   }
   const auto pending =
       std::make_shared<std::pair<std::size_t, Callback>>(runs.size(), std::move(callback));
   for (const BlockRun& run : runs) {
-    write(area_offset + (run.location * kBlockSize), run.data, [pending] {
+    write(area_offset + (run.location * kBlockSize), run.data, durability, [pending] {
       if (--pending->first == 0) {
         pending->second();
       }

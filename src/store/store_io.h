@@ -18,12 +18,16 @@ struct BlockRun {
   Buffer data;
 };
 
+enum class Durability : std::uint8_t { kCached, kDurable };
+
 // Copies blocks into aligned memory and joins those at consecutive locations into runs.
 class RunBuilder {
  public:
   // Stages `first` and `second`, padded with zeroes to one block, and returns that block.
   ByteSpan add_block(Location location, ByteSpan first, ByteSpan second = {});
   std::vector<BlockRun> take_runs();
+  // Frees the memory that is kept for reuse. Returns false if there was none.
+  bool release_spare_memory() { return !std::exchange(spare_chunks_, {}).empty(); }
 
   [[nodiscard]] const std::vector<BlockRun>& get_runs() const { return runs_; }
   [[nodiscard]] std::size_t get_block_count() const { return block_count_; }
@@ -54,9 +58,10 @@ class StoreIo {
 
   void read(std::uint64_t offset, Buffer destination, Disk::Completion completion);
   // The following three fail the store on an error, and then never call `callback`.
-  void write(std::uint64_t offset, Buffer source, Callback callback);
+  void write(std::uint64_t offset, Buffer source, Durability durability, Callback callback);
   // Writes each run at `area_offset` plus its location. `runs` must not be empty.
-  void write_runs(std::uint64_t area_offset, const std::vector<BlockRun>& runs, Callback callback);
+  void write_runs(std::uint64_t area_offset, const std::vector<BlockRun>& runs,
+                  Durability durability, Callback callback);
   void flush(Callback callback);
 
   // Records the first failure. No write is started afterwards.

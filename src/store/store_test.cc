@@ -258,7 +258,7 @@ TEST(StoreDamageTest, WriteErrorFailsTheStoreAndNoSyncCompletes) {
   test.wait_until_idle();
 }
 
-TEST(StoreTest, OneGroupCoversAllVolumesWithTwoWritesAndOneFlush) {
+TEST(StoreTest, OneGroupCoversAllVolumesWithTwoDurableWrites) {
   TestStore test;
   test.wait_until_idle();
   const MemoryDisk::Counters before = test.disk->get_counters();
@@ -269,7 +269,22 @@ TEST(StoreTest, OneGroupCoversAllVolumesWithTwoWritesAndOneFlush) {
   }
   test.sync();
   EXPECT_EQ(test.disk->get_counters().write_count, before.write_count + 2);
-  EXPECT_EQ(test.disk->get_counters().flush_count, before.flush_count + 1);
+  EXPECT_EQ(test.disk->get_counters().flush_count, before.flush_count);
+}
+
+TEST(StoreTest, SmallGroupIsOneDurableWriteAndSurvivesPowerLoss) {
+  TestStore test(StoreGeometry::for_capacity(kGiB).value());
+  test.wait_until_idle();
+  const MemoryDisk::Counters before = test.disk->get_counters();
+  test.write({5, 7});
+  test.sync();
+  EXPECT_EQ(test.disk->get_counters().write_count, before.write_count + 1);
+  EXPECT_EQ(test.disk->get_counters().flush_count, before.flush_count);
+  test.lose_power();
+  EXPECT_TRUE(test.check()->is_clean());
+  ASSERT_TRUE(test.open());
+  ASSERT_TRUE(test.restart());
+  EXPECT_EQ(test.read_version(6), 1);
 }
 
 TEST(StoreTest, InstallRespectsVersionsAndTheAllocationLimit) {
@@ -340,6 +355,38 @@ TEST(StoreTest, ScatteredTrimsOfACompleteReplicaMergeAndStaySelectable) {
   EXPECT_THAT(extents[0], FieldsAre(0, testing::Le(5000), testing::Ge(2), kMergedTombstone));
   EXPECT_EQ(test.read_version(5000), 1);
   test.expect_clean(1);
+}
+
+TEST(StoreTest, TombstonesMergeWhenAReplicaBecomesCompleteAndAfterARestart) {
+  TestStore test(StoreGeometry::for_test(2000, 64), {.map_cache_pages = 2});
+  const auto trim_blocks = [&](std::uint64_t first_block) {
+    for (std::uint64_t index = 0; index < 2000; ++index) {
+      test.zero({first_block + (index * 2), first_block + (index * 2) + 1});
+    }
+  };
+  trim_blocks(0);
+  EXPECT_EQ(test.list_extents(kAllVersions).size(), 2000);
+  test.store->mark_complete(kVolume);
+  test.wait_until_idle();
+  EXPECT_LT(test.list_extents(kAllVersions).size(), 20);
+  ASSERT_TRUE(test.restart());
+  trim_blocks(4000);
+  test.wait_until_idle();
+  EXPECT_LT(test.list_extents(kAllVersions).size(), 20);
+}
+
+TEST(StoreTest, EndlessTrimsOfAnIncompleteReplicaAffectOnlyThatReplica) {
+  TestStore test(StoreGeometry::for_capacity(64 * kMiB).value());
+  test.drops_damaged_pages = true;
+  test.write({0, 50});
+  test.store->set_metadata(2, "");
+  for (std::uint64_t index = 0; index < 500'000; ++index) {
+    const std::uint64_t block = index * 2654435761U % kTebibyteBlocks;
+    test.zero({block, block + 1}, 2);
+  }
+  EXPECT_THAT(test.damaged_volumes, testing::AllOf(testing::Contains(2), testing::Each(2),
+                                                   testing::SizeIs(testing::Lt(10))));
+  test.expect_clean(50);
 }
 
 struct FillCase {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "base/copy_bytes.h"
+
 namespace catena {
 namespace {
 
@@ -38,15 +40,15 @@ Result<Superblock> decode_sector(const SuperblockSector& sector, std::uint64_t d
 }
 
 Result<Superblock> describe_unformatted_disk(ByteSpan disk_prefix) {
-  const auto nonzero =
-      std::ranges::find_if(disk_prefix, [](std::byte value) { return value != std::byte{0}; });
-  if (nonzero == disk_prefix.end()) {
+  const std::string_view bytes = to_string_view(disk_prefix);
+  // Comparing with a shifted copy uses memcmp, which is much faster than a search.
+  if (bytes[0] == 0 && bytes.starts_with(bytes.substr(1))) {
     return make_error(ErrorCode::kNotFound, "disk is blank");
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "disk is not a Catena store and holds other data at offset {}; erase its "
                     "first {} bytes to use it",
-                    nonzero - disk_prefix.begin(), disk_prefix.size());
+                    bytes.find_first_not_of('\0'), disk_prefix.size());
 }
 
 }  // namespace
@@ -57,16 +59,9 @@ Buffer encode_superblock(const Superblock& superblock) {
   Buffer block = Buffer::allocate_aligned(kBlockSize);
   std::ranges::fill(block.get_bytes(), std::byte{0});
   for (const std::size_t offset : kCopyOffsets) {
-    std::ranges::copy(get_object_bytes(sector), block.data() + offset);
+    copy_bytes(get_object_bytes(sector), block.data() + offset);
   }
   return block;
-}
-
-void write_superblock(StoreIo& io, const Superblock& superblock, Callback callback) {
-  io.flush([&io, block = encode_superblock(superblock), callback = std::move(callback)]() mutable {
-    io.write(0, std::move(block),
-             [&io, callback = std::move(callback)]() mutable { io.flush(std::move(callback)); });
-  });
 }
 
 Result<Superblock> decode_superblock(const Buffer& disk_prefix, std::uint64_t disk_size) {

@@ -4,7 +4,6 @@
 
 #include "base/buffer.h"
 #include "store/open.h"
-#include "store/store_io.h"
 
 namespace catena {
 
@@ -31,8 +30,6 @@ struct Superblock {
 
 // Returns block 0 of the disk, which holds two copies of `superblock` in different sectors.
 Buffer encode_superblock(const Superblock& superblock);
-// Flushes the disk, then writes `superblock` and flushes again.
-void write_superblock(StoreIo& io, const Superblock& superblock, Callback callback);
 // Returns the newest intact copy. `disk_prefix` is the start of a disk of `disk_size` bytes, at
 // least one block. The errors are those of open_store.
 Result<Superblock> decode_superblock(const Buffer& disk_prefix, std::uint64_t disk_size);

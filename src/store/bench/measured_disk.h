@@ -42,6 +42,15 @@ class MeasuredDisk final : public Disk {
     }
   }
 
+  void write_durably(std::uint64_t offset, Buffer source, Completion completion) override {
+    ++counters_.write_count;
+    ++counters_.flush_count;
+    counters_.written_bytes += source.size();
+    disk_.write_durably(offset, std::move(source), std::move(completion));
+  }
+
+  [[nodiscard]] bool needs_flush() const override { return disk_.needs_flush(); }
+
   void flush(Completion completion) override {
     ++counters_.flush_count;
     disk_.flush(std::move(completion));

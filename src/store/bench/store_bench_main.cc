@@ -14,7 +14,7 @@ namespace catena::bench {
 namespace {
 
 constexpr const char* kPhaseHelp =
-    "Phases, run in order: restart, idle, roofline (one 4 KiB write and one flush at a time), or "
+    "Phases, run in order: restart, idle, roofline (one durable 4 KiB write at a time), or "
     "fill, write or read followed by any of ,depth=64 ,blocks=1 ,skew=0 ,seconds=3 ,passes=N";
 
 struct Settings {
@@ -80,7 +80,7 @@ class Benchmark final : public StoreListener {
       store_.reset();
       open();
     } else if (text == "idle") {
-      wait_for<void>([&](auto done) { loop_->start_timer(12s, [done] { done(Status()); }); });
+      wait_for<void>([&](auto done) { loop_->start_timer(15s, [done] { done(Status()); }); });
     } else if (text == "roofline") {
       result = measure_roofline();
     } else {
@@ -137,14 +137,12 @@ class Benchmark final : public StoreListener {
     Callback start_write;
     start_write = [&] {
       const std::uint64_t offset = result.block_count++ * kBlockSize % kMiB;
-      disk_.write(geometry_.get_disk_size() + offset, block,
-                  [&, start_time = loop_->get_time()](const Status& status) {
-                    CATENA_CHECK(status, "{}", status.error().message);
-                    disk_.flush([&, start_time](const Status&) {
-                      result.latency.record(loop_->get_time() - start_time);
-                      start_time < end_time ? start_write() : loop_->stop();
-                    });
-                  });
+      disk_.write_durably(geometry_.get_disk_size() + offset, block,
+                          [&, start_time = loop_->get_time()](const Status& status) {
+                            CATENA_CHECK(status, "{}", status.error().message);
+                            result.latency.record(loop_->get_time() - start_time);
+                            start_time < end_time ? start_write() : loop_->stop();
+                          });
     };
     start_write();
     loop_->run();
@@ -196,6 +194,7 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--volumes", settings.volume_count)->check(CLI::Range(1, 500));
   app.add_option("--cache-pages", settings.options.map_cache_pages);
+  app.add_option("--inline-blocks", settings.options.max_inline_blocks);
   app.add_flag("--skip-data", settings.skips_data, "Write only metadata, to a sparse file");
   app.add_option("phases", settings.phases, catena::bench::kPhaseHelp)->required();
   CLI11_PARSE(app, argument_count, arguments);

@@ -1,1 +1,1 @@
-catena_add_component(store_testing DEPENDS catena_io)
+catena_add_component(store_testing DEPENDS catena_store catena_sim_runtime)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/copy_bytes.h"
+
 namespace catena {
 namespace {
 
@@ -21,8 +23,8 @@ void DiskImage::read(std::uint64_t offset, std::span<std::byte> destination) con
   std::ranges::fill(destination, std::byte{0});
   const auto end = blocks_.lower_bound((offset + destination.size()) / kBlockSize);
   for (auto block = blocks_.lower_bound(offset / kBlockSize); block != end; ++block) {
-    std::ranges::copy(block->second.get_bytes(),
-                      destination.data() + ((block->first * kBlockSize) - offset));
+    copy_bytes(block->second.get_bytes(),
+               destination.data() + ((block->first * kBlockSize) - offset));
   }
 }
 
@@ -31,6 +33,15 @@ void DiskImage::write(std::uint64_t offset, ByteSpan source) {
     const std::uint64_t block = (offset + done) / kBlockSize;
     const Buffer content = Buffer::copy_from(source.subspan(done, kBlockSize));
     unflushed_.push_back({block, content, std::exchange(blocks_[block], content)});
+  }
+}
+
+void DiskImage::persist(Interval writes) {
+  for (std::uint64_t index = std::max(writes.begin, flushed_count_); index < writes.end; ++index) {
+    unflushed_[index - flushed_count_].is_durable = true;
+  }
+  while (!unflushed_.empty() && unflushed_.front().is_durable) {
+    flush(flushed_count_ + 1);
   }
 }
 
@@ -47,7 +58,7 @@ void DiskImage::lose_power(std::uint64_t seed) {
   }
   const std::uint64_t loss_quarters = random() % 5;
   for (const BlockWrite& write : unflushed_) {
-    const bool is_affected = random() % 4 < loss_quarters;
+    const bool is_affected = !write.is_durable && random() % 4 < loss_quarters;
     const std::uint64_t torn_mask = random() % 2 == 0 ? 0 : random();
     const std::uint64_t sector_mask = is_affected ? torn_mask : ~std::uint64_t{0};
     const Buffer content = copy_block(blocks_[write.block]);
@@ -92,12 +103,32 @@ void MemoryDisk::read(std::uint64_t offset, Buffer destination, Completion compl
 }
 
 void MemoryDisk::write(std::uint64_t offset, Buffer source, Completion completion) {
+  start_write(offset, std::move(source), false, std::move(completion));
+}
+
+void MemoryDisk::write_durably(std::uint64_t offset, Buffer source, Completion completion) {
+  start_write(offset, std::move(source), !faults_.ignores_flush, std::move(completion));
+}
+
+void MemoryDisk::start_write(std::uint64_t offset, Buffer source, bool is_durable,
+                             Completion completion) {
   check_request(offset, source);
   ++counters_.write_count;
+  // A durable write is volatile until it completes.
+  const auto writes = std::make_shared<Interval>();
   run_request(
       faults_.write_error_probability,
-      [this, offset, source = std::move(source)] { image_.write(offset, source.get_bytes()); },
-      std::move(completion));
+      [this, offset, writes, source = std::move(source)] {
+        writes->begin = image_.get_write_count();
+        image_.write(offset, source.get_bytes());
+        writes->end = image_.get_write_count();
+      },
+      [this, writes, is_durable, completion = std::move(completion)](Status status) mutable {
+        if (is_durable) {
+          image_.persist(*writes);
+        }
+        completion(std::move(status));
+      });
 }
 
 void MemoryDisk::flush(Completion completion) {

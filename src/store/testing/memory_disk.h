@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/block.h"
+#include "base/interval_set.h"
 #include "base/lifetime.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
@@ -24,6 +25,8 @@ class DiskImage {
   void write(std::uint64_t offset, ByteSpan source);
   // Returns the number of block writes so far, as an argument for flush.
   [[nodiscard]] std::uint64_t get_write_count() const { return flushed_count_ + unflushed_.size(); }
+  // Makes the block writes in `writes` durable, and no others, like a write with FUA.
+  void persist(Interval writes);
   // Makes the first `write_count` block writes durable.
   void flush(std::uint64_t write_count);
 
@@ -38,6 +41,7 @@ class DiskImage {
     std::uint64_t block;
     Buffer content;
     Buffer previous_content;  // Empty for zeroes.
+    bool is_durable = false;
   };
 
   std::uint64_t size_;
@@ -66,6 +70,7 @@ class MemoryDisk final : public Disk {
   [[nodiscard]] std::uint64_t get_size() const override { return image_.get_size(); }
   void read(std::uint64_t offset, Buffer destination, Completion completion) override;
   void write(std::uint64_t offset, Buffer source, Completion completion) override;
+  void write_durably(std::uint64_t offset, Buffer source, Completion completion) override;
   void flush(Completion completion) override;
 
   MemoryDiskFaults& get_faults() { return faults_; }
@@ -79,6 +84,7 @@ class MemoryDisk final : public Disk {
 
  private:
   void check_request(std::uint64_t offset, const Buffer& buffer) const;
+  void start_write(std::uint64_t offset, Buffer source, bool is_durable, Completion completion);
   void run_request(double error_probability, Callback effect, Completion completion);
 
   EventLoop& loop_;

@@ -1,0 +1,64 @@
+#include "store/allocator.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace catena {
+namespace {
+
+BlockAllocator make_full_allocator(Location location_count) {
+  BlockAllocator allocator(location_count, ReferenceCounts(location_count));
+  for (Location expected = 0; expected < location_count; ++expected) {
+    EXPECT_EQ(allocator.allocate(), expected);
+  }
+  return allocator;
+}
+
+TEST(BlockAllocatorTest, FindsEveryFreeLocationInSeveralSections) {
+  constexpr Location kLocationCount = 100'003;
+  BlockAllocator allocator = make_full_allocator(kLocationCount);
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 200; ++round) {
+    std::set<Location> freed;
+    for (std::uint64_t count = random() % (round % 10 == 0 ? 20'000 : 5); count != 0; --count) {
+      freed.insert(random() % kLocationCount);
+    }
+    for (const Location location : freed) {
+      allocator.free(location);
+    }
+    while (allocator.get_free_count() != 0) {
+      ASSERT_EQ(freed.erase(allocator.allocate()), 1);
+    }
+    ASSERT_TRUE(freed.empty());
+  }
+}
+
+TEST(BlockAllocatorTest, PrefersAnEmptyRegionToEarlierHoles) {
+  BlockAllocator allocator = make_full_allocator(640);
+  allocator.free(3);
+  for (Location location = 320; location < 384; ++location) {
+    allocator.free(location);
+  }
+  EXPECT_EQ(allocator.allocate(), 320);
+}
+
+TEST(ReleaseQueueTest, BlockIsFreedOnlyAfterConfirmationAndEarlierReads) {
+  BlockAllocator allocator = make_full_allocator(64);
+  ReleaseQueue releases;
+  std::shared_ptr<void> earlier_read = releases.protect_blocks();
+  releases.release(7);
+  releases.close_batch(10);
+  const std::shared_ptr<void> later_read = releases.protect_blocks();
+  releases.reclaim(10, allocator);
+  EXPECT_EQ(allocator.get_free_count(), 0);
+  earlier_read.reset();
+  releases.reclaim(9, allocator);
+  EXPECT_EQ(allocator.get_free_count(), 0);
+  releases.reclaim(10, allocator);
+  EXPECT_EQ(allocator.allocate(), 7);
+}
+
+}  // namespace
+}  // namespace catena

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "store/store_state.h"
+
+namespace catena {
+
+// Returns memory to the system when the store has been idle for a while. A small store may cache
+// its whole block map under load, which is far more than its share of 1 GiB per TB.
+class MemoryTrimmer {
+ public:
+  explicit MemoryTrimmer(StoreState& state) : state_(state), timer_(state.io.get_loop()) {}
+
+  void record_activity() {
+    if (!is_active_) {
+      end_idle_period();
+    }
+  }
+
+ private:
+  void end_idle_period();
+  void handle_timer();
+
+  StoreState& state_;
+  Timer timer_;
+  bool is_active_ = false;  // Since the timer started.
+};
+
+}  // namespace catena

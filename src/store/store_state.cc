@@ -1,0 +1,37 @@
+#include "store/store_state.h"
+
+#include <algorithm>
+
+namespace catena {
+namespace {
+
+StoreOptions fill_defaults(StoreOptions options, const StoreGeometry& geometry, const Disk& disk) {
+  if (options.map_cache_pages == 0) {
+    options.map_cache_pages =
+        std::max(count_blocks(64 * kMiB), get_proportional_cache_pages(geometry.capacity_blocks));
+  }
+  options.max_page_entries =
+      options.max_page_entries == 0
+          ? kMaxPageEntries
+          : std::clamp<std::size_t>(options.max_page_entries, 8, kMaxPageEntries);
+  if (!options.max_inline_blocks) {
+    options.max_inline_blocks =
+        disk.needs_flush() ? std::min<std::uint64_t>(8, geometry.log_blocks / 1024) : 0;
+  }
+  return options;
+}
+
+}  // namespace
+
+StoreState::StoreState(EventLoop& loop, Disk& disk, const Superblock& initial,
+                       const StoreOptions& requested)
+    : superblock(initial),
+      options(fill_defaults(requested, initial.geometry, disk)),
+      io(loop, disk),
+      data(io, initial.geometry.get_data_offset()),
+      cache(io, initial.geometry, options.map_cache_pages),
+      maps(io, cache, releases, initial.geometry.get_data_blocks(), options.max_page_entries),
+      replicas(maps, releases),
+      log_end(initial.log_start) {}
+
+}  // namespace catena

@@ -73,9 +73,9 @@ Results = dict[tuple[str, str], list[Measurement]]  # By case and system.
 
 
 def run_cases(systems: dict[str, System], case_names: list[str], round_count: int,
-              seconds: float) -> Results:
+              seconds: float, prefill_count: int = 1) -> Results:
     results: Results = {}
-    for system in systems.values():
+    for system in list(systems.values()) * prefill_count:
         system.prefill()
     for _ in range(round_count):
         for case_name in case_names:
@@ -131,6 +131,8 @@ def parse_arguments() -> argparse.Namespace:
                         help=", ".join(CASES))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=5, help="length of one measurement")
+    parser.add_argument("--prefills", type=int, default=1,
+                        help="use 4 on tmpfs, so that every page of the stores is allocated")
     return parser.parse_args()
 
 
@@ -140,7 +142,8 @@ def main() -> None:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
         systems = {name: start_system(stack, name, directory / str(index))
                    for index, name in enumerate(arguments.systems)}
-        results = run_cases(systems, arguments.cases, arguments.rounds, arguments.seconds)
+        results = run_cases(systems, arguments.cases, arguments.rounds, arguments.seconds,
+                            arguments.prefills)
     print(format_table(results, list(systems), arguments.cases))
 
 

@@ -163,8 +163,9 @@ class CatenaCluster:
     def run(self, *arguments: object) -> str:
         return run_program(self.binary, "--cluster", self.directory / "cluster.toml", *arguments)
 
-    def run_dev(self, command: str, *arguments: object) -> str:
-        return run_program(self.binary, "dev", command, "--dir", self.directory, *arguments)
+    def run_dev(self, command: str, *arguments: object, **options: Any) -> str:
+        return run_program(self.binary, "dev", command, "--dir", self.directory, *arguments,
+                           **options)
 
     def list_nodes(self, role: str) -> list[dict[str, Any]]:
         return [node for node in json.loads(self.run_dev("ps", "--json")) if node["role"] == role]
@@ -177,14 +178,17 @@ class CatenaCluster:
 @contextlib.contextmanager
 def start_catena(directory: Path, binary: Path = DEFAULT_BINARY,
                  settings: Sequence[str] = ()) -> Iterator[CatenaCluster]:
-    """`settings` are KEY=VALUE pairs; `capacity` and `gateways` are options of `dev up`."""
+    """`settings` are KEY=VALUE pairs; `capacity` and `gateways` are options of `dev up`, and keys
+    in upper case are environment variables of the nodes."""
     values = {"capacity": f"{SERVER_CAPACITY_MIB}M", "gateways": str(VOLUME_COUNT),
               **dict(item.split("=", 1) for item in settings)}
     cluster = CatenaCluster(binary, directory)
+    environment = {key: values.pop(key) for key in list(values) if key.isupper()}
     try:
         cluster.run_dev("up", "--servers", SERVER_COUNT, "--capacity", values.pop("capacity"),
                         "--gateways", values.pop("gateways"),
-                        *(f"--set={key}={value}" for key, value in values.items()))
+                        *(f"--set={key}={value}" for key, value in values.items()),
+                        env={**os.environ, **environment})
         cluster.run("volume", "create", "volume", "--size", f"{VOLUME_SIZE_MIB}M",
                     "--count", VOLUME_COUNT)
         yield cluster

@@ -138,6 +138,8 @@ void add_bench_commands(CLI::App& program) {
   add_duration_option(command, "--window", arguments->workload.window, "Timeline resolution");
   add_duration_option(command, "--timeout", arguments->options.timeout,
                       "Longest wait for a reply outside the measurement");
+  add_duration_option(command, "--max-poll", arguments->options.max_poll_duration,
+                      "Longest that a busy thread polls before it sleeps");
   command.add_option("--threads", arguments->options.thread_count, "Generator threads")
       ->check(CLI::Range(1U, kMaxThreadCount));
   command.add_flag("--prefill", arguments->prefills, "First write the whole working set");

@@ -63,7 +63,7 @@ Result<std::unique_ptr<LoadGenerator>> LoadGenerator::connect(const LoadGenerato
   std::unique_ptr<LoadGenerator> generator(new LoadGenerator(options.volumes.size()));
   auto& threads = generator->threads_;
   while (threads.size() < std::min<std::size_t>(options.thread_count, options.volumes.size())) {
-    CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
+    CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create(options.max_poll_duration));
     threads.push_back(std::make_unique<WorkerThread>(std::move(loop), options));
   }
   generator->visit_workers([&](Worker& worker, std::size_t thread_index) {

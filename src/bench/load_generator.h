@@ -22,6 +22,8 @@ struct LoadGeneratorOptions {
   // A step fails when requests are outstanding and none completes for this long. Under load, this
   // applies only after `stop_load`.
   Duration timeout = 60s;
+  // Keeps the generator's own wake-ups out of the latency. See UringLoop::create.
+  Duration max_poll_duration = 1ms;
 };
 
 // Drives NBD volumes from its own threads and checks every read against the writes that it may

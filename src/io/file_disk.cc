@@ -54,21 +54,41 @@ bool fill_with_zeros(const FileDescriptor& file, std::uint64_t size) {
 struct FileDisk::File : std::enable_shared_from_this<File> {
   enum class Direction : std::uint8_t { kRead, kWrite, kDurableWrite };
 
-  File(UringLoop& loop, FileDescriptor descriptor, std::filesystem::path path)
-      : loop(loop), descriptor(std::move(descriptor)), path(std::move(path)) {}
+  File(UringLoop& loop, FileDescriptor opened, std::filesystem::path path)
+      : loop(loop),
+        descriptor(std::move(opened)),
+        path(std::move(path)),
+        is_in_memory(is_on_tmpfs(descriptor)) {}
 
   void transfer(Direction direction, std::uint64_t offset, Buffer buffer, Completion completion) {
-    io_uring_sqe request{};
-    io_uring_prep_rw(direction == Direction::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request,
-                     descriptor.get(), buffer.data(), buffer.size(), offset);
-    request.rw_flags = direction == Direction::kDurableWrite ? RWF_DSYNC : 0;
-    loop.start_operation(request, [file = shared_from_this(), direction, offset,
-                                   buffer = std::move(buffer),
-                                   completion = std::move(completion)](int result) mutable {
+    const std::span<std::byte> bytes = buffer.get_bytes();
+    auto finish = [file = shared_from_this(), direction, offset, buffer = std::move(buffer),
+                   completion = std::move(completion)](int result) mutable {
       if (file->is_open) {
         file->finish_transfer(direction, offset, std::move(buffer), std::move(completion), result);
       }
-    });
+    };
+    if (is_in_memory) {
+      loop.defer_output([this, direction, offset, bytes, finish = std::move(finish)]() mutable {
+        finish(copy_bytes(direction, offset, bytes));
+      });
+      return;
+    }
+    io_uring_sqe request{};
+    io_uring_prep_rw(direction == Direction::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request,
+                     descriptor.get(), bytes.data(), bytes.size(), offset);
+    request.rw_flags = direction == Direction::kDurableWrite ? RWF_DSYNC : 0;
+    loop.start_operation(request, std::move(finish));
+  }
+
+  // Returns the number of bytes or a negated error number.
+  [[nodiscard]] int copy_bytes(Direction direction, std::uint64_t offset,
+                               std::span<std::byte> bytes) const {
+    const auto position = static_cast<off_t>(offset);
+    const ssize_t length = direction == Direction::kRead
+                               ? ::pread(descriptor.get(), bytes.data(), bytes.size(), position)
+                               : ::pwrite(descriptor.get(), bytes.data(), bytes.size(), position);
+    return length < 0 ? -errno : static_cast<int>(length);
   }
 
   void finish_transfer(Direction direction, std::uint64_t offset, Buffer buffer,
@@ -89,19 +109,26 @@ struct FileDisk::File : std::enable_shared_from_this<File> {
   }
 
   void flush(Completion completion) {
-    io_uring_sqe request{};
-    io_uring_prep_fsync(&request, descriptor.get(), IORING_FSYNC_DATASYNC);
-    loop.start_operation(request, [file = shared_from_this(),
-                                   completion = std::move(completion)](int result) mutable {
+    auto finish = [file = shared_from_this(),
+                   completion = std::move(completion)](int result) mutable {
       if (file->is_open) {
         completion(result == 0 ? Status() : make_file_error("flush", file->path, -result));
       }
-    });
+    };
+    if (is_in_memory) {
+      loop.defer([finish = std::move(finish)]() mutable { finish(0); });
+      return;
+    }
+    io_uring_sqe request{};
+    io_uring_prep_fsync(&request, descriptor.get(), IORING_FSYNC_DATASYNC);
+    loop.start_operation(request, std::move(finish));
   }
 
   UringLoop& loop;
   FileDescriptor descriptor;
   std::filesystem::path path;
+  // A file on tmpfs never waits for a device, but io_uring would pass each request to a thread.
+  bool is_in_memory;
   bool is_open = true;
 };
 
@@ -175,7 +202,7 @@ void FileDisk::write_durably(std::uint64_t offset, Buffer source, Completion com
   file_->transfer(File::Direction::kDurableWrite, offset, std::move(source), std::move(completion));
 }
 
-bool FileDisk::needs_flush() const { return !is_on_tmpfs(file_->descriptor); }
+bool FileDisk::needs_flush() const { return !file_->is_in_memory; }
 
 void FileDisk::flush(Completion completion) { file_->flush(std::move(completion)); }
 

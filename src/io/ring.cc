@@ -87,6 +87,11 @@ Status Ring::fill_submission_queue() {
   return {};
 }
 
+bool Ring::has_events() const {
+  return io_uring_cq_ready(ring_.get()) != 0 || has_deferred_completions(*ring_) ||
+         io_uring_cq_has_overflow(ring_.get());
+}
+
 std::optional<Ring::Event> Ring::take_event() {
   if (io_uring_cq_ready(ring_.get()) == 0) {
     return std::nullopt;

@@ -33,6 +33,9 @@ class Ring {
   // Submits the queued requests and waits for an event, for at most `timeout` if there is one.
   // Fails on a thread other than the owner.
   Status enter(std::optional<Duration> timeout);
+  // Returns without a system call whether `enter` would find an event.
+  [[nodiscard]] bool has_events() const;
+  [[nodiscard]] bool has_queued_requests() const { return !queued_requests_.empty(); }
   std::optional<Event> take_event();
 
  private:

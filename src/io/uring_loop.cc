@@ -7,6 +7,7 @@
 
 #include <array>
 #include <csignal>
+#include <thread>
 
 #include "base/check.h"
 
@@ -58,17 +59,18 @@ struct UringLoop::Operation {
   bool is_stopped = false;
 };
 
-Result<std::unique_ptr<UringLoop>> UringLoop::create() {
+Result<std::unique_ptr<UringLoop>> UringLoop::create(Duration max_poll_duration) {
   raise_open_file_limit();
   std::signal(SIGPIPE, SIG_IGN);  // NOLINT(cert-err33-c): cannot fail for this signal.
   auto ring = Ring::create();
   CATENA_RETURN_IF_ERROR(ring);
-  return std::unique_ptr<UringLoop>(new UringLoop(std::move(*ring)));
+  return std::unique_ptr<UringLoop>(new UringLoop(std::move(*ring), max_poll_duration));
 }
 
-UringLoop::UringLoop(std::unique_ptr<Ring> ring)
+UringLoop::UringLoop(std::unique_ptr<Ring> ring, Duration max_poll_duration)
     : ring_(std::move(ring)),
       random_((std::uint64_t{std::random_device()()} << 32U) | std::random_device()()),
+      poll_policy_(max_poll_duration),
       wake_event_(create_event()) {
   watch_descriptor(wake_event_.get(), POLLIN, [this](int /*events*/) { run_posted_callbacks(); });
 }
@@ -116,8 +118,7 @@ void UringLoop::run() {
     timers_.run_expired(now);
   }
   // A watch keeps its socket open until the cancellation is submitted.
-  const Status status = ring_->enter(0ns);
-  CATENA_CHECK(status, "{}", status.error().message);
+  enter_ring(0ns);
 }
 
 void UringLoop::stop() {
@@ -210,12 +211,31 @@ void UringLoop::queue_watch(const Operation& operation) {
 }
 
 void UringLoop::wait_for_events() {
-  std::optional<Duration> timeout;
-  if (!deferred_input_.empty() || !deferred_.empty() || !deferred_output_.empty()) {
-    timeout = 0ns;
-  } else if (const auto deadline = timers_.get_next_deadline()) {
-    timeout = *deadline - get_time();
+  const TimePoint start_time = get_time();
+  const TimePoint deadline = timers_.get_next_deadline().value_or(TimePoint::max());
+  if (!deferred_input_.empty() || !deferred_.empty() || !deferred_output_.empty() ||
+      deadline <= start_time || ring_->has_events()) {
+    enter_ring(0ns);
+    return;
   }
+  if (const Duration duration = poll_policy_.get_poll_duration(start_time); duration > 0ns) {
+    poll_until(std::min(deadline, start_time + duration));
+  }
+  enter_ring(deadline == TimePoint::max() ? std::nullopt : std::optional(deadline - get_time()));
+  poll_policy_.record_wait(get_time() - start_time);
+}
+
+void UringLoop::poll_until(TimePoint deadline) {
+  if (ring_->has_queued_requests()) {
+    enter_ring(0ns);
+  }
+  while (!ring_->has_events() && get_time() < deadline) {
+    // The thread that produces the awaited event may have been woken on this core.
+    std::this_thread::yield();
+  }
+}
+
+void UringLoop::enter_ring(std::optional<Duration> timeout) {
   const Status status = ring_->enter(timeout);
   CATENA_CHECK(status, "{}", status.error().message);
 }

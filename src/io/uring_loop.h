@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
+#include "io/poll_policy.h"
 #include "io/ring.h"
 #include "io/timer_queue.h"
 
@@ -29,7 +30,8 @@ class UringLoop final : public EventLoop {
   using Completion = std::move_only_function<void(int result)>;
 
   // Also raises the process's soft limit of open files to the hard limit and ignores SIGPIPE.
-  static Result<std::unique_ptr<UringLoop>> create();
+  // A busy loop polls for up to `max_poll_duration` before it sleeps; see PollPolicy.
+  static Result<std::unique_ptr<UringLoop>> create(Duration max_poll_duration = 0ns);
   UringLoop(const UringLoop&) = delete;
   UringLoop& operator=(const UringLoop&) = delete;
   ~UringLoop() override;
@@ -66,11 +68,13 @@ class UringLoop final : public EventLoop {
  private:
   struct Operation;
 
-  explicit UringLoop(std::unique_ptr<Ring> ring);
+  UringLoop(std::unique_ptr<Ring> ring, Duration max_poll_duration);
 
   Operation& allocate_operation(Completion completion);
   void queue_watch(const Operation& operation);
   void wait_for_events();
+  void poll_until(TimePoint deadline);
+  void enter_ring(std::optional<Duration> timeout);
   void dispatch_completion(const Ring::Event& event);
   void run_deferred_callbacks();
   static void run_callbacks(std::vector<Callback>& callbacks);
@@ -87,6 +91,7 @@ class UringLoop final : public EventLoop {
   std::vector<Callback> deferred_output_;
   std::vector<Callback> running_;
   std::mt19937_64 random_;
+  PollPolicy poll_policy_;
 
   FileDescriptor wake_event_;
   std::atomic<bool> is_stop_requested_ = false;

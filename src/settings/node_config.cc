@@ -35,6 +35,7 @@ Schema make_schema(NodeConfig& config) {
                   {"force_tls", bind_boolean(config.force_tls)},
                   {"lease_duration", bind_duration(config.lease_duration, 10ms, 1min)},
                   {"failure_timeout", bind_duration(config.failure_timeout, 100ms, 10min)},
+                  {"max_poll_duration", bind_duration(config.max_poll_duration, 0ms, 100ms)},
                   {"credentials.node_key_file", bind_path(credentials.node_key_file), kRequired},
                   {"credentials.ca_file", bind_path(credentials.ca_file)},
                   {"credentials.certificate_file", bind_path(credentials.certificate_file)},

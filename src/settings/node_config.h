@@ -79,6 +79,9 @@ struct NodeConfig {
   bool force_tls = false;
   Duration lease_duration = 400ms;
   Duration failure_timeout = 1s;
+  // How long a busy storage or gateway thread polls before it sleeps. 0 saves CPU and adds a
+  // wake-up to each hop (journal/adaptive-polling.md).
+  Duration max_poll_duration = 1ms;
   std::vector<ConfigReplica> config_replicas;
   CredentialFiles credentials;
   StorageSettings storage;

@@ -1,0 +1,78 @@
+# The deterministic simulator
+
+## Problem
+
+The protocol had been modelled only in part, and its failures need several faults within milliseconds. Real
+processes reach such interleavings rarely and cannot replay them.
+
+## Decisions
+
+- **Observe from outside.** The checkers wrap the `Store` interface and watch messages and metadata
+  commits. Hooks in the production code would have been shorter, but they would check the code's opinion of
+  itself.
+- **Check early, not only the history.** Of the 18 mutations, the history checker is the first to catch only
+  four. A wrong commit or a read from a removed server usually returns the right bytes by luck, so the
+  invariant monitors report it first.
+- **Linearizability without a search.** Every write has a unique value, so a sector's history is linearizable
+  exactly if no two groups (a write and its reads) must precede each other. That is checked online against
+  the few writes that a read could still return. Trims share the value zero; a read of zeroes adds a constraint
+  only if one write can explain it, which is sound but may miss a violation.
+- **One victim per seed** for faults that destroy data. Tracking which combinations of losses are survivable
+  would need a second implementation of coverage in the checker. The cost is that damage on two servers in
+  different blocks is not simulated.
+- **A violation aborts**, like a failed `CATENA_CHECK`, and campaigns run in child processes. One path then
+  handles violations, crashes, sanitizer reports and hangs.
+
+## Bugs that it found
+
+The first 2,000 seeds had 194 failures, some from mistakes in the simulator itself.
+None of the bugs lost a write or returned wrong data; all were
+stalls or leaks. Shares are of the seeds that were run when the bug was found.
+
+| Bug | Seeds | Fix |
+|---|---|---|
+| `emplace(...).first == begin()` read `begin()` first, so the lease wait of a chain change never ended | 6% | Two statements |
+| The leader never opens connections. After the bulk connection was lost, a server with nothing to report got no command again | 2% | The server reconnects after each heartbeat reply |
+| A replica whose first Prepare never finished reported prepared epoch 0, which means absent. It leaked, and the server registered again every 5 s | 1.3% | It reports 1 |
+| The scheduler forgot a replica that left the record without being deleted, for example when its delete order was withdrawn | 0.2% | It is kept as unrecorded |
+| A delayed heartbeat of a dead process made the leader take the live process for the previous one, and ignore it for ever | 0.01% | The previous process is ignored only while the current one is reachable |
+| Smaller scrubs overtook a larger one for ever | 0.01% | No overtaking |
+| A lost or skipped usage report left an outdated volume size, so a copy stayed blocked on space | 0.005% | Statuses are repeated after a lost connection |
+
+## Counterexamples to the initial design
+
+- **Repair from another member is not enough.** Two members are dropped, and the only full one has a damaged
+  block. Reads of that block wait. Backfill fails at it, so the returning replicas are abandoned as bad
+  destinations, although they hold the block. Retained replicas are now asked too. The first version of this
+  fix returned an error to the guest when none supplied the block; a scripted test showed that a retained
+  replica may hold it as an uncommitted record, so the read waits instead.
+- **A stall with no record in flight had no witness.** With the link from the middle to the tail cut before the
+  first write, the head waited for credit but reached both others, and the middle member had nothing to wait
+  for. The same happened to a member that relayed writes to a head that only the leader could reach. Both now
+  count an unanswered probe or relay as a stall and ping their neighbours. Random faults hid this because they
+  end; the phase with one lasting fault found it in 13 of about 900 seeds.
+- **A rejoin can be a denial of service.** A server that the leader hears but its peers do not was proposed, failed
+  to fetch the log after 1.2 s, and was proposed again 20 ms after the chain was repaired. The healthy chain
+  was sealed for 97% of the time. The failed joiner is now held down.
+- **The space reserve can make a volume unavailable.** With no full member and every holder at the reserve, the
+  merge cannot allocate. That is intended, but added servers did not help, and the merge reserved the whole
+  volume's largest size ever even when its gaps held no data.
+
+## Mistakes in the simulator
+
+- The history checker let a newer session's write supersede a pending write of an older one. An attach can
+  make that pending write valid again, so the rule reported a false violation and was removed. Fencing is
+  checked on writes that start after the newer session's write.
+- I1 was reported for a duplicate of a write that had failed with ENOSPC. Its number was below the watermark,
+  so the head answered OK, which the gateway ignores.
+- I5 was reported when a delete order and the next activation shared one commit. The check now also counts
+  retained holders.
+- The budget window was measured in true time, and a sender whose clock ran 5% fast exceeded it by 0.1%.
+- The Spin model's first counterexample was a race between the initialization of its processes. It found none
+  in the protocol.
+
+## Speed
+
+A seed took 45 ms of CPU at first. Keeping the heap between seeds (`M_TRIM_THRESHOLD`) removed most of the 25%
+of system time. tcmalloc and mimalloc gained 6% and 3%, within the noise of the shared machine, and were not
+adopted. The rest of the profile is flat.

@@ -49,3 +49,8 @@ space, and says so. A deployment never does: a server fails when its file system
   wait until it votes.
 - Following the deployment guide under systemd, in a virtual machine, showed that it listed
   `/etc/catena` without the permission to do so, and so started no node.
+- `dev start` after a SIGKILL once reported the node's own port as in use, on an overloaded machine.
+  io_uring holds a reference to every socket that it polls, and the kernel drops it only when a work
+  queue tears the ring down, after the process has gone. In 15 kills that took 6 to 17 ms, but in
+  that case over the 2 s allowed; the slow case was not reproduced. The wait is now 15 s, which is
+  also how long `dev start` takes to refuse a port that another program holds.

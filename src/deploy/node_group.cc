@@ -21,8 +21,9 @@ namespace catena {
 namespace {
 
 constexpr int kConnectTimeoutMs = 20;
-// The kernel releases the sockets of a dead process's io_uring asynchronously.
-constexpr Duration kPortReleaseTimeout = 2s;
+// The kernel releases the sockets of a dead process's io_uring asynchronously. That takes about
+// 10 ms, but seconds on an overloaded machine (journal/local-clusters.md).
+constexpr Duration kPortReleaseTimeout = 15s;
 constexpr Duration kExitTimeout = 60s;
 
 bool is_listening(const std::string& address) {

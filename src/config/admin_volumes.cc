@@ -21,7 +21,8 @@ constexpr std::size_t kMaxVolumesInProgress = 4096;
 constexpr Duration kProgressTimeout = 8s;
 // A longer creation is answered with kTimeout, and continues when the client repeats it.
 constexpr Duration kAttemptTimeout = 10s;
-constexpr Duration kDeliveryTimeout = 1s;  // For members and gateways to catch up.
+constexpr Duration kGatewayDiscoveryTime = 2s;  // After its start or an election.
+constexpr Duration kDeliveryTimeout = 1s;       // For members and gateways to catch up.
 
 // The names that a request with `name` and `count` refers to.
 struct NameRange {
@@ -211,6 +212,33 @@ AdminOperation wait_for_volume(Zone& zone, VolumeId id, Predicate is_finished) {
   };
 }
 
+Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, const std::string& name,
+                                     NodeId gateway) {
+  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, name));
+  proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
+  spec.set_attached_gateway(std::to_underlying(gateway));
+  spec.set_attachment_sequence(spec.attachment_sequence() + 1);
+  zone.write_volume_for_members(*volume);
+  const auto is_attached = [&zone, &detector, sequence = spec.attachment_sequence(),
+                            start_time =
+                                zone.get_time()](const VolumeState& current) -> Result<bool> {
+    if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
+          return replica.attachment_sequence >= sequence;
+        })) {
+      return true;
+    }
+    if (zone.get_time() - start_time > kProgressTimeout) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume {0} is attached once its chain works; see `catena volume explain "
+                        "{0}`",
+                        current.record.volume().spec().name());
+    }
+    request_working_chain(zone, detector, current, start_time);
+    return false;
+  };
+  return wait_for_volume(zone, volume->id, is_attached);
+}
+
 }  // namespace
 
 Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request) {
@@ -228,6 +256,11 @@ Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequ
 
 Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request) {
   CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
+  if (!request.force() && zone.term > 1 &&
+      zone.get_time() - zone.start_time < kGatewayDiscoveryTime) {
+    return make_error(ErrorCode::kUnavailable, "{} does not know yet which volumes are attached",
+                      zone.options.self);
+  }
   std::vector<VolumeId> ids;
   for (std::uint64_t index = 0; index < names.get_size(); ++index) {
     // Missing names are skipped, so that an interrupted request can be repeated.
@@ -297,33 +330,26 @@ Result<AdminOperation> start_volume_update(Zone& zone, const admin::UpdateVolume
 
 Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,
                                                const admin::AttachVolumeRequest& request) {
-  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
+  CATENA_RETURN_IF_ERROR(find_named_volume(zone, request.name()));
   CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(request.gateway()));
   if (get_role(gateway) != Role::kGateway) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
   }
-  proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
-  spec.set_attached_gateway(std::to_underlying(gateway));
-  spec.set_attachment_sequence(spec.attachment_sequence() + 1);
-  zone.write_volume_for_members(*volume);
-  const auto is_attached = [&zone, &detector, sequence = spec.attachment_sequence(),
-                            start_time =
-                                zone.get_time()](const VolumeState& current) -> Result<bool> {
-    if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
-          return replica.attachment_sequence >= sequence;
-        })) {
-      return true;
+  return [&zone, &detector, name = request.name(), gateway,
+          deadline = zone.get_time() + kGatewayDiscoveryTime,
+          attachment = AdminOperation()]() mutable -> std::optional<AdminResult> {
+    // A mistyped name would fence the volume's writer in favor of nobody.
+    if (!zone.gateways.is_known(gateway)) {
+      if (zone.get_time() < deadline) {
+        return std::nullopt;
+      }
+      return make_error(ErrorCode::kNotFound, "{} has not connected to the config leader", gateway);
     }
-    if (zone.get_time() - start_time > kProgressTimeout) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "volume {0} is attached once its chain works; see `catena volume explain "
-                        "{0}`",
-                        current.record.volume().spec().name());
+    if (!attachment) {
+      CATENA_ASSIGN_OR_RETURN(attachment, attach_volume(zone, detector, name, gateway));
     }
-    request_working_chain(zone, detector, current, start_time);
-    return false;
+    return attachment();
   };
-  return wait_for_volume(zone, volume->id, is_attached);
 }
 
 AdminResult confirm_witness(Zone& zone, FailureDetector& detector,

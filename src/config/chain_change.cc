@@ -73,19 +73,20 @@ bool bind_participants(Zone& zone, VolumeState& volume) {
   return true;
 }
 
-void send_seal(Zone& zone, const VolumeState& volume, ServerState& server) {
-  proto::Seal& seal = *zone.get_commands(server).add_seals();
+proto::Seal make_seal(const VolumeState& volume, const ServerState& server) {
+  proto::Seal seal;
   seal.set_volume_id(volume.id);
   seal.set_epoch(volume.change->epoch);
   const proto::RetainedReplica* retained = find_retained(volume.record.volume(), server.id);
   if (retained != nullptr && !is_disk_lost(server, retained->disk_id())) {
     *seal.mutable_retained() = *retained;
   }
+  return seal;
 }
 
-void send_prepare(Zone& zone, const VolumeState& volume, const Reconciliation& reconciliation,
-                  ServerState& server) {
-  proto::Prepare& prepare = *zone.get_commands(server).add_prepares();
+proto::Prepare make_prepare(Zone& zone, const VolumeState& volume,
+                            const Reconciliation& reconciliation) {
+  proto::Prepare prepare;
   prepare.set_volume_id(volume.id);
   prepare.set_epoch(volume.change->epoch);
   prepare.set_previous_epoch(volume.record.volume().epoch());
@@ -93,6 +94,7 @@ void send_prepare(Zone& zone, const VolumeState& volume, const Reconciliation& r
   prepare.set_last_index(reconciliation.last_index);
   prepare.set_source(std::to_underlying(reconciliation.source));
   prepare.set_source_address(zone.get_server(reconciliation.source).record.address());
+  return prepare;
 }
 
 // Returns whether the current phase still needs a report from the participant at `index`.
@@ -123,16 +125,20 @@ void send_phase_commands(Zone& zone, VolumeState& volume) {
     return;
   }
   const ChainChange& change = *volume.change;
+  proto::ServerCommands commands;
+  if (change.reconciliation) {
+    *commands.add_prepares() = make_prepare(zone, volume, *change.reconciliation);
+  }
   for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
     if (!is_awaited(change, index)) {
       continue;
     }
     ServerState& server = zone.get_server(change.outcomes[index].server);
-    if (change.reconciliation) {
-      send_prepare(zone, volume, *change.reconciliation, server);
-    } else {
-      send_seal(zone, volume, server);
+    if (!change.reconciliation) {
+      commands.clear_seals();
+      *commands.add_seals() = make_seal(volume, server);
     }
+    zone.queue_commands(server, commands);
   }
 }
 
@@ -274,11 +280,14 @@ void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& re
 
 }  // namespace
 
+bool is_activation_committed(const VolumeState& volume) {
+  return volume.committed_revision != 0 && volume.committed_epoch == volume.record.volume().epoch();
+}
+
 bool can_start_change(const Zone& zone, const VolumeState& volume) {
-  const proto::VolumeRecord* committed = zone.committed.find_volume(volume.id);
-  return !volume.change && committed != nullptr && !volume.record.volume().is_deleted() &&
-         committed->volume().epoch() == volume.record.volume().epoch() &&
-         zone.get_time() >= volume.retry_time && !zone.needs_new_term;
+  return !volume.change && is_activation_committed(volume) &&
+         !volume.record.volume().is_deleted() && zone.get_time() >= volume.retry_time &&
+         !zone.needs_new_term;
 }
 
 void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
@@ -353,7 +362,7 @@ void cancel_change(Zone& zone, VolumeState& volume) {
 }
 
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
-                        proto::SealReport report) {
+                        const proto::SealReport& report) {
   const std::optional<std::size_t> index = find_reporter(volume, server, report.epoch());
   if (!index || volume.change->outcomes[*index].report) {
     return;
@@ -364,7 +373,7 @@ void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& serv
     return;
   }
   SealOutcome& outcome = volume.change->outcomes[*index];
-  outcome.report = std::move(report);
+  outcome.report = report;
   outcome.report_time = zone.get_time();
   handle_progress(zone, volume);
 }

@@ -8,6 +8,8 @@
 
 namespace catena::config {
 
+// Also false until the record of a new volume is committed.
+bool is_activation_committed(const VolumeState& volume);
 // Returns whether the last activation is committed and no change runs or has just failed.
 bool can_start_change(const Zone& zone, const VolumeState& volume);
 // Requires can_start_change, and at least two `members`, all commandable.
@@ -18,7 +20,7 @@ void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume);
 void cancel_change(Zone& zone, VolumeState& volume);
 
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
-                        proto::SealReport report);
+                        const proto::SealReport& report);
 void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
                            ServerState& server, const proto::PrepareReport& report);
 

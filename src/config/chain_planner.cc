@@ -8,7 +8,9 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kPlanRetryDelay = 500ms;
-constexpr int kUnexplainedStallFactor = 10;  // In failure timeouts.
+// In failure timeouts.
+constexpr int kStatusRequestFactor = 2;
+constexpr int kUnexplainedStallFactor = 10;
 
 // The members of the last active epoch, as a change would find them.
 struct ChainSurvey {
@@ -112,7 +114,7 @@ bool is_stalled_by_unreachable_member(Zone& zone, const VolumeState& volume,
   return std::ranges::any_of(survey.unreachable, [&](NodeId server) {
     return std::ranges::count(volume.stall.suspects, server) != 0 ||
            zone.get_server(server).is_connection_closed ||
-           volume.stall.report_time - volume.stall.start_time >= zone.options.failure_timeout;
+           volume.stall.report_time - volume.stall.start_time >= zone.options.failure_timeout / 3;
   });
 }
 
@@ -152,11 +154,11 @@ std::optional<PlannedChain> plan_replacement(Zone& zone, FailureDetector& detect
 // The leader's statuses may be outdated, for example after a Seal of a deposed leader.
 void request_statuses(Zone& zone, VolumeState& volume, const ServerList& servers) {
   const TimePoint now = zone.get_time();
-  if (now - volume.stall.start_time >= zone.failure_timeout / 2 &&
-      now - volume.status_request_time >= zone.failure_timeout) {
+  if (now - std::max(volume.stall.start_time, volume.status_request_time) >=
+      kStatusRequestFactor * zone.failure_timeout) {
     volume.status_request_time = now;
     for (const NodeId server : servers) {
-      zone.get_commands(zone.get_server(server)).add_status_requests(volume.id);
+      zone.request_status(server, volume.id);
     }
   }
 }

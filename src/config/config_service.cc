@@ -202,8 +202,9 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
 
   void serve_lanes() {
     reports_.serve(kReportWorkLimit, [this](const auto& entry) -> std::size_t {
-      auto reports = leader_ ? parse_protobuf<proto::ServerReports>(entry.body) : std::nullopt;
-      return reports ? leader_->handle_reports(entry.sender, *reports) : 0;
+      const bool is_valid =
+          leader_ && parsed_reports_.ParseFromArray(entry.body.data(), entry.body.size());
+      return is_valid ? leader_->handle_reports(entry.sender, parsed_reports_) : 0;
     });
     registrations_.serve(kRegistrationWorkLimit, [this](const auto& entry) -> std::size_t {
       const auto registration =
@@ -269,6 +270,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   RequestLane<Buffer> registrations_{kMaxServerLaneBytes, kMaxBytesPerServer};
   RequestLane<proto::GatewayRequest> gateway_requests_{kMaxGatewayLaneBytes, kMaxBytesPerGateway};
   absl::flat_hash_map<NodeId, TimePoint> retry_times_;  // No retry-after has ended earlier.
+  proto::ServerReports parsed_reports_;  // Reused, so that parsing allocates nothing.
   Task lane_task_;
   Timer resignation_timer_;
   PeriodicTask peer_task_;

@@ -105,8 +105,11 @@ TEST_P(MemberFaultTest, MemberThatReachesNoOtherServerIsTheOneThatLeaves) {
 TEST_P(MemberFaultTest, SlowDiskIsEvictedAndReadmittedEverMoreRarely) {
   const NodeId member = chain_[GetParam()];
   set_disk_latency(member, 400ms);
-  run_load(8s);
-  EXPECT_THAT(get_chain(), Not(Contains(member)));
+  const Duration deadline = world_.get_time() + 8s;
+  while (std::ranges::count(get_chain(), member) != 0) {
+    ASSERT_LT(world_.get_time(), deadline);
+    run_load(1ms);
+  }
   run_load(300s);
   const admin::ClusterStatus status = get_cluster_status(cluster_);
   EXPECT_LT(status.config().completed_chain_changes(), 20);
@@ -191,6 +194,14 @@ TEST_F(ConfigServiceTest, CreationBeyondTheStoresReplicaLimitIsRefused) {
   wait_until_healthy(cluster_);
   ASSERT_TRUE(execute_request("delete_volume { name: 'bulk' count: 50000 }").has_value());
   EXPECT_EQ(get_cluster_status(cluster_).volumes().total(), 1);
+}
+
+TEST_F(ConfigServiceTest, AttachmentToAnUnknownGatewayFencesNobody) {
+  EXPECT_EQ(execute_request("attach_volume { name: 'v1' gateway: 'gateway-7' }").error().code,
+            ErrorCode::kNotFound);
+  run_load(1s);
+  EXPECT_EQ(workload_.get_guests().front().get_last_status(), IoStatus::kOk);
+  EXPECT_EQ(get_volume().spec().attachment_sequence(), 0);
 }
 
 TEST_F(ConfigServiceTest, IdentityOfARevokedCredentialIsNeverReused) {

@@ -27,6 +27,7 @@ constexpr int kFreeFailureCount = 2;          // A server that fails more often 
 constexpr Duration kFailureMemory = 40s;      // Without a failure for this long it is stable.
 constexpr Duration kLinkFailureMemory = 10s;  // Affects the choice of servers for this long.
 constexpr Duration kAvoidanceDuration = 3s;
+constexpr Duration kStallEvaluationInterval = 200ms;
 constexpr double kEvictionsPerSecond = 0.1;
 constexpr double kEvictionBurst = 2;
 
@@ -81,7 +82,7 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
   if (is_new_process) {
     server.previous_incarnation = server.heartbeat.incarnation();
     server.is_registered = false;
-    server.commands.Clear();
+    server.commands.clear();
   }
   const double is_sync_slow = Duration(heartbeat.disk_delay_ns()) > kSlowSyncDelay ? 1 : 0;
   server.slow_sync_fraction += kHeartbeatWeight * (is_sync_slow - server.slow_sync_fraction);
@@ -197,9 +198,11 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
     if (get_role(reporter) == Role::kStorage && !is_from_member && !volume->change &&
         report.epoch() < record.epoch()) {
       // The reporter was dropped while it was unreachable, and still serves its old epoch.
-      proto::Seal& seal = *zone_.get_commands(zone_.get_server(reporter)).add_seals();
+      proto::ServerCommands commands;
+      proto::Seal& seal = *commands.add_seals();
       seal.set_volume_id(volume->id);
       seal.set_epoch(report.epoch() + 1);
+      zone_.queue_commands(zone_.get_server(reporter), commands);
     }
     return;
   }
@@ -219,6 +222,7 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
     }
     if (std::ranges::count(stall.suspects, suspect) == 0) {
       stall.suspects.push_back(suspect);
+      stall.evaluation_time = now;
     }
     if (is_from_member) {
       handle_link_failure(reporter, suspect);
@@ -228,7 +232,8 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
     count_probe("config.member_out_of_space");
     avoid_server(zone_, *volume, reporter);
   }
-  if (!volume->change) {
+  if (!volume->change && now >= stall.evaluation_time) {
+    stall.evaluation_time = now + kStallEvaluationInterval;
     zone_.queue.push(*volume);
   }
 }

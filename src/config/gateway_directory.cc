@@ -16,6 +16,7 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
   Gateway& entry = gateways_[gateway];
   if (entry.subscription_id == 0) {
     entry.subscription_id = loop_.get_random() | 1U;
+    known_gateways_.insert(strip_shard(gateway));
   }
   proto::GatewayUpdate update;
   apply_subscriptions(gateway, request, update);

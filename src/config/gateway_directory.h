@@ -31,6 +31,8 @@ class GatewayDirectory {
   void publish_changes(std::span<const VolumeId> volumes);
   void publish_leader(NodeId leader);
 
+  // Returns whether `gateway` has ever sent this replica a request.
+  [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
   // Returns the gateways that have an NBD client of `volume`, without their shards.
   [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
 
@@ -62,6 +64,7 @@ class GatewayDirectory {
   NodeId leader_ = NodeId::kNone;
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;
+  absl::btree_set<NodeId> known_gateways_;
   absl::flat_hash_map<VolumeId, absl::InlinedVector<Subscriber, 2>> subscribers_;
 };
 

@@ -83,10 +83,18 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
     server.inventory_digest ^= hash_volume_id(volume->id);
   }
   const auto get_chain_state = [](const ReplicaState& state) {
-    return std::tie(state.is_full, state.prepared_epoch, state.sealed_epoch, state.active_epoch);
+    return std::tie(state.is_full, state.prepared_epoch, state.sealed_epoch);
   };
+  // The confirmations of an activation cause one evaluation, after the last of them.
+  const bool has_activity_changed =
+      previous.active_epoch != replica->active_epoch &&
+      (replica->active_epoch == 0 ||
+       std::ranges::none_of(volume->replicas, [&](const ReplicaState& other) {
+         return other.prepared_epoch == replica->active_epoch && other.active_epoch == 0;
+       }));
   // A running change reads its own reports, and the volume is evaluated when it ends.
-  if (!volume->change && get_chain_state(previous) != get_chain_state(*replica)) {
+  if (!volume->change &&
+      (has_activity_changed || get_chain_state(previous) != get_chain_state(*replica))) {
     zone.queue.push(*volume);
   }
   return volume;
@@ -176,11 +184,11 @@ void discard_registration(Zone& zone, ServerState& server) {
 }
 
 std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& server,
-                          proto::ServerReports& reports) {
+                          const proto::ServerReports& reports) {
   server.report_time = zone.get_time();
-  for (proto::SealReport& report : *reports.mutable_seals()) {
+  for (const proto::SealReport& report : reports.seals()) {
     if (VolumeState* volume = apply_and_publish_status(zone, server, report.status())) {
-      handle_seal_report(zone, *volume, server, std::move(report));
+      handle_seal_report(zone, *volume, server, report);
     }
   }
   for (const proto::PrepareReport& report : reports.prepares()) {

@@ -15,7 +15,7 @@ void discard_registration(Zone& zone, ServerState& server);
 
 // Returns the number of reports that it applied.
 std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& server,
-                          proto::ServerReports& reports);
+                          const proto::ServerReports& reports);
 
 // Asks for a new registration if the digest of the server's last heartbeats has not matched.
 void check_inventory_digest(Zone& zone, ServerState& server);

@@ -102,7 +102,7 @@ proto::RegistrationReply Leader::handle_registration(NodeId sender,
   return reply;
 }
 
-std::size_t Leader::handle_reports(NodeId sender, proto::ServerReports& reports) {
+std::size_t Leader::handle_reports(NodeId sender, const proto::ServerReports& reports) {
   const auto entry = zone_.servers.find(sender);
   if (entry == zone_.servers.end() || !entry->second.is_registered ||
       reports.incarnation() != entry->second.heartbeat.incarnation()) {
@@ -171,7 +171,11 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
     return;
   }
   for (const VolumeId id : host_.apply_commit(*batch)) {
-    if (VolumeState* volume = zone_.find_volume(id)) {
+    VolumeState* volume = zone_.find_volume(id);
+    const proto::VolumeRecord* record = zone_.committed.find_volume(id);
+    if (volume != nullptr && record != nullptr) {
+      volume->committed_revision = record->volume().revision();
+      volume->committed_epoch = record->volume().epoch();
       if (!volume->change) {
         reset_resend_timer(*volume);
       }
@@ -208,7 +212,7 @@ void Leader::handle_tick() {
 void Leader::announce_revision() {
   for (auto& [id, server] : zone_.servers) {
     if (is_commandable(server) && server.sent_revision < zone_.committed.get_cluster().revision()) {
-      zone_.get_commands(server);
+      zone_.queue_commands(server, {});
     }
   }
 }

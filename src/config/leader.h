@@ -33,7 +33,7 @@ class Leader {
   proto::RegistrationReply handle_registration(NodeId sender,
                                                const proto::Registration& registration);
   // Returns the number of reports that it applied.
-  std::size_t handle_reports(NodeId sender, proto::ServerReports& reports);
+  std::size_t handle_reports(NodeId sender, const proto::ServerReports& reports);
   void handle_gateway_stalls(
       const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   void handle_connection_closed(NodeId server);

@@ -13,12 +13,9 @@ constexpr std::string_view kVolumePrefix = "volume/";
 constexpr std::string_view kRevocationPrefix = "revoked/";
 
 // A replica must not act on part of the state, so an unreadable record is fatal.
-template <typename Record>
-Record parse_record(const MetadataChange& change) {
-  Record record;
-  CATENA_CHECK(record.ParseFromString(change.value.value_or("")),
+void parse_record(const MetadataChange& change, google::protobuf::MessageLite& record) {
+  CATENA_CHECK(change.value && record.ParseFromString(*change.value),
                "metadata record with key={} is corrupt", change.key);
-  return record;
 }
 
 std::uint64_t parse_key_number(std::string_view key, std::string_view prefix) {
@@ -32,7 +29,7 @@ template <typename Map>
 void apply_map_change(Map& records, const typename Map::key_type& key,
                       const MetadataChange& change) {
   if (change.value) {
-    records[key] = parse_record<typename Map::mapped_type>(change);
+    parse_record(change, records[key]);
   } else {
     records.erase(key);
   }
@@ -85,7 +82,7 @@ std::vector<VolumeId> MetadataState::apply_changes(const MetadataBatch& changes)
     } else if (change.key.starts_with(kRevocationPrefix)) {
       apply_map_change(revocations_, change.key.substr(kRevocationPrefix.size()), change);
     } else if (change.key == kClusterKey) {
-      cluster_ = parse_record<proto::ClusterRecord>(change);
+      parse_record(change, cluster_);
       CATENA_CHECK(cluster_.format_version() <= kMetadataFormatVersion,
                    "metadata has format_version={}, expected at most {}", cluster_.format_version(),
                    kMetadataFormatVersion);
@@ -95,16 +92,22 @@ std::vector<VolumeId> MetadataState::apply_changes(const MetadataBatch& changes)
 }
 
 void MetadataState::apply_volume_change(VolumeId volume, const MetadataChange& change) {
-  if (const proto::VolumeRecord* previous = find_volume(volume)) {
-    const auto name = volume_names_.find(previous->volume().spec().name());
-    if (name != volume_names_.end() && name->second == volume) {
-      volume_names_.erase(name);
-    }
-  }
+  const auto get_listed_name = [&] {
+    const proto::VolumeRecord* record = find_volume(volume);
+    return record == nullptr || record->volume().is_deleted() ? "" : record->volume().spec().name();
+  };
+  const std::string previous_name = get_listed_name();
   apply_map_change(volumes_, volume, change);
-  const proto::VolumeRecord* record = find_volume(volume);
-  if (record != nullptr && !record->volume().is_deleted()) {
-    volume_names_[record->volume().spec().name()] = volume;
+  const std::string name = get_listed_name();
+  if (name == previous_name) {
+    return;
+  }
+  if (const auto named = volume_names_.find(previous_name);
+      named != volume_names_.end() && named->second == volume) {
+    volume_names_.erase(named);
+  }
+  if (!name.empty()) {
+    volume_names_[name] = volume;
   }
 }
 

@@ -25,7 +25,7 @@ void RecoveryExecutor::run_scheduler() {
     execute_chain_request(request);
   }
   for (const StatusRequest& request : decisions.status_requests) {
-    zone_.get_commands(zone_.get_server(request.server)).add_status_requests(request.volume_id);
+    zone_.request_status(request.server, request.volume_id);
   }
   for (proto::Grant& grant : decisions.grants) {
     queue_grant(std::move(grant));
@@ -93,7 +93,9 @@ void RecoveryExecutor::send_grants() {
   for (AddressedGrant& queued : std::exchange(queued_grants_, {})) {
     ServerState& server = zone_.get_server(queued.receiver);
     if (is_commandable(server) && server.heartbeat.incarnation() == queued.incarnation) {
-      *zone_.get_commands(server).add_grants() = std::move(queued.grant);
+      proto::ServerCommands commands;
+      *commands.add_grants() = std::move(queued.grant);
+      zone_.queue_commands(server, commands);
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <ranges>
 
 #include "base/probe.h"
 #include "config/chain_change.h"
@@ -82,44 +83,46 @@ void update_record(Zone& zone, VolumeState& volume) {
   }
 }
 
-bool needs_activation(Zone& zone, const VolumeState& volume, const proto::Member& member,
-                      std::uint64_t revision) {
+bool needs_activation(Zone& zone, const VolumeState& volume, const proto::Member& member) {
   const MemberState state = get_member_state(zone, volume, member);
   return state == MemberState::kPrepared ||
          (state == MemberState::kActive &&
-          find_replica(volume, NodeId{member.server()})->record_revision < revision);
+          find_replica(volume, NodeId{member.server()})->record_revision <
+              volume.record.activation_revision());
 }
 
-// Sends what `committed` still requires of the servers. Returns whether a member waits for its
-// first Activate of the epoch.
-bool deliver_record(Zone& zone, VolumeState& volume, const proto::VolumeRecord& committed) {
-  const proto::Volume& record = committed.volume();
-  std::optional<bool> is_due;
-  const auto check_due = [&] {
-    if (!is_due) {
-      is_due = check_resend_timer(zone, volume);
-    }
-    return *is_due;
-  };
-  bool is_activating = false;
+// Sends what the record still requires of the servers, once it is committed.
+void deliver_record(Zone& zone, VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  if (record.revision() != volume.committed_revision) {
+    return;
+  }
+  ServerList members;
   for (const proto::Member& member : record.members()) {
-    if (record.epoch() == 0 || volume.is_sealed || volume.record.volume().is_deleted() ||
-        !needs_activation(zone, volume, member, committed.activation_revision())) {
-      continue;
-    }
-    is_activating |= get_member_state(zone, volume, member) == MemberState::kPrepared;
-    if (check_due()) {
-      *zone.get_commands(zone.get_server(NodeId{member.server()})).add_activations() = record;
+    if (record.epoch() != 0 && !volume.is_sealed && needs_activation(zone, volume, member)) {
+      members.push_back(NodeId{member.server()});
     }
   }
-  for (const proto::DeleteOrder& order : record.delete_orders()) {
-    ServerState& server = zone.get_server(NodeId{order.server()});
-    if (is_commandable(server) && has_delete_order(volume.record.volume(), server.id) &&
-        check_due()) {
-      *zone.get_commands(server).add_delete_orders() = order;
-    }
+  auto orders = record.delete_orders() | std::views::filter([&](const proto::DeleteOrder& order) {
+                  return is_commandable(zone.get_server(NodeId{order.server()}));
+                });
+  if (members.empty() && orders.empty()) {
+    zone.queue.cancel_wakeup(volume);
+    return;
   }
-  return is_activating;
+  if (!check_resend_timer(zone, volume)) {
+    return;
+  }
+  proto::ServerCommands commands;
+  *commands.add_activations() = record;
+  for (const NodeId member : members) {
+    zone.queue_commands(zone.get_server(member), commands);
+  }
+  for (const proto::DeleteOrder& order : orders) {
+    commands.Clear();
+    *commands.add_delete_orders() = order;
+    zone.queue_commands(zone.get_server(NodeId{order.server()}), commands);
+  }
 }
 
 // Returns whether it changed the record.
@@ -140,13 +143,12 @@ bool order_remaining_deletions(Zone& zone, VolumeState& volume) {
 
 void evaluate_deleted_volume(Zone& zone, VolumeState& volume) {
   const bool has_changed = order_remaining_deletions(zone, volume);
-  const proto::VolumeRecord* committed = zone.committed.find_volume(volume.id);
   if (volume.record.volume().delete_orders().empty()) {
     zone.erase_volume(volume);
   } else if (has_changed) {
     zone.write_volume(volume);
-  } else if (committed != nullptr && committed->volume().is_deleted()) {
-    deliver_record(zone, volume, *committed);
+  } else {
+    deliver_record(zone, volume);
   }
 }
 
@@ -176,17 +178,20 @@ bool evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) 
   if (volume.change) {
     advance_change(zone, detector, volume);
   }
-  const proto::VolumeRecord* committed = zone.committed.find_volume(volume.id);
-  if (volume.change || committed == nullptr ||
-      committed->volume().epoch() != volume.record.volume().epoch()) {
+  if (volume.change || !is_activation_committed(volume)) {
     return true;
   }
-  const bool is_activating = deliver_record(zone, volume, *committed);
-  if (zone.get_time() < volume.retry_time) {
+  deliver_record(zone, volume);
+  const bool is_postponed = zone.get_time() < volume.retry_time;
+  if (is_postponed) {
     zone.queue.push_at(volume, volume.retry_time);
-    return is_activating || volume.is_sealed;
   }
-  return is_activating;
+  if (volume.is_sealed) {
+    return is_postponed;
+  }
+  return std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
+    return get_member_state(zone, volume, member) == MemberState::kPrepared;
+  });
 }
 
 }  // namespace
@@ -208,7 +213,7 @@ bool is_delivered(Zone& zone, const VolumeState& volume) {
   return record.epoch() != 0 && !volume.is_sealed &&
          std::ranges::all_of(record.members(), [&](const proto::Member& member) {
            return get_member_state(zone, volume, member) == MemberState::kActive &&
-                  !needs_activation(zone, volume, member, volume.record.activation_revision());
+                  !needs_activation(zone, volume, member);
          });
 }
 

@@ -44,11 +44,17 @@ void VolumeQueue::push_at(VolumeState& volume, TimePoint time) {
   if (time >= volume.wakeup_time) {
     return;
   }
-  wakeups_.erase({volume.wakeup_time, volume.id});
+  cancel_wakeup(volume);
   volume.wakeup_time = time;
   wakeups_.emplace(time, volume.id);
   if (wakeups_.begin()->first == time) {
     start_wakeup_timer();
+  }
+}
+
+void VolumeQueue::cancel_wakeup(VolumeState& volume) {
+  if (volume.wakeup_time != kNever) {
+    wakeups_.erase({std::exchange(volume.wakeup_time, kNever), volume.id});
   }
 }
 

@@ -28,6 +28,8 @@ class VolumeQueue {
   // Has no effect if an earlier wakeup is pending, whose evaluation must ask again.
   void push_at(VolumeState& volume, TimePoint time);
 
+  void cancel_wakeup(VolumeState& volume);
+
   [[nodiscard]] std::size_t get_stalled_count() const;
 
  private:

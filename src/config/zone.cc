@@ -58,6 +58,8 @@ void load_volumes(Zone& zone) {
     VolumeState& volume = zone.add_volume(id);
     volume.record = *zone.committed.find_volume(id);
     const proto::Volume& record = volume.record.volume();
+    volume.committed_revision = record.revision();
+    volume.committed_epoch = record.epoch();
     zone.index_volume(volume);
     zone.scheduler.update_volume(record);
     if (!record.is_deleted()) {
@@ -100,13 +102,14 @@ Zone::Zone(const ReplicaContext& context, Committer::Listener commit_listener,
 }
 
 ServerState& Zone::get_server(NodeId id) {
-  const auto [entry, is_new] = servers.try_emplace(id);
-  if (is_new) {
-    entry->second.id = id;
-    entry->second.record.set_id(std::to_underlying(id));
-    entry->second.liveness_time = get_time();
+  ServerState*& server = server_index_[id];
+  if (server == nullptr) {
+    server = &servers[id];
+    server->id = id;
+    server->record.set_id(std::to_underlying(id));
+    server->liveness_time = get_time();
   }
-  return entry->second;
+  return *server;
 }
 
 VolumeState* Zone::find_volume(VolumeId id) {
@@ -228,31 +231,37 @@ void Zone::handle_server_change(const ServerState& server) {
   }
 }
 
-proto::ServerCommands& Zone::get_commands(ServerState& server) {
+// Concatenated Protobuf messages parse as one, with their repeated fields joined.
+void Zone::queue_commands(ServerState& server, const proto::ServerCommands& commands) {
   if (!std::exchange(server.has_commands, true)) {
-    server.commands.set_incarnation(server.heartbeat.incarnation());
     commanded_servers_.push_back(server.id);
     send_task_.schedule();
   }
-  return server.commands;
+  commands.AppendToString(&server.commands);
+}
+
+void Zone::request_status(NodeId server, VolumeId volume) {
+  proto::ServerCommands commands;
+  commands.add_status_requests(volume);
+  queue_commands(get_server(server), commands);
 }
 
 void Zone::send_commands() {
+  proto::ServerCommands header;
+  header.set_term(term);
+  header.set_revision(committed.get_cluster().revision());
   for (const NodeId id : std::exchange(commanded_servers_, {})) {
     ServerState& server = get_server(id);
-    proto::ServerCommands commands = std::exchange(server.commands, {});
-    server.has_commands = false;
-    if (phase != LeaderPhase::kActive) {
-      continue;
-    }
     if (transport.get_queued_bytes(id, Lane::kBulk) > kMaxQueuedCommandBytes) {
       count_probe("config.commands_dropped");
-      continue;
+    } else if (phase == LeaderPhase::kActive) {
+      header.set_incarnation(server.heartbeat.incarnation());
+      header.AppendToString(&server.commands);
+      transport.send(id, Lane::kBulk, MessageType::kServerCommands, to_bytes(server.commands));
+      server.sent_revision = header.revision();
     }
-    commands.set_term(term);
-    commands.set_revision(committed.get_cluster().revision());
-    server.sent_revision = commands.revision();
-    send_protobuf(transport, id, Lane::kBulk, MessageType::kServerCommands, commands);
+    server.commands.clear();
+    server.has_commands = false;
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <map>
@@ -77,9 +78,9 @@ struct Zone : ReplicaContext {
   // Publishes `server` and has each of its volumes evaluated without delay.
   void handle_server_change(const ServerState& server);
 
-  // Returns the commands that are sent to `server` in the next iteration of the event loop.
-  proto::ServerCommands& get_commands(ServerState& server);
-  void send_commands();
+  // Adds `commands` to the message that `server` is sent in the next iteration of the event loop.
+  void queue_commands(ServerState& server, const proto::ServerCommands& commands);
+  void request_status(NodeId server, VolumeId volume);
 
   [[nodiscard]] RecoverySettings get_settings() const;
 
@@ -106,6 +107,9 @@ struct Zone : ReplicaContext {
   bool needs_new_term = false;  // A volume has used up the epochs of this term.
 
  private:
+  void send_commands();
+
+  absl::flat_hash_map<NodeId, ServerState*> server_index_;
   std::vector<NodeId> commanded_servers_;
   Task send_task_;
 };

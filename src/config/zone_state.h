@@ -67,7 +67,7 @@ struct ServerState {
   bool has_unknown_replica = false;
   absl::btree_set<VolumeId> volumes;       // Those whose state names this server.
   std::uint64_t inactive_chain_count = 0;  // Of which it is a member that does not serve.
-  proto::ServerCommands commands;          // Not sent yet.
+  std::string commands;                    // A serialized ServerCommands that is not sent yet.
   bool has_commands = false;
 };
 
@@ -106,6 +106,7 @@ struct ChainChange {
 struct Stall {
   TimePoint start_time = kNever;
   TimePoint report_time = kDistantPast;
+  TimePoint evaluation_time = kDistantPast;  // Reports with nothing new cause none earlier.
   bool is_reported_by_member = false;
   std::vector<NodeId> suspects;  // Named as unreachable by a reporter.
 };
@@ -119,7 +120,9 @@ enum class VolumePriority : std::uint8_t { kChanging, kStalled, kBackground, kNo
 
 struct VolumeState {
   VolumeId id = 0;
-  proto::VolumeRecord record;  // Includes the changes that are not committed yet.
+  proto::VolumeRecord record;            // Includes the changes that are not committed yet.
+  std::uint64_t committed_revision = 0;  // Of the last record that was committed.
+  Epoch committed_epoch = 0;
   absl::InlinedVector<ReplicaState, 3> replicas;
   ServerList indexed_servers;   // Those whose `volumes` contains this one.
   ServerList inactive_members;  // Those whose inactive_chain_count includes this volume.

@@ -1,0 +1,51 @@
+# Failure detection
+
+## Problem
+
+I/O must resume within 0.7 s of a crash and 2 s of a pause, but overload must evict nobody, and a
+partial partition must end in a chain that works and stays.
+
+## Two independent conditions
+
+A member leaves a chain only if I/O waits on that chain *and* there is evidence against the member.
+Either alone is wrong. Missing heartbeats alone would reconfigure every chain of a server that only
+the leader cannot hear. Waiting I/O alone is overload. With both, a wrong verdict about a server
+costs nothing while its chains make progress, so the timeout can be short.
+
+## Failed links
+
+Members report the members that do not answer their pings. If the leader hears both ends, it must
+choose one. It takes the member with the most failed links inside the chain, and then the one with
+the most in the zone. The first choice can be wrong, because only one link may be known yet. The
+next stall adds a second link to the real culprit, so the choice converges.
+
+**What failed.** With one link blocked for 300 s in the simulator, the first version made 233 chain
+changes, and the longest stall was 8.7 s. The evicted server was readmitted after 4 s. Its Prepare
+failed after 1 s because it could not reach the source, the leader repaired the sealed chain, and the
+scheduler saw a new epoch, reset its backoff and tried again. The chain was sealed most of the time.
+A joining server whose Prepare fails on a confirmed link is now evicted again, with a doubled
+hold-down. The same run makes fewer than 20 changes, with no stall of 5 s.
+
+## Slow disks
+
+**First version:** evict a member whose oldest unfinished sync is older than 2 s. On real machines a
+disk capped at 20 IOPS, with writes of 0.5 to 3 s, stayed in its chains for the whole 40 s test.
+The server probes its disk once per heartbeat, and few probes lasted 2 s.
+
+**Now:** a moving average of how often a heartbeat finds the probe unfinished. A member is slow at
+35%, if every other member of the chain is below an eighth of its value. The comparison is what
+separates a fault from load: the members persist the same records. In the simulator a disk with
+400 ms per request leaves its chain within 8 s, and 900 ms on all three members evicts none.
+
+An evicted server has no writes, so its probes say little. The only test is to readmit it, which
+stalls I/O again. The hold-down therefore doubles up to 128 s. Moving its replicas away
+automatically was rejected: one wrong verdict would copy terabytes. `catena status` suggests the
+drain instead.
+
+## Heartbeats are not enough
+
+After a partition healed, a drill showed stalls of 14 s. The leader had timed out its bulk
+connection to a server, the server still held the half-open socket, and heartbeats worked on their
+own connection. The leader took the server for reachable, sealed working chains, and waited for a
+report that could not come. A registered server now counts as heard only while its bulk connection
+exists, and the leader opens that connection itself.

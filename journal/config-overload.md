@@ -1,0 +1,36 @@
+# Overload of the config service
+
+## Problem
+
+Offered ten times its capacity, the leader must keep 80% of its goodput, answer the operator, and be
+normal 5 s after the overload ends.
+
+`config_overload` sends lookups on eight connections in an open loop and ignores every retry-after,
+which no gateway does. Goodput counts the answers within 2 s. One run per row, on a shared machine.
+
+| Version | Names per request | Peak | Goodput at 10x | p99 at 10x | 5 s afterwards |
+|---|---|---|---|---|---|
+| One bounded queue; a retry-after for each excess request | 64 | 11,100/s | 7,000 and 6,100/s | 1,040 ms | Normal |
+| | 1 | 496,000/s | 95,000/s, then 0 | 5.6 s | Still 0, with a p99 of 12 s |
+| Bounded per sender; one retry-after | 64 | 10,000/s | 10,900 and 12,300/s | 195 ms | Normal |
+| | 1 | 437,000/s | 376,000 and 385,000/s | 88 ms | Normal |
+
+The operator's status request took at most 88 ms in every run.
+
+## What went wrong
+
+The guess was that a bounded queue with explicit rejection is enough. It is not when rejecting costs
+as much as answering. Parsing a one-name request and sending its retry-after was about as expensive
+as the lookup. The leader fell behind on reading, and the backlog moved into the senders' queues,
+where it has no bound and no arrival time. Every request that the leader then answered was seconds
+old, and the state outlasted the overload.
+
+## Decision
+
+A sender whose share of the queue is full gets one retry-after. Whatever it sends during the
+shortest possible retry-after, while its share is still full, is dropped unparsed. A caller that obeys the
+protocol never sees a difference. The bound per sender also keeps one flooding gateway from taking
+the others' room, and it keeps the queue, and so the latency, short.
+
+Closing the connection instead was rejected: it discards the gateway's subscriptions, and
+subscribing again is the most expensive request.

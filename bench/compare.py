@@ -47,7 +47,7 @@ def measure_beside_bulk_load(system: NbdSystem, workload: Workload, seconds: flo
 class Case:
     workload: Workload
     metrics: tuple[str, ...]
-    # Present for the cases that fio cannot run.
+    # Present for the cases that only Catena runs.
     measure_nbd: Callable[[NbdSystem, Workload, float], Measurement] | None = None
 
 
@@ -83,7 +83,7 @@ def run_cases(systems: dict[str, System], case_names: list[str], round_count: in
             for system_name, system in systems.items():
                 if case.measure_nbd is None:
                     measurement = system.measure(case.workload, seconds)
-                elif isinstance(system, NbdSystem):
+                elif isinstance(system, NbdSystem) and system_name != "nbdkit":
                     measurement = case.measure_nbd(system, case.workload, seconds)
                 else:
                     continue

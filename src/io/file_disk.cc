@@ -161,13 +161,14 @@ Result<std::unique_ptr<FileDisk>> FileDisk::open(UringLoop& loop, const std::fil
   std::error_code ignored;
   const int flags = O_CLOEXEC | (options.is_read_only ? O_RDONLY : O_RDWR) |
                     (std::filesystem::is_block_file(path, ignored) ? O_EXCL : 0);
-  FileDescriptor file(retry_until_released(EBUSY, [&] { return ::open(path.c_str(), flags); }));
+  FileDescriptor file(retry_until_released(
+      EBUSY, [&] { return ::open(path.c_str(), flags); }, options.lock_timeout));
   if (!file.is_valid() && errno != EBUSY) {
     return make_file_error("open", path);
   }
-  if (!file.is_valid() || retry_until_released(EWOULDBLOCK, [&] {
-                            return ::flock(file.get(), LOCK_EX | LOCK_NB);
-                          }) != 0) {
+  if (!file.is_valid() || retry_until_released(
+                              EWOULDBLOCK, [&] { return ::flock(file.get(), LOCK_EX | LOCK_NB); },
+                              options.lock_timeout) != 0) {
     return make_error(ErrorCode::kFailedPrecondition, "'{}' is in use by another process",
                       path.native());
   }

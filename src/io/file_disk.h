@@ -16,6 +16,8 @@ struct FileDiskOptions {
   // systems without O_DIRECT (journal/disk-io.md).
   bool use_page_cache = false;
   bool is_read_only = false;
+  // A killed process keeps the lock until its last write has reached the disk.
+  Duration lock_timeout = 10s;
 };
 
 // The production Disk: a regular file or a block device.

@@ -47,6 +47,17 @@ TEST_P(FileDiskTest, ReadsFlushedDataAfterReopening) {
   EXPECT_TRUE(std::ranges::equal(data.get_bytes().last(kBlockSize), source.get_bytes()));
 }
 
+TEST_P(FileDiskTest, ReadsADurableWrite) {
+  const auto disk = FileDisk::open(*loop_, path_).value();
+  const Buffer source = Buffer::allocate_aligned(kBlockSize);
+  const Buffer data = Buffer::allocate_aligned(kBlockSize);
+  std::ranges::fill(source.get_bytes(), std::byte{0xa5});
+  ASSERT_TRUE(
+      wait_for_request([&](auto done) { disk->write_durably(0, source, std::move(done)); }));
+  ASSERT_TRUE(wait_for_request([&](auto done) { disk->read(0, data, std::move(done)); }));
+  EXPECT_TRUE(std::ranges::equal(data.get_bytes(), source.get_bytes()));
+}
+
 TEST_P(FileDiskTest, ShortReadFailsAndNamesTheOffset) {
   const auto disk = FileDisk::open(*loop_, path_).value();
   std::filesystem::resize_file(path_, kBlockSize);
@@ -58,7 +69,8 @@ TEST_P(FileDiskTest, ShortReadFailsAndNamesTheOffset) {
 
 TEST_P(FileDiskTest, RefusesASecondUserAnExistingFileAndAMissingFile) {
   const auto disk = FileDisk::open(*loop_, path_).value();
-  EXPECT_EQ(FileDisk::open(*loop_, path_).error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(FileDisk::open(*loop_, path_, {.lock_timeout = 0s}).error().code,
+            ErrorCode::kFailedPrecondition);
   EXPECT_EQ(FileDisk::create_file(path_, kMiB).error().code, ErrorCode::kAlreadyExists);
   EXPECT_EQ(FileDisk::open(*loop_, path_.native() + ".missing").error().code, ErrorCode::kNotFound);
 }

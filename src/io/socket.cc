@@ -4,7 +4,7 @@
 #include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
-#include <poll.h>
+#include <sys/epoll.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
@@ -212,18 +212,16 @@ Listener::Listener(UringLoop& loop, FileDescriptor socket, const SocketAddress& 
       socket_(std::move(socket)),
       address_(address),
       callback_(std::move(callback)),
-      watch_(loop.watch_descriptor(socket_.get(), POLLIN,
-                                   [this](int /*events*/) {
-                                     if (!retry_timer_.is_running()) {
-                                       accept_connections();
-                                     }
-                                   })),
-      retry_timer_(loop) {}
+      retry_timer_(loop) {
+  loop.get_poller().add(socket_.get(), EPOLLIN, [this](std::uint32_t) {
+    if (!retry_timer_.is_running()) {
+      accept_connections();
+    }
+  });
+}
 
 Listener::~Listener() {
-  loop_.stop_watch(watch_);
-  // Releases the address now, although the watch still refers to the socket.
-  ::shutdown(socket_.get(), SHUT_RDWR);
+  loop_.get_poller().remove(socket_.get());
   if (address_.is_unix()) {
     ::unlink(address_.to_string().c_str());
   }

@@ -80,7 +80,6 @@ class Listener {
   FileDescriptor socket_;
   SocketAddress address_;
   AcceptCallback callback_;
-  OperationId watch_;
   Timer retry_timer_;
 };
 

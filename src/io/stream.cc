@@ -1,6 +1,6 @@
 #include "io/stream.h"
 
-#include <poll.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -19,6 +19,7 @@ constexpr std::size_t kLargeInputSize = 64 * kKiB;
 constexpr std::size_t kReadAheadSize = 256;
 // Below this size, a copy is cheaper than another segment.
 constexpr std::size_t kMaxCopiedOutputSize = 256;
+constexpr std::uint32_t kInputEvents = EPOLLIN | EPOLLRDHUP;
 constexpr std::size_t kMaxSendSegmentCount = 512;
 
 // All streams of a thread share one buffer, so an idle connection holds none.
@@ -36,11 +37,9 @@ Stream::Stream(UringLoop& loop, FileDescriptor socket, StreamHandler& handler)
     : Stream(loop, DetachedStream{.socket = std::move(socket)}, handler) {}
 
 Stream::Stream(UringLoop& loop, DetachedStream connection, StreamHandler& handler)
-    : loop_(loop),
-      connection_(std::move(connection)),
-      handler_(handler),
-      read_watch_(loop.watch_descriptor(connection_.socket.get(), POLLIN | POLLRDHUP,
-                                        [this](int events) { handle_poll_events(events); })) {
+    : loop_(loop), connection_(std::move(connection)), handler_(handler) {
+  loop.get_poller().add(connection_.socket.get(), kInputEvents,
+                        [this](std::uint32_t events) { handle_poll_events(events); });
   if (!connection_.input.empty()) {
     has_unreported_input_ = true;
     schedule_receive();
@@ -124,11 +123,22 @@ DetachedStream Stream::detach() {
   return std::move(connection_);
 }
 
-void Stream::handle_poll_events(int events) {
-  is_readable_ = true;
-  has_peer_closed_ = has_peer_closed_ || (events & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
-  // One iteration may hold several events of one socket; they share a read.
-  schedule_receive();
+void Stream::handle_poll_events(std::uint32_t events) {
+  if ((events & ~EPOLLOUT) != 0) {
+    is_readable_ = true;
+    has_peer_closed_ = has_peer_closed_ || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    schedule_receive();
+  }
+  if (is_send_blocked_ && (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0) {
+    flush();
+  }
+}
+
+void Stream::set_send_blocked(bool is_blocked) {
+  if (std::exchange(is_send_blocked_, is_blocked) != is_blocked) {
+    loop_.get_poller().set_events(connection_.socket.get(),
+                                  is_blocked ? kInputEvents | EPOLLOUT : kInputEvents);
+  }
 }
 
 void Stream::schedule_receive() {
@@ -225,7 +235,7 @@ ByteQueue& Stream::get_write_queue() {
 }
 
 void Stream::schedule_flush() {
-  if (write_watch_ == 0 && !std::exchange(is_flush_scheduled_, true)) {
+  if (!is_send_blocked_ && !std::exchange(is_flush_scheduled_, true)) {
     loop_.defer_output([this, is_open = is_open_] {
       if (*is_open) {
         is_flush_scheduled_ = false;
@@ -241,17 +251,11 @@ void Stream::flush() {
     close(status.error());
     return;
   }
-  if (!connection_.output.empty()) {
-    if (write_watch_ == 0) {
-      write_watch_ = loop_.watch_descriptor(connection_.socket.get(), POLLOUT,
-                                            [this](int /*events*/) { flush(); });
-    }
-  } else if (is_closing_) {
+  if (is_closing_ && connection_.output.empty()) {
     close({ErrorCode::kUnavailable, "connection closed locally"});
     return;
-  } else {
-    loop_.stop_watch(std::exchange(write_watch_, 0));
   }
+  set_send_blocked(!connection_.output.empty());
   if (get_queued_bytes() < previous_size) {
     handler_.handle_output_sent();
   }
@@ -278,9 +282,9 @@ Status Stream::send_output() {
 }
 
 void Stream::stop_events() {
-  *is_open_ = false;
-  loop_.stop_watch(std::exchange(read_watch_, 0));
-  loop_.stop_watch(std::exchange(write_watch_, 0));
+  if (std::exchange(*is_open_, false)) {
+    loop_.get_poller().remove(connection_.socket.get());
+  }
 }
 
 void Stream::close(const Error& reason) {

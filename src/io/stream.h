@@ -83,7 +83,8 @@ class Stream {
   DetachedStream detach();
 
  private:
-  void handle_poll_events(int events);
+  void handle_poll_events(std::uint32_t events);
+  void set_send_blocked(bool is_blocked);
   void schedule_receive();
   void receive();
   // Each returns whether it added input.
@@ -102,8 +103,6 @@ class Stream {
   StreamHandler& handler_;
   // False once the stream is closed, detached or destroyed. Shared with scheduled callbacks.
   std::shared_ptr<bool> is_open_ = std::make_shared<bool>(true);
-  OperationId read_watch_ = 0;
-  OperationId write_watch_ = 0;  // Nonzero while the socket's send buffer is full.
 
   std::size_t awaited_length_ = 0;  // The length of the last read, if it returned nullopt.
   Buffer large_buffer_;             // Receives a large awaited range in place.
@@ -114,6 +113,7 @@ class Stream {
   bool is_paused_ = false;
   bool is_receive_scheduled_ = false;
   bool is_flush_scheduled_ = false;
+  bool is_send_blocked_ = false;  // The socket's send buffer is full.
   bool is_closing_ = false;
 };
 

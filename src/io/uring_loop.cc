@@ -2,11 +2,13 @@
 
 #include <liburing.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
 #include <array>
 #include <csignal>
+#include <limits>
 #include <thread>
 
 #include "base/check.h"
@@ -16,7 +18,7 @@ namespace {
 
 // Bounds one iteration when deferred callbacks keep deferring others.
 constexpr int kMaxDeferredRounds = 16;
-constexpr OperationId kUseCountIncrement = OperationId{1} << 32U;
+constexpr std::uint64_t kPollerRequestId = std::numeric_limits<std::uint64_t>::max();
 
 // The event descriptor of each handled signal.
 std::array<std::atomic<int>, NSIG> signal_events;
@@ -47,17 +49,7 @@ void raise_open_file_limit() {
   }
 }
 
-std::size_t get_operation_index(OperationId id) { return static_cast<std::uint32_t>(id) - 1; }
-
 }  // namespace
-
-struct UringLoop::Operation {
-  OperationId id = 0;  // The use count in the high half and the index + 1 in the low half.
-  Completion completion;
-  int watched_descriptor = -1;  // Negative unless this is a watch.
-  unsigned watched_events = 0;
-  bool is_stopped = false;
-};
 
 Result<std::unique_ptr<UringLoop>> UringLoop::create(Duration max_poll_duration) {
   raise_open_file_limit();
@@ -72,21 +64,18 @@ UringLoop::UringLoop(std::unique_ptr<Ring> ring, Duration max_poll_duration)
       random_((std::uint64_t{std::random_device()()} << 32U) | std::random_device()()),
       poll_policy_(max_poll_duration),
       wake_event_(create_event()) {
-  watch_descriptor(wake_event_.get(), POLLIN, [this](int /*events*/) { run_posted_callbacks(); });
+  poller_.add(wake_event_.get(), EPOLLIN, [this](std::uint32_t) { run_posted_callbacks(); });
+  watch_poller();
 }
 
 UringLoop::~UringLoop() {
   // The kernel may access the memory of pending operations until they complete.
-  while (pending_operation_count_ > 0 && ring_->enter(std::nullopt)) {
+  for (std::size_t count = completions_.size() - free_completion_indexes_.size(); count > 0;) {
+    enter_ring(std::nullopt);
     while (const auto event = ring_->take_event()) {
-      if (event->id != 0 && operations_[get_operation_index(event->id)]->watched_descriptor < 0) {
-        --pending_operation_count_;
-      }
+      count -= event->id == kPollerRequestId ? 0 : 1;
     }
   }
-  CATENA_CHECK(pending_operation_count_ == 0,
-               "a loop with {} pending operations was destroyed on another thread",
-               pending_operation_count_);
   destroy_callbacks();
 }
 
@@ -97,9 +86,7 @@ void UringLoop::destroy_callbacks() {
   std::exchange(deferred_, {});
   std::exchange(deferred_output_, {});
   timers_.clear();
-  for (const auto& operation : operations_) {
-    operation->completion = nullptr;
-  }
+  completions_.clear();
 }
 
 void UringLoop::run() {
@@ -109,16 +96,12 @@ void UringLoop::run() {
       break;
     }
     wait_for_events();
-    while (const auto event = ring_->take_event()) {
-      dispatch_completion(*event);
-    }
+    dispatch_events();
     const TimePoint now = get_time();
     running_.swap(deferred_input_);
     run_callbacks(running_);
     timers_.run_expired(now);
   }
-  // A watch keeps its socket open until the cancellation is submitted.
-  enter_ring(0ns);
 }
 
 void UringLoop::stop() {
@@ -153,7 +136,7 @@ void UringLoop::handle_signal(int signal_number, Callback callback) {
   const int event = events[signal_number].get();
   signal_events[signal_number] = event;
   std::signal(signal_number, forward_signal);  // NOLINT(cert-err33-c)
-  watch_descriptor(event, POLLIN, [event, callback = std::move(callback)](int /*events*/) mutable {
+  poller_.add(event, EPOLLIN, [event, callback = std::move(callback)](std::uint32_t) mutable {
     if (reset_event(event)) {
       callback();
     }
@@ -168,46 +151,20 @@ TimerId UringLoop::start_timer(Duration delay, Callback callback) {
 }
 
 void UringLoop::start_operation(const io_uring_sqe& request, Completion completion) {
-  ring_->queue_request(request, allocate_operation(std::move(completion)).id);
-  ++pending_operation_count_;
-}
-
-OperationId UringLoop::watch_descriptor(int descriptor, unsigned events, Completion completion) {
-  Operation& operation = allocate_operation(std::move(completion));
-  operation.watched_descriptor = descriptor;
-  operation.watched_events = events;
-  queue_watch(operation);
-  return operation.id;
-}
-
-void UringLoop::stop_watch(OperationId watch) {
-  if (watch == 0) {
-    return;
+  if (free_completion_indexes_.empty()) {
+    free_completion_indexes_.push_back(completions_.size());
+    completions_.emplace_back();
   }
-  Operation& operation = *operations_[get_operation_index(watch)];
-  if (operation.id == watch && !std::exchange(operation.is_stopped, true)) {
-    // Unlike IORING_OP_POLL_REMOVE, a cancellation also succeeds while the poll is firing.
-    io_uring_sqe request{};
-    io_uring_prep_cancel64(&request, watch, 0);
-    ring_->queue_request(request, 0);
-  }
+  const std::size_t index = free_completion_indexes_.back();
+  free_completion_indexes_.pop_back();
+  completions_[index] = std::move(completion);
+  ring_->queue_request(request, index);
 }
 
-UringLoop::Operation& UringLoop::allocate_operation(Completion completion) {
-  if (free_operations_.empty()) {
-    operations_.push_back(std::make_unique<Operation>(Operation{.id = operations_.size() + 1}));
-    free_operations_.push_back(operations_.back().get());
-  }
-  Operation& operation = *free_operations_.back();
-  free_operations_.pop_back();
-  operation.completion = std::move(completion);
-  return operation;
-}
-
-void UringLoop::queue_watch(const Operation& operation) {
+void UringLoop::watch_poller() {
   io_uring_sqe request{};
-  io_uring_prep_poll_multishot(&request, operation.watched_descriptor, operation.watched_events);
-  ring_->queue_request(request, operation.id);
+  io_uring_prep_poll_multishot(&request, poller_.get_descriptor(), POLLIN);
+  ring_->queue_request(request, kPollerRequestId);
 }
 
 void UringLoop::wait_for_events() {
@@ -240,27 +197,22 @@ void UringLoop::enter_ring(std::optional<Duration> timeout) {
   CATENA_CHECK(status, "{}", status.error().message);
 }
 
-void UringLoop::dispatch_completion(const Ring::Event& event) {
-  if (event.id == 0) {
-    return;
+void UringLoop::dispatch_events() {
+  bool is_poller_ready = false;
+  while (const auto event = ring_->take_event()) {
+    if (event->id == kPollerRequestId) {
+      is_poller_ready = true;
+      if (!event->has_more) {
+        watch_poller();  // The kernel ends the request when the completion queue overflows.
+      }
+    } else {
+      free_completion_indexes_.push_back(event->id);
+      std::exchange(completions_[event->id], nullptr)(event->result);
+    }
   }
-  Operation& operation = *operations_[get_operation_index(event.id)];
-  const bool is_watch = operation.watched_descriptor >= 0;
-  if (!operation.is_stopped) {
-    // A watch fails only for lack of resources. Reporting it as ready loses no event.
-    operation.completion(is_watch && event.result < 0 ? static_cast<int>(operation.watched_events)
-                                                      : event.result);
+  if (is_poller_ready) {
+    poller_.dispatch_events();
   }
-  if (event.has_more) {
-    return;
-  }
-  if (is_watch && !operation.is_stopped) {
-    queue_watch(operation);  // The kernel ends a watch when the completion queue overflows.
-    return;
-  }
-  pending_operation_count_ -= is_watch ? 0 : 1;
-  operation = Operation{.id = operation.id + kUseCountIncrement};
-  free_operations_.push_back(&operation);
 }
 
 void UringLoop::run_deferred_callbacks() {

@@ -12,12 +12,11 @@
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
 #include "io/poll_policy.h"
+#include "io/poller.h"
 #include "io/ring.h"
 #include "io/timer_queue.h"
 
 namespace catena {
-
-using OperationId = std::uint64_t;  // 0 is never a valid id.
 
 // The production EventLoop, on io_uring. One iteration handles completions, socket input, timers,
 // deferred callbacks and socket output in this order, then submits and waits in one system call.
@@ -26,7 +25,7 @@ using OperationId = std::uint64_t;  // 0 is never a valid id.
 // that runs it. Only `post` and `stop` are thread-safe. It must outlive everything that uses it.
 class UringLoop final : public EventLoop {
  public:
-  // Receives the result of an operation: a count or mask, or a negated error number.
+  // Receives the result of an operation: a count, or a negated error number.
   using Completion = std::move_only_function<void(int result)>;
 
   // Also raises the process's soft limit of open files to the hard limit and ignores SIGPIPE.
@@ -59,32 +58,25 @@ class UringLoop final : public EventLoop {
   void defer_output(Callback callback) { deferred_output_.push_back(std::move(callback)); }
   // Queues a copy of `request`. `completion` must own the memory that the kernel accesses.
   void start_operation(const io_uring_sqe& request, Completion completion);
-  // Calls `completion` with the ready poll events whenever `descriptor` signals one of `events`
-  // (edge-triggered), until stop_watch.
-  OperationId watch_descriptor(int descriptor, unsigned events, Completion completion);
-  // Ends a watch. Its completion does not run again. Accepts 0.
-  void stop_watch(OperationId watch);
+  Poller& get_poller() { return poller_; }
 
  private:
-  struct Operation;
-
   UringLoop(std::unique_ptr<Ring> ring, Duration max_poll_duration);
 
-  Operation& allocate_operation(Completion completion);
-  void queue_watch(const Operation& operation);
+  void watch_poller();
+  void dispatch_events();
   void wait_for_events();
   void poll_until(TimePoint deadline);
   void enter_ring(std::optional<Duration> timeout);
-  void dispatch_completion(const Ring::Event& event);
   void run_deferred_callbacks();
   static void run_callbacks(std::vector<Callback>& callbacks);
   void run_posted_callbacks();
   void destroy_callbacks();
 
   std::unique_ptr<Ring> ring_;
-  std::vector<std::unique_ptr<Operation>> operations_;
-  std::vector<Operation*> free_operations_;
-  std::size_t pending_operation_count_ = 0;  // Without the watches.
+  Poller poller_;
+  std::vector<Completion> completions_;  // Indexed by the id of the request.
+  std::vector<std::size_t> free_completion_indexes_;
   TimerQueue timers_;
   std::vector<Callback> deferred_input_;
   std::vector<Callback> deferred_;

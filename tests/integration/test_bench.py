@@ -29,12 +29,16 @@ def get_uri(image: Path) -> str:
 
 @contextlib.contextmanager
 def serve(image: Path, *arguments: str) -> Iterator[subprocess.Popen[bytes]]:
-    """Serves `image` with nbdkit under every export name, and kills nbdkit afterwards."""
+    """Serves `image` with nbdkit under every export name, and kills nbdkit afterwards.
+
+    Requests are serialized, because a read of the page cache can see half of a concurrent write.
+    """
     socket, pid_file = image.with_suffix(".sock"), image.with_suffix(".pid")
     socket.unlink(missing_ok=True)
     pid_file.unlink(missing_ok=True)
     with subprocess.Popen(["nbdkit", "--foreground", "--unix", socket, "--pidfile", pid_file,
-                           "file", image, *arguments], stderr=subprocess.DEVNULL) as server:
+                           "--filter=noparallel", "file", image, *arguments],
+                          stderr=subprocess.DEVNULL) as server:
         try:
             wait_until(pid_file.exists, "nbdkit listens")
             yield server

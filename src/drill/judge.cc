@@ -78,6 +78,17 @@ void check_latency(const DrillRecord& record, Checks& checks) {
                     get_quantile(stalls, 0.99) <= p99_limit && get_quantile(stalls, 1) <= limit});
 }
 
+// Returns the time from the start of `period` until no volume had fewer than two copies.
+double get_two_copy_seconds(const DrillRecord& record, const Period& period) {
+  double seconds = period.begin_seconds;
+  for (const StatusSample& status : record.observations.statuses) {
+    if (status.volumes.by_copy_count(0) + status.volumes.by_copy_count(1) > 0) {
+      seconds = std::max(seconds, status.seconds);
+    }
+  }
+  return seconds - period.begin_seconds;
+}
+
 void check_outage(const DrillRecord& record, Checks& checks) {
   if (!record.missed_bytes || record.heals.empty()) {
     return;
@@ -96,8 +107,9 @@ void check_outage(const DrillRecord& record, Checks& checks) {
   const double missed_fraction = divide(*record.missed_bytes, record.victim_bytes);
   checks.push_back(
       {"heal_time", "Three copies within 60 s, if at most 5% of the cut-off data was missed",
-       fmt::format("{:.1f} s with {:.1f}% missed", heal.period.get_seconds(),
-                   100 * missed_fraction),
+       fmt::format("{:.1f} s with {:.1f}% missed; two copies after {:.1f} s",
+                   heal.period.get_seconds(), 100 * missed_fraction,
+                   get_two_copy_seconds(record, heal.period)),
        heal.is_finished &&
            (heal.period.get_seconds() <= kMaxHealSeconds || missed_fraction > kMaxMissedFraction)});
   if (record.registration_seconds) {

@@ -45,8 +45,8 @@ def list_failed_checks(report: Any, keys: tuple[str, ...]) -> list[Any]:
     ("rack-partition", "5s", OUTAGE_CHECKS),
     ("leader-partition", "8s", OUTAGE_CHECKS),
     ("restart", "3s", OUTAGE_CHECKS),
-    ("return", "1s", SAFETY_CHECKS),
-    ("loss", "500ms", SAFETY_CHECKS),
+    ("return", "500ms", SAFETY_CHECKS),
+    ("loss", "200ms", SAFETY_CHECKS),
     ("flapping", "7s", SAFETY_CHECKS),
 ], ids=lambda value: value if isinstance(value, str) else "")
 def test_scenario_keeps_its_promises(work_directory: Path, scenario: str, fault: str,

@@ -20,10 +20,12 @@ class CongestionWindow {
   static constexpr bool is_large(std::uint64_t byte_count) { return byte_count > 64 * kKiB; }
 
   [[nodiscard]] bool has_capacity() const { return sent_bytes_ < limit_; }
+  [[nodiscard]] bool is_empty() const { return sent_bytes_ == 0; }
   void add_write(std::uint64_t byte_count) { sent_bytes_ += byte_count; }
   void remove_write(std::uint64_t byte_count) { sent_bytes_ -= byte_count; }
 
-  // Called for each write that has succeeded.
+  void reset_limit() { limit_ = kMinLimit; }
+  // Called for each write that has succeeded while the limit is enforced.
   void adjust_limit(std::uint64_t byte_count, TimePoint start_time, TimePoint now) {
     const Duration latency = now - start_time;
     if (latency <= minimum_latency_ || now >= minimum_expiry_time_) {
@@ -41,7 +43,7 @@ class CongestionWindow {
   static constexpr Duration kMinimumLifetime = 1min;  // The chain or its disks may have changed.
 
   std::uint64_t sent_bytes_ = 0;
-  std::uint64_t limit_ = 2 * kMinLimit;
+  std::uint64_t limit_ = kMinLimit;
   Duration minimum_latency_ = Duration::max();
   TimePoint minimum_expiry_time_;
 };

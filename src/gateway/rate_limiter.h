@@ -14,7 +14,6 @@ class RateLimiter {
  public:
   void set_limits(const proto::VolumeSpec& spec, TimePoint now);
 
-  [[nodiscard]] bool is_enabled() const { return requests_ || bytes_; }
   [[nodiscard]] Duration get_delay(TimePoint now) const;
   void consume(std::uint64_t request_count, std::uint64_t byte_count, TimePoint now);
 

@@ -11,7 +11,9 @@ class ReadWindow final : public RequestWindow {
   ReadWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler);
 
   [[nodiscard]] bool can_admit(const GuestRequest& request) const;
-  void add_fragment(Fragment fragment) { add_entry(next_request_id_++, std::move(fragment)); }
+  void add_fragment(Fragment fragment, TimePoint now) {
+    add_entry(next_request_id_++, std::move(fragment), now);
+  }
   void handle_reply(NodeId sender, const ReadReply& reply, Buffer payload);
 
  private:

@@ -46,8 +46,8 @@ TimePoint RequestWindow::get_oldest_start_time() const {
 
 bool RequestWindow::has_byte_capacity() const { return transfer_bytes_ < kMaxTransferBytes; }
 
-void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> fragment) {
-  const TimePoint now = context_.loop.get_time();
+void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> fragment,
+                              TimePoint now) {
   transfer_bytes_ += fragment ? fragment->get_transfer_size() : 0;
   transmit_entry(*entries_.emplace_hint(entries_.end(), number, Entry{std::move(fragment), now}),
                  now);

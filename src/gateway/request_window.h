@@ -66,7 +66,7 @@ class RequestWindow {
   virtual void send_entry(std::uint64_t number, const Entry& entry) = 0;
 
   [[nodiscard]] bool has_byte_capacity() const;
-  void add_entry(std::uint64_t number, std::optional<Fragment> fragment);
+  void add_entry(std::uint64_t number, std::optional<Fragment> fragment, TimePoint now);
   // Sends the entry, or queues it if the transport's queue is long.
   void transmit_entry(EntryMap::value_type& item, TimePoint now);
   void refuse_entry(Entry& entry, Duration retry_after);

@@ -204,7 +204,7 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
   if (waiting.empty() || !window.can_admit(waiting.front())) {
     return false;
   }
-  const TimePoint now = rate_limiter_.is_enabled() ? context_.loop.get_time() : TimePoint{};
+  const TimePoint now = context_.loop.get_time();
   if (const Duration delay = rate_limiter_.get_delay(now); delay > 0ns) {
     rate_timer_.start(delay, [this] { dispatch_requests(); });
     return false;
@@ -215,7 +215,11 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
   if (!request->has_remaining_range()) {
     sent_requests_.splice(sent_requests_.end(), waiting, request);
   }
-  window.add_fragment(std::move(fragment));
+  if (!CongestionWindow::is_large(fragment.range.end - fragment.range.begin) &&
+      !write_window_.has_large_writes()) {
+    context_.small_requests->record_request(now);
+  }
+  window.add_fragment(std::move(fragment), now);
   return true;
 }
 

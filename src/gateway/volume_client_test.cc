@@ -152,6 +152,20 @@ TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
   EXPECT_EQ(take_write().request_number, kRequestWindow + 1);
 }
 
+TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileSmallRequestsAreRecent) {
+  const auto attachment = attach_with_session();
+  write_blocks(*attachment, 1);
+  reply_to(take_write());
+  run_for(100ms);
+  attachment->write(0, make_data(8 * kMiB), record_result());
+  const SentWrite only_write = take_write();
+
+  run_for(3s);
+  take_writes();
+  reply_to(only_write);
+  EXPECT_THAT(take_writes(), SizeIs(16));
+}
+
 TEST_F(VolumeClientTest, CompletionMayDestroyTheAttachment) {
   auto attachment = attach_with_session();
   attachment->zero(0, kBlockSize, [&](const IoResult&) { attachment.reset(); });

@@ -35,14 +35,14 @@ void WriteWindow::update_session() {
   const bool is_open = session_state_ == SessionState::kOpen;
   if (std::exchange(is_close_requested_, false) && is_open) {
     session_state_ = SessionState::kClosing;
-    add_entry(kSessionRequestNumber, std::nullopt);
+    add_entry(kSessionRequestNumber, std::nullopt, context_.loop.get_time());
   } else if (is_session_required_ && (!is_open || is_new_token_requested_)) {
     session_state_ = SessionState::kOpening;
     is_new_token_requested_ = false;
     last_number_ = 0;
     drain_number_ = 0;
     choose_token();
-    add_entry(kSessionRequestNumber, std::nullopt);
+    add_entry(kSessionRequestNumber, std::nullopt, context_.loop.get_time());
   }
 }
 
@@ -58,7 +58,8 @@ std::uint64_t WriteWindow::get_watermark() const {
 bool WriteWindow::can_admit(const GuestRequest& request) const {
   const auto [begin, end] = request.remaining_range;
   if (request.kind == RequestKind::kWrite && CongestionWindow::is_large(end - begin) &&
-      !congestion_window_.has_capacity()) {
+      !congestion_window_.has_capacity() &&
+      context_.small_requests->has_recent_request(context_.loop.get_time())) {
     return false;
   }
   if (session_state_ != SessionState::kOpen || is_close_requested_ || is_new_token_requested_) {
@@ -69,11 +70,11 @@ bool WriteWindow::can_admit(const GuestRequest& request) const {
          has_byte_capacity();
 }
 
-void WriteWindow::add_fragment(Fragment fragment) {
+void WriteWindow::add_fragment(Fragment fragment, TimePoint now) {
   if (CongestionWindow::is_large(fragment.get_transfer_size())) {
     congestion_window_.add_write(fragment.get_transfer_size());
   }
-  add_entry(++last_number_, std::move(fragment));
+  add_entry(++last_number_, std::move(fragment), now);
 }
 
 // The preferred route enters at the head and returns from the tail. Each other route enters at and
@@ -142,14 +143,22 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     // that rejects it, or it could overwrite them.
     drain_number_ = std::max(drain_number_, reply.request_number);
   }
-  if (const std::uint64_t size = entry.fragment->get_transfer_size();
-      CongestionWindow::is_large(size)) {
-    congestion_window_.remove_write(size);
-    if (*status == IoStatus::kOk) {
-      congestion_window_.adjust_limit(size, entry.start_time, context_.loop.get_time());
-    }
+  if (CongestionWindow::is_large(entry.fragment->get_transfer_size())) {
+    finish_large_write(entry, *status);
   }
   finish_entry(position, *status);
+}
+
+// The congestion window costs throughput, so it applies only while another volume gains from it.
+void WriteWindow::finish_large_write(const Entry& entry, IoStatus status) {
+  const TimePoint now = context_.loop.get_time();
+  const std::uint64_t size = entry.fragment->get_transfer_size();
+  congestion_window_.remove_write(size);
+  if (!context_.small_requests->has_recent_request(now)) {
+    congestion_window_.reset_limit();
+  } else if (status == IoStatus::kOk) {
+    congestion_window_.adjust_limit(size, entry.start_time, now);
+  }
 }
 
 void WriteWindow::handle_session_reply(EntryMap::iterator position, const WriteReply& reply) {

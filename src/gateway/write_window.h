@@ -23,7 +23,8 @@ class WriteWindow final : public RequestWindow {
   void drain_current_writes() { drain_number_ = last_number_; }
 
   [[nodiscard]] bool can_admit(const GuestRequest& request) const;
-  void add_fragment(Fragment fragment);
+  [[nodiscard]] bool has_large_writes() const { return !congestion_window_.is_empty(); }
+  void add_fragment(Fragment fragment, TimePoint now);
   void handle_reply(const WriteReply& reply);
 
  private:
@@ -36,6 +37,7 @@ class WriteWindow final : public RequestWindow {
   [[nodiscard]] std::uint64_t get_watermark() const;
   [[nodiscard]] Operation get_operation(const Entry& entry) const;
   void choose_token();
+  void finish_large_write(const Entry& entry, IoStatus status);
   void handle_session_reply(EntryMap::iterator position, const WriteReply& reply);
 
   SessionState session_state_ = SessionState::kClosed;

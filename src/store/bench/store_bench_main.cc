@@ -24,7 +24,6 @@ struct Settings {
   std::uint64_t volume_count = 8;
   StoreOptions options;
   bool skips_data = false;
-  bool uses_wal = false;
   std::vector<std::string> phases;
 };
 
@@ -67,13 +66,6 @@ class Benchmark final : public StoreListener {
         load_(*loop_, settings.volume_count, get_volume_size(), !settings.skips_data) {
     if (settings.skips_data) {
       disk_.skip_writes_from(geometry_.get_data_offset());
-    }
-    if (settings.uses_wal) {
-      // The log gets all the space that the write-once store needs beyond its capacity for data.
-      load_.attach(wal_store_.emplace(
-          *loop_, disk_,
-          geometry_.log_blocks + geometry_.withheld_blocks + geometry_.spare_blocks));
-      return;
     }
     wait_for<void>([&](auto done) { format_store(*loop_, disk_, {}, geometry_, std::move(done)); });
     open();
@@ -146,11 +138,11 @@ class Benchmark final : public StoreListener {
     start_write = [&] {
       const std::uint64_t offset = result.block_count++ * kBlockSize % kMiB;
       disk_.write_durably(geometry_.get_disk_size() + offset, block,
-                          [&, start_time = loop_->get_time()](const Status& status) {
-                            CATENA_CHECK(status, "{}", status.error().message);
-                            result.latency.record(loop_->get_time() - start_time);
-                            start_time < end_time ? start_write() : loop_->stop();
-                          });
+                  [&, start_time = loop_->get_time()](const Status& status) {
+                    CATENA_CHECK(status, "{}", status.error().message);
+                    result.latency.record(loop_->get_time() - start_time);
+                    start_time < end_time ? start_write() : loop_->stop();
+                  });
     };
     start_write();
     loop_->run();
@@ -187,7 +179,6 @@ class Benchmark final : public StoreListener {
   MeasuredDisk disk_;
   StoreLoad load_;
   std::unique_ptr<Store> store_;
-  std::optional<WalStore> wal_store_;
 };
 
 }  // namespace
@@ -204,7 +195,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--volumes", settings.volume_count)->check(CLI::Range(1, 500));
   app.add_option("--cache-pages", settings.options.map_cache_pages);
   app.add_option("--inline-blocks", settings.options.max_inline_blocks);
-  app.add_flag("--wal", settings.uses_wal, "Use the write-ahead log design; fill and write only");
   app.add_flag("--skip-data", settings.skips_data, "Write only metadata, to a sparse file");
   app.add_option("phases", settings.phases, catena::bench::kPhaseHelp)->required();
   CLI11_PARSE(app, argument_count, arguments);

@@ -96,19 +96,13 @@ void StoreLoad::start_request() {
   }
   const std::size_t source_block = request_count_ % (kSourceBlockCount - block_count);
   const LogIndex index = ++volumes_[volume].last_index;
-  const Record record{
-      index,
-      first_block,
-      block_count,
-      {},
-      {source_.checksums.slice(source_block * kChecksumSize, block_count * kChecksumSize),
-       source_.data.slice(source_block * kBlockSize, access.length)}};
-  if (wal_store_ != nullptr) {
-    wal_store_->append(volume, record);
-    wal_store_->sync([this, start_time] { finish_request(start_time); });
-    return;
-  }
-  store_->append(volume, record);
+  store_->append(
+      volume, {index,
+               first_block,
+               block_count,
+               {},
+               {source_.checksums.slice(source_block * kChecksumSize, block_count * kChecksumSize),
+                source_.data.slice(source_block * kBlockSize, access.length)}});
   store_->sync([this, volume, index, start_time] {
     store_->commit(volume, index, kCommitState);
     finish_request(start_time);

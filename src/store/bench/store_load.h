@@ -7,7 +7,6 @@
 #include "bench/access_picker.h"
 #include "bench/histogram.h"
 #include "io/uring_loop.h"
-#include "store/bench/wal_store.h"
 #include "store/store.h"
 
 namespace catena::bench {
@@ -37,7 +36,6 @@ class StoreLoad {
 
   // Creates the replicas or continues with the recovered ones.
   void attach(Store& store);
-  void attach(WalStore& store) { wal_store_ = &store; }
   PhaseResult run_phase(const StorePhase& phase);
 
  private:
@@ -51,7 +49,6 @@ class StoreLoad {
 
   UringLoop& loop_;
   Store* store_ = nullptr;
-  WalStore* wal_store_ = nullptr;
   std::uint64_t volume_size_;
   std::vector<Volume> volumes_;
   BlockData source_;

@@ -8,6 +8,9 @@ namespace {
 
 // The cursor accepts the 1/kSelectivity of all regions with the highest scores.
 constexpr std::size_t kSelectivity = 32;
+// The hot pool's share of the free space is this multiple of its share of the allocations.
+constexpr double kHotSpaceFactor = 0.6;
+constexpr double kAveragedAllocations = 4096;
 
 // Returns the free blocks that are in runs of at least 4, or else of at least 2, or else all. A
 // shorter run that is left alone may grow when a neighbour is freed.
@@ -23,85 +26,117 @@ std::uint64_t select_longest_runs(std::uint64_t free_mask) {
   return pairs != 0 ? extend(pairs, 1) : free_mask;
 }
 
+// Returns 0 for a full region, and else 1 plus the number of free blocks that follow a free block.
+unsigned compute_score(std::uint64_t free_mask) {
+  return free_mask == 0 ? 0 : 1 + std::popcount(free_mask & (free_mask >> 1U));
+}
+
 }  // namespace
 
 BlockAllocator::BlockAllocator(std::uint64_t location_count, ReferenceCounts allocated)
-    : allocated_(std::move(allocated)),
-      section_bounds_((allocated_.get_words().size() / kSectionRegions) + 1),
-      region_(allocated_.get_words().size() - 1) {
+    : allocated_(std::move(allocated)), is_hot_(allocated_.get_words().size()) {
   if (const std::uint64_t remainder = location_count % kRegionBlocks; remainder != 0) {
-    allocated_.add_word(region_, ~std::uint64_t{0} << remainder);
+    allocated_.add_word(is_hot_.size() - 1, ~std::uint64_t{0} << remainder);
   }
-  for (std::size_t region = 0; region <= region_; ++region) {
-    free_count_ += std::popcount(~allocated_.get_words()[region]);
-    record_region(region);
+  for (Pool& pool : pools_) {
+    pool.section_bounds.resize((is_hot_.size() / kSectionRegions) + 1);
+    pool.cursor = is_hot_.size() - 1;
+  }
+  for (std::size_t region = 0; region < is_hot_.size(); ++region) {
+    add_to_pool(region);
   }
 }
 
-Location BlockAllocator::allocate() {
-  CATENA_CHECK(free_count_ != 0, "no free location");
-  if (available_mask_ == 0) {
-    select_region();
+Location BlockAllocator::allocate(Temperature temperature) {
+  CATENA_CHECK(get_free_count() != 0, "no free location");
+  const bool is_hot = temperature == Temperature::kHot;
+  // The lower bound keeps the average from decaying into slow subnormal numbers.
+  hot_fraction_ += ((is_hot ? 1 : 1e-9) - hot_fraction_) / kAveragedAllocations;
+  Pool& pool = pools_[is_hot];
+  pool.available_mask &= get_free_mask(pool.cursor);  // The other pool may have taken the region.
+  if (pool.available_mask == 0) {
+    select_region(is_hot);
   }
   const auto location =
-      static_cast<Location>((region_ * kRegionBlocks) + std::countr_zero(available_mask_));
-  available_mask_ &= available_mask_ - 1;
-  --region_counts_[compute_score(region_)];
+      static_cast<Location>((pool.cursor * kRegionBlocks) + std::countr_zero(pool.available_mask));
+  pool.available_mask &= pool.available_mask - 1;
+  remove_from_pool(pool.cursor);
   allocated_.add(location);
-  record_region(region_);
-  --free_count_;
+  add_to_pool(pool.cursor);
   return location;
 }
 
 void BlockAllocator::free(Location location) {
-  const std::size_t region = location / kRegionBlocks;
-  --region_counts_[compute_score(region)];
-  free_count_ += allocated_.remove(location) ? 1 : 0;
-  record_region(region);
+  remove_from_pool(location / kRegionBlocks);
+  allocated_.remove(location);
+  add_to_pool(location / kRegionBlocks);
 }
 
-// Returns 0 for a full region, and else 1 plus the number of free blocks that follow a free block.
-unsigned BlockAllocator::compute_score(std::size_t region) const {
-  const std::uint64_t free_mask = ~allocated_.get_words()[region];
-  return free_mask == 0 ? 0 : 1 + std::popcount(free_mask & (free_mask >> 1U));
-}
-
-unsigned BlockAllocator::compute_threshold() const {
-  const std::uint64_t required_count = (allocated_.get_words().size() / kSelectivity) + 1;
+unsigned BlockAllocator::Pool::compute_threshold() const {
   unsigned threshold = kRegionBlocks;
-  for (std::uint64_t count = region_counts_[threshold]; count < required_count && threshold > 1;) {
-    count += region_counts_[--threshold];
+  for (std::uint64_t count = region_counts[threshold];
+       count <= region_count / kSelectivity && threshold > 1;) {
+    count += region_counts[--threshold];
   }
   return threshold;
 }
 
-void BlockAllocator::select_region() {
-  const unsigned threshold = compute_threshold();
-  const std::size_t region_count = allocated_.get_words().size();
-  for (std::size_t next = region_ + 1;;) {
-    const std::size_t first = next < region_count ? next : 0;
+// Taking a region from the other pool moves the hot pool's free space towards its target.
+bool BlockAllocator::should_take_hot_region(bool is_hot) const {
+  if (pools_[0].free_count == 0 || pools_[1].free_count == 0) {
+    return pools_[0].free_count == 0;
+  }
+  const double target = kHotSpaceFactor * hot_fraction_ * static_cast<double>(get_free_count());
+  return static_cast<double>(pools_[1].free_count) >=
+         (is_hot ? target : (target * 1.25) + kRegionBlocks);
+}
+
+// Returns the next acceptable region of a pool that has a free block.
+std::size_t BlockAllocator::find_region(bool is_hot, std::size_t start) {
+  Pool& pool = pools_[is_hot];
+  const unsigned threshold = pool.compute_threshold();
+  for (std::size_t next = start;;) {
+    const std::size_t first = next < is_hot_.size() ? next : 0;
     const std::size_t section = first / kSectionRegions;
-    next = std::min((section + 1) * kSectionRegions, region_count);
-    if (section_bounds_[section] < threshold) {
+    next = std::min((section + 1) * kSectionRegions, is_hot_.size());
+    if (pool.section_bounds[section] < threshold) {
       continue;
     }
-    for (region_ = first; region_ < next; ++region_) {
-      if (compute_score(region_) >= threshold) {
-        available_mask_ = select_longest_runs(~allocated_.get_words()[region_]);
-        return;
+    for (std::size_t region = first; region < next; ++region) {
+      if (is_hot_[region] == is_hot && compute_score(get_free_mask(region)) >= threshold) {
+        return region;
       }
     }
     if (first % kSectionRegions == 0) {
-      section_bounds_[section] = threshold - 1;
+      pool.section_bounds[section] = threshold - 1;
     }
   }
 }
 
-void BlockAllocator::record_region(std::size_t region) {
-  const unsigned score = compute_score(region);
-  ++region_counts_[score];
-  std::uint8_t& bound = section_bounds_[region / kSectionRegions];
+void BlockAllocator::select_region(bool is_hot) {
+  Pool& pool = pools_[is_hot];
+  pool.cursor = find_region(should_take_hot_region(is_hot), pool.cursor + 1);
+  pool.available_mask = select_longest_runs(get_free_mask(pool.cursor));
+  remove_from_pool(pool.cursor);
+  is_hot_[pool.cursor] = is_hot;
+  add_to_pool(pool.cursor);
+}
+
+void BlockAllocator::add_to_pool(std::size_t region) {
+  Pool& pool = pools_[is_hot_[region]];
+  const unsigned score = compute_score(get_free_mask(region));
+  pool.free_count += std::popcount(get_free_mask(region));
+  ++pool.region_count;
+  ++pool.region_counts[score];
+  std::uint8_t& bound = pool.section_bounds[region / kSectionRegions];
   bound = std::max<unsigned>(bound, score);
+}
+
+void BlockAllocator::remove_from_pool(std::size_t region) {
+  Pool& pool = pools_[is_hot_[region]];
+  pool.free_count -= std::popcount(get_free_mask(region));
+  --pool.region_count;
+  --pool.region_counts[compute_score(get_free_mask(region))];
 }
 
 void ReleaseQueue::close_batch(std::uint64_t position) {

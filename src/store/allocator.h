@@ -7,18 +7,22 @@
 #include <vector>
 
 #include "store/reference_counts.h"
+#include "store/temperature.h"
 
 namespace catena {
 
-// Allocates the locations of one area. A cursor circles over regions of 64 blocks and fills only
-// those with the most contiguous free space, so that consecutive allocations share disk requests.
+// Allocates the locations of one area, in regions of 64 blocks. Each region belongs to the pool of
+// one temperature. A cursor circles over the regions and fills only those with the most contiguous
+// free space, so that consecutive allocations share disk requests.
 class BlockAllocator {
  public:
   BlockAllocator(std::uint64_t location_count, ReferenceCounts allocated);
 
-  [[nodiscard]] std::uint64_t get_free_count() const { return free_count_; }
+  [[nodiscard]] std::uint64_t get_free_count() const {
+    return pools_[0].free_count + pools_[1].free_count;
+  }
   // Requires a free location.
-  Location allocate();
+  Location allocate(Temperature temperature = Temperature::kCold);
   // Removes one reference.
   void free(Location location);
 
@@ -26,18 +30,31 @@ class BlockAllocator {
   static constexpr std::size_t kRegionBlocks = ReferenceCounts::kWordBits;
   static constexpr std::size_t kSectionRegions = 512;
 
-  [[nodiscard]] unsigned compute_score(std::size_t region) const;
-  [[nodiscard]] unsigned compute_threshold() const;
-  void select_region();
-  void record_region(std::size_t region);
+  struct Pool {
+    std::uint64_t free_count = 0;
+    std::uint64_t region_count = 0;
+    std::array<std::uint64_t, kRegionBlocks + 1> region_counts{};  // By score.
+    // For each section, an upper bound of the scores of its regions in this pool.
+    std::vector<std::uint8_t> section_bounds;
+    std::size_t cursor = 0;
+    std::uint64_t available_mask = 0;  // Blocks of the region at `cursor` to allocate next.
+
+    [[nodiscard]] unsigned compute_threshold() const;
+  };
+
+  [[nodiscard]] std::uint64_t get_free_mask(std::size_t region) const {
+    return ~allocated_.get_words()[region];
+  }
+  [[nodiscard]] bool should_take_hot_region(bool is_hot) const;
+  std::size_t find_region(bool is_hot, std::size_t start);
+  void select_region(bool is_hot);
+  void add_to_pool(std::size_t region);
+  void remove_from_pool(std::size_t region);
 
   ReferenceCounts allocated_;
-  std::uint64_t free_count_ = 0;
-  std::array<std::uint64_t, kRegionBlocks + 1> region_counts_{};  // By score.
-  // For each section, an upper bound of the scores of its regions.
-  std::vector<std::uint8_t> section_bounds_;
-  std::size_t region_;
-  std::uint64_t available_mask_ = 0;  // Blocks of `region_` that allocate has yet to return.
+  std::vector<bool> is_hot_;   // By region.
+  std::array<Pool, 2> pools_;  // Cold and hot.
+  double hot_fraction_ = 0;    // Of the recent allocations.
 };
 
 // Delays the reuse of released data blocks until neither recovery nor a read can access them.

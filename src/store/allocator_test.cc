@@ -29,7 +29,7 @@ TEST(BlockAllocatorTest, FindsEveryFreeLocationInSeveralSections) {
       allocator.free(location);
     }
     while (allocator.get_free_count() != 0) {
-      ASSERT_EQ(freed.erase(allocator.allocate()), 1);
+      ASSERT_EQ(freed.erase(allocator.allocate(static_cast<Temperature>(random() % 2))), 1);
     }
     ASSERT_TRUE(freed.empty());
   }
@@ -42,6 +42,21 @@ TEST(BlockAllocatorTest, PrefersAnEmptyRegionToEarlierHoles) {
     allocator.free(location);
   }
   EXPECT_EQ(allocator.allocate(), 320);
+}
+
+TEST(BlockAllocatorTest, KeepsHotAndColdBlocksInDifferentRegions) {
+  BlockAllocator allocator(6400, ReferenceCounts(6400));
+  TemperaturePredictor predictor(1U << 20U);
+  std::set<Location> cold_regions;
+  std::set<Location> hot_regions;
+  predictor.record_write(1, {0, 1});
+  for (std::uint64_t block = 1; block <= 640; ++block) {
+    cold_regions.insert(allocator.allocate(predictor.record_write(1, {block, block + 1})) / 64);
+    hot_regions.insert(allocator.allocate(predictor.record_write(1, {0, 1})) / 64);
+  }
+  hot_regions.merge(cold_regions);
+  EXPECT_EQ(hot_regions.size(), 20);
+  EXPECT_TRUE(cold_regions.empty());
 }
 
 TEST(ReleaseQueueTest, BlockIsFreedOnlyAfterConfirmationAndEarlierReads) {

@@ -1,6 +1,7 @@
 #include "store/block_reader.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/copy_bytes.h"
 #include "base/probe.h"
@@ -94,8 +95,8 @@ void add_extent(std::vector<Extent>& extents, const MapEntry& entry) {
 // Removes the elements of `element_size` bytes at the ascending `indexes`.
 void erase_elements(Buffer& buffer, std::size_t element_size,
                     const std::vector<std::size_t>& indexes) {
-  for (auto index = indexes.rbegin(); index != indexes.rend(); ++index) {
-    std::shift_left(buffer.data() + (*index * element_size), buffer.data() + buffer.size(),
+  for (const std::size_t index : std::views::reverse(indexes)) {
+    std::shift_left(buffer.data() + (index * element_size), buffer.data() + buffer.size(),
                     static_cast<std::ptrdiff_t>(element_size));
     buffer = buffer.slice(0, buffer.size() - element_size);
   }

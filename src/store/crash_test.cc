@@ -73,6 +73,7 @@ class CrashRun {
     ASSERT_TRUE(harness_.open());
     for (int round = 0; round < 6 && !testing::Test::HasFailure(); ++round) {
       harness_.disk->get_faults().max_latency = 20us * (1 + draw(100));
+      harness_.disk->get_faults().stall_probability = 0.02 * static_cast<double>(draw(3));
       for (std::uint64_t step = draw(400); step != 0; --step) {
         run_step();
       }
@@ -315,6 +316,7 @@ class CrashRun {
   }
 
   void verify_idle_store() {
+    harness_.disk->get_faults().stall_probability = 0;
     harness_.world.run_for(2s);
     states_ = {model_};  // Mutations without a sync are durable by now.
     std::uint64_t used_blocks = 0;

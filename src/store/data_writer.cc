@@ -1,6 +1,7 @@
 #include "store/data_writer.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace catena {
 namespace {
@@ -30,7 +31,8 @@ void DataWriter::close_group(std::uint64_t position) {
 
 void DataWriter::write_staged_blocks(Durability durability, Callback callback) {
   const std::size_t block_count = get_staged_count();
-  Batch& batch = batches_.emplace_back(staged_.take_runs(), closed_position_);
+  Batch& batch = batches_.emplace_back(staged_[0].take_runs(), closed_position_);
+  std::ranges::move(staged_[1].take_runs(), std::back_inserter(batch.runs));
   io_.write_runs(area_offset_, batch.runs, durability,
                  [this, &batch, block_count, callback = std::move(callback)]() mutable {
                    unflushed_count_ += block_count;
@@ -52,7 +54,10 @@ void DataWriter::flush(Callback callback) {
 }
 
 ByteSpan DataWriter::find_unwritten_block(Location location) const {
-  ByteSpan block = find_in_runs(staged_.get_runs(), location);
+  ByteSpan block = find_in_runs(staged_[0].get_runs(), location);
+  if (block.empty()) {
+    block = find_in_runs(staged_[1].get_runs(), location);
+  }
   for (auto batch = batches_.begin(); block.empty() && batch != batches_.end(); ++batch) {
     block = find_in_runs(batch->runs, location);
   }

@@ -37,6 +37,7 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
       checkpoints_(*state_, journal_),
       reader_(*state_),
       trimmer_(*state_),
+      temperatures_(state_->superblock.geometry.get_data_blocks()),
       recovered_(std::move(recovered)) {
   // The flush settles the recovered groups. The write replaces a stale or damaged superblock copy.
   const auto settle = [this] {
@@ -368,9 +369,12 @@ void DiskStore::apply_append(VolumeId volume, const Record& record) {
                record.index, last_index);
   trimmer_.record_activity();
   StoredRecord stored{{record.index, record.first_block, record.block_count, record.tag}, {}};
+  const Temperature temperature = record.blocks.data.empty()
+                                      ? Temperature::kCold
+                                      : temperatures_.record_write(volume, record.get_range());
   for (std::size_t index = 0; index < record.blocks.get_block_count(); ++index) {
-    stored.blocks.push_back(
-        {journal_.add_block(record.blocks.get_block(index)), record.blocks.get_checksum(index)});
+    stored.blocks.push_back({journal_.add_block(record.blocks.get_block(index), temperature),
+                             record.blocks.get_checksum(index)});
   }
   journal_.get_open_group().add_record(volume, stored);
   state_->replicas.append(replica, std::move(stored));
@@ -448,7 +452,8 @@ bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
   if (is_complete) {
     for (const MapEntry& entry : plan.data_entries) {
       const auto [index, checksum] = entry.get_stored_block();
-      const Location location = journal_.add_block(task.batch.blocks.get_block(index));
+      const Location location =
+          journal_.add_block(task.batch.blocks.get_block(index), Temperature::kCold);
       entries.push_back(
           MapEntry::for_data(entry.get_begin(), entry.get_version(), {location, checksum}));
     }

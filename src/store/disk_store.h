@@ -95,6 +95,7 @@ class DiskStore final : public Store {
   CheckpointWriter checkpoints_;
   BlockReader reader_;
   MemoryTrimmer trimmer_;
+  TemperaturePredictor temperatures_;
   std::vector<RecoveredReplica> recovered_;
   StoreListener* listener_ = nullptr;
   std::deque<Operation> backlog_;

@@ -40,9 +40,9 @@ bool Journal::has_room(std::uint64_t block_count, std::size_t entry_size) const 
          get_used_log_blocks() + count_blocks(group_size) <= superblock_.geometry.log_blocks;
 }
 
-Location Journal::add_block(ByteSpan block) {
-  const Location location = allocator_.allocate();
-  open_blocks_.push_back(data_.stage_block(location, block));
+Location Journal::add_block(ByteSpan block, Temperature temperature) {
+  const Location location = allocator_.allocate(temperature);
+  open_blocks_.push_back(data_.stage_block(location, block, temperature));
   return location;
 }
 

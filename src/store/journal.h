@@ -25,7 +25,7 @@ class Journal {
   [[nodiscard]] std::size_t get_group_size_limit() const { return group_size_limit_; }
   [[nodiscard]] bool has_room(std::uint64_t block_count, std::size_t entry_size) const;
   // Allocates a location for a data block and adds the block to the open group.
-  Location add_block(ByteSpan block);
+  Location add_block(ByteSpan block, Temperature temperature);
   GroupEncoder& get_open_group() { return entries_; }
   // Must follow the entries and the effects of each mutation.
   void finish_mutation();

@@ -242,7 +242,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       for (std::size_t index = 0; index < blocks.size(); ++index) {
         if (const ByteSpan block = get_inline_block(group, blocks, index); !block.empty()) {
           count_probe("store.inline_block_recovered");
-          state_->data.stage_block(blocks[index].location, block);
+          state_->data.stage_block(blocks[index].location, block, Temperature::kCold);
         }
       }
     }

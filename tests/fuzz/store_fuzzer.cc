@@ -65,9 +65,8 @@ void build_image(DiskImage& image, const StoreGeometry& geometry, InputHeader si
 
 void use_store(StoreHarness& harness) {
   for (const RecoveredReplica& replica : harness.store->take_recovered_replicas()) {
-    static_cast<void>(
-        harness.scan(replica.volume, {{0, kMaxVolumeBlockCount}, {{0, ~LogIndex{0}}}}));
-    static_cast<void>(harness.read(replica.volume, {0, 4}));
+    std::ignore = harness.scan(replica.volume, {{0, kMaxVolumeBlockCount}, {{0, ~LogIndex{0}}}});
+    std::ignore = harness.read(replica.volume, {0, 4});
     harness.store->drop_damaged_pages(replica.volume);
     harness.store->remove_replica(replica.volume);
   }
@@ -80,7 +79,7 @@ void use_store(StoreHarness& harness) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   catena::Buffer input = catena::Buffer::copy_from(std::as_bytes(std::span(data, size)));
   if (size >= catena::kBlockSize) {
-    static_cast<void>(catena::decode_superblock(input, catena::kGiB));
+    std::ignore = catena::decode_superblock(input, catena::kGiB);
   }
   const auto sizes = input.take_value<catena::InputHeader>();
   if (!sizes) {

@@ -149,8 +149,11 @@ void MemoryDisk::check_request(std::uint64_t offset, const Buffer& buffer) const
 
 void MemoryDisk::run_request(double error_probability, Callback effect, Completion completion) {
   const bool fails = std::bernoulli_distribution(error_probability)(random_);
-  const auto latency = std::uniform_int_distribution(faults_.min_latency.count(),
-                                                     faults_.max_latency.count())(random_);
+  const bool stalls = faults_.stall_probability > 0 &&
+                      std::bernoulli_distribution(faults_.stall_probability)(random_);
+  const auto latency =
+      (stalls ? 100 : 1) * std::uniform_int_distribution(faults_.min_latency.count(),
+                                                         faults_.max_latency.count())(random_);
   const auto effect_delay = std::uniform_int_distribution<Duration::rep>(0, latency)(random_);
   Callback complete = lifetime_.guard([fails, completion = std::move(completion)]() mutable {
     completion(fails ? Status(make_error(ErrorCode::kIo, "injected disk error")) : Status());

@@ -54,6 +54,7 @@ class DiskImage {
 struct MemoryDiskFaults {
   Duration min_latency = 20us;
   Duration max_latency = 200us;
+  double stall_probability = 0;  // Of a request taking 100 times as long.
   double read_error_probability = 0;
   double write_error_probability = 0;  // Also applies to flushes.
   bool ignores_flush = false;          // For showing that a test detects a missing flush.

@@ -76,7 +76,7 @@ class StoreHarness : public StoreListener {
   }
 
   void sync() {
-    static_cast<void>(wait_for<void>([&](auto done) { store->sync([done] { done(Status()); }); }));
+    wait_for<void>([&](auto done) { store->sync([done] { done(Status()); }); }).value();
   }
 
   Result<ReadResult> read(VolumeId volume, Interval range) {

@@ -1,6 +1,5 @@
 #include "drill/drill.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -15,35 +14,12 @@
 namespace catena::drill {
 namespace {
 
-constexpr const char* kLoadPrefix = "drill-";
 constexpr const char* kExtraPrefix = "drill-extra-";
 constexpr std::uint64_t kMinVolumeSize = kGiB;
 
 constexpr std::uint64_t kMinBandwidth = 256 * kKiB;
 constexpr Duration kBulkTimeout = 5min;
 constexpr Duration kOperatorTimeout = 30min;
-
-// Returns the index of a volume of the main load.
-std::optional<std::size_t> parse_load_index(const admin::VolumeInfo& volume) {
-  std::size_t index = 0;
-  const bool is_valid =
-      volume.name().starts_with(kLoadPrefix) &&
-      absl::SimpleAtoi(volume.name().substr(std::string_view(kLoadPrefix).size()), &index);
-  return is_valid ? std::optional(index) : std::nullopt;
-}
-
-std::size_t count_members_in(const admin::VolumeInfo& volume,
-                             const std::set<std::string>& servers) {
-  return std::ranges::count_if(volume.chain(), [&](const admin::ChainMemberInfo& member) {
-    return servers.contains(member.server());
-  });
-}
-
-bool loses_all_copies(const admin::VolumeInfo& volume, const std::set<std::string>& victims) {
-  return std::ranges::all_of(volume.chain(), [&](const admin::ChainMemberInfo& member) {
-    return member.state() != "full" || !member.reachable() || victims.contains(member.server());
-  });
-}
 
 template <typename Predicate>
 std::size_t count_servers(const admin::ClusterStatus& status, const NodeNames& nodes,
@@ -56,6 +32,7 @@ std::size_t count_servers(const admin::ClusterStatus& status, const NodeNames& n
 
 std::vector<std::string> list_nbd_uris(const ClusterConfig& cluster) {
   std::vector<std::string> uris;
+  uris.reserve(cluster.gateways.size());
   for (const GatewayEndpoint& gateway : cluster.gateways) {
     uris.push_back(gateway.nbd_socket.empty()
                        ? "nbd://" + gateway.nbd_address
@@ -144,6 +121,7 @@ Result<std::unique_ptr<LoadPool>> Drill::create_volumes(const std::string& prefi
   const TimePoint creation_time = get_time();
 
   std::vector<bench::VolumeTarget> targets;
+  targets.reserve(count);
   for (std::uint64_t index = 0; index < count; ++index) {
     targets.push_back({nbd_uris_[index % nbd_uris_.size()], prefix + std::to_string(index)});
   }
@@ -222,9 +200,9 @@ Status Drill::measure_baseline() {
 Status Drill::finish_load() {
   CATENA_RETURN_IF_ERROR(check_interruption());
   if (record_.error && is_partitioned_) {
-CATENA_RETURN_IF_ERROR(end_partition({}));
-}
-// Rebalancing would otherwise continue while the stores are audited.
+    CATENA_RETURN_IF_ERROR(end_partition({}));
+  }
+  // Rebalancing would otherwise continue while the stores are audited.
   const Status settings_status = set_setting("recovery.rebalance", "false");
   CATENA_RETURN_IF_ERROR(wait_for_duration(options_.tail_duration));
   record_event("end of load");
@@ -321,59 +299,19 @@ Result<std::uint64_t> Drill::sum_used_bytes(const NodeNames& servers) {
   return bytes;
 }
 
-Result<NodeNames> Drill::list_candidates(VictimChoice choice) {
-  CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
-  std::map<std::string, NodeNames> units;
-  for (const admin::ServerInfo& server : status.server_list()) {
-    if (server.state() == "up" && server.mode() == "active" &&
-        (options_.victims.empty() || std::ranges::count(options_.victims, server.id()) > 0)) {
-      units[choice == VictimChoice::kWholeRacks ? server.rack() : server.id()].push_back(
-          server.id());
-    }
-  }
-  std::vector<std::pair<std::string, NodeNames>> shuffled_units(units.begin(), units.end());
-  std::ranges::shuffle(shuffled_units, random_);
-  NodeNames candidates;
-  for (const auto& [name, servers] : shuffled_units) {
-    candidates.insert(candidates.end(), servers.begin(), servers.end());
-  }
-  return candidates;
-}
-
 Result<NodeNames> Drill::choose_victims(std::size_t count, VictimChoice choice) {
-  CATENA_ASSIGN_OR_RETURN(const NodeNames candidates, list_candidates(choice));
+  CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
   CATENA_RETURN_IF_ERROR(refresh_volumes());
-  std::set<std::string> victims;
-  const auto is_lost = [&](const admin::VolumeInfo& volume) {
-    return loses_all_copies(volume, victims);
-  };
-  for (auto server = candidates.begin(); server != candidates.end() && victims.size() < count;
-       ++server) {
-    victims.insert(*server);
-    if (choice == VictimChoice::kKeepOneCopy && std::ranges::any_of(volumes_, is_lost)) {
-      victims.erase(*server);
-    }
-  }
-  if (victims.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "none of the {} eligible servers can fail without losing a volume",
-                      candidates.size());
-  }
-  const NodeNames servers(victims.begin(), victims.end());
-  CATENA_RETURN_IF_ERROR(mark_victims(servers));
-  return servers;
+  CATENA_ASSIGN_OR_RETURN(NodeNames victims,
+                          select_victims(shuffle_servers(status, options_.victims, choice, random_),
+                                         volumes_, count, choice));
+  CATENA_RETURN_IF_ERROR(mark_victims(victims));
+  return victims;
 }
 
 Status Drill::mark_victims(const NodeNames& servers) {
   CATENA_RETURN_IF_ERROR(refresh_volumes());
-  const std::set<std::string> victims(servers.begin(), servers.end());
-  for (const admin::VolumeInfo& volume : volumes_) {
-    if (const auto index = parse_load_index(volume);
-        index && count_members_in(volume, victims) > 0) {
-      groups_.at(*index) = std::max<std::uint32_t>(
-          groups_.at(*index), loses_all_copies(volume, victims) ? kIsolated : kTouched);
-    }
-  }
+  update_groups(volumes_, servers, groups_);
   return load_->set_groups(groups_);
 }
 
@@ -406,7 +344,7 @@ Status Drill::wait_for_state(const NodeNames& nodes, bool is_reachable) {
 
 Status Drill::start_partition(const NodeNames& nodes) {
   CATENA_RETURN_IF_ERROR(injector_.start_partition(nodes));
-is_partitioned_ = true;
+  is_partitioned_ = true;
   CATENA_RETURN_IF_ERROR(wait_for_state(nodes, false));
   record_event(fmt::format("cut off {} nodes", nodes.size()));
   return {};
@@ -414,7 +352,7 @@ is_partitioned_ = true;
 
 Status Drill::end_partition(const NodeNames& nodes) {
   CATENA_RETURN_IF_ERROR(injector_.end_partition());
-is_partitioned_ = false;
+  is_partitioned_ = false;
   CATENA_RETURN_IF_ERROR(wait_for_state(nodes, true));
   record_event("heal");
   return {};
@@ -465,11 +403,14 @@ Status Drill::wait_for_new_leader(std::uint64_t term, double begin_seconds) {
 }
 
 Status Drill::wait_for_registration(const NodeNames& servers) {
-const auto has_registered = [&](const admin::ClusterStatus& status) {
-return count_servers(status, servers, [](const admin::ServerInfo& server) { return server.state() == "unreachable"; }) == 0;
-};
-CATENA_RETURN_IF_ERROR(monitor_->wait_for_status(has_registered, options_.heal_timeout, "the servers have registered"));
-return {};
+  const auto has_registered = [&](const admin::ClusterStatus& status) {
+    return count_servers(status, servers, [](const admin::ServerInfo& server) {
+             return server.state() == "unreachable";
+           }) == 0;
+  };
+  CATENA_RETURN_IF_ERROR(monitor_->wait_for_status(has_registered, options_.heal_timeout,
+                                                   "the servers have registered"));
+  return {};
 }
 
 Status Drill::wait_for_rejoin(const NodeNames& nodes) {
@@ -491,13 +432,16 @@ Status Drill::wait_for_rejoin(const NodeNames& nodes) {
 
 Status Drill::wait_for_heal(double begin_seconds) {
   Heal& heal = record_.heals.emplace_back(Heal{.period = {begin_seconds}});
-const auto is_healed = [&](const admin::ClusterStatus& status) {
-heal.blocked_volume_count = status.recovery().volumes_blocked_on_space();
-// A blocked volume is tried again within a second of a change.
-const bool may_unblock = heal.blocked_volume_count > 0 && monitor_->get_seconds() < begin_seconds + 2;
-return !may_unblock && status.servers().up() == status.servers().total() && !status.recovery().has_heal_deadline() &&
-status.volumes().by_copy_count(kCopyCount) + heal.blocked_volume_count >= status.volumes().total();
-};
+  const auto is_healed = [&](const admin::ClusterStatus& status) {
+    heal.blocked_volume_count = status.recovery().volumes_blocked_on_space();
+    // A blocked volume is tried again within a second of a change.
+    const bool may_unblock =
+        heal.blocked_volume_count > 0 && monitor_->get_seconds() < begin_seconds + 2;
+    return !may_unblock && status.servers().up() == status.servers().total() &&
+           !status.recovery().has_heal_deadline() &&
+           status.volumes().by_copy_count(kCopyCount) + heal.blocked_volume_count >=
+               status.volumes().total();
+  };
   const auto status = monitor_->wait_for_status(is_healed, options_.heal_timeout, "the zone heals");
   heal.is_finished = status.has_value();
   heal.period.end_seconds = monitor_->get_seconds();
@@ -515,16 +459,7 @@ Status Drill::start_counting_missed_blocks() {
 
 Status Drill::record_missed_blocks(const NodeNames& victims) {
   CATENA_ASSIGN_OR_RETURN(const auto block_counts, load_->take_written_block_counts());
-  const std::set<std::string> servers(victims.begin(), victims.end());
-  std::uint64_t block_count = 0;
-  for (const admin::VolumeInfo& volume : volumes_) {
-    if (const auto index = parse_load_index(volume)) {
-      // A write is acknowledged only while one of the original members is in the chain.
-      block_count +=
-          block_counts.at(*index) * std::min(count_members_in(volume, servers), kCopyCount - 1);
-    }
-  }
-  record_.missed_bytes = block_count * kBlockSize;
+  record_.missed_bytes = count_missed_blocks(volumes_, victims, block_counts) * kBlockSize;
   record_.victim_bytes = victims.size() * server_bytes_;
   return {};
 }

@@ -11,6 +11,7 @@
 #include "drill/load_pool.h"
 #include "drill/monitor.h"
 #include "drill/record.h"
+#include "drill/victims.h"
 
 namespace catena::drill {
 
@@ -22,12 +23,6 @@ enum class ExtraVolumes : std::uint8_t {
   kNone,
   kIdle,     // Prefilled and detached, so that the scenario can delete them.
   kFilling,  // Empty at first, and written at a low rate.
-};
-
-enum class VictimChoice : std::uint8_t {
-  kRandom,
-  kWholeRacks,
-  kKeepOneCopy,  // At random, but every volume keeps a full member.
 };
 
 // The steps from which scenarios are built. It puts its measurements in a DrillRecord.
@@ -70,8 +65,8 @@ class Drill {
   // Records the time from `begin_seconds` until a leader later than `term` answers.
   Status wait_for_new_leader(std::uint64_t term, double begin_seconds);
   // Waits until all of `servers` have registered with the leader.
-Status wait_for_registration(const NodeNames& servers);
-// Waits until all of `nodes` serve their chains, and no chain is changing.
+  Status wait_for_registration(const NodeNames& servers);
+  // Waits until all of `nodes` serve their chains, and no chain is changing.
   Status wait_for_rejoin(const NodeNames& nodes);
   // Waits until no recovery work remains, and records it as a Heal from `begin_seconds`.
   Status wait_for_heal(double begin_seconds);
@@ -94,7 +89,7 @@ Status wait_for_registration(const NodeNames& servers);
   Status set_setting(const std::string& key, const std::string& value);
   Status delete_volumes(const std::string& prefix);
   Status refresh_volumes();
-  Result<NodeNames> list_candidates(VictimChoice choice);
+
   Status wait_for_state(const NodeNames& nodes, bool is_reachable);
   Status collect_failures(const Result<bench::Report>& report);
 
@@ -115,7 +110,7 @@ Status wait_for_registration(const NodeNames& servers);
   std::vector<admin::VolumeInfo> volumes_;  // As of the last choice of victims.
   std::vector<std::uint32_t> groups_;
   bool is_partitioned_ = false;
-std::unique_ptr<LoadPool> load_;
+  std::unique_ptr<LoadPool> load_;
   std::unique_ptr<LoadPool> filling_load_;
   std::unique_ptr<Monitor> monitor_;
 };

@@ -44,6 +44,7 @@ class LocalInjector final : public FaultInjector {
   Status start_partition(const NodeNames& names) override {
     CATENA_ASSIGN_OR_RETURN(partitioned_nodes_, find_nodes(names));
     std::vector<std::string> addresses;
+    addresses.reserve(partitioned_nodes_.size());
     for (const LocalNode& node : partitioned_nodes_) {
       addresses.push_back(node.config.source_host);
     }

@@ -10,6 +10,9 @@ namespace catena::recovery {
 namespace {
 
 constexpr std::size_t kCorrelatedPercent = 10;
+// The hold-downs of a correlated fault end together; their volumes are revisited over several
+// calls.
+constexpr std::size_t kMaxRefreshCount = 4000;
 
 }  // namespace
 
@@ -64,7 +67,11 @@ void HoldDown::update() {
     }
     allowance_bytes_ = (zone_.get_total_headroom() + consumed_bytes_) / 2;
   }
+  std::size_t refresh_count = 0;
   for (Server& server : zone_.get_servers()) {
+    if (refresh_count >= kMaxRefreshCount) {
+      break;
+    }
     const bool is_replaceable = !server.view.is_reachable && !server.view.is_in_maintenance;
     const bool is_overdue =
         is_replaceable && (server.is_overdue || zone_.now >= get_replacement_time(server));
@@ -74,6 +81,7 @@ void HoldDown::update() {
         is_overdue_for_single_copy != server.is_overdue_for_single_copy) {
       server.is_overdue = is_overdue;
       server.is_overdue_for_single_copy = is_overdue_for_single_copy;
+      refresh_count += server.volumes.size();
       zone_.refresh_volumes_of(server);
     }
   }

@@ -74,12 +74,10 @@ ServerIndex Placement::choose_server(const PlacementRequest& request) {
     for (const ServerIndex index : sample_candidates(request.peers)) {
       consider_server(zone_.get_server(index));
     }
-    const double unavoidable_cost =
-        has_unused_rack(request.peers)
-            ? 0
-            : kRackConflictCost *
-                  static_cast<double>(request.peers.size() / zone_.get_rack_count());
-    if (best_cost < unavoidable_cost + kBusyCost) {
+    const std::size_t unavoidable_conflict_count =
+        request.peers.size() / std::max<std::size_t>(zone_.get_rack_count(), 1);
+    if (best_cost <
+        (kRackConflictCost * static_cast<double>(unavoidable_conflict_count)) + kBusyCost) {
       return best_server;
     }
   }
@@ -91,6 +89,7 @@ ServerIndex Placement::choose_server(const PlacementRequest& request) {
 // have in common.
 std::vector<ServerIndex> Placement::sample_candidates(const ServerList& peers) {
   std::vector<ServerIndex> candidates;
+  candidates.reserve(4 * kSampleCount);
   const std::size_t server_count = zone_.get_servers().size();
   for (std::size_t count = 0; count < kSampleCount; ++count) {
     candidates.push_back(random_() % server_count);
@@ -147,10 +146,6 @@ bool Placement::is_busy(const Server& server) const {
 std::size_t Placement::count_rack_conflicts(const Server& server, const ServerList& peers) const {
   return std::ranges::count(peers, server.rack,
                             [&](ServerIndex peer) { return zone_.get_server(peer).rack; });
-}
-
-bool Placement::has_unused_rack(const ServerList& peers) const {
-  return zone_.get_rack_count() > peers.size() || zone_.get_rack_count() == 0;
 }
 
 double Placement::get_cost(const Server& server, const PlacementRequest& request) const {

@@ -45,7 +45,7 @@ class Placement {
 
  private:
   [[nodiscard]] double get_cost(const Server& server, const PlacementRequest& request) const;
-  [[nodiscard]] bool has_unused_rack(const ServerList& peers) const;
+
   std::vector<ServerIndex> sample_candidates(const ServerList& peers);
 
   const Zone& zone_;

@@ -240,11 +240,13 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
   plan.change = choose_change(volume, plan);
   plan.new_copy_count = count_new_copies(zone, volume, plan);
   plan.deletions = choose_deletions(zone, volume, plan);
-  // Partial holders with no permanent member among them are merged into the head.
-  const bool is_merging_temporaries = volume.copy_count == 0 && plan.targets.empty();
+
   for (const Replica* member : plan.members) {
-    const bool is_destination =
-        contains(plan.targets, *member) || (is_merging_temporaries && member == plan.members[0]);
+    // To regain a full member, a leaving one is filled too, and without any target the head.
+    const bool is_merge_destination =
+        volume.copy_count == 0 &&
+        (zone.is_leaving(volume, *member) || (plan.targets.empty() && member == plan.members[0]));
+    const bool is_destination = contains(plan.targets, *member) || is_merge_destination;
     if (is_destination && volume.is_active(*member) && !volume.is_full(*member) &&
         !find_backfill_sources(zone, volume, *member).empty()) {
       plan.backfills.push_back(member);

@@ -10,7 +10,9 @@ namespace {
 
 constexpr std::size_t kMaxMoveCount = 256;
 constexpr std::size_t kMaxServerMoveCount = 8;
-constexpr std::size_t kMaxAttemptCount = 512;  // Pairs of servers per call.
+// Pairs of servers that one call compares, and whose volumes it examines.
+constexpr std::size_t kMaxPairCount = 50'000;
+constexpr std::size_t kMaxAttemptCount = 256;
 constexpr std::size_t kMaxEarmarkAttemptCount = 16;
 // A volume that makes its servers fail cannot be moved through the zone faster than this.
 constexpr Duration kMoveInterval = 10min;
@@ -81,21 +83,27 @@ void Rebalancer::balance_servers() {
   std::ranges::stable_sort(servers, std::greater(), [&](const Server* server) {
     return get_projected_usage(*server) + (get_projected_ratio(*server) / 2);
   });
-  const bool has_full_server = std::ranges::any_of(
-      servers, [&](const Server* server) { return get_projected_usage(*server) > kHighUsage; });
+  std::vector<const Server*> full_servers;
+  std::ranges::copy_if(servers, std::back_inserter(full_servers), [&](const Server* server) {
+    return get_projected_usage(*server) > kHighUsage;
+  });
   std::size_t attempt_count = 0;
-  for (auto destination = servers.rbegin(); destination != servers.rend(); ++destination) {
+  std::size_t pair_count = 0;
+  for (auto destination = servers.rbegin();
+       destination != servers.rend() && pair_count < kMaxPairCount; ++destination) {
     const Projection& projection = projections_[(*destination)->index];
-    for (const Server* source : servers) {
-      const bool needs_members = get_projected_ratio(**destination, 1) <= kLowMemberRatio;
-      if (source == *destination || projection.move_count >= kMaxServerMoveCount ||
-          (!needs_members && !has_full_server)) {
+    const auto needs_members = [&] {
+      return get_projected_ratio(**destination, 1) <= kLowMemberRatio;
+    };
+    for (const Server* source : needs_members() ? servers : full_servers) {
+      ++pair_count;
+      if (source == *destination || projection.move_count >= kMaxServerMoveCount) {
         break;
       }
       const bool is_overfull =
           get_projected_usage(*source) >
           std::max(kHighUsage, get_projected_usage(**destination) + kMinUsageGap);
-      const bool has_spare_members = needs_members && get_projected_ratio(*source) > 1;
+      const bool has_spare_members = needs_members() && get_projected_ratio(*source) > 1;
       if (projections_[source->index].move_count >= kMaxServerMoveCount ||
           (!is_overfull && !has_spare_members)) {
         continue;

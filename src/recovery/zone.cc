@@ -325,8 +325,13 @@ void Zone::count_chain(const Volume& volume, int sign) {
     server.member_count += sign;
     member_count_ += sign;
     for (const Replica& other : members) {
-      if (&other != &member && (server.neighbors[other.server] += sign) == 0) {
-        server.neighbors.erase(other.server);
+      if (&other == &member) {
+        continue;
+      }
+      const auto link = server.neighbors.try_emplace(other.server).first;
+      link->second += sign;
+      if (link->second == 0) {
+        server.neighbors.erase(link);
       }
     }
   }

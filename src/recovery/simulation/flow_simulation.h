@@ -36,13 +36,12 @@ struct FlowOptions {
 struct FlowMeasurements {
   std::uint64_t copied_bytes = 0;
   std::uint64_t missed_bytes = 0;  // By the replicas that rejoined.
-  std::uint64_t chain_change_count = 0;
+
   std::uint64_t new_copy_count = 0;
   std::uint64_t scrub_count = 0;
   double lowest_free_fraction = 1;     // Left on a server by a recovery allocation.
   double highest_budget_fraction = 0;  // The rates and bursts of unexpired grants, in any budget.
-  Duration longest_schedule_time{};    // Real time.
-  Duration total_schedule_time{};
+  Duration longest_schedule_time{};    // CPU time.
 };
 
 // Drives the production scheduler against a model in which copies are flows of bytes and chain

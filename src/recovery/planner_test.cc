@@ -1,0 +1,148 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "base/interval_set.h"
+#include "recovery/scheduler.h"
+
+namespace catena {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+constexpr VolumeId kVolume = 1;
+constexpr Epoch kEpoch = 5;
+
+NodeId get_node(std::uint32_t number) { return make_node_id(Role::kStorage, number); }
+PlannedMember make_member(std::uint32_t number, bool is_temporary = false) {
+  return {get_node(number), is_temporary};
+}
+
+// One volume in a zone of five servers.
+class PlannerTest : public ::testing::Test {
+ protected:
+  PlannerTest() {
+    record_.mutable_spec()->set_id(kVolume);
+    record_.set_epoch(kEpoch);
+    for (std::uint32_t number = 1; number <= 5; ++number) {
+      set_server(number);
+    }
+  }
+
+  void set_server(std::uint32_t number, bool is_reachable = true, std::uint64_t used_bytes = 0) {
+    scheduler_.update_server({.id = get_node(number),
+                              .rack = std::to_string(number),
+                              .capacity_bytes = kGiB,
+                              .used_bytes = used_bytes,
+                              .is_reachable = is_reachable},
+                             now_);
+  }
+
+  proto::ReplicaStatus make_status(Epoch active_epoch, Interval gap = {}) {
+    proto::ReplicaStatus status;
+    status.set_volume_id(kVolume);
+    status.set_prepared_epoch(kEpoch);
+    status.set_active_epoch(active_epoch);
+    status.set_used_bytes(kMiB);
+    if (gap.end != 0) {
+      status.add_gaps()->set_begin(gap.begin);
+      status.mutable_gaps(0)->set_end(gap.end);
+    }
+    return status;
+  }
+
+  void add_member(std::uint32_t number, Interval gap = {}, bool is_temporary = false) {
+    proto::Member& member = *record_.add_members();
+    member.set_server(std::to_underlying(get_node(number)));
+    member.set_is_temporary(is_temporary);
+    scheduler_.update_volume(record_);
+    scheduler_.update_replica(get_node(number), make_status(kEpoch, gap));
+  }
+
+  void add_retained(std::uint32_t number) {
+    proto::RetainedReplica& retained = *record_.add_retained();
+    retained.set_server(std::to_underlying(get_node(number)));
+    retained.set_was_full(true);
+    scheduler_.update_volume(record_);
+    scheduler_.update_replica(get_node(number), make_status(0));
+  }
+
+  RecoveryDecisions schedule() { return scheduler_.schedule(now_ += 1s); }
+
+  TimePoint now_{1h};
+  RecoveryScheduler scheduler_{{.scrub_interval = 0s}, 1, now_};
+  proto::Volume record_;
+};
+
+TEST_F(PlannerTest, DeletesAnUnrecordedReplicaOnlyOnceTwoMembersAreFull) {
+  add_member(1);
+  add_member(2, {1, 9});
+  add_member(3, {1, 9});
+  scheduler_.update_replica(get_node(4), make_status(0));
+  EXPECT_THAT(schedule().deletions, IsEmpty());
+
+  scheduler_.update_replica(get_node(2), make_status(kEpoch));
+  EXPECT_THAT(schedule().deletions, ElementsAre(Field(&ReplicaDeletion::server, get_node(4))));
+}
+
+TEST_F(PlannerTest, RejoinsARetainedReplicaInPreferenceToATemporaryMember) {
+  add_member(1);
+  add_member(2);
+  add_retained(3);
+  const std::array survivors{get_node(1)};
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, survivors).value(),
+              ElementsAre(make_member(1), make_member(3)));
+
+  set_server(3, false);
+  const std::array excluded{get_node(4)};
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, survivors, excluded).value(),
+              ElementsAre(make_member(1), make_member(5, true)));
+
+  set_server(5, true, kGiB / 100 * 96);
+  EXPECT_FALSE(scheduler_.plan_urgent_chain(kVolume, survivors, excluded).has_value());
+}
+
+TEST_F(PlannerTest, MergesAReturningReplicaWithTheTemporaryMemberAfterTheSurvivorIsLost) {
+  add_member(1);
+  add_member(2, {1, 9}, true);
+  add_retained(3);
+  set_server(1, false);
+  const RecoveryDecisions decisions = schedule();
+  ASSERT_EQ(decisions.chain_requests.size(), 1);
+  EXPECT_THAT(decisions.chain_requests[0].members,
+              UnorderedElementsAre(make_member(2, true), make_member(3)));
+  EXPECT_THAT(decisions.deletions, IsEmpty());
+}
+
+TEST_F(PlannerTest, MergesOnAnotherServerWhenTheHoldersHaveNoSpace) {
+  add_member(3, {9, 20});
+  add_member(2, {1, 9}, true);
+  std::vector<ChainRequest> requests;
+  for (int round = 0; round < 60 && requests.empty(); ++round) {
+    RecoveryDecisions decisions = schedule();
+    requests = std::move(decisions.chain_requests);
+    for (const proto::Grant& grant : decisions.grants) {
+      proto::GrantReport report;
+      report.set_id(grant.id());
+      report.set_state(proto::GrantReport::OUT_OF_SPACE);
+      set_server(get_number(NodeId{grant.destination()}), true, kGiB);
+      set_server(get_number(NodeId{grant.source()}), true, kGiB);
+      scheduler_.handle_grant_report(NodeId{grant.destination()}, report, now_);
+    }
+  }
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_THAT(requests[0].members,
+              ElementsAre(make_member(3), make_member(2, true), make_member(1)));
+}
+
+TEST_F(PlannerTest, GrantsNothingWhileNoHolderCoversAGap) {
+  add_member(1, {1, 9});
+  add_member(2, {1, 9});
+  EXPECT_THAT(schedule().grants, IsEmpty());
+  EXPECT_THAT(scheduler_.explain_volume(kVolume, now_), ::testing::HasSubstr("start the servers"));
+}
+
+}  // namespace
+}  // namespace catena

@@ -68,6 +68,8 @@ stalls or leaks. Shares are of the seeds that were run when the bug was found.
 - I5 was reported when a delete order and the next activation shared one commit. The check now also counts
   retained holders.
 - The budget window was measured in true time, and a sender whose clock ran 5% fast exceeded it by 0.1%.
+- Liveness on full disks first required servers to be added only below 8% free. Servers of 100 blocks also
+  cannot take a 64-block write, or a 10-block merge at 90% full, so the threshold is now 20%.
 - The Spin model's first counterexample was a race between the initialization of its processes. It found none
   in the protocol.
 

@@ -16,7 +16,8 @@ namespace {
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
 constexpr Duration kFailoverTimeout = 20s;
-constexpr double kFullZoneFreeFraction = 0.08;  // No new copy starts below it.
+// With less free space than this, a small server cannot take a large write or a modest backfill.
+constexpr double kFullZoneFreeFraction = 0.2;
 
 ClusterOptions draw_cluster_options(Random& random, bool is_tracing) {
   ClusterOptions options{.is_tracing = is_tracing};
@@ -26,7 +27,8 @@ ClusterOptions draw_cluster_options(Random& random, bool is_tracing) {
   options.capacity_blocks = random.draw_chance(0.1) ? kSmallCapacityBlocks : kLargeCapacityBlocks;
   options.log_blocks = random.draw_choice({16, 64, 256});
   options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
-                   .max_page_entries = random.draw_choice({8U, 0U})};
+                   .max_page_entries = random.draw_choice({8U, 0U}),
+                   .max_inline_blocks = random.draw_choice({0U, 2U, 8U})};
   options.lease_duration =
       random.draw_choice<Duration>({options.lease_duration, options.lease_duration, 2s});
   options.maximum_disk_latency = random.draw_choice<Duration>({50us, 300us, 3ms});
@@ -145,8 +147,10 @@ class SeedRun {
   }
 
   void run_faults() {
+    // A long run builds up many gaps and retained replicas.
+    const int length_factor = random_.draw_chance(0.02) ? 8 : 1;
     const Duration duration = random_.draw_choice<Duration>({4s, 8s, 16s});
-    const Duration end_time = world_.get_time() + duration;
+    const Duration end_time = world_.get_time() + (length_factor * duration);
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
     injector_.start(duration / random_.draw_choice({5, 15, 40}));

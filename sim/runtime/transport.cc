@@ -4,6 +4,8 @@
 #include <deque>
 #include <utility>
 
+#include "base/copy_bytes.h"
+
 namespace catena::sim {
 namespace {
 
@@ -15,9 +17,7 @@ Buffer concatenate(ByteSpan header, const Buffer& first, const Buffer& second) {
     return first;
   }
   Buffer body = Buffer::allocate(header.size() + first.size() + second.size());
-  std::byte* position = std::ranges::copy(header, body.data()).out;
-  position = std::ranges::copy(first.get_bytes(), position).out;
-  std::ranges::copy(second.get_bytes(), position);
+  copy_bytes(second.get_bytes(), copy_bytes(first.get_bytes(), copy_bytes(header, body.data())));
   return body;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.h"
 #include "base/probe.h"
 #include "chain/range_map.h"
 #include "chain/replies.h"
@@ -56,9 +57,9 @@ BlockData merge_into_block(const Buffer& content, std::size_t offset, const Buff
   if (content.empty()) {
     std::ranges::fill(block.get_bytes(), std::byte{0});
   } else {
-    std::ranges::copy(content.get_bytes(), block.data());
+    copy_bytes(content.get_bytes(), block.data());
   }
-  std::ranges::copy(sectors.get_bytes(), block.data() + offset);
+  copy_bytes(sectors.get_bytes(), block.data() + offset);
   if (std::ranges::all_of(block.get_bytes(), [](std::byte byte) { return byte == std::byte{0}; })) {
     return {};
   }

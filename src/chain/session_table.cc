@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/copy_bytes.h"
 #include "base/probe.h"
 
 namespace catena {
@@ -38,7 +39,7 @@ std::optional<SessionTable> SessionTable::decode(ByteSpan bytes) {
 ByteSpan SessionTable::encode(Encoding& encoding) const {
   const std::size_t session_bytes = sessions_.size() * sizeof(Session);
   std::memcpy(encoding.data(), &counters_, sizeof(Counters));
-  std::ranges::copy(std::as_bytes(std::span(sessions_)), encoding.data() + sizeof(Counters));
+  copy_bytes(std::as_bytes(std::span(sessions_)), encoding.data() + sizeof(Counters));
   return std::span(encoding).first(sizeof(Counters) + session_bytes);
 }
 

@@ -17,7 +17,7 @@ constexpr std::size_t kMaxRequestsPerCall = 2048;
 Urgency get_urgency(const Volume& volume, const VolumePlan& plan) {
   // A copy that is under way counts, so that each volume gets a second copy before any gets a
   // third.
-  return std::min(std::max<std::size_t>(volume.copy_count, plan.targets.size()), kCopyCount);
+  return volume.get_urgency(std::max<std::size_t>(volume.copy_count, plan.targets.size()));
 }
 
 }  // namespace
@@ -44,8 +44,7 @@ std::optional<VolumeQueue::Entry> VolumeQueue::find_next(const std::optional<Ent
 
 void ChangeQueue::update_volume(const Volume& volume, const VolumePlan& plan) {
   if (plan.change) {
-    changes_.insert(volume.id,
-                    make_priority(zone_, std::min<Urgency>(volume.copy_count, kCopyCount), 0));
+    changes_.insert(volume.id, make_priority(zone_, volume.get_urgency(volume.copy_count), 0));
   } else {
     changes_.erase(volume.id);
   }
@@ -243,7 +242,7 @@ void ChangeQueue::request_change(Volume& volume, PlannedChain members, ChangeRea
 void ChangeQueue::add_to_status(RecoveryStatus& status) const {
   status.blocked_volume_count = blocked_volumes_.size();
   status.blocked_bytes = blocked_bytes_;
-  status.waiting_copy_count += new_copies_.size();
+
   status.new_copies_started = new_copy_count_;
 }
 

@@ -28,7 +28,6 @@ class VolumeQueue {
   // Returns the first entry, or the first one after `cursor`.
   [[nodiscard]] std::optional<Entry> find_next(const std::optional<Entry>& cursor) const;
   [[nodiscard]] bool contains(VolumeId id) const { return priorities_.contains(id); }
-  [[nodiscard]] std::size_t size() const { return entries_.size(); }
 
  private:
   absl::btree_set<Entry> entries_;

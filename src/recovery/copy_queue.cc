@@ -100,7 +100,7 @@ void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume,
                                    static_cast<std::uint64_t>(ratio * static_cast<double>(bytes)));
   }
   const Priority priority = make_priority(
-      zone_, is_scrub(key.kind) ? kScrubUrgency : std::min<Urgency>(volume.copy_count, kCopyCount),
+      zone_, is_scrub(key.kind) ? kScrubUrgency : volume.get_urgency(volume.copy_count),
       copy.expected_bytes);
   if (!is_new && priority.urgency == copy.priority.urgency) {
     return;
@@ -185,7 +185,6 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   release_grant(report.id());
   enqueue(key, copy);
   if (is_complete || is_scrub(key.kind)) {
-    scrubbed_replica_count_ += is_finished && is_scrub(key.kind) ? 1 : 0;
     remove_copy(key);
   }
 }
@@ -492,10 +491,9 @@ std::optional<std::pair<ServerIndex, std::uint64_t>> CopyQueue::find_grant(
 void CopyQueue::add_to_status(RecoveryStatus& status) const {
   status.running_grant_count = copies_.size() - waiting_.size();
   status.granted_bytes_per_second = ledger_.get_zone_account().get_granted_rate();
-  status.waiting_copy_count += waiting_.size();
+
   status.remaining_bytes += remaining_bytes_;
   status.copied_bytes = copied_bytes_;
-  status.scrubbed_replica_count = scrubbed_replica_count_;
 }
 
 }  // namespace catena::recovery

@@ -60,7 +60,7 @@ class CopyQueue {
   // least as urgent as `urgency`.
   [[nodiscard]] std::uint64_t get_backlog_bytes(Urgency urgency) const;
   [[nodiscard]] std::size_t get_scrub_count() const { return scrub_count_; }
-  [[nodiscard]] std::size_t get_backfill_count() const { return copies_.size() - scrub_count_; }
+
   // Returns the source and the rate of a running backfill.
   [[nodiscard]] std::optional<std::pair<ServerIndex, std::uint64_t>> find_grant(
       VolumeId volume_id, ServerIndex destination) const;
@@ -134,7 +134,7 @@ class CopyQueue {
   std::uint64_t scrub_rate_ = 0;
   std::uint64_t remaining_bytes_ = 0;
   std::uint64_t copied_bytes_ = 0;
-  std::uint64_t scrubbed_replica_count_ = 0;
+
   // Decaying sums over finished backfills. Overwrites make the upper bound exceed the bytes copied.
   double recent_copied_bytes_ = 1;
   double recent_bound_bytes_ = 1;

@@ -39,6 +39,7 @@ void Rebalancer::update() {
     const Volume* volume = zone_.find_volume(entry.first);
     return volume == nullptr || volume->move_source == kNoServer;
   });
+  next_earmark_times_.resize(zone_.get_servers().size(), TimePoint::min());
   projections_.assign(zone_.get_servers().size(), {});
   for (const auto& [id, move] : moves_) {
     const Volume& volume = *zone_.find_volume(id);
@@ -206,6 +207,7 @@ void Rebalancer::earmark_server(const Volume& volume, std::uint64_t bytes) {
     const std::uint64_t usable_bytes =
         server.view.capacity_bytes - server.get_floor_bytes(kNewCopyFloorPercent);
     if (server.earmarked_volume == 0 && usable_bytes >= bytes &&
+        zone_.now >= next_earmark_times_[server.index] &&
         placement_.is_admissible(server, request) &&
         (best_server == nullptr || get_rank(server) < get_rank(*best_server))) {
       best_server = &server;
@@ -247,6 +249,7 @@ void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
   }
   if (projection.move_count == 0) {
     server.earmarked_volume = 0;
+    next_earmark_times_[server.index] = zone_.now + kMoveInterval;
   }
 }
 
@@ -254,6 +257,8 @@ void Rebalancer::start_move(Volume& volume, ServerIndex source, ServerIndex dest
   count_probe("recovery.move");
   volume.move_source = source;
   volume.move_destination = destination;
+  const Volume* blocked = zone_.find_volume(zone_.get_server(source).earmarked_volume);
+  volume.move_urgency = blocked != nullptr ? blocked->get_urgency(blocked->copy_count) : kCopyCount;
   moves_[volume.id] = {source, destination, volume.used_bytes};
   next_move_times_[volume.id] = zone_.now + kMoveInterval;
   for (const auto& [server, sign] : {std::pair(source, -1), std::pair(destination, 1)}) {

@@ -52,7 +52,8 @@ class Rebalancer {
   Placement& placement_;
   absl::btree_map<VolumeId, Move> moves_;
   absl::btree_map<VolumeId, TimePoint> next_move_times_;
-  std::vector<Projection> projections_;  // By server.
+  std::vector<Projection> projections_;        // By server.
+  std::vector<TimePoint> next_earmark_times_;  // By server.
   VolumeId blocked_cursor_ = 0;
 };
 

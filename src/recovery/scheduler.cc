@@ -280,12 +280,6 @@ Result<PlannedChain> RecoveryScheduler::plan_urgent_chain(VolumeId volume_id,
                                      survivors, excluded);
 }
 
-void RecoveryScheduler::request_scrub(VolumeId volume_id) {
-  if (const Volume* volume = implementation_->zone.find_volume(volume_id)) {
-    implementation_->copies.add_scrub(*volume);
-  }
-}
-
 RecoveryDecisions RecoveryScheduler::schedule(TimePoint now, bool may_change_chains) {
   implementation_->zone.now = now;
   return implementation_->schedule(may_change_chains);

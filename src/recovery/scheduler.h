@@ -59,9 +59,6 @@ class RecoveryScheduler {
   Result<PlannedChain> plan_urgent_chain(VolumeId volume_id, std::span<const NodeId> survivors,
                                          std::span<const NodeId> excluded = {});
 
-  // Queues a scrub of each member of the volume.
-  void request_scrub(VolumeId volume_id);
-
   // Call it only while the leadership is certain. With `may_change_chains` false, for example while
   // urgent changes are queued, it returns no chain_requests.
   RecoveryDecisions schedule(TimePoint now, bool may_change_chains = true);

@@ -98,7 +98,7 @@ struct RecoveryStatus {
   bool is_correlated_fault = false;
   std::uint64_t running_grant_count = 0;
   std::uint64_t granted_bytes_per_second = 0;
-  std::uint64_t waiting_copy_count = 0;
+
   std::uint64_t remaining_bytes = 0;  // Upper bound for the running and waiting copies.
   // When every volume that is not blocked will be healthy. It is recomputed only when servers or
   // settings change, so it can be missed. Empty if there is nothing to heal or recovery is paused.
@@ -106,7 +106,6 @@ struct RecoveryStatus {
 
   std::uint64_t copied_bytes = 0;        // Backfill payload.
   std::uint64_t new_copies_started = 0;  // Includes moves; excludes temporary members.
-  std::uint64_t scrubbed_replica_count = 0;
 };
 
 struct BlockedVolume {

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <limits>
@@ -99,6 +100,10 @@ struct Volume {
   ServerIndex move_source = kNoServer;       // The member that the rebalancer wants to replace.
   ServerIndex move_destination = kNoServer;  // kNoServer leaves the choice to the placement.
 
+  // A move that makes room is as urgent as the volume that needs the room, which has this many
+  // copies.
+  std::uint8_t move_urgency = kCopyCount;
+
   // Derived by Zone.
   bool is_healthy = false;
   std::uint8_t copy_count = 0;  // Full members on reachable servers.
@@ -109,6 +114,10 @@ struct Volume {
   [[nodiscard]] const Replica* find_replica(ServerIndex server) const;
   [[nodiscard]] Replica* find_replica(ServerIndex server);
   [[nodiscard]] bool is_full(const Replica& replica) const;
+  // Lower is more urgent. `copies` is the number of copies that the volume counts as having.
+  [[nodiscard]] std::uint8_t get_urgency(std::size_t copies) const {
+    return std::min<std::size_t>(copies, move_source != kNoServer ? move_urgency : kCopyCount);
+  }
   [[nodiscard]] bool is_active(const Replica& replica) const {
     return replica.is_member() && replica.active_epoch == epoch;
   }

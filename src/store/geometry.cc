@@ -91,7 +91,7 @@ Status StoreGeometry::validate() const {
 }
 
 std::uint64_t StoreGeometry::get_overlay_limit() const {
-  return std::min<std::uint64_t>(get_data_blocks(), 1U << 20U);
+  return std::min<std::uint64_t>(get_data_blocks(), 1U << 22U);
 }
 
 std::uint64_t StoreGeometry::get_log_offset(std::uint64_t position) const {

@@ -7,7 +7,12 @@
 namespace catena {
 namespace {
 
+// Page loads in flight. Work that arrives in bulk (a replayed log, a large trim, a removed replica)
+// gets few, so that it does not delay foreground requests. New commits earn credit for more.
+constexpr std::size_t kBulkLoadCount = 8;
 constexpr std::size_t kMaxLoadCount = 64;
+constexpr std::size_t kCreditPerEntry = 2;
+constexpr std::size_t kMaxLoadCredit = 4096;
 constexpr std::size_t kStepsPerIteration = 512;  // About 100 microseconds.
 
 void summarize_page(PageSummary& summary) {
@@ -60,6 +65,7 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
       return;
     }
   }
+  load_credit_ = std::min(load_credit_ + kCreditPerEntry, kMaxLoadCredit);
   replace_in_overlay(map, entry);
 }
 
@@ -77,7 +83,7 @@ void MapUpdater::make_progress() {
     remaining_steps_ -= kStepsPerIteration / 32;
     io_.request_progress_after_poll();
   }
-  while (!queue_.empty() && load_count_ < kMaxLoadCount && consume_step()) {
+  while (!queue_.empty() && can_start_load() && consume_step()) {
     const std::shared_ptr<BlockMap> map = std::move(queue_.front());
     queue_.pop_front();
     if (!work_on_map(*map)) {
@@ -274,8 +280,8 @@ bool MapUpdater::merge_range(BlockMap& map, Interval& range) {
       range.begin = piece.get_end();
     } else if (page->second.is_damaged || page->second.cached != nullptr) {
       range.begin = page_range.end;
-    } else if (load_count_ < kMaxLoadCount) {
-      ++load_count_;
+    } else if (can_start_load()) {
+      count_load();
       cache_.fetch(map, {page->first}, [this](const PageCache::Pins&) { --load_count_; });
       range.begin = page_range.end;
     } else {
@@ -288,7 +294,7 @@ bool MapUpdater::merge_range(BlockMap& map, Interval& range) {
 // Returns false if it had to stop.
 bool MapUpdater::shrink_sparse_pages(BlockMap& map) {
   while (!map.sparse_pages.empty()) {
-    if (load_count_ >= kMaxLoadCount || !consume_step()) {
+    if (!can_start_load() || !consume_step()) {
       return false;
     }
     const std::uint32_t key = map.sparse_pages.extract(map.sparse_pages.begin()).value();
@@ -315,7 +321,7 @@ bool MapUpdater::require_pages(BlockMap& map, const PageKeys& keys) {
   if (std::ranges::all_of(keys, [&](std::uint32_t key) { return map.pages.at(key).is_loaded(); })) {
     return true;
   }
-  ++load_count_;
+  count_load();
   cache_.fetch(map, keys,
                [this, key = keys.back(), owner = maps_.at(map.id)](const PageCache::Pins&) {
                  --load_count_;
@@ -396,6 +402,15 @@ void MapUpdater::handle_page_load(BlockMap& map, Page page) {
     enqueue(map);
   }
   has_background_release_ |= get_used_blocks() < used_blocks;
+}
+
+bool MapUpdater::can_start_load() const {
+  return load_count_ < (load_credit_ != 0 ? kMaxLoadCount : kBulkLoadCount);
+}
+
+void MapUpdater::count_load() {
+  load_credit_ -= load_credit_ != 0 ? 1 : 0;
+  ++load_count_;
 }
 
 bool MapUpdater::consume_step() {

@@ -68,6 +68,8 @@ class MapUpdater {
   void remove_empty_page(BlockMap& map);
   void drop_page(BlockMap& map, Page page);
   void handle_page_load(BlockMap& map, Page page);
+  [[nodiscard]] bool can_start_load() const;
+  void count_load();
   bool consume_step();
 
   StoreIo& io_;
@@ -82,6 +84,7 @@ class MapUpdater {
   std::uint64_t overlay_size_ = 0;
   std::uint64_t overlay_data_count_ = 0;
   std::size_t load_count_ = 0;
+  std::size_t load_credit_ = 0;
   std::size_t remaining_steps_ = 0;
   bool is_frozen_ = true;
   bool has_background_release_ = false;

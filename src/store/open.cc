@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kPollInterval = 500us;
 // Until the replayed entries are merged, the used blocks include overwritten ones.
-constexpr Duration kMaxMergeWait = 500ms;
+constexpr Duration kMaxMergeWait = 250ms;
 
 using OpenCompletion = Store::Completion<std::unique_ptr<Store>>;
 

@@ -13,6 +13,7 @@ using State = CachedPage::State;
 
 constexpr std::size_t kWriteBatchPages = 64;
 constexpr unsigned kMaxWriteBatches = 2;
+constexpr std::size_t kMaxEvictionSteps = 1024;  // In one iteration of the loop.
 constexpr std::uint64_t kMaxPagesPerChange = 2;  // A split dirties two pages.
 
 std::optional<std::vector<MapEntry>> decode_page(const Buffer& block, const PageSummary& summary,
@@ -229,8 +230,14 @@ void PageCache::write_dirty_pages() {
 }
 
 void PageCache::evict_clean_pages() {
-  for (std::size_t steps = 2 * clean_.size();
-       steps != 0 && !clean_.empty() && get_page_count() > max_page_count_; --steps) {
+  const std::size_t step_count = std::min(2 * clean_.size(), kMaxEvictionSteps);
+  for (std::size_t step = 0; !clean_.empty() && get_page_count() > max_page_count_; ++step) {
+    if (step == step_count) {
+      if (step == kMaxEvictionSteps) {
+        io_.request_progress_after_poll();
+      }
+      return;
+    }
     CachedPage& cached = *clean_.front();
     if (std::exchange(cached.is_referenced, false) || clean_.front().use_count() > 1) {
       set_state(cached, State::kClean);

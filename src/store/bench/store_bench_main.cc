@@ -15,7 +15,8 @@ namespace {
 
 constexpr const char* kPhaseHelp =
     "Phases, run in order: restart, idle, roofline (one durable 4 KiB write at a time), or "
-    "fill, write or read followed by any of ,depth=64 ,blocks=1 ,skew=0 ,seconds=3 ,passes=N";
+    "fill, write or read followed by any of ,depth=64 ,blocks=1 ,skew=0 ,seconds=3 ,passes=N "
+    ",rate=N (open loop)";
 
 struct Settings {
   std::string path;
@@ -138,11 +139,11 @@ class Benchmark final : public StoreListener {
     start_write = [&] {
       const std::uint64_t offset = result.block_count++ * kBlockSize % kMiB;
       disk_.write_durably(geometry_.get_disk_size() + offset, block,
-                  [&, start_time = loop_->get_time()](const Status& status) {
-                    CATENA_CHECK(status, "{}", status.error().message);
-                    result.latency.record(loop_->get_time() - start_time);
-                    start_time < end_time ? start_write() : loop_->stop();
-                  });
+                          [&, start_time = loop_->get_time()](const Status& status) {
+                            CATENA_CHECK(status, "{}", status.error().message);
+                            result.latency.record(loop_->get_time() - start_time);
+                            start_time < end_time ? start_write() : loop_->stop();
+                          });
     };
     start_write();
     loop_->run();

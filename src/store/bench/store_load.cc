@@ -17,11 +17,10 @@ constexpr std::array<std::byte, 100> kCommitState{};
 Result<StorePhase> parse_store_phase(const std::string& text) {
   const std::vector<std::string> parts = absl::StrSplit(text, ',');
   const std::string& kind = parts[0];
-  std::map<std::string, double> values = {{"depth", 64},
-                                          {"blocks", kind == "fill" ? kMaxTransferBlockCount : 1},
-                                          {"skew", 0},
-                                          {"seconds", 3},
-                                          {"passes", kind == "fill" ? 1 : 0}};
+  std::map<std::string, double> values = {
+      {"depth", 64},  {"blocks", kind == "fill" ? kMaxTransferBlockCount : 1},
+      {"skew", 0},    {"rate", 0},
+      {"seconds", 3}, {"passes", kind == "fill" ? 1 : 0}};
   bool is_valid = kind == "fill" || kind == "write" || kind == "read";
   for (const std::string& part : std::span(parts).subspan(1)) {
     const std::pair<std::string, std::string> option = absl::StrSplit(part, '=');
@@ -33,7 +32,8 @@ Result<StorePhase> parse_store_phase(const std::string& text) {
     return make_error(ErrorCode::kInvalidArgument, "invalid phase '{}'", text);
   }
   return StorePhase{text,
-                    {.depth = static_cast<std::uint32_t>(values["depth"]),
+                    {.rate = values["rate"],
+                     .depth = static_cast<std::uint32_t>(values["depth"]),
                      .read_fraction = kind == "read" ? 1.0 : 0.0,
                      .sizes = {{static_cast<std::uint32_t>(
                          static_cast<std::uint32_t>(values["blocks"]) * kBlockSize)}},
@@ -72,19 +72,42 @@ PhaseResult StoreLoad::run_phase(const StorePhase& phase) {
       phase.pass_count == 0
           ? std::numeric_limits<std::uint64_t>::max()
           : static_cast<std::uint64_t>(phase.pass_count * static_cast<double>(working_set_blocks));
-  for (active_count_ = 0; active_count_ < phase.workload.depth; ++active_count_) {
-    start_request();
+  rate_ = phase.workload.rate;
+  if (rate_ != 0) {
+    ++active_count_;  // Stands for the arrivals to come.
+    start_due_requests(loop_.get_time());
+  }
+  while (rate_ == 0 && active_count_ < phase.workload.depth) {
+    start_request(loop_.get_time());
   }
   loop_.run();
   return std::exchange(result_, {});
 }
 
-void StoreLoad::start_request() {
+bool StoreLoad::is_finished(TimePoint now) const {
+  return now >= end_time_ || result_.block_count >= max_block_count_;
+}
+
+void StoreLoad::start_due_requests(TimePoint arrival_time) {
+  const TimePoint now = loop_.get_time();
+  for (; arrival_time <= now && !is_finished(arrival_time);
+       arrival_time += from_seconds(std::exponential_distribution(rate_)(random_))) {
+    start_request(arrival_time);
+  }
+  if (!is_finished(arrival_time)) {
+    loop_.start_timer(arrival_time - now,
+                      [this, arrival_time] { start_due_requests(arrival_time); });
+  } else if (--active_count_ == 0) {
+    loop_.stop();
+  }
+}
+
+void StoreLoad::start_request(TimePoint start_time) {
+  ++active_count_;
   const VolumeId volume = request_count_++ % volumes_.size();
   const Access access = picker_->pick_access(volume_size_, volumes_[volume].cursor);
   const std::uint64_t first_block = access.offset / kBlockSize;
   const std::uint64_t block_count = access.length / kBlockSize;
-  const TimePoint start_time = loop_.get_time();
   result_.block_count += block_count;
   if (access.kind == AccessKind::kRead) {
     store_->read(volume, {first_block, first_block + block_count},
@@ -112,9 +135,10 @@ void StoreLoad::start_request() {
 void StoreLoad::finish_request(TimePoint start_time) {
   const TimePoint now = loop_.get_time();
   result_.latency.record(now - start_time);
-  if (now < end_time_ && result_.block_count < max_block_count_) {
-    start_request();
-  } else if (--active_count_ == 0) {
+  if (rate_ == 0 && !is_finished(now)) {
+    start_request(now);
+  }
+  if (--active_count_ == 0) {
     loop_.stop();
   }
 }

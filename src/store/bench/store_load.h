@@ -27,7 +27,7 @@ struct PhaseResult {
   std::uint64_t block_count = 0;
 };
 
-// A closed loop that uses the store as a chain member does: append, sync, then commit.
+// A load that uses the store as a chain member does: append, sync, then commit.
 class StoreLoad {
  public:
   // Writes zeroes if `has_random_data` is false.
@@ -44,7 +44,9 @@ class StoreLoad {
     std::uint64_t cursor = 0;
   };
 
-  void start_request();
+  [[nodiscard]] bool is_finished(TimePoint now) const;
+  void start_due_requests(TimePoint arrival_time);
+  void start_request(TimePoint start_time);
   void finish_request(TimePoint start_time);
 
   UringLoop& loop_;
@@ -55,6 +57,8 @@ class StoreLoad {
   std::uint64_t request_count_ = 0;
 
   std::optional<AccessPicker> picker_;
+  std::mt19937_64 random_{loop_.get_random()};
+  double rate_ = 0;  // Poisson arrivals per second, or 0 for a closed loop.
   TimePoint end_time_;
   std::uint64_t max_block_count_ = 0;
   std::uint32_t active_count_ = 0;

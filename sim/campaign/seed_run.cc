@@ -186,7 +186,8 @@ class SeedRun {
       wait_for_guests("liveness after the faults");
     }
     wait_for_guests("liveness after the faults");
-    workload_.read_volumes();
+    workload_.start_full_reads();
+    wait_for_guests("liveness of a full read");
   }
 
   // Three copies need not fit on the remaining servers until the guests have released space.

@@ -90,12 +90,16 @@ void Workload::wait_until_idle(std::string_view context, Duration timeout) {
   require(false, "{}: {}", context, explanation);
 }
 
-void Workload::read_volumes() {
+void Workload::start_full_reads() {
   for (Guest& guest : guests_) {
     if (!guest.get_volume().expected_errors.contains(IoStatus::kDeleted)) {
       guest.read({0, guest.get_volume().checker.get_sector_count()});
     }
   }
+}
+
+void Workload::read_volumes() {
+  start_full_reads();
   wait_until_idle("liveness of a full read");
 }
 

@@ -32,7 +32,8 @@ class Workload {
   [[nodiscard]] bool is_idle() const;
   // Runs the world until is_idle, which is a violation of `context` if it takes too long.
   void wait_until_idle(std::string_view context, Duration timeout = kLivenessTimeout);
-  // Reads every sector of every volume, which checks it.
+  // Both read every sector of every volume, which checks it. The second waits for the result.
+  void start_full_reads();
   void read_volumes();
 
  private:

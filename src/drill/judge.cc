@@ -176,12 +176,19 @@ void check_resources(const DrillRecord& record, Checks& checks) {
        std::max({zone, rack, server}) <= 1});
   double bytes = 0;
   double seconds = 0;
-  for (const Period& period : record.copy_periods) {
+  for (const Heal& heal : record.heals) {
+    Period period = heal.period;
+    // No work remains after the last copy, while the drill confirms that the rest is blocked.
+    while (heal.blocked_volume_count > 0 && period.get_seconds() >= Traffic::kBinSeconds &&
+           observed.traffic.sum_bytes(period.end_seconds - Traffic::kBinSeconds,
+                                      heal.period.end_seconds) == 0) {
+      period.end_seconds -= Traffic::kBinSeconds;
+    }
     bytes += observed.traffic.sum_bytes(period.begin_seconds, period.end_seconds);
     seconds += period.get_seconds();
   }
-  if (seconds > 0) {
-    const double share = divide(bytes / seconds, record.settings.zone_bandwidth);
+  if (record.is_budget_binding) {
+    const double share = divide(divide(bytes, seconds), record.settings.zone_bandwidth);
     checks.push_back({"budget_use", "At least 90% of the zone's budget is used while work remains",
                       fmt::format("{:.1f}% over {:.1f} s", 100 * share, seconds), share >= 0.9});
   }

@@ -34,7 +34,7 @@ struct Period {
 // From the end of a fault until no recovery work remained.
 struct Heal {
   Period period;
-  
+
   bool is_finished = false;
   std::uint64_t blocked_volume_count = 0;
 };
@@ -57,17 +57,17 @@ struct DrillRecord {
 
   Period baseline;
   std::vector<Heal> heals;
-  std::vector<Period> elections;     // The config service had no leader.
-  std::vector<Period> copy_periods;  // Lost servers were replaced.
+  std::vector<Period> elections;   // The config service had no leader.
+  bool is_budget_binding = false;  // Every heal is limited by the zone's budget.
 
   // Set by the scenarios in which every server returns before it is replaced.
   std::optional<std::uint64_t> missed_bytes;
   std::uint64_t victim_bytes = 0;
   std::optional<Duration> resume_allowance;  // Added to the targets for resuming I/O.
   // After the last restarted server started: all have registered, and all chains have changed.
-std::optional<double> registration_seconds;
-double rejoin_seconds = 0;
-  bool is_filling = false;                   // Tenants allocate space, and may get ENOSPC.
+  std::optional<double> registration_seconds;
+  double rejoin_seconds = 0;
+  bool is_filling = false;  // Tenants allocate space, and may get ENOSPC.
 
   bench::Report load;
   bench::Failures failures;  // Of all loads, prefills and read-backs.

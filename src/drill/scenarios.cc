@@ -25,16 +25,16 @@ Result<NodeNames> prepare_outage(Drill& drill, double fraction, VictimChoice cho
 }
 
 Status finish_outage(Drill& drill, const NodeNames& victims, bool is_restart) {
-DrillRecord& record = drill.get_record();
-const double begin_seconds = drill.get_monitor().get_seconds();
-CATENA_RETURN_IF_ERROR(drill.wait_for_registration(victims));
-if (is_restart) {
-record.registration_seconds = drill.record_event("registered") - begin_seconds;
-}
-CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin(victims));
-record.rejoin_seconds = drill.record_event("rejoined") - begin_seconds;
-CATENA_RETURN_IF_ERROR(drill.record_missed_blocks(victims));
-return drill.wait_for_heal(begin_seconds);
+  DrillRecord& record = drill.get_record();
+  const double begin_seconds = drill.get_monitor().get_seconds();
+  CATENA_RETURN_IF_ERROR(drill.wait_for_registration(victims));
+  if (is_restart) {
+    record.registration_seconds = drill.record_event("registered") - begin_seconds;
+  }
+  CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin(victims));
+  record.rejoin_seconds = drill.record_event("rejoined") - begin_seconds;
+  CATENA_RETURN_IF_ERROR(drill.record_missed_blocks(victims));
+  return drill.wait_for_heal(begin_seconds);
 }
 
 Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
@@ -140,16 +140,12 @@ Status lose_servers(Drill& drill, std::size_t count) {
                           drill.choose_victims(count, VictimChoice::kKeepOneCopy));
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
   CATENA_RETURN_IF_ERROR(drill.remove_servers(victims));
-  CATENA_RETURN_IF_ERROR(drill.wait_for_heal(drill.get_monitor().get_seconds()));
-  const Heal& heal = drill.get_record().heals.back();
-  if (heal.blocked_volume_count == 0) {
-    drill.get_record().copy_periods.push_back(heal.period);
-  }
-  return {};
+  return drill.wait_for_heal(drill.get_monitor().get_seconds());
 }
 
 Status run_loss(Drill& drill) {
   const std::size_t count = drill.get_share(0.05);
+  drill.get_record().is_budget_binding = true;
   CATENA_RETURN_IF_ERROR(drill.apply_settings(count, {}));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
   for (const std::size_t lost_count : {std::size_t{1}, count, count}) {

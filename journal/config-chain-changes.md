@@ -46,5 +46,6 @@ the server's inventory, and the heartbeat's digest covers a lost report.
 | 7% of seeds waited for a lease forever | `set.emplace(...).first == set.begin()` has an unspecified evaluation order, so the wakeup timer was not started |
 | A live server stayed unreachable | A delayed heartbeat of a dead process looked like a restart, and the live process was then ignored as the previous one |
 | A gateway that reached only followers stalled forever | Followers dropped its stall reports; they now forward them |
+| One seed in 130,000: I/O to a deleted volume waited forever | The gateway had subscribed to a replica whose next snapshot no longer had the record |
 
 None of them was a safety violation.

@@ -33,9 +33,12 @@ disk capped at 20 IOPS, with writes of 0.5 to 3 s, stayed in its chains for the 
 The server probes its disk once per heartbeat, and few probes lasted 2 s.
 
 **Now:** a moving average of how often a heartbeat finds the probe unfinished. A member is slow at
-35%, if every other member of the chain is below an eighth of its value. The comparison is what
+20%, if every other member of the chain is below an eighth of its value. The comparison is what
 separates a fault from load: the members persist the same records. In the simulator a disk with
 400 ms per request leaves its chain within 8 s, and 900 ms on all three members evicts none.
+The threshold began at 35%. That was too close to what a 400 ms disk reaches under a light load, and
+after a change to the store its eviction took over 8 s. The average now has a longer memory,
+so that a hung disk still takes seven heartbeats.
 
 An evicted server has no writes, so its probes say little. The only test is to readmit it, which
 stalls I/O again. The hold-down therefore doubles up to 128 s. Moving its replicas away

@@ -67,6 +67,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   void handle_snapshot(MetadataBatch entries) override {
     if (!leader_) {
       publish_changes(committed_.load_snapshot(entries));
+      gateways_.publish_missing_volumes();
+      has_snapshot_ = true;
     }
   }
 
@@ -166,7 +168,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       return;
     }
     auto request = parse_protobuf<proto::GatewayRequest>(body);
-    if (!request) {
+    // Silence makes the gateway try another replica, which a retry-after would not.
+    if (!request || !has_snapshot_) {
       return;
     }
     if (leader_) {
@@ -261,6 +264,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   MetadataStore& store_;
   const ConfigOptions options_;
   MetadataState committed_;
+  bool has_snapshot_ = false;  // Before the first one, every volume would appear not to exist.
   GatewayDirectory gateways_;
   ServiceCounters counters_;
   proto::PeerStatus status_;

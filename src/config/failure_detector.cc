@@ -15,8 +15,8 @@ constexpr int kRegistrationTimeoutFactor = 3;
 // A disk is slow if this fraction of recent heartbeats found a sync unfinished for kSlowSyncDelay.
 // A hung disk reaches it after 7 heartbeats.
 constexpr Duration kSlowSyncDelay = 200ms;
-constexpr double kSlowDiskFraction = 0.35;
-constexpr double kHeartbeatWeight = 1.0 / 16;
+constexpr double kSlowDiskFraction = 0.2;
+constexpr double kHeartbeatWeight = 1.0 / 28;
 constexpr double kSlowDiskOutlierRatio = 8;
 
 // A hold-down lasts 2^exponent seconds. Readmitting an evicted server may stall I/O again.

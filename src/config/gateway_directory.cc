@@ -97,6 +97,17 @@ void GatewayDirectory::publish_changes(std::span<const VolumeId> volumes) {
   }
 }
 
+void GatewayDirectory::publish_missing_volumes() {
+  std::vector<VolumeId> missing;
+  for (const auto& [volume, subscribers] : subscribers_) {
+    if (state_.find_volume(volume) == nullptr) {
+      missing.push_back(volume);
+    }
+  }
+  std::ranges::sort(missing);
+  publish_changes(missing);
+}
+
 void GatewayDirectory::publish_leader(NodeId leader) {
   if (std::exchange(leader_, leader) == leader) {
     return;

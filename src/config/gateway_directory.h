@@ -29,6 +29,8 @@ class GatewayDirectory {
 
   // Sends the records of `volumes` to their subscribers, and changed credentials to all.
   void publish_changes(std::span<const VolumeId> volumes);
+  // Tells subscribers about the deleted volumes whose records this replica never had.
+  void publish_missing_volumes();
   void publish_leader(NodeId leader);
 
   // Returns whether `gateway` has ever sent this replica a request.

@@ -32,11 +32,15 @@ void RecoveryExecutor::run_scheduler() {
   }
   send_grants();
 
-  // The counters are saved by the commits that recovery causes anyway.
   const RecoveryStatus status = zone_.scheduler.get_status();
   proto::ClusterRecord& cluster = zone_.committer.get_cluster();
   cluster.set_copied_bytes(inherited_copied_bytes_ + status.copied_bytes);
   cluster.set_new_copies_started(inherited_new_copy_count_ + status.new_copies_started);
+  // While copies run, the commits that confirm the leadership save the counters.
+  if (status.running_grant_count == 0 &&
+      std::exchange(saved_copied_bytes_, status.copied_bytes) != status.copied_bytes) {
+    zone_.committer.write_cluster();
+  }
 }
 
 void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {

@@ -27,6 +27,7 @@ class RecoveryExecutor {
   Zone& zone_;
   const std::uint64_t inherited_copied_bytes_;
   const std::uint64_t inherited_new_copy_count_;
+  std::uint64_t saved_copied_bytes_ = 0;
   std::vector<AddressedGrant> queued_grants_;
   // Until then, no other leader can have issued a grant.
   TimePoint authority_end_ = kDistantPast;

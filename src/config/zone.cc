@@ -226,6 +226,7 @@ void Zone::handle_server_change(const ServerState& server) {
     volume.retry_time = kDistantPast;
     if (is_available) {
       volume.resend_time = kDistantPast;
+      obstacles.erase(id);
     }
     queue.push(volume);
   }

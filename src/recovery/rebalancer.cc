@@ -169,7 +169,13 @@ void Rebalancer::make_room(const BlockedVolumes& blocked_volumes) {
   absl::btree_set<VolumeId> earmarked_volumes;
   for (Server& server : zone_.get_servers()) {
     const auto blocked = blocked_volumes.find(server.earmarked_volume);
-    if (blocked == blocked_volumes.end() || !server.accepts_new_replicas()) {
+    const Volume* volume =
+        blocked != blocked_volumes.end() ? zone_.find_volume(blocked->first) : nullptr;
+    // The server may have become a member of the volume, and would then be withheld from the
+    // others.
+    if (volume == nullptr ||
+        !placement_.is_admissible(server,
+                                  make_new_copy_request(*volume, plan_volume(zone_, *volume)))) {
       server.earmarked_volume = 0;
       continue;
     }

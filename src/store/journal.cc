@@ -11,7 +11,7 @@ constexpr std::size_t kMaxGroupsInFlight = 2;  // Full groups are written in add
 constexpr std::size_t kMaxGroupSize = 256 * kKiB;
 constexpr std::size_t kMaxGroupDataBlocks = 256;
 // Each durable write flushes the disk's cache, so a group with more runs shares one flush instead.
-constexpr std::size_t kMaxDurableRuns = 3;
+constexpr std::size_t kMaxDurableRuns = 1;
 constexpr std::size_t kInlineBatchBlocks = 16;  // Inline blocks go to the data area in batches.
 // The longest time that a mutation without a sync, or the confirmation of a group, is delayed.
 constexpr Duration kLazyDelay = 200ms;

@@ -25,7 +25,7 @@ struct StoreOptions {
   // pages with little data, and then raise StoreGeometry::page_blocks in proportion.
   std::uint32_t max_page_entries = 0;
   // A group commit with at most this many data blocks copies them into the log, which makes it one
-  // disk request. The default is 8, less with a small log, and 0 if the disk needs no flush.
+  // disk request. The default is 16, less with a small log, and 0 if the disk needs no flush.
   std::optional<std::uint32_t> max_inline_blocks;
 };
 

@@ -8,7 +8,15 @@
 namespace catena {
 namespace {
 
-constexpr Duration kRequestTimeout = 800ms;
+// While the replica is this slow, or knows no leader, the others are asked who leads.
+constexpr Duration kProbeDelay = 500ms;
+constexpr Duration kProbeInterval = 200ms;
+constexpr std::uint64_t kProbeRequestId = 1;
+// A replica that sends nothing for this long is left. The limit doubles each time.
+constexpr Duration kMinSilenceLimit = 2s;
+constexpr Duration kMaxSilenceLimit = 32s;
+// A replica that sends updates but no reply for this long has dropped the request.
+constexpr Duration kRequestTimeout = 10s;
 // Detects a silent replica, which would otherwise withhold deletions and revocations.
 constexpr Duration kKeepAliveInterval = 1s;
 constexpr Duration kDeadlineCheckInterval = 50ms;
@@ -16,10 +24,7 @@ constexpr Duration kMaxRetryAfter = 10s;
 // A follower may not have learned of a volume that was just created.
 constexpr Duration kFollowerLag = 1s;
 constexpr Duration kLookupRetryInterval = 50ms;
-// A replica that knows no leader may be cut off from the others, and its records may be stale.
-constexpr Duration kLeaderTimeout = 10s;
-constexpr Duration kUrgentLeaderTimeout = 600ms;
-constexpr int kMaxBatchSize = 4096;
+constexpr int kMaxBatchSize = 1024;
 
 std::unexpected<Error> make_timeout_error() {
   return make_error(ErrorCode::kUnavailable, "no config replica answered");
@@ -33,14 +38,15 @@ ConfigClient::ConfigClient(EventLoop& loop, Transport& transport, std::vector<No
       transport_(transport),
       replicas_(std::move(replicas)),
       handler_(handler),
-      request_id_(loop.get_random() / 2),
+      request_id_(kProbeRequestId + (loop.get_random() / 2)),
+      silence_limit_(kMinSilenceLimit),
       failover_backoff_(10ms, 400ms),
       poll_backoff_(5ms, kKeepAliveInterval),
       request_timer_(loop),
       deadline_timer_(loop) {
   CATENA_CHECK(!replicas_.empty(), "a gateway needs at least one config replica");
   replica_ = replicas_[loop.get_random() % replicas_.size()];
-  leader_time_ = earliest_request_time_ = loop.get_time();
+  leader_time_ = update_time_ = next_probe_time_ = earliest_request_time_ = loop.get_time();
   schedule_request();
 }
 
@@ -94,33 +100,69 @@ void ConfigClient::start_request_timer(Duration delay) {
                        [this] { send_request(); });
 }
 
-void ConfigClient::select_replica() {
+void ConfigClient::send_request() {
+  request_time_ = loop_.get_time();
   if (leader_ == NodeId::kNone) {
-    const bool is_urgent = !stall_reports_.empty() || !lookups_.empty();
-    if (loop_.get_time() - leader_time_ >= (is_urgent ? kUrgentLeaderTimeout : kLeaderTimeout)) {
-      count_probe("gateway.config_replica_without_leader");
-      switch_replica(get_next_replica());
+    if (request_time_ - leader_time_ >= kProbeDelay && request_time_ >= next_probe_time_) {
+      send_probe();
     }
   } else if (leader_ != replica_ && transport_.connect(leader_, Lane::kBulk)) {
     switch_replica(leader_);
   }
-}
-
-void ConfigClient::send_request() {
-  select_replica();
   proto::GatewayRequest request;
   request.set_request_id(++request_id_);
-  request.set_credentials_revision(credentials_revision_);
   has_unsent_work_ = false;
   add_lookups(request);
   add_subscription_changes(request);
   add_listing(request);
+  send_with_stall_reports(replica_, request);
+  is_request_in_flight_ = true;
+  request_timer_.start(kProbeDelay, [this] { check_slow_request(); });
+}
+
+void ConfigClient::send_with_stall_reports(NodeId replica, proto::GatewayRequest& request) {
+  request.set_credentials_revision(credentials_revision_);
   for (auto& [volume, report] : std::exchange(stall_reports_, {})) {
     *request.add_stalled_volumes() = std::move(report);
   }
-  send_protobuf(transport_, replica_, Lane::kBulk, MessageType::kGatewayRequest, request);
-  is_request_in_flight_ = true;
-  request_timer_.start(kRequestTimeout, [this] { fail_over(); });
+  send_protobuf(transport_, replica, Lane::kBulk, MessageType::kGatewayRequest, request);
+}
+
+void ConfigClient::check_slow_request() {
+  const TimePoint now = loop_.get_time();
+  if (now - std::max(request_time_, update_time_) >= silence_limit_) {
+    silence_limit_ = std::min(2 * silence_limit_, kMaxSilenceLimit);
+    fail_over();
+  } else if (now - request_time_ >= kRequestTimeout && now - update_time_ < kKeepAliveInterval) {
+    restore_unconfirmed_changes();
+    send_request();
+  } else {
+    send_probe();
+    request_timer_.start(kProbeInterval, [this] { check_slow_request(); });
+  }
+}
+
+// A follower forwards the stall reports to the leader.
+void ConfigClient::send_probe() {
+  next_probe_time_ = loop_.get_time() + kProbeInterval;
+  probed_replica_ = get_next_replica(probed_replica_);
+  if (probed_replica_ == replica_) {
+    probed_replica_ = get_next_replica(probed_replica_);
+  }
+  proto::GatewayRequest request;
+  request.set_request_id(kProbeRequestId);
+  send_with_stall_reports(probed_replica_, request);
+}
+
+void ConfigClient::handle_probe_reply(NodeId sender, NodeId leader) {
+  const bool is_slow = is_request_in_flight_ && loop_.get_time() - request_time_ >= kProbeDelay;
+  const bool is_better = leader != replica_ && (leader != leader_ || leader == sender);
+  if ((is_slow || leader_ == NodeId::kNone) && is_replica(leader) && is_better) {
+    count_probe("gateway.config_leader_found_by_probe");
+    switch_replica(sender);
+    leader_ = leader;
+    start_request_timer(0ns);
+  }
 }
 
 void ConfigClient::add_lookups(proto::GatewayRequest& request) {
@@ -139,9 +181,15 @@ void ConfigClient::add_lookups(proto::GatewayRequest& request) {
 
 void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
   unconfirmed_volumes_.clear();
+  for (const auto& [volume, report] : stall_reports_) {
+    if (changed_volumes_.erase(volume) != 0) {
+      unconfirmed_volumes_.push_back(volume);
+    }
+  }
   while (!changed_volumes_.empty() && unconfirmed_volumes_.size() < kMaxBatchSize) {
-    const VolumeId volume = changed_volumes_.extract(changed_volumes_.begin()).value();
-    unconfirmed_volumes_.push_back(volume);
+    unconfirmed_volumes_.push_back(changed_volumes_.extract(changed_volumes_.begin()).value());
+  }
+  for (const VolumeId volume : unconfirmed_volumes_) {
     const auto entry = subscriptions_.find(volume);
     if (entry == subscriptions_.end()) {
       request.add_detached_volume_ids(volume);
@@ -159,6 +207,10 @@ void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
   }
 }
 
+void ConfigClient::restore_unconfirmed_changes() {
+  changed_volumes_.insert(unconfirmed_volumes_.begin(), unconfirmed_volumes_.end());
+}
+
 void ConfigClient::add_listing(proto::GatewayRequest& request) {
   if (listings_.empty()) {
     return;
@@ -174,8 +226,10 @@ void ConfigClient::add_listing(proto::GatewayRequest& request) {
 void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& update) {
   apply_update(update);
   if (sender != replica_) {
+    handle_probe_reply(sender, NodeId{update.leader()});
     return;
   }
+  update_time_ = loop_.get_time();
   set_leader(NodeId{update.leader()});
   if (is_request_in_flight_ && update.request_id() == request_id_) {
     handle_reply(update);
@@ -183,7 +237,7 @@ void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& upda
 }
 
 void ConfigClient::set_leader(NodeId leader) {
-  if (std::ranges::find(replicas_, leader) == replicas_.end()) {
+  if (!is_replica(leader)) {
     leader_ = NodeId::kNone;
     return;
   }
@@ -211,11 +265,14 @@ void ConfigClient::apply_update(const proto::GatewayUpdate& update) {
 void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
   const TimePoint now = loop_.get_time();
   failover_backoff_.reset();
+  if (leader_ == replica_ && unconfirmed_volumes_.empty() && now - request_time_ < kProbeDelay) {
+    silence_limit_ = kMinSilenceLimit;
+  }
   if (reply.retry_after_ns() != 0) {
     count_probe("gateway.config_retry_after");
     earliest_request_time_ =
         now + Duration(std::min<std::uint64_t>(reply.retry_after_ns(), kMaxRetryAfter.count()));
-    changed_volumes_.insert(unconfirmed_volumes_.begin(), unconfirmed_volumes_.end());
+    restore_unconfirmed_changes();
     has_unsent_work_ = true;
   } else {
     const std::uint64_t previous_id = std::exchange(subscription_id_, reply.subscription_id());
@@ -310,22 +367,26 @@ void ConfigClient::handle_connection_closed(NodeId peer) {
 
 void ConfigClient::fail_over() {
   count_probe("gateway.config_failover");
-  switch_replica(get_next_replica());
+  switch_replica(get_next_replica(replica_));
   leader_ = NodeId::kNone;
-  is_request_in_flight_ = false;
-  has_unsent_work_ = true;
   earliest_request_time_ = loop_.get_time() + failover_backoff_.take_delay(loop_.get_random());
   start_request_timer(0ns);
 }
 
-NodeId ConfigClient::get_next_replica() const {
-  const auto index = std::ranges::find(replicas_, replica_) - replicas_.begin();
+bool ConfigClient::is_replica(NodeId node) const {
+  return std::ranges::find(replicas_, node) != replicas_.end();
+}
+
+NodeId ConfigClient::get_next_replica(NodeId replica) const {
+  const auto index = std::ranges::find(replicas_, replica) - replicas_.begin();
   return replicas_[(index + 1) % std::ssize(replicas_)];
 }
 
 void ConfigClient::switch_replica(NodeId replica) {
-  leader_time_ = loop_.get_time();
   transport_.disconnect(std::exchange(replica_, replica));
+  leader_time_ = loop_.get_time();
+  is_request_in_flight_ = false;
+  has_unsent_work_ = true;
   subscription_id_ = 0;
   resubscribe();
 }

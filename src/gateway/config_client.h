@@ -19,6 +19,7 @@ namespace catena {
 
 // The gateway's connection to the config service. It has at most one request in flight, which
 // carries everything that is pending. It prefers the leader and fails over to any other replica.
+// Moving repeats every subscription, so it never leaves a leader just for being slow.
 class ConfigClient {
  public:
   class Handler {
@@ -72,8 +73,10 @@ class ConfigClient {
   void schedule_request();
   void start_request_timer(Duration delay);
   void send_request();
+  void send_with_stall_reports(NodeId replica, proto::GatewayRequest& request);
   void add_lookups(proto::GatewayRequest& request);
   void add_subscription_changes(proto::GatewayRequest& request);
+  void restore_unconfirmed_changes();
   void add_listing(proto::GatewayRequest& request);
 
   void set_leader(NodeId leader);
@@ -85,9 +88,12 @@ class ConfigClient {
   void start_deadline_timer();
   void expire_queries();
 
-  void select_replica();
+  void check_slow_request();
+  void send_probe();
+  void handle_probe_reply(NodeId sender, NodeId leader);
   void fail_over();
-  [[nodiscard]] NodeId get_next_replica() const;
+  [[nodiscard]] bool is_replica(NodeId node) const;
+  [[nodiscard]] NodeId get_next_replica(NodeId replica) const;
   void switch_replica(NodeId replica);
   void resubscribe();
 
@@ -99,6 +105,9 @@ class ConfigClient {
   NodeId replica_;
   NodeId leader_ = NodeId::kNone;  // As last reported.
   TimePoint leader_time_;          // When the replica last named a leader, or was chosen.
+  TimePoint update_time_;          // When the replica last sent anything.
+  NodeId probed_replica_ = NodeId::kNone;
+  TimePoint next_probe_time_;
   std::uint64_t subscription_id_ = 0;
   std::uint64_t credentials_revision_ = 0;
 
@@ -110,12 +119,14 @@ class ConfigClient {
   std::list<Listing> listings_;
 
   std::uint64_t request_id_;
+  TimePoint request_time_;
+  Duration silence_limit_;
   bool is_request_in_flight_ = false;
   bool has_unsent_work_ = false;
   TimePoint earliest_request_time_;
   Backoff failover_backoff_;
   Backoff poll_backoff_;  // While the replica is not the leader.
-  Timer request_timer_;   // The timeout of the request in flight, or the time of the next one.
+  Timer request_timer_;   // Checks the request in flight, or sends the next one.
   Timer deadline_timer_;
 };
 

@@ -45,7 +45,7 @@ TEST_F(ConfigClientTest, SubscribesAgainAfterAFailoverAndOnReturningToTheLeader)
 
   silent_replicas_ = {kFirstReplica};
   transport_.unconnected_peers = {kFirstReplica};
-  run_for(2s);
+  run_for(4s);
   EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kSecondReplica));
 
   silent_replicas_.clear();
@@ -70,14 +70,57 @@ TEST_F(ConfigClientTest, MovesToANewLeaderAsSoonAsItIsConnected) {
   EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kSecondReplica));
 }
 
-TEST_F(ConfigClientTest, LeavesAReplicaThatKnowsNoLeaderWhileIoIsStalled) {
+TEST_F(ConfigClientTest, LeavesAReplicaWithoutALeaderOnlyForOneThatHasALeader) {
   const auto attachment = attach_with_session();
   run_for(2s);
   take_subscribed_replicas();
+  isolated_replica_ = kFirstReplica;
   leader_ = NodeId::kNone;
   write_blocks(*attachment, 1);
-  run_for(1200ms);
-  EXPECT_THAT(take_subscribed_replicas(), testing::Contains(kSecondReplica));
+  run_for(20s);
+  EXPECT_THAT(take_subscribed_replicas(), testing::IsEmpty());
+
+  leader_ = kSecondReplica;
+  run_for(500ms);
+  EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kSecondReplica));
+}
+
+TEST_F(ConfigClientTest, LeavesASilentReplicaAsSoonAsAnotherLeads) {
+  const auto attachment = attach_with_session();
+  run_for(2s);
+  take_subscribed_replicas();
+  silent_replicas_ = {kFirstReplica};
+  leader_ = kSecondReplica;
+  write_blocks(*attachment, 1);
+  run_for(800ms);
+  EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kSecondReplica));
+}
+
+TEST_F(ConfigClientTest, SlowLeaderKeepsItsSubscriptionsAndStallsAreStillReported) {
+  const auto attachment = attach_with_session();
+  run_for(2s);
+  take_subscribed_replicas();
+  silent_replicas_ = {kFirstReplica};
+  write_blocks(*attachment, 1);
+  for (int second = 0; second < 30; ++second) {
+    push_record();
+    run_for(1s);
+  }
+  const auto requests = config_requests_;
+  EXPECT_GE(take_stall_reports().size(), 60);
+  EXPECT_LE(
+      std::ranges::count(requests, kFirstReplica, [](const auto& sent) { return sent.first; }), 4);
+  config_requests_ = requests;
+  EXPECT_THAT(take_subscribed_replicas(), testing::IsEmpty());
+}
+
+TEST_F(ConfigClientTest, LeaderThatNeverAnswersIsLeftEverMoreRarely) {
+  const auto attachment = attach_with_session();
+  run_for(2s);
+  take_subscribed_replicas();
+  silent_replicas_ = {kFirstReplica};
+  run_for(1min);
+  EXPECT_LE(std::ranges::count(take_subscribed_replicas(), kFirstReplica), 5);
 }
 
 TEST_F(ConfigClientTest, SubscribesAgainWhenTheReplicaHasLostItsState) {

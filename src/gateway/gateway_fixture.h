@@ -121,7 +121,7 @@ class GatewayFixture : public testing::Test {
   void answer_config_request(NodeId replica, const proto::GatewayRequest& request) {
     proto::GatewayUpdate update;
     update.set_request_id(request.request_id());
-    update.set_leader(std::to_underlying(leader_));
+    update.set_leader(std::to_underlying(replica == isolated_replica_ ? NodeId::kNone : leader_));
     update.set_subscription_id(subscription_id_);
     for (const std::string& name : request.lookup_names()) {
       if (name == record_.spec().name()) {
@@ -232,6 +232,7 @@ class GatewayFixture : public testing::Test {
                    {make_node_id(Role::kGateway, 1), {kFirstReplica, kSecondReplica}}};
   proto::Volume record_;
   NodeId leader_ = kFirstReplica;
+  NodeId isolated_replica_ = NodeId::kNone;  // It knows no leader.
   std::uint64_t subscription_id_ = 1;
   std::set<NodeId> silent_replicas_;
   std::vector<std::pair<NodeId, proto::GatewayRequest>> config_requests_;

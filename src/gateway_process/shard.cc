@@ -9,7 +9,7 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
                                              std::shared_ptr<SmallRequestTracker> small_requests,
                                              nbd::Server::ServerSelector select_server) {
   auto shard = std::make_unique<Shard>();
-  CATENA_ASSIGN_OR_RETURN(shard->loop, UringLoop::create());
+  CATENA_ASSIGN_OR_RETURN(shard->loop, UringLoop::create(config.max_poll_duration));
   CATENA_ASSIGN_OR_RETURN(shard->transport, create_node_transport(*shard->loop, config, index));
   shard->gateway = std::make_unique<Gateway>(
       *shard->loop, *shard->transport,

@@ -38,6 +38,8 @@ stalls or leaks. Shares are of the seeds that were run when the bug was found.
 | A delayed heartbeat of a dead process made the leader take the live process for the previous one, and ignore it for ever | 0.01% | The previous process is ignored only while the current one is reachable |
 | Smaller scrubs overtook a larger one for ever | 0.01% | No overtaking |
 | A lost or skipped usage report left an outdated volume size, so a copy stayed blocked on space | 0.005% | Statuses are repeated after a lost connection |
+| A gateway that subscribed before a config replica's first snapshot never learned that its volume had been deleted and purged | 2 in 500,000 | No answer before the first snapshot; missing volumes are published after each |
+| Servers stayed earmarked for volumes of which they had become members, so five blocked volumes waited for each other on empty disks | 1 in 500,000 | The earmark is released |
 
 ## Counterexamples to the initial design
 

@@ -178,15 +178,15 @@ class CatenaCluster:
 @contextlib.contextmanager
 def start_catena(directory: Path, binary: Path = DEFAULT_BINARY,
                  settings: Sequence[str] = ()) -> Iterator[CatenaCluster]:
-    """`settings` are KEY=VALUE pairs; `capacity` and `gateways` are options of `dev up`, and keys
-    in upper case are environment variables of the nodes."""
+    """`settings` are KEY=VALUE pairs; `servers`, `capacity` and `gateways` are options of `dev up`,
+    and keys in upper case are environment variables of the nodes."""
     values = {"capacity": f"{SERVER_CAPACITY_MIB}M", "gateways": str(VOLUME_COUNT),
-              **dict(item.split("=", 1) for item in settings)}
+              "servers": str(SERVER_COUNT), **dict(item.split("=", 1) for item in settings)}
     cluster = CatenaCluster(binary, directory)
     environment = {key: values.pop(key) for key in list(values) if key.isupper()}
     try:
-        cluster.run_dev("up", "--servers", SERVER_COUNT, "--capacity", values.pop("capacity"),
-                        "--gateways", values.pop("gateways"),
+        cluster.run_dev("up", *(f"--{key}={values.pop(key)}"
+                                for key in ("servers", "capacity", "gateways")),
                         *(f"--set={key}={value}" for key, value in values.items()),
                         env={**os.environ, **environment})
         cluster.run("volume", "create", "volume", "--size", f"{VOLUME_SIZE_MIB}M",

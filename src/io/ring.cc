@@ -7,8 +7,8 @@
 namespace catena {
 namespace {
 
-// Small, because recent kernels charge ring memory to the user's RLIMIT_MEMLOCK. The kernel keeps
-// the completions that do not fit.
+// Small, because ring memory is pinned and a test machine runs 900 rings. The kernel keeps the
+// completions that do not fit.
 constexpr unsigned kSubmissionEntryCount = 128;
 constexpr unsigned kCompletionEntryCount = 1024;
 // The kernel posts a limited number of deferred completions per system call.
@@ -37,9 +37,7 @@ Result<std::unique_ptr<Ring>> Ring::create() {
   auto ring = std::make_unique<io_uring>();
   const int result = io_uring_queue_init_params(kSubmissionEntryCount, ring.get(), &parameters);
   if (result < 0) {
-    return make_system_error(
-        "io_uring_setup (needs Linux 6.1 with io_uring enabled, and 32 KiB of RLIMIT_MEMLOCK)",
-        -result);
+    return make_system_error("io_uring_setup (needs Linux 6.1 with io_uring enabled)", -result);
   }
   return std::unique_ptr<Ring>(new Ring(std::move(ring)));
 }

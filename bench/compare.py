@@ -126,7 +126,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="ceph, nbdkit, catena or the path of another catena program; the "
                              "last two take settings, as in catena,force_tls=true,capacity=2G")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
-                        help="on the file system to measure; needs about 20 GiB per system")
+                        help="on the file system to measure; needs about 15 GiB per system")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), metavar="CASE",
                         help=", ".join(CASES))
     parser.add_argument("--rounds", type=int, default=3)

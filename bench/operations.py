@@ -72,7 +72,7 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"))
     with tempfile.TemporaryDirectory(dir=parser.parse_args().directory) as directory:
         print("| Operation | Result |\n| --- | --- |")
-        with start_catena(Path(directory) / "cluster", settings=["capacity=2G"]) as cluster:
+        with start_catena(Path(directory) / "cluster") as cluster:
             measure_idle_servers(cluster)
             measure_images(cluster, Path(directory) / "image")
         settings = ["servers=60", "capacity=64G"]  # Too large to preallocate, so it is sparse.

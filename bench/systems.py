@@ -13,8 +13,8 @@ from typing import Any
 MIB = 1 << 20
 SERVER_COUNT = 6
 VOLUME_COUNT = 8
-VOLUME_SIZE_MIB = 256
-SERVER_CAPACITY_MIB = 3072
+VOLUME_SIZE_MIB = 128
+SERVER_CAPACITY_MIB = 2048
 VOLUME_NAMES = tuple(f"volume{index}" for index in range(VOLUME_COUNT))
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "build" / "catena"
 

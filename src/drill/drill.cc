@@ -445,10 +445,28 @@ Status Drill::wait_for_heal(double begin_seconds) {
   const auto status = monitor_->wait_for_status(is_healed, options_.heal_timeout, "the zone heals");
   heal.is_finished = status.has_value();
   heal.period.end_seconds = monitor_->get_seconds();
+  if (!status && check_interruption()) {
+    CATENA_RETURN_IF_ERROR(print_unhealthy_volumes());
+  }
   CATENA_RETURN_IF_ERROR(status);
   record_event(heal.blocked_volume_count == 0
                    ? "three copies"
                    : fmt::format("{} volumes blocked on space", heal.blocked_volume_count));
+  return {};
+}
+
+Status Drill::print_unhealthy_volumes() {
+  constexpr int kMaxCount = 10;
+  CATENA_RETURN_IF_ERROR(refresh_volumes());
+  int count = 0;
+  for (const admin::VolumeInfo& volume : volumes_) {
+    if (volume.health() != "healthy" && ++count <= kMaxCount) {
+      admin::Request request;
+      request.mutable_explain_volume()->set_name(volume.name());
+      CATENA_ASSIGN_OR_RETURN(const admin::Response response, client_.call(request));
+      fmt::print("{}\n", response.explanation().ShortDebugString());
+    }
+  }
   return {};
 }
 

@@ -89,6 +89,7 @@ class Drill {
   Status set_setting(const std::string& key, const std::string& value);
   Status delete_volumes(const std::string& prefix);
   Status refresh_volumes();
+  Status print_unhealthy_volumes();
 
   Status wait_for_state(const NodeNames& nodes, bool is_reachable);
   Status collect_failures(const Result<bench::Report>& report);

@@ -24,6 +24,11 @@ gateway that was itself paused accuses nobody.
   Under backpressure the old connection's socket still holds writes that the gateway has not read,
   and they would run after the new connection's. A new connection therefore polls the volume's other
   sockets for a hangup, and waits until those connections are finished.
+- **A close that cannot be seen.** That poll alone was wrong for TCP, which its test showed only on a
+  loaded machine: the FIN waits in the client's kernel behind the unread writes. After a keepalive
+  timeout it never arrives at all. So a new connection's first write also waits until each earlier
+  connection has no backlog, or has read 16 MiB more, and then until their writes have finished.
+  The byte limit lets a second client join one that is always backlogged. Reads do not wait.
 - **A second copy of a failed write.** A resent write can get `ENOSPC` while its other copy is still
   in transit. Later writes wait until they can carry a watermark that rejects that copy.
 - **A late success of opening the session.** After a version mismatch the gateway picks a new token.

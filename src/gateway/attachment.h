@@ -38,6 +38,7 @@ struct IoResult {
 
 // One client's connection to a volume. Requests complete in any order, never inside the call that
 // submitted them, and a write completes only when it is durable on every member of the chain.
+// Its first write starts only after all writes that other attachments submitted before it.
 // Requests queue without limit, so the caller bounds how many it submits.
 //
 // Destroying an attachment without close() is an abrupt disconnect: no further completion runs, the

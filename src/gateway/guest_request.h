@@ -18,6 +18,7 @@ struct GuestRequest {
   RequestKind kind = RequestKind::kRead;
   Interval remaining_range;  // The bytes that are in no fragment yet.
   Buffer remaining_data;     // Only for kWrite; empty if it writes zeroes.
+  bool is_first_write = false;  // Of its attachment.
   std::uint32_t fragment_count = 0;
   std::uint32_t finished_fragment_count = 0;
   IoResult result;

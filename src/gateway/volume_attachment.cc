@@ -42,11 +42,13 @@ void VolumeAttachment::query_allocation(std::uint64_t offset, std::uint64_t leng
 void VolumeAttachment::submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length,
                                       Buffer data, Completion completion) {
   ++request_count_;
-  volume_.submit_request({.attachment = this,
-                          .kind = kind,
-                          .remaining_range = {offset, offset + length},
-                          .remaining_data = std::move(data),
-                          .completion = std::move(completion)});
+  GuestRequest request{.attachment = this,
+                       .kind = kind,
+                       .remaining_range = {offset, offset + length},
+                       .remaining_data = std::move(data),
+                       .completion = std::move(completion)};
+  request.is_first_write = request.is_write() && !std::exchange(has_written_, true);
+  volume_.submit_request(std::move(request));
 }
 
 void VolumeAttachment::close(Callback callback) {

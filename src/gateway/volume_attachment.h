@@ -35,6 +35,7 @@ class VolumeAttachment final : public Attachment {
 
   VolumeClient& volume_;
   std::size_t request_count_ = 0;
+  bool has_written_ = false;
   std::function<void()> spec_callback_;
   Timer spec_timer_;
   Callback close_callback_;

@@ -140,6 +140,17 @@ TEST_F(VolumeClientTest, AbruptCloseKeepsTheSessionAndDrainsItsWritesFirst) {
   EXPECT_EQ(write.watermark, kRequestWindow);
 }
 
+TEST_F(VolumeClientTest, FirstWriteOfAnAttachmentFollowsTheWritesOfOpenOnes) {
+  const auto first = attach_with_session();
+  write_blocks(*first, 1);
+  const SentWrite earlier_write = take_write();
+  const auto second = attach_volume();
+  write_blocks(*second, 2);
+  EXPECT_THAT(take_writes(), IsEmpty());
+  reply_to(earlier_write);
+  EXPECT_THAT(take_writes(), SizeIs(2));
+}
+
 TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
   const auto attachment = attach_with_session();
   write_blocks(*attachment, kRequestWindow + 1);

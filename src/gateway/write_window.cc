@@ -56,6 +56,10 @@ std::uint64_t WriteWindow::get_watermark() const {
 }
 
 bool WriteWindow::can_admit(const GuestRequest& request) const {
+  // The client may have abandoned an earlier connection that has not been seen to close.
+  if (request.is_first_write && request.fragment_count == 0 && !is_empty()) {
+    return false;
+  }
   const auto [begin, end] = request.remaining_range;
   if (request.kind == RequestKind::kWrite && CongestionWindow::is_large(end - begin) &&
       !congestion_window_.has_capacity() &&

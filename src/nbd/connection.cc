@@ -11,6 +11,17 @@ namespace {
 constexpr std::size_t kMaxRequestCount = 512;
 constexpr std::size_t kMaxBufferedBytes = 8 * kMiB;
 
+// More than the send and receive buffers of a TCP connection hold with Linux's default limits.
+constexpr std::uint64_t kMaxBacklogBytes = 16 * kMiB;
+// After backpressure, the client's send buffer needs a round trip to refill an empty socket.
+constexpr Duration kRefillDelay = 200ms;
+constexpr Duration kPredecessorCheckInterval = 10ms;
+
+bool is_modifying(Command command) {
+  return command == Command::kWrite || command == Command::kTrim ||
+         command == Command::kWriteZeroes;
+}
+
 bool has_payload(Command command) {
   return command == Command::kRead || command == Command::kWrite;
 }
@@ -65,7 +76,8 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       state_(std::move(state)),
       volume_(std::move(volume)),
       stream_(loop, std::move(stream), *this),
-      writer_(stream_, state_.has_structured_replies) {
+      writer_(stream_, state_.has_structured_replies),
+ predecessor_timer_(loop) {
   stream_.pause_reading();
 }
 
@@ -78,15 +90,34 @@ void Connection::start(std::unique_ptr<Attachment> attachment) {
   }
   attachment_->set_spec_callback([this] { handle_spec_changed(); });
   handle_spec_changed();
-  resume_if_possible();
+  is_paused_ = false;
+  stream_.resume_reading();
 }
 
 bool Connection::is_disconnecting() const {
   if (phase_ != Phase::kServing) {
     return phase_ != Phase::kClosingStream;
   }
-  pollfd events{.fd = stream_.get_socket().get(), .events = POLLRDHUP};
-  return ::poll(&events, 1, 0) > 0;
+  return poll_socket(POLLRDHUP);
+}
+
+bool Connection::poll_socket(short events) const {
+  pollfd request{.fd = stream_.get_socket().get(), .events = events};
+  return ::poll(&request, 1, 0) > 0;
+}
+
+void Connection::mark_backlog() {
+  backlog_end_ = received_bytes_ + kMaxBacklogBytes;
+  has_marked_backlog();
+}
+
+bool Connection::has_marked_backlog() {
+  const bool has_unread_input =
+      is_paused_ || loop_.get_time() < resume_time_ + kRefillDelay || poll_socket(POLLIN);
+  if (!has_unread_input || phase_ == Phase::kClosingStream) {
+    backlog_end_ = 0;
+  }
+  return received_bytes_ < backlog_end_;
 }
 
 void Connection::handle_spec_changed() {
@@ -97,7 +128,7 @@ void Connection::handle_spec_changed() {
 }
 
 bool Connection::has_capacity() const {
-  return phase_ == Phase::kServing && attachment_ != nullptr && request_count_ < kMaxRequestCount &&
+  return phase_ == Phase::kServing && attachment_ != nullptr && !predecessor_timer_.is_running() && request_count_ < kMaxRequestCount &&
          payload_bytes_ + stream_.get_queued_bytes() < kMaxBufferedBytes;
 }
 
@@ -116,6 +147,7 @@ void Connection::handle_output_sent() { resume_if_possible(); }
 void Connection::resume_if_possible() {
   if (is_paused_ && has_capacity()) {
     is_paused_ = false;
+    resume_time_ = loop_.get_time();
     stream_.resume_reading();
   }
 }
@@ -128,45 +160,60 @@ void Connection::handle_close(const Error& /*reason*/) {
 }
 
 bool Connection::read_request() {
-  if (pending_write_) {
-    return read_write_payload(*pending_write_);
+  if (!pending_request_) {
+    auto input = stream_.read(sizeof(Request));
+    if (!input) {
+      return false;
+    }
+    pending_request_ = input->take_value<Request>();
   }
-  auto input = stream_.read(sizeof(Request));
-  if (!input) {
-    return false;
-  }
-  const Request request = input->take_value<Request>().value();
+  const Request request = pending_request_.value();
+  const Command command = request.command.get();
   if (request.magic.get() != kRequestMagic) {
     count_probe("nbd.invalid_request_magic");
     close_stream();
-  } else if (request.command.get() == Command::kWrite) {
-    pending_write_ = request;
-  } else if (request.command.get() == Command::kDisconnect) {
+    return true;
+  }
+  if (is_modifying(command) && !check_predecessors()) {
+    return true;
+  }
+  const std::size_t payload_length = command == Command::kWrite ? request.length.get() : 0;
+  std::optional<Buffer> payload = read_write_payload(payload_length);
+  if (!payload) {
+    return false;
+  }
+  pending_request_.reset();
+  received_bytes_ += sizeof(Request) + payload_length;
+  if (command == Command::kDisconnect) {
     disconnect_cleanly();
   } else {
-    execute_request(request, {});
+    execute_request(request, *std::move(payload));
   }
   return true;
 }
 
-bool Connection::read_write_payload(const Request& request) {
-  const std::size_t length = request.length.get();
-  std::optional<Buffer> payload = Buffer();
-  if (length > kMaxPayloadSize) {
-    discarded_byte_count_ += stream_.discard_input(length - discarded_byte_count_);
-    if (discarded_byte_count_ < length) {
-      return false;
-    }
-    discarded_byte_count_ = 0;
-  } else if (length > 0) {
-    payload = stream_.read(length);
+bool Connection::check_predecessors() {
+  may_write_ = may_write_ || !handler_.has_backlogged_predecessor(*this);
+  if (!may_write_) {
+    count_probe("nbd.wait_for_backlog");
+    predecessor_timer_.start(kPredecessorCheckInterval, [this] {
+      resume_if_possible();
+      handle_input();  // The stream reports nothing if pending_request_ was its last input.
+    });
   }
-  if (!payload) {
-    return false;
+  return may_write_;
+}
+
+std::optional<Buffer> Connection::read_write_payload(std::size_t length) {
+  if (length <= kMaxPayloadSize) {
+    return length == 0 ? Buffer() : stream_.read(length);
   }
-  execute_request(request, *std::move(payload));
-  pending_write_.reset();
-  return true;
+  discarded_byte_count_ += stream_.discard_input(length - discarded_byte_count_);
+  if (discarded_byte_count_ < length) {
+    return std::nullopt;
+  }
+  discarded_byte_count_ = 0;
+  return Buffer();
 }
 
 bool Connection::validate_request(const Request& request) {

@@ -20,6 +20,8 @@ class Connection final : private StreamHandler {
     virtual ~Handler() = default;
     // Called when a connection of the volume has released its attachment.
     virtual void start_waiting_connections(VolumeId volume) = 0;
+    // Returns whether an earlier connection of the same volume has_marked_backlog.
+    virtual bool has_backlogged_predecessor(const Connection& connection) = 0;
     // Destroys the connection.
     virtual void remove_connection(Connection* connection) = 0;
   };
@@ -34,6 +36,11 @@ class Connection final : private StreamHandler {
   [[nodiscard]] bool has_started() const { return has_started_; }
   // Returns whether the client has left, although not all that it sent may have been executed.
   [[nodiscard]] bool is_disconnecting() const;
+  // Marks the requests that the client has sent and this connection has not read. A TCP client may
+  // have abandoned them without any sign, because its FIN waits behind them or was lost.
+  void mark_backlog();
+  // Returns whether some of the marked requests may still be unread.
+  bool has_marked_backlog();
   [[nodiscard]] VolumeId get_volume_id() const { return volume_.id(); }
   [[nodiscard]] const ClientState& get_state() const { return state_; }
 
@@ -43,11 +50,14 @@ class Connection final : private StreamHandler {
   void handle_close(const Error& reason) override;
   void handle_spec_changed();
 
+  [[nodiscard]] bool poll_socket(short events) const;
   [[nodiscard]] bool has_capacity() const;
   void resume_if_possible();
   // Returns false if it needs more input.
   bool read_request();
-  bool read_write_payload(const Request& request);
+  // Returns false, and pauses the connection, while it may not start to write.
+  bool check_predecessors();
+  std::optional<Buffer> read_write_payload(std::size_t length);
   [[nodiscard]] bool validate_request(const Request& request);
   void execute_request(const Request& request, Buffer payload);
   void execute_write_zeroes(const Request& request);
@@ -77,8 +87,14 @@ class Connection final : private StreamHandler {
   bool is_stream_closed_ = false;
   bool has_logged_failure_ = false;
 
-  std::optional<Request> pending_write_;  // Its payload has not arrived yet.
-  std::size_t discarded_byte_count_ = 0;  // Of the payload of an oversized pending_write_.
+  TimePoint resume_time_ = TimePoint::min();  // When reading last resumed after backpressure.
+  std::uint64_t received_bytes_ = 0;
+  std::uint64_t backlog_end_ = 0;  // A value of received_bytes_.
+  bool may_write_ = false;
+  Timer predecessor_timer_;
+
+  std::optional<Request> pending_request_;  // It waits for its payload or for a predecessor.
+  std::size_t discarded_byte_count_ = 0;  // Of the payload of an oversized write.
   std::size_t request_count_ = 0;
   std::size_t payload_bytes_ = 0;
 };

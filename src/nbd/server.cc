@@ -80,7 +80,11 @@ void Server::start_transmission(Negotiation* negotiation, DetachedStream stream,
                                 const proto::VolumeSpec& volume) {
   remove_negotiation(negotiation);
   Connection::Handler& handler = *this;
-  connections_[volume.id()].push_back(std::make_unique<Connection>(
+  ConnectionList& connections = connections_[volume.id()];
+  for (const auto& connection : connections) {
+    connection->mark_backlog();
+  }
+  connections.push_back(std::make_unique<Connection>(
       loop_, std::move(stream), std::move(state), volume, statistics_, handler));
   ++statistics_.connection_count;
   start_waiting_connections(volume.id());
@@ -104,6 +108,14 @@ void Server::start_waiting_connections(VolumeId volume) {
       return;
     }
   }
+}
+
+bool Server::has_backlogged_predecessor(const Connection& connection) {
+  const ConnectionList& connections = connections_.at(connection.get_volume_id());
+  return std::ranges::any_of(
+      connections.begin(),
+      std::ranges::find(connections, &connection, &std::unique_ptr<Connection>::get),
+      &Connection::has_marked_backlog);
 }
 
 void Server::remove_connection(Connection* connection) {

@@ -44,6 +44,7 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
                           const proto::VolumeSpec& volume) override;
   void remove_negotiation(Negotiation* negotiation) override;
   void start_waiting_connections(VolumeId volume) override;
+  bool has_backlogged_predecessor(const Connection& connection) override;
   void remove_connection(Connection* connection) override;
 
   template <typename... Arguments>

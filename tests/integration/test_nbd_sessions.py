@@ -77,18 +77,24 @@ def test_fenced_session_survives_restarts_until_the_volume_is_attached(cluster: 
             assert target.pread(4096, 0) == OLD
 
 
-def test_unread_writes_of_a_closed_connection_precede_those_of_the_next(cluster: Cluster) -> None:
+@pytest.mark.parametrize("is_close_visible", [True, False])
+def test_unread_writes_of_a_closed_connection_precede_those_of_the_next(
+        cluster: Cluster, is_close_visible: bool) -> None:
     client = open_writer(cluster)
     chain = cluster.get_chain("disk")
     cluster.pause(*chain)
     for _ in range(700):  # More than the gateway reads from one connection while none completes.
         client.send_request(raw_nbd.WRITE, 0, 512, LATE[:512])
-    client.socket.shutdown(socket.SHUT_WR)
+    if is_close_visible:
+        client.socket.shutdown(socket.SHUT_WR)
 
     successor = RawClient(cluster.get_nbd_uri("disk")).open_export()
     successor.send_request(raw_nbd.WRITE, 0, 4096, NEW)
     cluster.resume(*chain)
     assert successor.receive_error() == 0
-    while not client.is_closed():
-        pass
+    if is_close_visible:
+        while not client.is_closed():
+            pass
+    else:
+        assert [client.receive_error() for _ in range(700)] == [0] * 700
     assert successor.read(0, 4096) == NEW

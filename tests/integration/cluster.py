@@ -51,6 +51,14 @@ def get_error_line(result: subprocess.CompletedProcess[str]) -> str:
     return result.stderr.strip()
 
 
+def is_process_stopped(pid: int) -> bool:
+    try:
+        return all("\nState:\tT" in path.read_text()
+                   for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):  # A thread has just exited.
+        return False
+
+
 class Cluster:
     """A cluster of `catena dev up` in `directory`."""
 
@@ -100,8 +108,11 @@ class Cluster:
         self.run("dev", "stop", "--force", "--dir", self.directory, *node_ids)
 
     def pause(self, *node_ids: str) -> None:
-        for node_id in node_ids:
-            os.kill(self.get_node(node_id)["pid"], signal.SIGSTOP)
+        """Sends SIGSTOP, and waits because the threads of a process keep running for a moment."""
+        pids = [self.get_node(node_id)["pid"] for node_id in node_ids]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        wait_until(lambda: all(map(is_process_stopped, pids)), f"{node_ids} have stopped")
 
     def resume(self, *node_ids: str) -> None:
         for node_id in node_ids:

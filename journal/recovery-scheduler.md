@@ -74,3 +74,13 @@ small copies go first and because it needs room. The time of the largest copy is
 | 5% lost | 1 h 53 min | 1 h 37 min, missed | 2 h 17 min |
 
 The chain changes in flight count as one more budget, at 1 s each.
+
+## A destination that keeps refusing
+
+A server counts the space credit of its chains as used, and the scheduler does not know it. With 200
+replicas on a store of 8 MiB that is a tenth of the capacity. In a drill with the reflex policy the
+scheduler kept choosing such servers, gave each copy up after four refusals and chose the next one:
+12,561 new copies for 4,000 volumes, 65 times the missed bytes, and volumes with more than a dozen
+retained replicas. A server that refuses a copy now gets no new one for 10 s, which alone gave 4,055
+copies and 9 times the missed bytes. Except under the reflex policy, a volume that has needed more
+than three new copies since it was last healthy also waits 16 to 256 s before each further one.

@@ -13,6 +13,7 @@ constexpr Duration kInFlightTimeout = 10s;
 constexpr std::size_t kMaxBusyCount = 16;
 constexpr std::size_t kMaxBlockedCount = 128;
 constexpr std::size_t kMaxRequestsPerCall = 2048;
+constexpr std::uint32_t kMaxBackoffDoublings = 8;
 
 Urgency get_urgency(const Volume& volume, const VolumePlan& plan) {
   // A copy that is under way counts, so that each volume gets a second copy before any gets a
@@ -205,6 +206,12 @@ ChangeQueue::AdmissionResult ChangeQueue::admit_new_copy(Volume& volume) {
   hold_down_.consume_copy_allowance(volume.used_bytes);
   zone_.add_joining_replica(volume, destination);
   ++new_copy_count_;
+  // A volume whose copies keep failing must not leave a replica on every server.
+  if (++volume.new_copy_count > kCopyCount && !zone_.settings.is_reflex_enabled) {
+    count_probe("recovery.new_copy_backoff");
+    volume.next_new_copy_time =
+        zone_.now + (1s * (1U << std::min(volume.new_copy_count, kMaxBackoffDoublings)));
+  }
   return AdmissionResult::kDone;
 }
 

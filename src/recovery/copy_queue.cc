@@ -25,6 +25,7 @@ constexpr std::size_t kHeadScanCount = 256;
 constexpr std::size_t kCursorScanCount = 1024;
 constexpr std::uint32_t kMaxFailureCount = 4;
 constexpr Duration kFailedReplicaExclusion = 30s;
+constexpr Duration kRefusalDuration = 10s;
 constexpr std::uint64_t kScrubShareDivisor = 10;
 constexpr double kSizePenaltyFactor = 4;
 
@@ -193,6 +194,9 @@ void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_sp
   count_probe(is_out_of_space ? "recovery.grant_out_of_space" : "recovery.grant_failed");
   copy.failure_count = grant.copied_bytes > 0 ? 1 : copy.failure_count + 1;
   copy.failed_source = grant.route.source;
+  if (is_out_of_space) {
+    zone_.get_server(grant.route.destination).refusal_end = zone_.now + kRefusalDuration;
+  }
   copy.retry_time = zone_.now + (125ms * (1U << std::min(copy.failure_count, 6U)));
   // A destination that keeps failing is replaced. Running out of space is the less likely to pass.
   Volume* volume = zone_.find_volume(grant.key.volume_id);

@@ -64,6 +64,11 @@ std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const Co
   if (plan.change) {
     return "a chain change is queued";
   }
+  if (plan.new_copy_count > 0 && volume->next_new_copy_time > now) {
+    return fmt::format(
+        "{} new copies were started without restoring the volume; the next one starts in {:.0f} s",
+        volume->new_copy_count, to_seconds(volume->next_new_copy_time - now));
+  }
   if (plan.new_copy_count > 0) {
     return fmt::format("a new copy of {} waits for the recovery bandwidth budget",
                        format_size(volume->used_bytes));

@@ -121,7 +121,8 @@ bool Placement::is_eligible(const Server& server, const PlacementRequest& reques
       server.earmarked_volume != 0 && request.bytes > 0 &&
       (request.volume == nullptr || request.volume->id != server.earmarked_volume);
   return server.get_headroom(request.floor_percent) >= std::max<std::uint64_t>(bytes, kBlockSize) &&
-         !is_earmarked_for_other && is_admissible(server, request);
+         !is_earmarked_for_other && (request.bytes == 0 || zone_.now >= server.refusal_end) &&
+         is_admissible(server, request);
 }
 
 bool Placement::is_admissible(const Server& server, const PlacementRequest& request) const {

@@ -219,7 +219,7 @@ void Rebalancer::earmark_server(const Volume& volume, std::uint64_t bytes) {
       best_server = &server;
     }
   }
-  if (best_server != nullptr) {
+  if (best_server != nullptr && best_server->get_headroom(kNewCopyFloorPercent) < bytes) {
     count_probe("recovery.make_room");
     best_server->earmarked_volume = volume.id;
   }

@@ -137,6 +137,10 @@ class RecoveryScheduler::Implementation {
       plan.change.reset();
       plan.new_copy_count = 0;
     }
+    if (plan.new_copy_count > 0 && volume->next_new_copy_time > zone.now) {
+      timers_.emplace(volume->next_new_copy_time, id);
+      plan.new_copy_count = 0;
+    }
     changes.update_volume(*volume, plan);
   }
 

@@ -272,6 +272,10 @@ void Zone::derive_volume_state(Volume& volume) const {
   }
   volume.is_healthy =
       volume.epoch != 0 && active_copy_count == kCopyCount && replica_count == kCopyCount;
+  if (volume.is_healthy) {
+    volume.new_copy_count = 0;
+    volume.next_new_copy_time = {};
+  }
   if (volume.copy_count > 0) {
     volume.used_bytes = present_used_bytes;
   }

@@ -44,6 +44,9 @@ struct Server {
   std::uint32_t tail_count = 0;
   absl::btree_map<ServerIndex, std::uint32_t> neighbors;  // To the number of shared chains.
   absl::btree_set<VolumeId> volumes;                      // Those with a Replica on this server.
+  // The server is the authority on its space. After it refuses a copy, it gets no new one until
+  // this time.
+  TimePoint refusal_end;
   VolumeId earmarked_volume = 0;  // If not 0, the server is being emptied to take this volume.
 
   [[nodiscard]] bool is_up() const { return view.is_reachable && !view.is_lost; }
@@ -103,6 +106,9 @@ struct Volume {
   // A move that makes room is as urgent as the volume that needs the room, which has this many
   // copies.
   std::uint8_t move_urgency = kCopyCount;
+
+  std::uint32_t new_copy_count = 0;  // Started since the volume was last healthy.
+  TimePoint next_new_copy_time;
 
   // Derived by Zone.
   bool is_healthy = false;

@@ -12,7 +12,7 @@ import pytest
 from cluster import CATENA, Cluster, get_error_line, run_program, wait_until
 
 LOAD_OPTIONS = ("--rate", "500", "--baseline", "1s", "--tail", "1s", "--heal-timeout", "2m")
-CLUSTER_OPTIONS = ("--servers", "20", "--capacity", "8M", "--volumes", "400")
+CLUSTER_OPTIONS = ("--servers", "20", "--capacity", "16M", "--volumes", "400")
 SAFETY_CHECKS = ("completed", "correctness", "free_space", "leaks")
 OUTAGE_CHECKS = (*SAFETY_CHECKS, "new_copies", "copied_bytes")
 # A server's counter is read every 250 ms, so a window of 1 s can include bytes of 1.5 s.
@@ -58,7 +58,7 @@ def test_scenario_keeps_its_promises(work_directory: Path, scenario: str, fault:
 
 
 def test_reflex_policy_fails_the_drill(work_directory: Path) -> None:
-    report = run_drill(work_directory, "partition", "--fault", "8s",
+    report = run_drill(work_directory, "partition", "--fault", "8s", "--usage", "0.4",
                        "--set", "recovery.reflex=true")
     assert not report["checks"]["new_copies"]["passed"]
     assert not report["checks"]["copied_bytes"]["passed"]

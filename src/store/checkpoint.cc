@@ -9,7 +9,8 @@ namespace catena {
 namespace {
 
 constexpr std::size_t kChunkSize = 256 * kKiB;
-constexpr std::uint64_t kMaxReplayWork = 1U << 21U;  // About one second of recovery.
+// A million records of one block, which take one to two seconds to replay.
+constexpr std::uint64_t kMaxReplayWork = 3U << 20U;
 
 class CheckpointReader {
  public:

@@ -14,8 +14,8 @@ class CheckpointWriter {
  public:
   CheckpointWriter(StoreState& state, Journal& journal) : state_(state), journal_(journal) {}
 
-  // Counts map entries that recovery would have to replay.
-  void add_replay_work(std::uint64_t entry_count) { replay_work_ += entry_count; }
+  // Counts work that recovery would have to repeat: 1 for a map entry, and 2 more for a record.
+  void add_replay_work(std::uint64_t work) { replay_work_ += work; }
   void make_progress();
   [[nodiscard]] bool is_writing_pages() const { return phase_ == Phase::kWritingPages; }
 

@@ -118,7 +118,7 @@ void DiskStore::start() {
   state_->io.set_progress_handler([this] { make_progress(); });
   state_->maps.set_frozen(false);
   trimmer_.record_activity();
-  checkpoints_.add_replay_work(state_->maps.get_overlay_size());
+  checkpoints_.add_replay_work(3 * state_->maps.get_overlay_size());
   for (const auto& [id, map] : state_->maps.get_maps()) {
     state_->maps.find_sparse_pages(*map);
   }
@@ -378,6 +378,7 @@ void DiskStore::apply_append(VolumeId volume, const Record& record) {
   }
   journal_.get_open_group().add_record(volume, stored);
   state_->replicas.append(replica, std::move(stored));
+  checkpoints_.add_replay_work(2);
   journal_.finish_mutation();
 }
 

@@ -106,8 +106,11 @@ void FaultInjector::stop() {
   if (const NodeId server = std::exchange(lasting_fault_server_, {}); server != NodeId::kNone) {
     cluster_.get_node(server).process->get_loop().pause(0ns);
   }
-  require(world_.run_until([&] { return victim.is_decommissioned || victim.server; }, 60s),
-          "liveness: {} did not open its store", victim_);
+  for (const NodeId id : cluster_.list_nodes(Role::kStorage)) {
+    const Node& node = cluster_.get_node(id);
+    require(world_.run_until([&] { return node.is_decommissioned || node.server; }, 60s),
+            "liveness: {} did not open its store", id);
+  }
   if (!victim.is_decommissioned && victim.is_store_unreadable) {
     count_probe("sim.unreadable_disk_replaced");
     cluster_.stop_node(victim_, StopMode::kCrash);

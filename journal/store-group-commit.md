@@ -39,7 +39,8 @@ One store, alternating slices of 60 ms:
 | Inline, in batches of 16 blocks (chosen) | 3,712 | 217 | 60 |
 | Inline, in batches of 256 blocks | 3,717 | 208 | 57 |
 
-Batches of 256 gain little more, and in an aged store they are bursts of 200 requests. Through NBD with
+Batches of 256 gain little more, and in an aged store they are bursts of 200 requests. Ending a batch
+after 2 or 4 runs did not lower the p99 of an aged store (1,146 and 950 against 991 µs). Through NBD with
 three copies on a quiet machine, inline data lowered the depth-1 median from 467 to 352 µs.
 
 Six stores on the one disk, with Poisson arrivals, p50 in µs:

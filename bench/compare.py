@@ -8,6 +8,7 @@ Needs the Debian packages in bench/packages.txt. See docs/performance.md.
 import argparse
 import contextlib
 import dataclasses
+import functools
 import statistics
 import sys
 import tempfile
@@ -32,9 +33,11 @@ def measure_at_half_of_peak(system: NbdSystem, workload: Workload, seconds: floa
     return system.measure(dataclasses.replace(workload, rate=peak / 2, depth=128), seconds)
 
 
-def measure_beside_bulk_load(system: NbdSystem, workload: Workload, seconds: float) -> Measurement:
+def measure_beside_bulk_load(system: NbdSystem, workload: Workload, seconds: float,
+                             gateways: slice) -> Measurement:
+    """`workload` uses the first gateway, and the bulk load uses `gateways`."""
     bulk_workload = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", trim_fraction=0.1)
-    bulk_load = NbdLoad(system.uris, bulk_workload, 3600)
+    bulk_load = NbdLoad(system.uris[gateways], bulk_workload, 3600)
     try:
         return system.measure(workload, seconds)
     finally:
@@ -66,7 +69,10 @@ CASES = {
     "lone-write": Case(Workload(rate=1000), (*LATENCY, "server_cpu_us"), NbdSystem.measure),
     "open-loop-mixed": Case(MIXED, TAIL_LATENCY, measure_at_half_of_peak),
     "quiet-alone": Case(QUIET, LATENCY, NbdSystem.measure),
-    "quiet-beside-bulk": Case(QUIET, LATENCY, measure_beside_bulk_load),
+    "quiet-beside-bulk": Case(
+        QUIET, LATENCY, functools.partial(measure_beside_bulk_load, gateways=slice(0, 1))),
+    "quiet-beside-remote-bulk": Case(
+        QUIET, LATENCY, functools.partial(measure_beside_bulk_load, gateways=slice(1, None))),
 }
 
 Results = dict[tuple[str, str], list[Measurement]]  # By case and system.

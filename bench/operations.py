@@ -47,8 +47,6 @@ def measure_images(cluster: CatenaCluster, image: Path) -> None:
     cluster.run("volume", "create", "image", "--size", f"{IMAGE_SIZE_MIB}M")
     thin, copy = (f"{cluster.get_system().uris[0]}/{name}" for name in ("thin", "image"))
     size = f"{IMAGE_SIZE_MIB} MiB"
-    time_program("`qemu-io`: open an idle volume and write 4 KiB",
-                 "qemu-io", "-f", "raw", "-c", "write 0 4k", thin)
     time_program(f"`qemu-img convert` {size} in",
                  "qemu-img", "convert", "-n", "-O", "raw", image, copy)
     time_program(f"`nbdcopy` {size} out", "nbdcopy", copy, "null:")
@@ -56,6 +54,9 @@ def measure_images(cluster: CatenaCluster, image: Path) -> None:
     time_program(f"`nbdinfo --map` of 1 TiB with {size} written", "nbdinfo", "--map", thin)
     time_program("Trim 1 TiB in 1 GiB requests", "qemu-io", "-f", "raw", "-d", "unmap",
                  *(f"-cdiscard {offset} {GIB}" for offset in range(0, TIB, GIB)), thin)
+    # Last, because a small request slows the gateway's large writes for two seconds.
+    time_program("`qemu-io`: open an idle volume and write 4 KiB",
+                 "qemu-io", "-f", "raw", "-c", "write 0 4k", copy)
 
 
 def measure_many_volumes(cluster: CatenaCluster) -> None:

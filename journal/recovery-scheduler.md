@@ -73,7 +73,7 @@ small copies go first and because it needs room. The time of the largest copy is
 | One rack lost | 1 h 20 min | 47 min, missed | 1 h 30 min |
 | 5% lost | 1 h 53 min | 1 h 37 min, missed | 2 h 17 min |
 
-The chain changes in flight count as one more budget, at 1 s each.
+The chain changes in flight count as one more budget, at 0.5 s each.
 
 ## A destination that keeps refusing
 

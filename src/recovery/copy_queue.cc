@@ -73,21 +73,26 @@ void CopyQueue::set_backfills(VolumeId volume_id, const ReplicaList& destination
   for (const Key& key : obsolete_keys) {
     remove_copy(key);
   }
-  for (const Replica* destination : destinations) {
-    add_or_update_copy({volume_id, destination->server}, *volume, *destination);
+  // A third copy waits for the second copies of other volumes.
+  for (std::size_t index = 0; index < destinations.size(); ++index) {
+    const Urgency urgency =
+        volume->get_urgency(volume->copy_count == 0 ? 0 : volume->copy_count + index);
+    add_or_update_copy({volume_id, destinations[index]->server}, *volume, *destinations[index],
+                       urgency);
   }
 }
 
 void CopyQueue::add_scrub(const Volume& volume) {
   for (const Replica& replica : volume.replicas) {
     if (volume.is_full(replica)) {
-      add_or_update_copy({volume.id, replica.server, proto::Grant::SCRUB}, volume, replica);
+      add_or_update_copy({volume.id, replica.server, proto::Grant::SCRUB}, volume, replica,
+                         kScrubUrgency);
     }
   }
 }
 
-void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume,
-                                   const Replica& destination) {
+void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume, const Replica& destination,
+                                   Urgency urgency) {
   const auto [entry, is_new] = copies_.try_emplace(key);
   Copy& copy = entry->second;
   if (is_scrub(key.kind)) {
@@ -100,9 +105,7 @@ void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume,
     copy.expected_bytes = std::max(volume.get_allocation_bytes(destination),
                                    static_cast<std::uint64_t>(ratio * static_cast<double>(bytes)));
   }
-  const Priority priority = make_priority(
-      zone_, is_scrub(key.kind) ? kScrubUrgency : volume.get_urgency(volume.copy_count),
-      copy.expected_bytes);
+  const Priority priority = make_priority(zone_, urgency, copy.expected_bytes);
   if (!is_new && priority.urgency == copy.priority.urgency) {
     return;
   }

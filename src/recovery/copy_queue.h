@@ -95,7 +95,8 @@ class CopyQueue {
   using WaitingEntry = std::pair<Priority, Key>;
   enum class StartResult : std::uint8_t { kStarted, kSkipped, kZoneExhausted, kObsolete };
 
-  void add_or_update_copy(const Key& key, const Volume& volume, const Replica& destination);
+  void add_or_update_copy(const Key& key, const Volume& volume, const Replica& destination,
+                          Urgency urgency);
   void remove_copy(const Key& key);
   void enqueue(const Key& key, Copy& copy);
   void dequeue(const Key& key, Copy& copy);

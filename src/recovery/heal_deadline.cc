@@ -15,7 +15,7 @@ constexpr Duration kSettleDelay = 1s;
 constexpr Duration kMaxSettleDelay = 5s;
 constexpr std::size_t kVolumesPerUpdate = 2000;
 // The time that a chain change occupies one of RecoverySettings::max_chain_changes.
-constexpr double kChangeSeconds = 1;
+constexpr double kChangeSeconds = 0.5;
 
 }  // namespace
 

@@ -129,7 +129,9 @@ struct Volume {
   }
   // Returns the space that `replica` needs in order to become full.
   [[nodiscard]] std::uint64_t get_allocation_bytes(const Replica& replica) const {
-    return subtract_saturating(used_bytes, replica.used_bytes);
+    const std::uint64_t bytes = subtract_saturating(used_bytes, replica.used_bytes);
+    // Without a full member, used_bytes may be that of a holder that has missed a trim.
+    return copy_count == 0 && is_active(replica) ? std::min(bytes, replica.missing_bytes) : bytes;
   }
   // Returns an upper bound on the bytes that `replica` must receive in order to become full.
   [[nodiscard]] std::uint64_t get_remaining_bytes(const Replica& replica) const;

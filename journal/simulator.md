@@ -10,8 +10,8 @@ processes reach such interleavings rarely and cannot replay them.
 - **Observe from outside.** The checkers wrap the `Store` interface and watch messages and metadata
   commits. Hooks in the production code would have been shorter, but they would check the code's opinion of
   itself.
-- **Check early, not only the history.** Of the 18 mutations, the history checker is the first to catch only
-  four. A wrong commit or a read from a removed server usually returns the right bytes by luck, so the
+- **Check early, not only the history.** Of the 18 mutations, the history checker was the first to catch only
+  four in one run and two in another. A wrong commit or a read from a removed server usually returns the right bytes by luck, so the
   invariant monitors report it first.
 - **Linearizability without a search.** Every write has a unique value, so a sector's history is linearizable
   exactly if no two groups (a write and its reads) must precede each other. That is checked online against
@@ -58,7 +58,7 @@ stalls or leaks. Shares are of the seeds that were run when the bug was found.
   was sealed for 97% of the time. The failed joiner is now held down.
 - **The space reserve can make a volume unavailable.** With no full member and every holder at the reserve, the
   merge cannot allocate. That is intended, but added servers did not help, and the merge reserved the whole
-  volume's largest size ever even when its gaps held no data.
+  volume's largest size ever even when its gaps held no data. It now reserves at most the bytes that it lacks.
 
 ## Mistakes in the simulator
 

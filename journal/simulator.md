@@ -72,6 +72,8 @@ stalls or leaks. Shares are of the seeds that were run when the bug was found.
 - The budget window was measured in true time, and a sender whose clock ran 5% fast exceeded it by 0.1%.
 - Liveness on full disks first required servers to be added only below 8% free. Servers of 100 blocks also
   cannot take a 64-block write, or a 10-block merge at 90% full, so the threshold is now 20%.
+- I1 was reported when the config store was lost between an activation's commit and its delivery, so that the
+  rebuild adopted the epoch before it. No member had served in the lost epoch, which the check now requires.
 - The Spin model's first counterexample was a race between the initialization of its processes. It found none
   in the protocol.
 

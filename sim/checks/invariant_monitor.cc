@@ -93,6 +93,8 @@ void InvariantMonitor::check_read_reply(NodeId server, const ReadReply& reply) {
 }
 
 void InvariantMonitor::check_prepared(NodeId server, VolumeId volume, Epoch epoch) {
+  Epoch& last_served_epoch = volumes_[volume].last_served_epoch;
+  last_served_epoch = std::max(last_served_epoch, epoch);
   require(prepared_epochs_[server].contains({volume, epoch}),
           "I4: {} serves volume={} epoch={}, which this process did not prepare", server, volume,
           epoch);
@@ -137,6 +139,13 @@ void InvariantMonitor::handle_metadata_commit(const MetadataBatch& changes) {
   }
 }
 
+void InvariantMonitor::handle_metadata_restore(const MetadataBatch& snapshot) {
+  metadata_.load_snapshot(snapshot);
+  for (auto& [id, volume] : volumes_) {
+    volume.is_rolled_back = true;
+  }
+}
+
 void InvariantMonitor::record_volume(const proto::Volume& volume) {
   VolumeState& state = volumes_[volume.spec().id()];
   state.is_deleted |= volume.is_deleted();
@@ -149,6 +158,12 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
     ReplicaState& replica = state.replicas[NodeId{member.server()}];
     replica.last_member_epoch = volume.epoch();
     replica.has_delete_order = false;
+  }
+  if (std::exchange(state.is_rolled_back, false)) {
+    // A rebuild may lose an activation in which no member has served, like an abandoned proposal.
+    state.activations.erase(
+        state.activations.upper_bound(std::max(volume.epoch(), state.last_served_epoch)),
+        state.activations.end());
   }
   state.activations.try_emplace(volume.epoch(), members);
   require(

@@ -28,7 +28,7 @@ class InvariantMonitor {
   void handle_sent_message(const Message& message);
   void handle_delivered_message(const Message& message);
   void handle_metadata_commit(const MetadataBatch& changes);
-  void handle_metadata_restore(const MetadataBatch& snapshot) { metadata_.load_snapshot(snapshot); }
+  void handle_metadata_restore(const MetadataBatch& snapshot);
   void handle_durable_record(NodeId server, const RecordSummary& record);
   void handle_committed_record(NodeId server, VolumeId volume, const RecordSummary& record);
   void handle_replica_removal(NodeId server, VolumeId volume);
@@ -54,7 +54,9 @@ class InvariantMonitor {
     std::map<Epoch, ServerSet> activations;
     std::map<NodeId, ReplicaState> replicas;
     absl::flat_hash_map<LogIndex, std::uint32_t> committed_checksums;
+    Epoch last_served_epoch = 0;
     bool is_deleted = false;
+    bool is_rolled_back = false;  // Until its record is next committed.
   };
 
   void check_write_reply(NodeId server, const WriteReply& reply);

@@ -47,11 +47,11 @@ Fewer bytes are copied than were missed, because the load overwrites missed bloc
 | | Cut of 30 s: default | Reflex | Restart: default | Reflex |
 |---|---|---|---|---|
 | New copies | 0 | 54,014 | 0 | 71,079 |
-| Copied | 0.62 GiB | 7.0 GiB | 0.73 GiB | 9.0 GiB |
-| Peak against the zone's budget | 0.82 | 48 | 0.82 | 16 |
+| Copied | 0.62 GiB | 7.0 GiB | 0.90 GiB | 9.0 GiB |
+| Peak against the zone's budget | 0.82 | 48 | 0.77 | 16 |
 | Longest stall of a volume with a copy | 3.2 s | 20.7 s | | |
-| Lowest free space | 12.4% | 7.3% | 11.5% | 7.1% |
-| Two copies after the heal | 11.7 s | 27.2 s | 14.3 s | 42.8 s |
+| Lowest free space | 12.4% | 7.3% | 11.6% | 7.1% |
+| Two copies after the heal | 11.7 s | 27.2 s | 12.4 s | 42.8 s |
 
 The reflex fills the survivors to the floor, after which temporary members find no space and guests
 stall. The expected lasting collapse did not appear with these stores: the zone healed 35 and 44 s
@@ -66,8 +66,8 @@ the drill's timeout (recovery-scheduler.md). A reflex with plain retries was not
 |---|---|---|
 | Touched volumes stalled for 14 s after every healed cut | The leader's bulk connection had timed out, and the idle server kept its half | The transport probes a peer's other connections; a server without that connection is not reachable |
 | At 900 servers a cut stalled guests for up to 21 s, and the leader answered in 3.7 s | A gateway left a leader that took 800 ms, subscribed its 7,500 volumes at a follower, and was sent back to subscribe again | A gateway keeps a replica that is alive |
-| Guests of rejoining chains waited about 0.7 s | 4,096 changes were in flight, so each took over a second | 1,024: 0.15 to 0.19 s, for a rejoin of 15 to 17 s instead of 12 s |
-| Volumes had one copy for 71 s of a heal of 133 s | Both returning replicas of such a volume had its urgency | The second waits: 12 s of 32 to 40 s |
+| Guests of rejoining chains waited about 0.7 s | 4,096 changes were in flight, so each took over a second | 1,024: 0.1 s, for a rejoin of 12.7 s instead of 11.9 s. After a restart the rejoin takes 24 s instead of 15 s |
+| Volumes had one copy for 71 s of a heal of 133 s | Both returning replicas of such a volume had its urgency | The second waits: 42 s of 136 s |
 | The drill measured a config latency of 35 s | Its one probing client queued behind itself | Sixteen clients |
 
 The second was found while other work took half of the machine. Giving the gateways and the config
@@ -75,8 +75,9 @@ service a larger CPU share, which the drill now does, kept the leader under 800 
 
 ## Untouched volumes' latency
 
-The target of 1.2 times the fault-free p99 was missed in nearly every run. In the three seconds after
+The target of 1.2 times the fault-free p99 was missed in every run with 900 servers, and met (1.06x) by a cut of 60 s that had 100
+servers and no other drill beside it. In the three seconds after
 a cut of 270 servers, the machine was 92% busy, and the profile was flat: a fifth of the time in
-sending on loopback, and no function of Catena above 2% by itself. All 900 servers share these cores
+sending on loopback, and no other function stood out. All 900 servers share these cores
 with the 38,000 chain changes, so the drill cannot tell interference inside a server from
 interference between servers. That needs separate machines.

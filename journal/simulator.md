@@ -26,8 +26,8 @@ processes reach such interleavings rarely and cannot replay them.
 ## Bugs that it found
 
 The first 2,000 seeds had 194 failures, some from mistakes in the simulator itself.
-None of the bugs lost a write or returned wrong data; all were
-stalls or leaks. Shares are of the seeds that were run when the bug was found.
+None of the bugs lost a write or returned wrong data. One failed a read, and the others were stalls or
+leaks. Shares are of the seeds that were run when the bug was found.
 
 | Bug | Seeds | Fix |
 |---|---|---|
@@ -40,6 +40,7 @@ stalls or leaks. Shares are of the seeds that were run when the bug was found.
 | A lost or skipped usage report left an outdated volume size, so a copy stayed blocked on space | 0.005% | Statuses are repeated after a lost connection |
 | A gateway that subscribed before a config replica's first snapshot never learned that its volume had been deleted and purged | 2 in 500,000 | No answer before the first snapshot; missing volumes are published after each |
 | Servers stayed earmarked for volumes of which they had become members, so five blocked volumes waited for each other on empty disks | 1 in 500,000 | The earmark is released |
+| The only full member's disk failed every read. It repaired a block from a peer, could not read it back, and reported it as lost, so the guest got an I/O error | 1 in 300,000 | A block that a peer supplied is never reported as lost |
 
 ## Counterexamples to the initial design
 

@@ -82,10 +82,11 @@ void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
 }
 
 void BlockRepairer::install(std::uint64_t block, BlockBatch batch) {
-  // A peer without the block may have committed an overwrite that this member has not yet.
+  // A supplied block is not lost even if this disk fails to return it again. A peer without the
+  // block may have committed an overwrite that this member has not yet.
+  repairs_.at(block).may_have_unreachable_copy |=
+      !batch.extents.empty() || log_.find_last_overlap({block, block + 1}) != nullptr;
   if (batch.extents.empty() || context_.ledger.get_available_blocks(SpaceLimit::kPhysical) == 0) {
-    repairs_.at(block).may_have_unreachable_copy |=
-        !batch.extents.empty() || log_.find_last_overlap({block, block + 1}) != nullptr;
     verify(block);
     return;
   }

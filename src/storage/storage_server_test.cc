@@ -211,6 +211,15 @@ TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
   EXPECT_EQ(read_block(2, 0)->error(), ReplyStatus::kDamaged);
 }
 
+TEST_F(StorageServerTest, UnreadableDiskDoesNotReportABlockAsLostWhileAPeerHasIt) {
+  write_blocks(0, 1, 'a');
+  get_world().run_for(1s);
+  get_disk(2).get_faults().read_error_probability = 1;
+  const auto result = read_block(2, 0);
+  ASSERT_TRUE(result.has_value());
+  EXPECT_TRUE(result->has_value() || result->error() == ReplyStatus::kRetryLater);
+}
+
 TEST_F(StorageServerTest, DeleteOrderForAnOlderEpochIsVoid) {
   write_blocks(0, 10, 'a');
 

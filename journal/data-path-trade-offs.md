@@ -32,15 +32,15 @@ from three disks; that was not measured.
 
 ## Threads
 
-| Gateways, on tmpfs | Writes/s | Reads/s |
+| Gateways of 4 threads each, on tmpfs | Writes/s | Reads/s |
 |---|---|---|
-| 1 process, 1 thread | 268,000 | 528,000 |
-| 1 process, 4 threads | 273,000 | 469,000 |
-| 8 processes | 260,000 | 795,000 |
+| 1 | 268,000 | 528,000 |
+| 1, an identical second cluster | 273,000 | 469,000 |
+| 8 | 260,000 | 795,000 |
 
-One thread carries the whole write load of six servers, so one is the default. Four threads did not
-help reads, probably because volumes are assigned by a hash of their name, which need not spread eight
-of them evenly.
+The first row was meant to have one thread, but the default had become four. So the pair shows only
+that identical clusters can differ by 12%. [The gateway's entry](gateway-threads-and-reads.md) compares
+thread counts. One gateway carries the whole write load of six servers.
 
 A storage server has one thread, and a threaded one was not built. At 23 µs for all three copies, one
 thread applies about 130,000 replica writes per second, a hundred times the zone's average per server.

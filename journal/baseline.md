@@ -1,0 +1,37 @@
+# Baseline
+
+The tag `baseline` is commit `1c4a373b2550`, the first on which a VM kept running through the failure
+of each chain member and `catena bench` ran. Nothing had been tuned.
+
+To compare it with the current code, build both and run them alternately. The current `catena bench`
+drives both.
+
+```sh
+git worktree add /tmp/baseline baseline && make -C /tmp/baseline build && make build
+bench/compare.py /tmp/baseline/build/catena catena --seconds 1.5 \
+  --cases write-depth-1 read-depth-1 write-zipf write-hot-volume read-zipf
+bench/compare.py /tmp/baseline/build/catena catena --seconds 1 --directory /dev/shm --prefills 5 \
+  --cases write-zipf read-zipf write-1m
+```
+
+On an otherwise idle 32-core virtual machine; median of three rounds, and the worst in parentheses.
+"Tuned" is commit `645c8f974df7` with polling enabled in the storage servers.
+
+| | | Baseline | Tuned | Gain |
+|---|---|---|---|---|
+| Disk | Write at depth 1, p50 | 844 (918) µs | 418 (426) µs | 2.0x |
+| | Write at depth 1, p99 | 1,622 (3,834) µs | 754 (1,024) µs | 2.2x |
+| | Read at depth 1, p50 | 252 (260) µs | 116 (119) µs | 2.2x |
+| | Writes/s, one volume at depth 16 | 11,700 (8,000) | 22,800 (11,300) | 1.9x |
+| | Writes/s, 8 volumes at depth 32 | 71,900 (69,800) | 79,200 (78,800) | 1.1x |
+| | Server CPU per write there | 56 (57) µs | 76 (78) µs | 0.7x |
+| | Reads/s | 131,000 (116,000) | 118,000 (113,000) | 0.9x |
+| tmpfs | Writes/s | 89,800 (89,600) | 265,000 (261,000) | 3.0x |
+| | Server CPU per write | 57 (57) µs | 23 (23) µs | 2.5x |
+| | Reads/s | 378,000 (337,000) | 759,000 (751,000) | 2.0x |
+| | 1 MiB writes | 721 (714) MiB/s | 1,570 (1,560) MiB/s | 2.2x |
+
+The gains come from [polling](adaptive-polling.md), [single-write commits](store-group-commit.md),
+[direct access to tmpfs](disk-io.md), and replacing a block copy that the compiler had turned into a
+byte loop (30 to 45% of a saturated server's samples). Polling is also why the CPU per write rose where
+the disk is the limit. Reads on disk did not improve and may have lost 10%.

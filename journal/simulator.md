@@ -26,8 +26,8 @@ processes reach such interleavings rarely and cannot replay them.
 ## Bugs that it found
 
 The first 2,000 seeds had 194 failures, some from mistakes in the simulator itself.
-None of the bugs lost a write or returned wrong data. One failed a read, and the others were stalls or
-leaks. Shares are of the seeds that were run when the bug was found.
+None of the bugs lost a write or returned wrong data. Two failed guest requests, and the others were stalls
+or leaks. Shares are of the seeds that were run when the bug was found.
 
 | Bug | Seeds | Fix |
 |---|---|---|
@@ -57,6 +57,11 @@ leaks. Shares are of the seeds that were run when the bug was found.
 - **A rejoin can be a denial of service.** A server that the leader hears but its peers do not was proposed, failed
   to fetch the log after 1.2 s, and was proposed again 20 ms after the chain was repaired. The healthy chain
   was sealed for 97% of the time. The failed joiner is now held down.
+- **An uncommitted session version must not be revealed.** The head refused an open and told the gateway its
+  version as of the last record. A chain change discarded that record, so the gateway's next open was refused
+  too, and the one after it raised the version to the value that the refused one carried. A delayed copy of the
+  refused open then replaced the session's token, and the only writer was told that it was fenced (1 in
+  550,000 seeds). The refusal now waits for the commit.
 - **The space reserve can make a volume unavailable.** With no full member and every holder at the reserve, the
   merge cannot allocate. That is intended, but added servers did not help, and the merge reserved the whole
   volume's largest size ever even when its gaps held no data. It now reserves at most the bytes that it lacks.

@@ -223,8 +223,14 @@ void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
       rejection_order_.pop_front();
     }
   }
-  send_write_reply(context_.transport, queued.sender, queued.request, status,
-                   sessions_.get_counters().version);
+  // A session version is revealed only once it is committed. A chain change could otherwise undo
+  // it, and a delayed kOpenSession with that version would later replace its successor's token.
+  replicator_.wait_for_commit(
+      status == ReplyStatus::kSessionMismatch ? log_.get_last_index() : 0,
+      [&transport = context_.transport, sender = queued.sender, request = queued.request, status,
+       version = sessions_.get_counters().version] {
+        send_write_reply(transport, sender, request, status, version);
+      });
 }
 
 void Sequencer::append(Record record, const RecordTag& tag) {

@@ -22,7 +22,8 @@ constexpr std::uint32_t kPortsPerServer = 2;
 bool is_node_specific_key(std::string_view key) {
   constexpr std::array<std::string_view, 9> kSuffixes = {
       "id", "rack", "_address", "_host", "_directory", "_file", "_socket", ".capacity", ".device"};
-  return std::ranges::any_of(kSuffixes,
+  return key != "storage.sparse_file" &&
+         std::ranges::any_of(kSuffixes,
                              [key](std::string_view suffix) { return key.ends_with(suffix); });
 }
 

@@ -20,18 +20,20 @@ constexpr Duration kProbeTimeout = 2s;
 Result<std::unique_ptr<Monitor>> Monitor::start(const ClusterConfig& cluster, TimePoint start_time,
                                                 const std::string& probed_volume) {
   CATENA_ASSIGN_OR_RETURN(AdminClient status_client, AdminClient::create(cluster));
-  
+
   std::unique_ptr<Monitor> monitor(new Monitor(start_time));
   monitor->status_thread_ = start_background_thread(
       [&self = *monitor, client = std::move(status_client)](const std::stop_token& token) mutable {
         self.poll_statuses(token, std::move(client));
       });
-for (int index = 0; index < kProbeThreadCount; ++index) {
-CATENA_ASSIGN_OR_RETURN(AdminClient probe_client, AdminClient::create(cluster));
-monitor->probe_threads_.push_back(start_background_thread([&self = *monitor, client = std::move(probe_client), probed_volume, time = get_time() + (index * kProbeInterval)](const std::stop_token& token) mutable {
-self.probe_config(token, std::move(client), probed_volume, time);
-}));
-}
+  for (int index = 0; index < kProbeThreadCount; ++index) {
+    CATENA_ASSIGN_OR_RETURN(AdminClient probe_client, AdminClient::create(cluster));
+    monitor->probe_threads_.push_back(start_background_thread(
+        [&self = *monitor, client = std::move(probe_client), probed_volume,
+         time = get_time() + (index * kProbeInterval)](const std::stop_token& token) mutable {
+          self.probe_config(token, std::move(client), probed_volume, time);
+        }));
+  }
   return monitor;
 }
 
@@ -55,11 +57,15 @@ void Monitor::record_status(admin::ClusterStatus status, TimePoint request_time)
   Observations& observed = observations_;
   const double free_fraction = status.servers().up() > 0 ? status.space().lowest_free_fraction()
                                                          : observed.lowest_free_fraction;
-  const bool are_all_servers_up = std::ranges::all_of(status.server_list(), [](const admin::ServerInfo& server) { return server.state() == "up" || server.mode() == "removed"; });
-observed.statuses.push_back({seconds, status.volumes(), free_fraction, are_all_servers_up});
-if (status.recovery().has_heal_deadline()) {
-observed.statuses.back().deadline_seconds = seconds + status.recovery().heal_deadline() - status.time();
-}
+  const bool are_all_servers_up =
+      std::ranges::all_of(status.server_list(), [](const admin::ServerInfo& server) {
+        return server.state() == "up" || server.mode() == "removed";
+      });
+  observed.statuses.push_back({seconds, status.volumes(), free_fraction, are_all_servers_up});
+  if (status.recovery().has_heal_deadline()) {
+    observed.statuses.back().deadline_seconds =
+        seconds + status.recovery().heal_deadline() - status.time();
+  }
   observed.lowest_free_fraction = std::min(observed.lowest_free_fraction, free_fraction);
   for (const admin::ServerInfo& server : status.server_list()) {
     if (traffic_.add_reading(server, seconds)) {
@@ -123,8 +129,8 @@ Result<admin::ClusterStatus> Monitor::wait_for_status(const Condition& condition
 
 Observations Monitor::stop() {
   std::ranges::for_each(probe_threads_, &std::jthread::request_stop);
-probe_threads_.clear();
-status_thread_ = {};
+  probe_threads_.clear();
+  status_thread_ = {};
   observations_.traffic = traffic_.summarize();
   return std::move(observations_);
 }

@@ -18,8 +18,8 @@ struct StatusSample {
   double seconds = 0;
   admin::ClusterStatus::Volumes volumes;
   double lowest_free_fraction = 1;
-bool are_all_servers_up = false;
-std::optional<double> deadline_seconds;
+  bool are_all_servers_up = false;
+  std::optional<double> deadline_seconds;
 };
 
 struct ProbeSample {

@@ -16,8 +16,8 @@ enum class RequestKind : std::uint8_t { kRead, kQueryAllocation, kWrite, kZero }
 struct GuestRequest {
   VolumeAttachment* attachment = nullptr;  // Null once the request is abandoned.
   RequestKind kind = RequestKind::kRead;
-  Interval remaining_range;  // The bytes that are in no fragment yet.
-  Buffer remaining_data;     // Only for kWrite; empty if it writes zeroes.
+  Interval remaining_range;     // The bytes that are in no fragment yet.
+  Buffer remaining_data;        // Only for kWrite; empty if it writes zeroes.
   bool is_first_write = false;  // Of its attachment.
   std::uint32_t fragment_count = 0;
   std::uint32_t finished_fragment_count = 0;

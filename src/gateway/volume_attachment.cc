@@ -30,7 +30,8 @@ void VolumeAttachment::zero(std::uint64_t offset, std::uint64_t length, Completi
   submit_request(RequestKind::kZero, offset, length, {}, std::move(completion));
 }
 
-void VolumeAttachment::write_zeroes(std::uint64_t offset, std::uint64_t length, Completion completion) {
+void VolumeAttachment::write_zeroes(std::uint64_t offset, std::uint64_t length,
+                                    Completion completion) {
   submit_request(RequestKind::kWrite, offset, length, {}, std::move(completion));
 }
 

@@ -77,7 +77,7 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       volume_(std::move(volume)),
       stream_(loop, std::move(stream), *this),
       writer_(stream_, state_.has_structured_replies),
- predecessor_timer_(loop) {
+      predecessor_timer_(loop) {
   stream_.pause_reading();
 }
 
@@ -128,7 +128,8 @@ void Connection::handle_spec_changed() {
 }
 
 bool Connection::has_capacity() const {
-  return phase_ == Phase::kServing && attachment_ != nullptr && !predecessor_timer_.is_running() && request_count_ < kMaxRequestCount &&
+  return phase_ == Phase::kServing && attachment_ != nullptr && !predecessor_timer_.is_running() &&
+         request_count_ < kMaxRequestCount &&
          payload_bytes_ + stream_.get_queued_bytes() < kMaxBufferedBytes;
 }
 

@@ -94,7 +94,7 @@ class Connection final : private StreamHandler {
   Timer predecessor_timer_;
 
   std::optional<Request> pending_request_;  // It waits for its payload or for a predecessor.
-  std::size_t discarded_byte_count_ = 0;  // Of the payload of an oversized write.
+  std::size_t discarded_byte_count_ = 0;    // Of the payload of an oversized write.
   std::size_t request_count_ = 0;
   std::size_t payload_bytes_ = 0;
 };

@@ -280,8 +280,8 @@ void Negotiation::look_up_export(ExportRequest request) {
   const std::string name = request.name;
   context_.directory.find_volume(
       name, lifetime_.guard([this, request = std::move(request)](Result<proto::VolumeSpec> volume) {
-          set_waiting(false);
-          answer_export_request(request, std::move(volume));
+        set_waiting(false);
+        answer_export_request(request, std::move(volume));
       }));
 }
 
@@ -292,16 +292,16 @@ void Negotiation::answer_export_request(const ExportRequest& request,
   if (volume && state_.principal && state_.principal->credential.tenant() != volume->tenant()) {
     volume = make_error(ErrorCode::kNotFound, "wrong tenant");
   }
-  if (volume && option != Option::kInfo && !context_.handler.has_connection_capacity(volume->id())) {
+  if (volume && option != Option::kInfo &&
+      !context_.handler.has_connection_capacity(volume->id())) {
     volume = make_error(ErrorCode::kUnavailable, "it has too many connections");
   }
   if (!volume) {
     const bool is_missing = volume.error().code == ErrorCode::kNotFound;
-    send_error(option, is_missing ? OptionReplyType::kUnknownExport : OptionReplyType::kPolicy,
-               fmt::format("volume '{}' {}",
-                           absl::CHexEscape(request.name.substr(0, kMaxQuotedNameSize)),
-                           is_missing ? "does not exist"
-                                      : "is unavailable: " + volume.error().message));
+    send_error(
+        option, is_missing ? OptionReplyType::kUnknownExport : OptionReplyType::kPolicy,
+        fmt::format("volume '{}' {}", absl::CHexEscape(request.name.substr(0, kMaxQuotedNameSize)),
+                    is_missing ? "does not exist" : "is unavailable: " + volume.error().message));
     return;
   }
   const ExportDescription description = describe_export(*volume);

@@ -84,8 +84,8 @@ void Server::start_transmission(Negotiation* negotiation, DetachedStream stream,
   for (const auto& connection : connections) {
     connection->mark_backlog();
   }
-  connections.push_back(std::make_unique<Connection>(
-      loop_, std::move(stream), std::move(state), volume, statistics_, handler));
+  connections.push_back(std::make_unique<Connection>(loop_, std::move(stream), std::move(state),
+                                                     volume, statistics_, handler));
   ++statistics_.connection_count;
   start_waiting_connections(volume.id());
 }

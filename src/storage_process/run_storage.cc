@@ -68,7 +68,7 @@ Status run_storage(const NodeConfig& config) {
   CATENA_ASSIGN_OR_RETURN(const DataDirectoryLock lock,
                           DataDirectoryLock::acquire(config.data_directory, config.cluster_id,
                                                      format_node_id(config.id)));
-  CATENA_ASSIGN_OR_RETURN(const auto loop, UringLoop::create());
+  CATENA_ASSIGN_OR_RETURN(const auto loop, UringLoop::create(config.max_poll_duration));
   CATENA_ASSIGN_OR_RETURN(const auto disk, open_disk(*loop, config));
   const auto store = open_or_format_store(*loop, *disk, config);
   if (!store) {

@@ -24,7 +24,8 @@ class NullAttachment final : public Attachment {
   void set_spec_callback(std::function<void()> /*callback*/) override {}
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override {
     const std::string zeroes(std::min(length, kVolumeSize), '\0');
-    complete(offset, length, {.data = {Buffer::copy_from(to_bytes(zeroes))}}, std::move(completion));
+    complete(offset, length, {.data = {Buffer::copy_from(to_bytes(zeroes))}},
+             std::move(completion));
   }
   void write(std::uint64_t offset, Buffer data, Completion completion) override {
     zero(offset, data.size(), std::move(completion));
@@ -49,10 +50,10 @@ class NullAttachment final : public Attachment {
     if (length == 0 || offset > kVolumeSize || length > kVolumeSize - offset) {
       result = {.status = IoStatus::kOutOfRange};
     }
-    loop_.defer(lifetime_.guard([result = std::move(result),
-                                 completion = std::move(completion)]() mutable {
-      completion(std::move(result));
-    }));
+    loop_.defer(
+        lifetime_.guard([result = std::move(result), completion = std::move(completion)]() mutable {
+          completion(std::move(result));
+        }));
   }
 
   EventLoop& loop_;
@@ -88,7 +89,8 @@ class NullDirectory final : public VolumeDirectory {
 
 class Client final : private StreamHandler {
  public:
-  Client(UringLoop& loop, FileDescriptor socket, std::string_view input) : loop_(loop), stream_(loop, std::move(socket), *this) {
+  Client(UringLoop& loop, FileDescriptor socket, std::string_view input)
+      : loop_(loop), stream_(loop, std::move(socket), *this) {
     const int descriptor = stream_.get_socket().get();
     CATENA_CHECK(::send(descriptor, input.data(), input.size(), 0) == std::ssize(input),
                  "the socket did not accept size={}", input.size());
@@ -137,8 +139,9 @@ class Harness {
     server_.add_connection(FileDescriptor(sockets[0]), requires_tls);
     const Client client(*loop_, FileDescriptor(sockets[1]), build_prefix(mode).append(input));
     loop_->run();
-    CATENA_CHECK(run_until(*loop_, [this] { return server_.get_statistics().connection_count == 0; }),
-                 "the server kept a closed connection");
+    CATENA_CHECK(
+        run_until(*loop_, [this] { return server_.get_statistics().connection_count == 0; }),
+        "the server kept a closed connection");
   }
 
  private:

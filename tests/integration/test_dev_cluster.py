@@ -107,6 +107,15 @@ def test_down_in_a_copied_directory_spares_the_original(cluster, work_directory)
     assert None not in [node["pid"] for node in cluster.ps()]
 
 
+def test_up_makes_stores_sparse_that_exceed_the_free_space(make_cluster, work_directory):
+    capacity = shutil.disk_usage(work_directory).free // 5
+    cluster = make_cluster(servers=3, capacity=f"{capacity // MIB}M")
+    data = write_random_data(cluster)
+    assert read_data(cluster) == data
+    store = Path(cluster.get_node("storage-1")["data_directory"]) / "store"
+    assert store.stat().st_blocks * 512 < capacity // 2
+
+
 def test_set_reaches_the_config_service(make_cluster):
     cluster = make_cluster(servers=3, settings={"recovery.zone_bandwidth": "100 MB"})
     assert cluster.get_status()["recovery"]["zone_bandwidth"] == 100 * MIB

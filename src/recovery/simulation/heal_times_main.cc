@@ -71,7 +71,9 @@ void run_scenario(const Scenario& scenario, FlowOptions options) {
         const std::uint64_t copied_bytes = status.copied_bytes;
         status = simulation.get_scheduler().get_status();
         const TimePoint now = simulation.get_time();
-        deadline = now < start_time + std::max<Duration>(20s, 200 * options.tick) ? status.heal_deadline.value_or(deadline) : deadline;
+        deadline = now < start_time + std::max<Duration>(20s, 200 * options.tick)
+                       ? status.heal_deadline.value_or(deadline)
+                       : deadline;
         single_copy_time = status.volume_counts_by_copies[1] > 0 ? now : single_copy_time;
         if (status.healthy_volume_count != healthy_count || status.copied_bytes != copied_bytes) {
           last_progress_time = now;

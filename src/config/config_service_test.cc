@@ -105,11 +105,8 @@ TEST_P(MemberFaultTest, MemberThatReachesNoOtherServerIsTheOneThatLeaves) {
 TEST_P(MemberFaultTest, SlowDiskIsEvictedAndReadmittedEverMoreRarely) {
   const NodeId member = chain_[GetParam()];
   set_disk_latency(member, 400ms);
-  const Duration deadline = world_.get_time() + 8s;
-  while (std::ranges::count(get_chain(), member) != 0) {
-    ASSERT_LT(world_.get_time(), deadline);
-    run_load(1ms);
-  }
+  run_load(8s);
+  EXPECT_THAT(get_chain(), Not(Contains(member)));
   run_load(300s);
   const admin::ClusterStatus status = get_cluster_status(cluster_);
   EXPECT_LT(status.config().completed_chain_changes(), 20);

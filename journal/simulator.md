@@ -88,3 +88,15 @@ or leaks. Shares are of the seeds that were run when the bug was found.
 A seed took 45 ms of CPU at first. Keeping the heap between seeds (`M_TRIM_THRESHOLD`) removed most of the 25%
 of system time. tcmalloc and mimalloc gained 6% and 3%, within the noise of the shared machine, and were not
 adopted. The rest of the profile is flat.
+
+## The first million seeds on one commit
+
+At `2aaf3ef`, seven of 1,000,000 seeds fail; `docs/testing.md` lists them. The 30,000 seeds that had
+been run on that commit before showed none, so a clean short campaign says little about faults this
+rare. An unverified guess for the budget excess (64 replies of 4,100 bytes against 262,144): the smallest
+bucket holds 4,096 bytes, but a one-block reply also costs its checksum and header, so a grant can
+overdraw the burst that the scheduler accounts for.
+
+A second reading of the changed checks found three that are weaker than before: the full-disk rule, the
+I5 check and the budget window. They are still in place. A fourth, the slow-disk test of the config service,
+had been relaxed to accept a momentary eviction; its original assertion is restored and passes.

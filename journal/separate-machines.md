@@ -14,6 +14,15 @@ The figures are in `docs/scale.md`.
   in the simulator.
 - **Packet loss shows as a p99 of about 200 ms,** which matches TCP's minimum retransmission timeout.
   It caused no stall of the length that a failure detection takes.
+- **900 servers on 32 machines stalled for 52 s after a 22 s cut,** where the same server count on one
+  machine resumes within 3 s. The cause is not established. The evidence: the leader declared only 294
+  timeouts for 288 cut servers, but issued 1,952 hold-downs for "cannot reach its chain neighbors", some to
+  servers outside the cut. One host outside the cut had a load average of 17 on 8 cores, 10,335 SYN
+  retransmissions and 4,092 connections aborted on timeout. The hypothesis is a loop: reconnection attempts
+  and TLS handshakes of 36 servers saturate the host's tunnel, healthy connections then time out, pings go
+  unanswered, and the link-failure rule evicts healthy servers, whose new chains need more connections. That
+  would violate I8 and I9. To try first: a zone-wide rate limit on link evictions, suspended during a
+  correlated fault, and a per-process limit on connection attempts.
 - **Not run:** 100 machines, the full zone, capped links, and a build without the flush. For the full
   zone `catena drill` also needs a mode in which many client machines each record their own volumes
   and the records are merged; its operator mode drives all volumes from one machine.

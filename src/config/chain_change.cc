@@ -204,7 +204,8 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
 bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeState& volume) {
   const ChainChange& change = *volume.change;
   const TimePoint now = zone.get_time();
-  const Duration timeout = kUnresponsiveFactor * zone.failure_timeout;
+  const Duration timeout =
+      (kUnresponsiveFactor * zone.failure_timeout) + detector.get_disturbance_delay();
   if (now - change.phase_start_time < timeout) {
     return false;
   }

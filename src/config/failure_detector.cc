@@ -31,6 +31,12 @@ constexpr Duration kStallEvaluationInterval = 200ms;
 constexpr double kEvictionsPerSecond = 0.1;
 constexpr double kEvictionBurst = 2;
 
+// A disturbance is a server that fails or returns, a confirmed link failure or an eviction. Each
+// recent one beyond the free ones adds a failure timeout to the next verdict on a reachable server.
+constexpr double kFreeDisturbanceCount = 4;
+constexpr double kMaxDisturbanceCount = 12;
+constexpr double kDisturbanceExpiriesPerSecond = 0.5;
+
 bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
   return now - link.confirmation_time < age;
 }
@@ -38,8 +44,22 @@ bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
 }  // namespace
 
 FailureDetector::FailureDetector(Zone& zone)
-    : zone_(zone), eviction_tokens_(kEvictionsPerSecond, kEvictionBurst, zone.get_time()) {
+    : zone_(zone),
+      eviction_tokens_(kEvictionsPerSecond, kEvictionBurst, zone.get_time()),
+      stability_tokens_(kDisturbanceExpiriesPerSecond, kMaxDisturbanceCount, zone.get_time()) {
+  stability_tokens_.consume(-kMaxDisturbanceCount, zone.get_time());
   eviction_tokens_.consume(-kEvictionBurst, zone.get_time());
+}
+
+void FailureDetector::count_disturbance() {
+  const TimePoint now = zone_.get_time();
+  stability_tokens_.consume(std::min(1.0, stability_tokens_.get_tokens(now)), now);
+}
+
+Duration FailureDetector::get_disturbance_delay() const {
+  const double count = kMaxDisturbanceCount - stability_tokens_.get_tokens(zone_.get_time());
+  return from_seconds(std::max(0.0, count - kFreeDisturbanceCount) *
+                      to_seconds(zone_.options.failure_timeout));
 }
 
 void FailureDetector::check_servers(Duration delay) {
@@ -125,6 +145,9 @@ void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
     return;
   }
   server.liveness_time = zone_.get_time();
+  if (previous != Liveness::kUnknown && server.record.disk_id() != 0) {
+    count_disturbance();
+  }
   if (previous == Liveness::kReachable) {
     count_failure(server);
   }
@@ -166,6 +189,8 @@ void FailureDetector::evict_server(ServerState& server, std::string_view reason)
   if (zone_.get_time() - server.hold_down_end > kFailureMemory) {
     server.recent_eviction_count = 0;
   }
+  count_probe("config.server_evicted");
+  count_disturbance();
   start_hold_down(
       server, std::min(kMinEvictionExponent + server.recent_eviction_count++, kMaxEvictionExponent),
       reason);
@@ -224,9 +249,9 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
       stall.suspects.push_back(suspect);
       stall.evaluation_time = now;
     }
-    if (is_from_member) {
-      handle_link_failure(reporter, suspect);
-    }
+  }
+  if (is_from_member) {
+    update_links(reporter, *volume, report);
   }
   if (report.is_out_of_space() && is_from_member) {
     count_probe("config.member_out_of_space");
@@ -235,6 +260,24 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
   if (!volume->change && now >= stall.evaluation_time) {
     stall.evaluation_time = now + kStallEvaluationInterval;
     zone_.queue.push(*volume);
+  }
+}
+
+void FailureDetector::update_links(NodeId reporter, const VolumeState& volume,
+                                   const proto::StalledVolume& report) {
+  auto& link_failures = zone_.get_server(reporter).link_failures;
+  for (const proto::Member& member : volume.record.volume().members()) {
+    const NodeId peer{member.server()};
+    const auto link = link_failures.find(peer);
+    if (std::ranges::count(report.unreachable_servers(), member.server()) != 0) {
+      handle_link_failure(reporter, peer);
+    } else if (!volume.is_sealed && link != link_failures.end() &&
+               link->second.last_reporter == reporter) {
+      // A link that answers at times is overloaded (I9), so its next failure starts from zero. The
+      // members of a sealed chain do not monitor each other.
+      link->second.last_report_time = kDistantPast;
+      zone_.get_server(peer).link_failures[reporter] = link->second;
+    }
   }
 }
 
@@ -251,13 +294,20 @@ void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
     link.first_report_time = now;
   }
   link.last_report_time = now;
+  link.last_reporter = reporter;
   // A peer that has crashed or is overloaded does not answer pings either (I9).
   const Duration scheduling_delay(
       std::max(first.heartbeat.scheduling_delay_ns(), second.heartbeat.scheduling_delay_ns()));
   const TimePoint lasting_time =
       link.first_report_time + timeout + std::min(2 * scheduling_delay, 4 * timeout);
-  if (second.heartbeat_time > lasting_time) {
+  // An eviction causes new connections, whose load could make the next link fail.
+  const bool is_known =
+      first.is_held_down || second.is_held_down || link.confirmation_time >= link.first_report_time;
+  if (second.heartbeat_time > lasting_time + (is_known ? 0ns : get_disturbance_delay())) {
     link.confirmation_time = now;
+    if (!is_known) {
+      count_disturbance();
+    }
   }
   second.link_failures[reporter] = link;
 }
@@ -266,18 +316,21 @@ NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> serve
                                                    NodeId required) {
   const TimePoint now = zone_.get_time();
   NodeId worst = NodeId::kNone;
-  std::tuple<int, int> worst_rank;
+  std::tuple<int, int, bool> worst_rank;
   for (const NodeId server : servers) {
     int chain_count = 0;
     int zone_count = 0;
+    bool is_accused = false;  // A server that hears nobody would have reported several links.
     for (const auto& [peer, link] : zone_.get_server(server).link_failures) {
       chain_count += static_cast<int>(is_recent(link, now, 2 * zone_.failure_timeout) &&
                                       std::ranges::count(servers, peer) != 0);
       zone_count += static_cast<int>(is_recent(link, now, kLinkFailureMemory));
+      is_accused |= link.last_reporter == peer && is_recent(link, now, kLinkFailureMemory);
     }
-    if (server != required && chain_count != 0 && std::tie(chain_count, zone_count) >= worst_rank) {
+    if (const std::tuple rank(chain_count, zone_count, is_accused);
+        server != required && chain_count != 0 && rank >= worst_rank) {
       worst = server;
-      worst_rank = {chain_count, zone_count};
+      worst_rank = rank;
     }
   }
   return worst;

@@ -21,8 +21,11 @@ class FailureDetector {
   void handle_connection_closed(ServerState& server);
   // `reporter` is a server, or kNone for a gateway or an operator request.
   void handle_stall_report(NodeId reporter, const proto::StalledVolume& report);
-  // Takes effect once it has been repeated for the failure timeout.
+  // Takes effect once it has been repeated for the failure timeout and the disturbance delay.
   void handle_link_failure(NodeId reporter, NodeId peer);
+  // Returns how much longer than usual a reachable server may be silent. It is positive after many
+  // servers or links have failed or returned, because reconnecting overloads the others (I9).
+  [[nodiscard]] Duration get_disturbance_delay() const;
 
   // Returns the one of `servers` whose removal best repairs the failed links among them, or kNone
   // if there are none. Never returns `required`. Later servers are preferred.
@@ -40,12 +43,15 @@ class FailureDetector {
  private:
   void set_liveness(ServerState& server, Liveness liveness);
   void check_server(ServerState& server, TimePoint now);
+  void update_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
+  void count_disturbance();
   void count_failure(ServerState& server);
   void start_hold_down(ServerState& server, int exponent, std::string_view reason);
 
   Zone& zone_;
   Duration recent_delay_{};
   TokenBucket eviction_tokens_;
+  TokenBucket stability_tokens_;  // Lacks one token for each recent disturbance.
 };
 
 // Keeps `server` out of the urgent chain changes of `volume` for a few seconds.

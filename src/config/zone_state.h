@@ -33,6 +33,7 @@ enum class Liveness : std::uint8_t {
 
 // Reports that two servers cannot reach each other although the leader hears both.
 struct LinkFailure {
+  NodeId last_reporter = NodeId::kNone;
   TimePoint first_report_time = kDistantPast;
   TimePoint last_report_time = kDistantPast;
   TimePoint confirmation_time = kDistantPast;  // The last report that found the failure lasting.

@@ -42,7 +42,9 @@ void ServerMonitor::send_pings() {
   for (auto& [server, suspect] : suspects_) {
     ++suspect.unanswered_ping_count;
     ++suspect.pings_since_query;
-    transport_.send(server, Lane::kControl, MessageType::kPing, {});
+    // The data connection exists already. Opening another to every server of a large fault would
+    // occupy this thread with handshakes.
+    transport_.send(server, Lane::kData, MessageType::kPing, {});
   }
   if (!suspects_.empty()) {
     ping_timer_.start(kPingInterval, [this] { send_pings(); });

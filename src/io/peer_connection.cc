@@ -7,8 +7,8 @@
 namespace catena {
 namespace {
 
-// Equal to the kernel's first SYN retransmission, so that a healed partition is noticed within it.
-constexpr Duration kConnectTimeout = 1s;
+// The kernel repeats the SYN after 1 s, so a healed partition is noticed within a second.
+constexpr Duration kConnectTimeout = 2s;
 // Long, because a peer whose kernel accepted the connection is alive and may only be overloaded.
 constexpr Duration kHandshakeTimeout = 10s;
 // Short, because TCP's retransmission backoff would otherwise outlast a healed partition.

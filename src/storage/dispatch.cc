@@ -135,9 +135,6 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
     case MessageType::kWriteReply:
       relay_write_reply(table, std::move(body));
       break;
-    case MessageType::kPong:
-      table.get_peer_monitor().handle_pong(sender);
-      break;
     default:
       break;
   }
@@ -145,17 +142,19 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
 
 }  // namespace
 
-void dispatch_message(ReplicaTable& table, NodeId sender, MessageType type, Buffer body) {
+void dispatch_message(ReplicaTable& table, NodeId sender, Lane lane, MessageType type,
+                      Buffer body) {
   const Role role = get_role(sender);
   if (role != Role::kGateway && role != Role::kStorage) {
     return;
   }
+  table.get_peer_monitor().handle_message(sender, lane);
   if (type == MessageType::kWriteRequest) {
     dispatch_write(table, sender, std::move(body));
   } else if (type == MessageType::kReadRequest) {
     dispatch_read(table, sender, std::move(body));
   } else if (type == MessageType::kPing) {
-    table.get_context().transport.send(sender, Lane::kControl, MessageType::kPong, {});
+    table.get_context().transport.send(sender, lane, MessageType::kPong, {});
   } else if (role == Role::kStorage) {
     dispatch_peer_message(table, sender, type, std::move(body));
   }

@@ -5,7 +5,9 @@
 namespace catena {
 namespace {
 
-constexpr int kPingsPerTimeout = 4;
+constexpr int kIntervalsPerTimeout = 4;
+// The members of a stalled chain probe each other more often than this.
+constexpr int kIntervalsWithoutPing = 2;
 
 }  // namespace
 
@@ -14,25 +16,28 @@ bool PeerMonitor::update(const std::set<NodeId>& peers, TimePoint now) {
   bool has_new_failure = false;
   for (const NodeId node : peers) {
     Peer& peer = peers_[node];
-    if (now >= peer.next_ping_time) {
-      peer.next_ping_time = now + (failure_timeout_ / kPingsPerTimeout);
-      has_new_failure |= peer.unanswered_count == kPingsPerTimeout;
-      ++peer.unanswered_count;
+    if (now < peer.interval_end) {
+      continue;
+    }
+    peer.interval_end = now + (failure_timeout_ / kIntervalsPerTimeout);
+    has_new_failure |= peer.silent_interval_count == kIntervalsPerTimeout;
+    if (++peer.silent_interval_count > kIntervalsWithoutPing) {
       transport_.send(node, Lane::kControl, MessageType::kPing, {});
     }
   }
   return has_new_failure;
 }
 
-void PeerMonitor::handle_pong(NodeId peer) {
-  if (const auto entry = peers_.find(peer); entry != peers_.end()) {
-    entry->second.unanswered_count = 0;
+void PeerMonitor::handle_message(NodeId sender, Lane lane) {
+  // Backfill repeats its requests without an answer, which would hide a one-way partition.
+  if (const auto entry = peers_.find(sender); entry != peers_.end() && lane != Lane::kBulk) {
+    entry->second.silent_interval_count = 0;
   }
 }
 
 bool PeerMonitor::is_unreachable(NodeId peer) const {
   const auto entry = peers_.find(peer);
-  return entry != peers_.end() && entry->second.unanswered_count > kPingsPerTimeout;
+  return entry != peers_.end() && entry->second.silent_interval_count > kIntervalsPerTimeout;
 }
 
 }  // namespace catena

@@ -8,8 +8,9 @@
 
 namespace catena {
 
-// Pings the members of stalled chains and tells which of them are silent. Silence is counted in
-// pings, not in time, so the timeout grows with this process's own scheduling delay.
+// Tells which members of stalled chains are silent. Any message is a sign of life, so only silent
+// peers get pings. Silence is counted in intervals, not in time, so the timeout grows with this
+// process's own scheduling delay.
 class PeerMonitor {
  public:
   PeerMonitor(Transport& transport, Duration failure_timeout)
@@ -18,13 +19,13 @@ class PeerMonitor {
   // Pings those of `peers` that are due and forgets all others. Returns whether a peer has just
   // become unreachable.
   bool update(const std::set<NodeId>& peers, TimePoint now);
-  void handle_pong(NodeId peer);
+  void handle_message(NodeId sender, Lane lane);
   [[nodiscard]] bool is_unreachable(NodeId peer) const;
 
  private:
   struct Peer {
-    TimePoint next_ping_time = TimePoint::min();
-    int unanswered_count = 0;
+    TimePoint interval_end = TimePoint::min();
+    int silent_interval_count = 0;
   };
 
   Transport& transport_;

@@ -54,11 +54,11 @@ ChainMetrics StorageServer::get_metrics() const {
   return replicas_ ? replicas_->get_context().metrics : ChainMetrics{};
 }
 
-void StorageServer::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buffer body) {
+void StorageServer::handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) {
   if (get_role(sender) == Role::kConfig) {
     handle_config_message(sender, type, body);
   } else if (replicas_) {
-    dispatch_message(*replicas_, sender, type, std::move(body));
+    dispatch_message(*replicas_, sender, lane, type, std::move(body));
   }
 }
 

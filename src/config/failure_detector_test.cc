@@ -1,0 +1,74 @@
+// Failure detection in a zone whose network is overloaded. All times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "base/probe.h"
+#include "sim/cluster/workload.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr int kVolumeCount = 40;
+constexpr std::size_t kCutServerCount = 12;
+
+std::uint64_t get_eviction_count() { return get_probe_counts()["config.server_evicted"]; }
+
+class LargeFaultTest : public ::testing::Test {
+ protected:
+  LargeFaultTest() {
+    world_.run_for(2s);
+    for (int index = 0; index < kVolumeCount; ++index) {
+      workload_.create_volume(16, {make_node_id(Role::kGateway, 0)}, {});
+    }
+    workload_.wait_until_idle("volume creation");
+    run_load(30s);
+  }
+
+  void run_load(Duration duration) {
+    for (const Duration end = world_.get_time() + duration; world_.get_time() < end;) {
+      for (Guest& guest : workload_.get_guests()) {
+        guest.write({0, 8});
+      }
+      world_.run_for(500ms);
+    }
+  }
+
+  // Separates all servers from each other, but not from the config service.
+  void block_server_links() {
+    for (const NodeId sender : servers_) {
+      for (const NodeId receiver : servers_) {
+        cluster_.get_network().block_link(sender, receiver);
+      }
+    }
+  }
+
+  World world_{1};
+  Cluster cluster_{world_, {.server_count = 40, .rack_count = 10}};
+  Workload workload_{cluster_};
+  std::vector<NodeId> servers_ = cluster_.list_nodes(Role::kStorage);
+};
+
+TEST_F(LargeFaultTest, CongestionAfterManyFailuresEvictsNoServer) {
+  const std::uint64_t initial_count = get_eviction_count();
+  for (std::size_t index = 0; index < kCutServerCount; ++index) {
+    cluster_.stop_node(servers_[index], StopMode::kCrash);
+  }
+  block_server_links();
+  run_load(4s);
+  cluster_.get_network().heal();
+  run_load(10s);
+  EXPECT_EQ(get_eviction_count(), initial_count);
+}
+
+TEST_F(LargeFaultTest, CongestionOfEveryLinkEvictsFewServers) {
+  const std::uint64_t initial_count = get_eviction_count();
+  block_server_links();
+  run_load(4s);
+  cluster_.get_network().heal();
+  run_load(10s);
+  EXPECT_LE(get_eviction_count() - initial_count, 8);
+  workload_.wait_until_idle("writes after the congestion", 1s);
+}
+
+}  // namespace
+}  // namespace catena::sim

@@ -1,0 +1,84 @@
+"""The state that the faults of one local run share, and its event log."""
+
+import argparse
+import contextlib
+import json
+import random
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Iterator
+
+from local_cluster import LocalCluster
+from operator_client import wait_until
+from record import Event, append_line, get_time
+
+HEAL_TIMEOUT_SECONDS = 300
+# The status lags a fault by up to the failure timeout, so one healthy reply proves nothing.
+STABLE_SECONDS = 1.5
+
+
+class AuditRun:
+    def __init__(self, cluster: LocalCluster, record_directory: Path, volumes: list[str],
+                 recorder: "subprocess.Popen[bytes]", options: argparse.Namespace) -> None:
+        self.cluster = cluster
+        self.record_directory = record_directory
+        self.volumes = volumes
+        self.recorder = recorder
+        self.random = random.Random(options.seed)
+        self.outage_seconds: float = options.outage_seconds
+        self.lone_member_seconds: float = options.lone_member_seconds
+        self.writer_gateway = 0
+
+    @contextlib.contextmanager
+    def record_event(self, name: str, **details: Any) -> Iterator[dict[str, Any]]:
+        start_time = get_time()
+        print(f"{start_time:.3f} {name} {details}", flush=True)
+        try:
+            yield details
+        finally:
+            append_line(self.record_directory / "events.jsonl",
+                        Event(name, start_time, get_time(), details))
+
+    def record_failure(self, message: str) -> None:
+        with self.record_event("failure", message=message):
+            pass
+
+    def sleep_randomly(self, minimum_seconds: float, maximum_seconds: float) -> None:
+        time.sleep(self.random.uniform(minimum_seconds, maximum_seconds))
+
+    def choose_nodes(self, count: int, *roles: str) -> list[str]:
+        return self.random.sample(self.cluster.list_nodes(*roles), count)
+
+    def choose_chain(self) -> list[str]:
+        """Return the members of a random volume, in random order."""
+        chain = self.cluster.get_chains()[self.random.choice(self.volumes)]
+        return self.random.sample(chain, len(chain))
+
+    def have_clients_progressed(self, since_time: float) -> bool:
+        path = self.record_directory / "progress.json"
+        return path.exists() and bool(json.loads(path.read_text()) > since_time)
+
+    def wait_for_clients(self) -> None:
+        start_time = get_time()
+        wait_until(lambda: self.have_clients_progressed(start_time), HEAL_TIMEOUT_SECONDS,
+                   "a successful request of every client")
+
+    def restart_crashed_nodes(self) -> None:
+        if crashed_nodes := self.cluster.list_crashed_nodes():
+            self.record_failure(f"{crashed_nodes} exited without a signal")
+            self.cluster.run_dev("start", *crashed_nodes)
+
+    def wait_for_healing(self) -> None:
+        with self.record_event("heal") as details:
+            details["healed_time"] = get_time()
+
+            def is_stable() -> bool:
+                if not self.cluster.is_healed():
+                    self.restart_crashed_nodes()
+                    details["healed_time"] = get_time()
+                return bool(get_time() - details["healed_time"] > STABLE_SECONDS)
+
+            self.restart_crashed_nodes()
+            wait_until(is_stable, HEAL_TIMEOUT_SECONDS, "three copies of every volume")
+            self.wait_for_clients()

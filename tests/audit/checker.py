@@ -1,0 +1,148 @@
+#!/usr/bin/python3
+"""Check a record directory against the five promises. Exit with 1 if a check fails."""
+
+import argparse
+import collections
+import concurrent.futures
+import functools
+import json
+import statistics
+import sys
+from pathlib import Path
+from typing import Any, Iterator, NamedTuple
+
+import cluster_checks
+from history_checks import VolumeResult, check_volume
+from record import Event, read_events, read_lines, read_operations
+
+PRINTED_VIOLATION_COUNT = 5
+PROCESS_COUNT = 3
+# Message headers, checksums and chain changes share the connections with the copied blocks.
+NETWORK_BUDGET_LIMIT = 1.02
+
+
+class Verdict(NamedTuple):
+    check: str
+    violations: list[str]
+    measurement: str = ""
+    is_timing: bool = False
+
+
+def check_volume_file(events: list[Event], path: Path) -> VolumeResult:
+    return check_volume(path.stem, read_operations(path), events)
+
+
+def describe_latencies(results: dict[str, VolumeResult]) -> str:
+    latencies = collections.defaultdict(list)
+    for result in results.values():
+        for name, values in result.untouched_latencies.items():
+            latencies[name] += values
+    return "; ".join(
+        f"{name}: {len(values)} writes, p99 {statistics.quantiles(values, n=100)[-1] * 1000:.1f} ms"
+        f", longest {max(values) * 1000:.0f} ms" for name, values in latencies.items()
+        if len(values) > 1)
+
+
+def judge_histories(results: dict[str, VolumeResult]) -> Iterator[Verdict]:
+    def collect_violations(field: str) -> list[str]:
+        return [f"{name}: {violation}" for name, result in results.items()
+                for violation in getattr(result, field)]
+
+    counts = sum((result.outcome_counts for result in results.values()), collections.Counter())
+    request_count = sum(count for key, count in counts.items() if not key.startswith("connect"))
+    yield Verdict("1, 2: every read is linearizable", collect_violations("wrong_reads"),
+                  f"{request_count} requests, {dict(sorted(counts.items()))}")
+    yield Verdict("1: every volume was read back",
+                  [name for name, result in results.items() if result.allocated_blocks is None]
+                  if results else ["the record has no volume"])
+    yield Verdict("2: a lone old or empty disk answers nothing",
+                  collect_violations("forbidden_replies"))
+    longest_seconds = max((result.longest_seconds for result in results.values()), default=0)
+    yield Verdict("3: no fault fails a request", collect_violations("unexpected_errors"),
+                  f"longest request {longest_seconds:.1f} s")
+    yield Verdict("3: untouched volumes do not stall", collect_violations("untouched_stalls"),
+                  describe_latencies(results), is_timing=True)
+
+
+def judge_budget(check: str, transfers: list[cluster_checks.Transfer], final: Any,
+                 limit: float) -> Verdict:
+    uses = cluster_checks.measure_budget_use(transfers, final)
+    return Verdict(check, [text for use, text in uses if use > limit],
+                   max(uses)[1] if uses else "no traffic", is_timing=True)
+
+
+def judge_samples(directory: Path, events: list[Event], final: Any) -> Iterator[Verdict]:
+    metrics = list(read_lines(directory / "metrics.jsonl"))
+    statuses = list(read_lines(directory / "statuses.jsonl"))
+    for direction in ("sent", "received"):
+        transfers = cluster_checks.list_transfers(metrics, f"recovery_{direction}_bytes_total")
+        yield judge_budget(f"4: {direction} recovery bytes are within budget", transfers, final, 1)
+    yield judge_budget("4: recovery bytes on the network are within budget",
+                       cluster_checks.list_network_transfers(events), final, NETWORK_BUDGET_LIMIT)
+    fractions = cluster_checks.list_free_fractions(metrics, events)
+    yield Verdict("4: every server keeps 5% free",
+                  [f"{free:.1%} free on {text}" for free, text in fractions
+                   if free < cluster_checks.MINIMUM_FREE_FRACTION],
+                  f"lowest {min(fractions)[0]:.1%}")
+    latencies = cluster_checks.list_config_latencies(statuses, events)
+    yield Verdict("4: the config service answers within 2 s",
+                  [f"{seconds:.2f} s at {start_time:.3f}" for seconds, start_time in latencies
+                   if seconds > cluster_checks.CONFIG_LATENCY_LIMIT_SECONDS],
+                  f"{len(latencies)} requests, longest {max(latencies, default=[0])[0]:.2f} s",
+                  is_timing=True)
+    heals = [event.details["healed_time"] - event.start_time
+             for event in events if event.name == "heal"]
+    yield Verdict("5: healing meets its deadline",
+                  list(cluster_checks.find_missed_deadlines(statuses, events)),
+                  f"{len(heals)} heals, longest {max(heals, default=0):.1f} s", is_timing=True)
+
+
+def judge_record(directory: Path) -> Iterator[Verdict]:
+    events = read_events(directory)
+    faults = collections.Counter(event.name for event in events if "nodes" in event.details)
+    yield Verdict("the run completed and no node crashed",
+                  [f"{event.start_time:.3f}: {event.details['message']}"
+                   for event in events if event.name == "failure"],
+                  f"{faults.total()} faults, {dict(faults.most_common())}")
+    paths = sorted((directory / "volumes").iterdir())
+    with concurrent.futures.ProcessPoolExecutor(PROCESS_COUNT) as executor:
+        results = dict(zip((path.stem for path in paths),
+                           executor.map(functools.partial(check_volume_file, events), paths)))
+    yield from judge_histories(results)
+    final = json.loads((directory / "final.json").read_text())
+    yield from judge_samples(directory, events, final)
+    stores = [store for path in directory.glob("fsck*.json")
+              for store in json.loads(path.read_text() or "[]")]
+    yield Verdict("1, 5: every volume has three equal copies",
+                  list(cluster_checks.find_replica_faults(final, stores)), f"{len(stores)} stores")
+    allocated_blocks = sum(result.allocated_blocks or 0 for result in results.values())
+    yield Verdict("5: no space leaks",
+                  list(cluster_checks.find_leaks(final, stores, allocated_blocks)),
+                  f"{allocated_blocks} blocks with data")
+
+
+def report_verdicts(directory: Path, skip_timing: bool) -> int:
+    """Print every verdict and return the exit status."""
+    has_failed = False
+    for verdict in judge_record(directory):
+        is_skipped = skip_timing and verdict.is_timing
+        label = "SKIP" if is_skipped else "FAIL" if verdict.violations else "PASS"
+        has_failed |= label == "FAIL"
+        print(label, verdict.check, f"({verdict.measurement})" if verdict.measurement else "",
+              flush=True)
+        if verdict.violations:
+            print(f"  {len(verdict.violations)} violations",
+                  *verdict.violations[:PRINTED_VIOLATION_COUNT], sep="\n  ")
+    return int(has_failed)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record_directory", type=Path)
+    parser.add_argument("--skip-timing", action="store_true", help="judge no latency or deadline")
+    options = parser.parse_args()
+    return report_verdicts(options.record_directory, options.skip_timing)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

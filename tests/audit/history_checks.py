@@ -1,0 +1,101 @@
+"""Checks of what the clients of one volume sent and received."""
+
+import collections
+import dataclasses
+import math
+from typing import Iterator
+
+import linearizability
+from record import (BLOCK_SECTORS, DISCONNECTED, SUCCESS, WRITE_COMMANDS, Event, Operation)
+
+# The default failure timeout. A request that waits for a failure detection takes longer.
+UNTOUCHED_LATENCY_LIMIT_SECONDS = 1.0
+
+
+@dataclasses.dataclass
+class VolumeResult:
+    outcome_counts: collections.Counter[str]
+    longest_seconds: float
+    wrong_reads: list[str]
+    unexpected_errors: list[str]
+    forbidden_replies: list[str]
+    untouched_stalls: list[str]
+    # Latencies of small writes during the events with `untouched_volumes`, by event name.
+    untouched_latencies: dict[str, list[float]]
+    # None if the history does not end with a read of every sector.
+    allocated_blocks: int | None
+
+
+def select_events(events: list[Event], key: str, volume: str) -> list[Event]:
+    return [event for event in events if volume in event.details.get(key, [])]
+
+
+def find_unexpected_errors(history: list[Operation], events: list[Event]) -> Iterator[str]:
+    """Only a write may fail: with EPERM in a takeover, or with ENOSPC if it may allocate."""
+    has_trims = any(operation.command == "trim" for operation in history)
+    for operation in history:
+        if operation.outcome in (SUCCESS, DISCONNECTED):
+            continue
+        may_fail = operation.command in WRITE_COMMANDS
+        if operation.outcome == "ENOSPC":
+            may_fail = operation.command == "write" and has_trims
+        if not (may_fail and any(event.details.get("permitted_error") == operation.outcome
+                                 and event.overlaps(operation.start_time, operation.end_time)
+                                 for event in events)):
+            yield str(operation)
+
+
+def find_forbidden_replies(history: list[Operation], events: list[Event]) -> Iterator[str]:
+    for event in events:
+        for operation in history:
+            if (event.start_time < operation.start_time and operation.end_time < event.end_time
+                    and operation.outcome == SUCCESS and operation.command != "connect"):
+                yield f"answered during {event.name!r}: {operation._replace(versions=[])}"
+
+
+def measure_untouched(history: list[Operation],
+                      events: list[Event]) -> tuple[list[str], dict[str, list[float]]]:
+    stalls, latencies = [], collections.defaultdict(list)
+    for event in events:
+        for operation in history:
+            if not event.start_time <= operation.start_time <= event.end_time:
+                continue
+            # What follows the event may be a fault that does touch this volume.
+            seconds = min(operation.end_time, event.end_time) - operation.start_time
+            is_refused = operation.command == "connect" and operation.outcome != SUCCESS
+            if event.name != "baseline" and (seconds > UNTOUCHED_LATENCY_LIMIT_SECONDS
+                                             or is_refused):
+                stalls.append(f"{operation.command} at {operation.start_time:.3f} during "
+                              f"{event.name!r}: {operation.outcome} after {seconds:.2f} s")
+            if operation.command == "write" and operation.sector_count <= BLOCK_SECTORS:
+                latencies[event.name].append(seconds)
+    return stalls, latencies
+
+
+def count_allocated_blocks(history: list[Operation]) -> int | None:
+    """Count the blocks with data in the reads that follow the last write."""
+    writes = [operation for operation in history if operation.command in WRITE_COMMANDS]
+    last_write_time = max((write.end_time for write in writes), default=math.inf)
+    final_versions: dict[int, int] = {}
+    for read in history:
+        if read.command == "read" and read.start_time > last_write_time:
+            final_versions.update(enumerate(read.versions, read.first_sector))
+    if not writes or len(final_versions) < max(
+            write.first_sector + write.sector_count for write in writes):
+        return None
+    return len({sector // BLOCK_SECTORS for sector, version in final_versions.items() if version})
+
+
+def check_volume(name: str, history: list[Operation], events: list[Event]) -> VolumeResult:
+    stalls, latencies = measure_untouched(history, select_events(events, "untouched_volumes", name))
+    return VolumeResult(
+        outcome_counts=collections.Counter(
+            f"{operation.command} {operation.outcome}" for operation in history),
+        longest_seconds=max(operation.end_time - operation.start_time for operation in history),
+        wrong_reads=list(linearizability.find_violations(history)),
+        unexpected_errors=list(find_unexpected_errors(history, events)),
+        forbidden_replies=list(
+            find_forbidden_replies(history, select_events(events, "stalled_volumes", name))),
+        untouched_stalls=stalls,
+        untouched_latencies=latencies,
+        allocated_blocks=count_allocated_blocks(history))

@@ -1,0 +1,100 @@
+"""A `catena dev` cluster whose processes, data directories and network the audit controls."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any, Iterable
+
+from operator_client import OperatorClient, wait_until
+
+NAMESPACE_VARIABLE = "CATENA_AUDIT_NAMESPACE"
+
+
+def enter_namespaces() -> None:
+    """Restart this program in private network and PID namespaces, which end with it."""
+    if os.environ.get(NAMESPACE_VARIABLE):
+        return
+    os.environ[NAMESPACE_VARIABLE] = "1"
+    os.environ["PATH"] += ":/usr/sbin"
+    user_options = ["--user", "--map-root-user"] if os.geteuid() else []
+    # The shell stays as process 1, where it reaps the nodes that `catena dev` detaches.
+    os.execvp("unshare", ["unshare", *user_options, "--net", "--pid", "--mount-proc",
+                          "--kill-child", "bash", "-c", 'ip link set lo up && "$@"; exit', "bash",
+                          sys.executable, *sys.argv])
+
+
+def run_nft(script: str) -> str:
+    if not os.environ.get(NAMESPACE_VARIABLE):
+        raise RuntimeError("run_nft requires enter_namespaces")
+    return subprocess.run(["nft", "--file", "-"], input=script, text=True, check=True,
+                          stdout=subprocess.PIPE).stdout
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    shutil.rmtree(destination, ignore_errors=True)
+    subprocess.run(["cp", "--archive", source, destination], check=True)
+
+
+class LocalCluster(OperatorClient):
+    def __init__(self, binary: Path, directory: Path) -> None:
+        super().__init__(binary, directory / "cluster.toml")
+        self.directory = directory
+        self.nodes: dict[str, Any] = {}
+        # The nodes that the audit has stopped. Any other node without a process has crashed.
+        self.stopped_nodes: set[str] = set()
+
+    def run_dev(self, command: str, *arguments: Any) -> str:
+        return self.run_command("dev", command, "--dir", self.directory, *arguments)
+
+    def create_nodes(self, *arguments: Any) -> None:
+        self.run_dev("up", *arguments)
+        self.nodes = {node["id"]: node for node in json.loads(self.run_dev("ps", "--json"))}
+
+    def list_nodes(self, *roles: str) -> list[str]:
+        return [node_id for node_id, node in self.nodes.items() if node["role"] in roles]
+
+    def get_pids(self) -> dict[str, int]:
+        return {node["id"]: node["pid"] for node in json.loads(self.run_dev("ps", "--json"))
+                if node["pid"]}
+
+    def list_crashed_nodes(self) -> list[str]:
+        return sorted(set(self.nodes) - set(self.get_pids()) - self.stopped_nodes)
+
+    def get_data_directory(self, node_id: str) -> Path:
+        return Path(self.nodes[node_id]["data_directory"])
+
+    def get_snapshot_directory(self, node_id: str) -> Path:
+        return self.directory / f"snapshot-{node_id}"
+
+    def signal_nodes(self, node_ids: Iterable[str], signal_number: int) -> None:
+        pids = self.get_pids()
+        for node_id in set(node_ids) & set(pids):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pids[node_id], signal_number)
+
+    def stop_nodes(self, node_ids: list[str], signal_number: int = signal.SIGKILL) -> None:
+        self.stopped_nodes.update(set(node_ids) & set(self.get_pids()))
+        self.signal_nodes(node_ids, signal_number)
+        self.signal_nodes(node_ids, signal.SIGCONT)
+        wait_until(lambda: set(node_ids).isdisjoint(self.get_pids()), 120,
+                   f"{node_ids} to exit on signal {signal_number}")
+
+    def start_nodes(self, node_ids: Iterable[str]) -> None:
+        if stopped_nodes := sorted(self.stopped_nodes.intersection(node_ids)):
+            self.stopped_nodes.difference_update(stopped_nodes)
+            self.run_dev("start", *stopped_nodes)
+
+    def save_snapshot(self, node_id: str) -> None:
+        copy_directory(self.get_data_directory(node_id), self.get_snapshot_directory(node_id))
+
+    def restore_snapshot(self, node_id: str) -> None:
+        copy_directory(self.get_snapshot_directory(node_id), self.get_data_directory(node_id))
+
+    def wipe_node(self, node_id: str) -> None:
+        shutil.rmtree(self.get_data_directory(node_id))
+        self.get_data_directory(node_id).mkdir(0o700)

@@ -1,0 +1,59 @@
+"""The operator's view of a cluster: the `catena` command and nothing else."""
+
+import json
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Callable
+
+COMMAND_TIMEOUT_SECONDS = 300
+
+
+class AuditError(Exception):
+    """The cluster did not behave as documented, and the run cannot continue."""
+
+
+def wait_until(predicate: Callable[[], object], timeout_seconds: float, description: str) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise AuditError(f"timeout after {timeout_seconds} s waiting for {description}")
+        time.sleep(0.25)
+
+
+class OperatorClient:
+    def __init__(self, binary: Path, cluster_file: Path) -> None:
+        self.binary = binary
+        self.cluster_file = cluster_file
+
+    def run_command(self, *arguments: Any, check: bool = True) -> str:
+        command = [str(self.binary), "--cluster", str(self.cluster_file), *map(str, arguments)]
+        result = subprocess.run(command, text=True, capture_output=True,
+                                timeout=COMMAND_TIMEOUT_SECONDS)
+        if check and result.returncode:
+            raise AuditError(f"{command[3:]} exited with {result.returncode}: {result.stderr}")
+        return result.stdout
+
+    def get_json(self, *arguments: Any) -> Any:
+        return json.loads(self.run_command(*arguments, "--json"))
+
+    def get_status(self) -> Any:
+        """Return the status, or None if the config service does not answer."""
+        return json.loads(self.run_command("status", "--json", check=False) or "null")
+
+    def get_chains(self) -> dict[str, list[str]]:
+        return {volume["name"]: [member["server"] for member in volume["chain"]]
+                for volume in self.get_json("volume", "list")}
+
+    def is_healed(self) -> bool:
+        """Return whether every node is up and every volume has exactly three replicas."""
+        status = self.get_status()
+        if not status:
+            return False
+        volumes, config = status["volumes"], status["config"]
+        return bool(volumes["healthy"] == volumes["total"]
+                    and not volumes["retained_replicas"] and not volumes["pending_deletions"]
+                    and not status["servers"]["unreachable"] and not config["rolled_back"]
+                    and not config["running_chain_changes"]
+                    and all(replica["reachable"] and replica["etcd_state"] == "voter"
+                            for replica in config["replicas"]))

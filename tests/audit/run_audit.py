@@ -1,0 +1,144 @@
+#!/usr/bin/python3
+"""Run faults on a local cluster under recorded load, and check the record against the promises."""
+
+import argparse
+import itertools
+import random
+import subprocess
+import sys
+import time
+import traceback
+from pathlib import Path
+from typing import Any, Iterator
+
+import checker
+import scenarios
+import space_scenarios
+from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
+from local_cluster import LocalCluster, enter_namespaces
+from operator_client import AuditError
+
+# Each scenario with its number of runs per round.
+SCENARIO_WEIGHTS = {
+    scenarios.overlap_faults: 6,
+    scenarios.fail_one_server: 3,
+    scenarios.isolate_tail_with_reader: 2,
+    scenarios.kill_cluster: 1,
+    scenarios.wipe_two_members: 1,
+    scenarios.wipe_survivor: 2,
+    scenarios.wipe_during_catch_up: 1,
+    scenarios.roll_back_server: 1,
+    scenarios.run_lone_old_disk: 1,
+    scenarios.run_lone_empty_disk: 1,
+    scenarios.replace_etcd_disk: 1,
+    scenarios.lose_config_store: 1,
+    scenarios.stop_config_service: 1,
+    scenarios.fence_gateway: 2,
+    space_scenarios.lose_servers_without_space: 1,
+    space_scenarios.fail_full_servers: 1,
+    space_scenarios.measure_recovery_traffic: 1,
+}
+SCENARIOS = {scenario.__name__: scenario for scenario in SCENARIO_WEIGHTS}
+# Budgets that bind at this size, and hold-downs that some faults outlast.
+SETTINGS = ["recovery.zone_bandwidth=24M", "recovery.rack_bandwidth=16M",
+            "recovery.server_bandwidth=12M", "recovery.replace_delay=6s",
+            "recovery.correlated_replace_delay=9s", "recovery.single_copy_delay=4s",
+            "recovery.scrub_interval=5m", "max_poll_duration=0", "gateway.thread_count=2"]
+
+
+def generate_scenarios(options: argparse.Namespace) -> Iterator[Any]:
+    """Yield the named scenarios once, or shuffled rounds for `options.seconds`."""
+    if not options.seconds:
+        yield from (SCENARIOS[name] for name in options.scenario or SCENARIOS)
+        return
+    scenario_round = [SCENARIOS[name] for name in options.scenario or []] or [
+        scenario for scenario, weight in SCENARIO_WEIGHTS.items() for _ in range(weight)]
+    generator = random.Random(options.seed)
+    rounds = (generator.sample(scenario_round, len(scenario_round)) for _ in itertools.count())
+    deadline = time.monotonic() + options.seconds
+    yield from itertools.takewhile(lambda _: time.monotonic() < deadline,
+                                   itertools.chain.from_iterable(rounds))
+
+
+def start_script(name: str, *arguments: Any) -> "subprocess.Popen[bytes]":
+    return subprocess.Popen([sys.executable, Path(__file__).with_name(name), *map(str, arguments)])
+
+
+def stop_script(run: AuditRun, process: "subprocess.Popen[bytes]") -> None:
+    process.terminate()
+    try:
+        if process.wait(HEAL_TIMEOUT_SECONDS):
+            run.record_failure(f"{process.args!r} exited with {process.returncode}")
+    except subprocess.TimeoutExpired as error:
+        process.kill()
+        run.record_failure(str(error))
+
+
+def record_run(options: argparse.Namespace, record_directory: Path) -> None:
+    cluster = LocalCluster(options.binary, options.directory / "cluster")
+    cluster.create_nodes("--servers", options.servers, "--racks", 4, "--gateways", 2,
+                         "--capacity", options.capacity,
+                         *(f"--set={setting}" for setting in SETTINGS + options.set))
+    cluster.run_command("volume", "create", "v", "--size", options.volume_size,
+                        "--count", options.volumes)
+    volumes = [f"v{index}" for index in range(options.volumes)]
+    uris = [f"--uri={cluster.nodes[gateway]['nbd_uri']}/{{volume}}"
+            for gateway in cluster.list_nodes("gateway")]
+    recorder = start_script("recorder.py", record_directory, *volumes, *uris,
+                            "--rate", options.rate, "--seed", options.seed)
+    servers = cluster.list_nodes("storage")
+    monitor = start_script("monitor.py", record_directory,
+                           *(cluster.nodes[server]["metrics_address"] for server in servers),
+                           "--binary", options.binary, "--cluster", cluster.cluster_file)
+    run = AuditRun(cluster, record_directory, volumes, recorder, options)
+    try:
+        run.wait_for_healing()
+        for scenario in generate_scenarios(options):
+            with run.record_event("scenario", function=scenario.__name__):
+                scenario(run)
+            run.wait_for_healing()
+    except AuditError as error:
+        traceback.print_exc()
+        run.record_failure(f"{error}\n{cluster.run_command('status', check=False)}"
+                           f"{cluster.run_command('volume', 'list', check=False)}")
+    stop_script(run, recorder)
+    stop_script(run, monitor)
+    cluster.run_dev("down")
+    (record_directory / "fsck.json").write_text(cluster.run_command(
+        "fsck", "--json", *map(cluster.get_data_directory, servers), check=False))
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("binary", type=lambda path: Path(path).resolve())
+    parser.add_argument("directory", type=lambda path: Path(path).resolve(),
+                        help="a new directory for the cluster and the record")
+    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="repeatable")
+    parser.add_argument("--seconds", type=float, help="repeat the scenarios in random order")
+    parser.add_argument("--seed", type=int, default=1, help="of the faults and requests")
+    parser.add_argument("--servers", type=int, default=8, help="at least 6")
+    parser.add_argument("--capacity", default="128M", help="of each server")
+    parser.add_argument("--volumes", type=int, default=16, help="with recorded clients")
+    parser.add_argument("--volume-size", default="4M", help="at least 1M")
+    parser.add_argument("--rate", type=float, default=1500, help="requests per second")
+    parser.add_argument("--outage-seconds", type=float, default=8, help="of stop_config_service")
+    parser.add_argument("--lone-member-seconds", type=float, default=12, help="of run_lone_*")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
+                        help="a cluster-wide setting")
+    parser.add_argument("--skip-timing", action="store_true", help="judge no latency or deadline")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    enter_namespaces()
+    options.directory.mkdir(parents=True)
+    record_directory = options.directory / "record"
+    record_directory.mkdir()
+    record_run(options, record_directory)
+    return checker.report_verdicts(record_directory, options.skip_timing)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,214 @@
+"""Sequences of faults. Each starts on a healed cluster and ends with every node running."""
+
+import contextlib
+import signal
+import time
+from typing import Callable
+
+from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
+from operator_client import AuditError, wait_until
+from transient_faults import (TRANSIENT_FAULTS, choose_victims, partition_nodes, pause_nodes,
+                              record_fault, stop_nodes)
+
+# Long enough for the disk requests of a paused process to complete.
+DISK_IDLE_SECONDS = 0.2
+
+
+def overlap_faults(run: AuditRun) -> None:
+    """Start and end transient faults in random order, with no time to heal between them."""
+    active_faults: list[contextlib.ExitStack] = []
+    remaining_count = run.random.randint(4, 10)
+    while remaining_count or active_faults:
+        if remaining_count and run.random.randrange(3) >= len(active_faults):
+            remaining_count -= 1
+            active_faults.append(contextlib.ExitStack())
+            inject_fault = run.random.choice(TRANSIENT_FAULTS)
+            active_faults[-1].enter_context(inject_fault(run, choose_victims(run)))
+        else:
+            active_faults.pop(run.random.randrange(len(active_faults))).close()
+        run.sleep_randomly(0, run.random.choice([0.5, 2, 4]))
+
+
+def fail_one_server(run: AuditRun) -> None:
+    """Fail a server, at times for longer than its hold-down, and watch the other volumes."""
+    server = run.choose_chain()[0]
+    untouched = [name for name, chain in run.cluster.get_chains().items() if server not in chain]
+    with run.record_event("baseline", untouched_volumes=untouched):
+        time.sleep(2)
+    with run.random.choice(TRANSIENT_FAULTS)(run, [server]):
+        with run.record_event("untouched", untouched_volumes=untouched):
+            time.sleep(run.random.choice([3, 3, 12]))
+
+
+def isolate_tail_with_reader(run: AuditRun) -> None:
+    """Cut off the servers from which one gateway reads, while the other gateway writes."""
+    chain = run.cluster.get_chains()[run.random.choice(run.volumes)]
+    reader_gateway = run.cluster.list_nodes("gateway")[1 - run.writer_gateway]
+    with partition_nodes(run, [*chain[-run.random.randint(1, 2):], reader_gateway]):
+        run.sleep_randomly(3, 5)
+
+
+def kill_cluster(run: AuditRun) -> None:
+    with stop_nodes(run, list(run.cluster.nodes)):
+        run.sleep_randomly(0, 2)
+
+
+def wipe_nodes(run: AuditRun, node_ids: list[str]) -> None:
+    with record_fault(run, "wipe", node_ids):
+        for node_id in node_ids:
+            run.cluster.wipe_node(node_id)
+
+
+def roll_back_nodes(run: AuditRun, node_ids: list[str]) -> None:
+    with record_fault(run, "rollback", node_ids):
+        for node_id in node_ids:
+            run.cluster.restore_snapshot(node_id)
+
+
+def save_snapshots(run: AuditRun, node_ids: list[str]) -> None:
+    """Copy running nodes' disks. A short pause changes no epoch, so the copy looks current."""
+    with pause_nodes(run, node_ids):
+        time.sleep(DISK_IDLE_SECONDS)
+        for node_id in node_ids:
+            run.cluster.save_snapshot(node_id)
+    run.wait_for_healing()
+
+
+def wipe_two_members(run: AuditRun) -> None:
+    """Leave one copy, which must hold every acknowledged write."""
+    victims = run.choose_chain()[:2]
+    with stop_nodes(run, victims):
+        wipe_nodes(run, victims)
+        run.sleep_randomly(0, 3)
+
+
+def wipe_survivor(run: AuditRun) -> None:
+    """Lose the only member that stayed in its chain, whose writes must have a second copy."""
+    survivor, *others = run.choose_chain()
+    with run.random.choice([stop_nodes, pause_nodes, partition_nodes])(run, others):
+        run.sleep_randomly(2, 6)
+        run.cluster.stop_nodes([survivor])
+        wipe_nodes(run, [survivor])
+    run.sleep_randomly(0, 2)
+    run.cluster.start_nodes([survivor])
+
+
+def wipe_during_catch_up(run: AuditRun) -> None:
+    """Lose a full member while a returning one still lacks writes."""
+    returning, victim = run.choose_chain()[:2]
+    with stop_nodes(run, [returning]):
+        run.sleep_randomly(3, 6)
+    run.sleep_randomly(0, 1.5)
+    with stop_nodes(run, [victim]):
+        wipe_nodes(run, [victim])
+
+
+def roll_back_server(run: AuditRun) -> None:
+    """Return a server on an old disk, possibly from much earlier, during further faults."""
+    victims = run.choose_chain()[:1]
+    if run.random.random() < 0.5 or not run.cluster.get_snapshot_directory(victims[0]).exists():
+        save_snapshots(run, victims)
+    with stop_nodes(run, victims):
+        roll_back_nodes(run, victims)
+    overlap_faults(run)
+
+
+def run_lone_member(run: AuditRun, replace_disk: Callable[[AuditRun, list[str]], None],
+                    member: str) -> None:
+    """Run `member` alone on a replaced disk. Its volumes must neither answer nor change."""
+    cluster = run.cluster
+    chains = cluster.get_chains()
+    own_chains = [chain for chain in chains.values() if member in chain]
+    servers = run.random.choice([run.random.choice(own_chains), cluster.list_nodes("storage")])
+    stalled = [name for name, chain in chains.items() if set(chain) <= set(servers)]
+    # Restarted gateways and config replicas remember nothing that could expose the old disk.
+    restarted = run.random.choice([[], cluster.list_nodes("gateway", "config", "etcd")])
+
+    def get_epochs() -> list[int]:
+        return [volume["epoch"] for volume in cluster.get_json("volume", "list")
+                if volume["name"] in stalled]
+
+    with stop_nodes(run, servers + restarted):
+        with run.record_event("lone member", stalled_volumes=stalled):
+            replace_disk(run, [member])
+            cluster.start_nodes(restarted)
+            wait_until(cluster.get_status, HEAL_TIMEOUT_SECONDS, "a config leader")
+            epochs = get_epochs()
+            cluster.start_nodes([member])
+            time.sleep(run.lone_member_seconds)
+            if get_epochs() != epochs:
+                run.record_failure(f"{stalled} changed from epochs={epochs} with only {member}")
+        cluster.start_nodes([run.random.choice([node for node in servers if node != member])])
+        run.sleep_randomly(1, 3)
+
+
+def run_lone_old_disk(run: AuditRun) -> None:
+    member = run.choose_chain()[0]
+    save_snapshots(run, [member])
+    run_lone_member(run, roll_back_nodes, member)
+
+
+def run_lone_empty_disk(run: AuditRun) -> None:
+    run_lone_member(run, wipe_nodes, run.choose_chain()[0])
+
+
+def change_chains(run: AuditRun) -> None:
+    with stop_nodes(run, run.choose_chain()[:1]):
+        run.wait_for_clients()
+    run.wait_for_healing()
+
+
+def replace_etcd_disk(run: AuditRun) -> None:
+    """Return one etcd member on an old or empty disk."""
+    victims = run.choose_nodes(1, "etcd")
+    save_snapshots(run, victims)
+    change_chains(run)
+    with stop_nodes(run, victims):
+        run.random.choice([roll_back_nodes, wipe_nodes])(run, victims)
+    change_chains(run)
+
+
+def lose_config_store(run: AuditRun) -> None:
+    """Return every etcd member on an old or empty disk, and follow the runbook."""
+    cluster = run.cluster
+    members = cluster.list_nodes("etcd")
+    save_snapshots(run, members)
+    change_chains(run)
+    with record_fault(run, "config store loss", members):
+        with stop_nodes(run, members + run.random.choice([[], cluster.list_nodes("config")])):
+            run.random.choice([roll_back_nodes, roll_back_nodes, wipe_nodes])(run, members)
+
+        def is_rollback_reported() -> bool:
+            status = cluster.get_status()
+            return bool(status and status["config"]["rolled_back"])
+
+        def rebuild_config() -> bool:
+            with contextlib.suppress(AuditError):
+                cluster.run_command("config", "rebuild")
+            status = cluster.get_status()
+            return bool(status and not status["config"]["rolled_back"])
+
+        wait_until(is_rollback_reported, HEAL_TIMEOUT_SECONDS, "the report of the rollback")
+        run.wait_for_clients()
+        wait_until(rebuild_config, HEAL_TIMEOUT_SECONDS, "catena config rebuild")
+
+
+def stop_config_service(run: AuditRun) -> None:
+    with stop_nodes(run, run.cluster.list_nodes("config", "etcd")):
+        with run.record_event("config outage", untouched_volumes=run.volumes):
+            time.sleep(run.outage_seconds)
+            run.wait_for_clients()
+
+
+def fence_gateway(run: AuditRun) -> None:
+    """Move the writers away from a gateway that still holds their writes."""
+    gateways = run.cluster.list_nodes("gateway")
+    old_gateway = gateways[run.writer_gateway]
+    run.writer_gateway = (run.writer_gateway + 1) % len(gateways)
+    with run.record_event("takeover", permitted_error="EPERM"):
+        with run.random.choice([pause_nodes, partition_nodes])(run, [old_gateway]):
+            for volume in run.volumes:
+                run.cluster.run_command("volume", "attach", volume, gateways[run.writer_gateway])
+            run.recorder.send_signal(signal.SIGUSR1)
+            run.sleep_randomly(1, 3)
+        run.wait_for_clients()

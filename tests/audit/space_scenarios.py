@@ -1,0 +1,126 @@
+"""Faults in a cluster that is short of space, and recovery traffic measured on the network."""
+
+import contextlib
+import os
+import re
+import signal
+import time
+from typing import Any, Callable, Iterator
+
+import nbd
+
+from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
+from local_cluster import run_nft
+from nbd_connection import connect_uri
+from operator_client import wait_until
+from record import get_time
+from scenarios import wipe_nodes
+from transient_faults import TRANSIENT_FAULTS, install_rules, match_packets, stop_nodes
+
+MEBIBYTE = 1 << 20
+# Above this share, guest writes alone could take a server below the reserve of recovery.
+USED_LIMIT = 0.88
+
+
+def fill_volume(run: AuditRun, volume: Any) -> bool:
+    """Write the whole volume. Return False if that fails with ENOSPC."""
+    gateway = run.cluster.nodes[run.cluster.list_nodes("gateway")[0]]
+    handle = connect_uri(f"{gateway['nbd_uri']}/{volume['name']}")
+    payload = os.urandom(MEBIBYTE)
+    try:
+        for offset in range(0, volume["size_bytes"], MEBIBYTE):
+            handle.pwrite(payload, offset)
+    except nbd.Error as error:
+        if error.errno != "ENOSPC":
+            raise
+        return False
+    finally:
+        handle.shutdown()
+    return True
+
+
+@contextlib.contextmanager
+def create_fillers(run: AuditRun) -> Iterator[Callable[[float], Any]]:
+    """Yield a function that creates a volume sized as a share of one server's capacity."""
+    cluster = run.cluster
+    capacity_bytes = cluster.get_json("server", "list")[0]["capacity_bytes"]
+    names: list[str] = []
+
+    def create_filler(capacity_fraction: float) -> Any:
+        names.append(f"filler{len(names)}")
+        cluster.run_command("volume", "create", names[-1],
+                            "--size", int(capacity_bytes * capacity_fraction))
+        return cluster.get_json("volume", "show", names[-1])
+
+    yield create_filler
+    for name in names:
+        cluster.run_command("volume", "delete", name, "--force")
+    wait_until(lambda: not cluster.get_json("status")["volumes"]["pending_deletions"],
+               HEAL_TIMEOUT_SECONDS, "the deletion of the filler volumes")
+
+
+def has_space(run: AuditRun, volume: Any) -> bool:
+    members = [member["server"] for member in volume["chain"]]
+    return all(server["used_bytes"] + volume["size_bytes"] <= USED_LIMIT * server["capacity_bytes"]
+               for server in run.cluster.get_json("server", "list") if server["id"] in members)
+
+
+def lose_servers_without_space(run: AuditRun) -> None:
+    """Lose more data than the other servers can take, so that recovery must stop by itself."""
+    def is_blocked() -> bool:
+        recovery = run.cluster.get_json("status")["recovery"]
+        return bool(recovery["volumes_blocked_on_space"] and not recovery["active_grants"])
+
+    with create_fillers(run) as create_filler:
+        while has_space(run, volume := create_filler(1 / 16)):
+            if not fill_volume(run, volume):
+                run.record_failure(f"ENOSPC on {volume} below {USED_LIMIT:.0%} of the capacity")
+            # Two heartbeats, so that the next placement and `used_bytes` include this volume.
+            time.sleep(0.5)
+        run.wait_for_healing()
+        victims = run.choose_nodes(2, "storage")
+        with stop_nodes(run, victims), run.record_event("low space", nodes=[]):
+            wait_until(is_blocked, HEAL_TIMEOUT_SECONDS, "recovery to block on space")
+            time.sleep(3)
+
+
+def fail_full_servers(run: AuditRun) -> None:
+    """Let tenants fill servers completely, and then fail a server."""
+    with run.record_event("full servers", nodes=[], permitted_error="ENOSPC"):
+        with create_fillers(run) as create_filler:
+            volumes = [create_filler(1) for _ in range(3)]
+            for volume in volumes:
+                if fill_volume(run, volume):
+                    run.record_failure(f"{volume} exceeds the free space and got no ENOSPC")
+            time.sleep(2)
+            with run.random.choice(TRANSIENT_FAULTS)(run, run.choose_nodes(1, "storage")):
+                time.sleep(4)
+            time.sleep(2)
+        time.sleep(2)
+
+
+def measure_recovery_traffic(run: AuditRun) -> None:
+    """Wipe two servers with the clients paused, and count the packets between servers."""
+    servers = run.cluster.list_nodes("storage")
+    victims = run.choose_nodes(2, "storage")
+    rules = [f"{match_packets(run, servers, [server])} counter" for server in servers]
+    samples: list[Any] = []
+
+    def sample_counters(table: str) -> None:
+        start_time = get_time()
+        counters = re.findall(r"packets (\d+) bytes (\d+)", run_nft(f"list table {table}"))
+        # 52 bytes are the IPv4 and TCP headers with timestamps.
+        payloads = [int(size) - 52 * int(count) for count, size in counters]
+        samples.append([start_time, get_time(), dict(zip(servers, payloads))])
+
+    run.recorder.send_signal(signal.SIGSTOP)
+    with stop_nodes(run, victims):
+        wipe_nodes(run, victims)
+    with run.record_event("network sample") as details, install_rules(rules) as table:
+        while len(samples) < 40 or not run.cluster.is_healed():
+            sample_counters(table)
+            time.sleep(0.05)
+            if get_time() - samples[0][0] > HEAL_TIMEOUT_SECONDS:
+                break
+        details["received_bytes"] = samples
+    run.recorder.send_signal(signal.SIGCONT)

@@ -1,0 +1,120 @@
+"""Faults that destroy no data, so any of them may overlap. Each lasts for its `with` block."""
+
+import contextlib
+import itertools
+import signal
+from typing import Any, Callable, ContextManager, Iterator
+
+from audit_run import AuditRun
+from local_cluster import run_nft
+
+TABLE_INDEXES = itertools.count()
+
+
+def record_fault(run: AuditRun, name: str, node_ids: list[str],
+                 **details: Any) -> ContextManager[dict[str, Any]]:
+    return run.record_event(name, nodes=node_ids, **details)
+
+
+@contextlib.contextmanager
+def stop_nodes(run: AuditRun, node_ids: list[str],
+               signal_number: signal.Signals = signal.SIGKILL) -> Iterator[None]:
+    with record_fault(run, "kill" if signal_number == signal.SIGKILL else "terminate", node_ids):
+        run.cluster.stop_nodes(node_ids, signal_number)
+        yield
+        run.cluster.start_nodes(node_ids)
+
+
+def terminate_nodes(run: AuditRun, node_ids: list[str]) -> ContextManager[None]:
+    return stop_nodes(run, node_ids, signal.SIGTERM)
+
+
+@contextlib.contextmanager
+def pause_nodes(run: AuditRun, node_ids: list[str]) -> Iterator[None]:
+    with record_fault(run, "pause", node_ids):
+        run.cluster.signal_nodes(node_ids, signal.SIGSTOP)
+        yield
+        run.cluster.signal_nodes(node_ids, signal.SIGCONT)
+
+
+def match_packets(run: AuditRun, sources: list[str], destinations: list[str]) -> str:
+    """Return an nftables match. An etcd member shares the address of its config replica."""
+    source_hosts, destination_hosts = (
+        ", ".join(sorted({run.cluster.nodes[node_id]["host"] for node_id in node_ids}))
+        for node_ids in (sources, destinations))
+    return f"ip saddr {{ {source_hosts} }} ip daddr {{ {destination_hosts} }}"
+
+
+@contextlib.contextmanager
+def install_rules(rules: list[str]) -> Iterator[str]:
+    """Filter received packets with `rules`, and yield the name of their table."""
+    table = f"ip audit{next(TABLE_INDEXES)}"
+    lines = "\n".join(rules)
+    run_nft(f"table {table} {{\nchain input {{\ntype filter hook input priority 0\n{lines}\n}}\n}}")
+    yield table
+    run_nft(f"delete table {table}")
+
+
+def list_other_nodes(run: AuditRun, node_ids: list[str]) -> list[str]:
+    hosts = {run.cluster.nodes[node_id]["host"] for node_id in node_ids}
+    return [node_id for node_id, node in run.cluster.nodes.items() if node["host"] not in hosts]
+
+
+@contextlib.contextmanager
+def filter_links(run: AuditRun, name: str, node_ids: list[str], peers: list[str], action: str,
+                 is_one_way: bool = False) -> Iterator[None]:
+    rules = [f"{match_packets(run, node_ids, peers)} {action}",
+             f"{match_packets(run, peers, node_ids)} {action}"]
+    if is_one_way:
+        rules = [run.random.choice(rules)]
+    with record_fault(run, name, node_ids, rules=rules), install_rules(rules):
+        yield
+
+
+def partition_nodes(run: AuditRun, node_ids: list[str]) -> ContextManager[None]:
+    return filter_links(run, "partition", node_ids, list_other_nodes(run, node_ids), "drop")
+
+
+def partition_one_way(run: AuditRun, node_ids: list[str]) -> ContextManager[None]:
+    return filter_links(run, "one-way partition", node_ids, list_other_nodes(run, node_ids), "drop",
+                        is_one_way=True)
+
+
+def partition_partially(run: AuditRun, node_ids: list[str]) -> ContextManager[None]:
+    others = list_other_nodes(run, node_ids)
+    peers = run.random.sample(others, run.random.randint(1, max(1, len(others) // 2)))
+    return filter_links(run, "partial partition", node_ids, peers, "drop")
+
+
+def drop_packets(run: AuditRun, node_ids: list[str]) -> ContextManager[None]:
+    return filter_links(run, "packet loss", node_ids, list_other_nodes(run, node_ids),
+                        "numgen random mod 100 < 10 drop")
+
+
+def reset_connections(run: AuditRun, node_ids: list[str]) -> ContextManager[None]:
+    return filter_links(run, "connection resets", node_ids, list_other_nodes(run, node_ids),
+                        "ip protocol tcp numgen random mod 100 < 2 reject with tcp reset")
+
+
+def choose_victims(run: AuditRun) -> list[str]:
+    cluster, draw = run.cluster, run.random
+    replica_index = draw.randint(1, 3)
+    # A reader's gateway beside a server keeps reading from it after the server is removed.
+    reader_gateway = cluster.list_nodes("gateway")[1 - run.writer_gateway]
+    return draw.choice([
+        run.choose_nodes(1, "storage"),
+        run.choose_nodes(1, "storage"),
+        run.choose_nodes(2, "storage"),
+        run.choose_nodes(draw.randint(3, 5), "storage"),
+        run.choose_nodes(draw.randint(1, 3), "storage") + [reader_gateway],
+        run.choose_nodes(1, "gateway"),
+        run.choose_nodes(draw.randint(1, 2), "config"),
+        run.choose_nodes(draw.randint(1, 2), "etcd"),
+        [f"config-{replica_index}", f"etcd-{replica_index}", *run.choose_nodes(2, "storage")],
+        run.choose_nodes(draw.randint(2, 5), "storage", "gateway", "config", "etcd"),
+    ])
+
+
+TRANSIENT_FAULTS: list[Callable[[AuditRun, list[str]], ContextManager[None]]] = [
+    stop_nodes, stop_nodes, terminate_nodes, pause_nodes, pause_nodes, partition_nodes,
+    partition_nodes, partition_one_way, partition_partially, drop_packets, reset_connections]

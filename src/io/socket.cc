@@ -180,7 +180,9 @@ Result<FileDescriptor> connect_socket(const SocketAddress& destination,
 void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, std::max(1, static_cast<int>(timeout / 1s)));
+  // The kernel ends the connection at the first check after `timeout` that finds a probe
+  // unanswered, so a long interval would let one lost packet end it.
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, std::clamp(static_cast<int>(timeout / 1s), 1, 5));
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 

@@ -21,6 +21,7 @@ constexpr std::size_t kReadAheadSize = 256;
 constexpr std::size_t kMaxCopiedOutputSize = 256;
 constexpr std::uint32_t kInputEvents = EPOLLIN | EPOLLRDHUP;
 constexpr std::size_t kMaxSendSegmentCount = 512;
+constexpr Duration kLingerTimeout = 2s;
 
 // All streams of a thread share one buffer, so an idle connection holds none.
 const Buffer& get_receive_buffer() {
@@ -98,6 +99,7 @@ void Stream::write_copy(ByteSpan bytes) {
 void Stream::close_after_flush() {
   is_closing_ = true;
   is_paused_ = true;
+  schedule_receive();
   schedule_flush();
 }
 
@@ -153,6 +155,10 @@ void Stream::schedule_receive() {
 }
 
 void Stream::receive() {
+  if (is_closing_) {
+    discard_socket_input();
+    return;
+  }
   if (is_paused_) {
     return;
   }
@@ -168,6 +174,18 @@ void Stream::receive() {
     std::ignore = send_output();  // It may hold a TLS alert or a last reply.
     close(Error(*input_end_));
   } else if (is_readable_) {
+    schedule_receive();
+  }
+}
+
+// Closing a TCP socket that has unread input resets the connection, which drops unsent output.
+void Stream::discard_socket_input() {
+  if (is_readable_ && !input_end_) {
+    receive_bytes(get_receive_buffer().get_bytes());
+  }
+  if (input_end_ && linger_timer_.is_running()) {
+    close(Error(*input_end_));
+  } else if (is_readable_ && !input_end_) {
     schedule_receive();
   }
 }
@@ -252,7 +270,10 @@ void Stream::flush() {
     return;
   }
   if (is_closing_ && connection_.output.empty()) {
-    close({ErrorCode::kUnavailable, "connection closed locally"});
+    ::shutdown(connection_.socket.get(), SHUT_WR);
+    linger_timer_.start(kLingerTimeout,
+                        [this] { close({ErrorCode::kUnavailable, "connection closed locally"}); });
+    schedule_receive();
     return;
   }
   set_send_blocked(!connection_.output.empty());
@@ -264,8 +285,11 @@ void Stream::flush() {
 // Sends until the output is empty or the socket is full.
 Status Stream::send_output() {
   ByteQueue& output = connection_.output;
-  if (connection_.tls && !input_end_) {
+  if (connection_.tls) {
     CATENA_RETURN_IF_ERROR(connection_.tls->encrypt(connection_.plaintext_output, output));
+    if (is_closing_) {
+      connection_.tls->close_output(output);
+    }
   }
   while (!output.empty()) {
     std::array<iovec, kMaxSendSegmentCount> storage;  // NOLINT(*-member-init): filled below.
@@ -282,6 +306,7 @@ Status Stream::send_output() {
 }
 
 void Stream::stop_events() {
+  linger_timer_.cancel();
   if (std::exchange(*is_open_, false)) {
     loop_.get_poller().remove(connection_.socket.get());
   }

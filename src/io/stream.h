@@ -68,7 +68,8 @@ class Stream {
   [[nodiscard]] std::size_t get_queued_bytes() const {
     return connection_.output.size() + connection_.plaintext_output.size();
   }
-  // Stops reading, sends the queued output and then calls handle_close.
+  // Discards further input, sends the queued output and the end of the stream, and calls
+  // handle_close once the peer has closed too, or 2 s later. No write may follow.
   void close_after_flush();
 
   // Output queued so far is sent in plaintext; everything later is encrypted. Unread input is taken
@@ -87,6 +88,7 @@ class Stream {
   void set_send_blocked(bool is_blocked);
   void schedule_receive();
   void receive();
+  void discard_socket_input();
   // Each returns whether it added input.
   bool read_socket();
   bool read_into_large_buffer();
@@ -115,6 +117,7 @@ class Stream {
   bool is_flush_scheduled_ = false;
   bool is_send_blocked_ = false;  // The socket's send buffer is full.
   bool is_closing_ = false;
+  Timer linger_timer_{loop_};  // Runs from the end of the output until the peer closes.
 };
 
 }  // namespace catena

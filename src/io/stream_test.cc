@@ -1,6 +1,8 @@
 #include "io/stream.h"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/stat.h>
 
 #include <string>
@@ -89,6 +91,23 @@ TEST_P(StreamTest, PausedReaderAppliesBackpressureAndLaterReceivesEverythingBefo
   EXPECT_TRUE(server_.received == expected);
 }
 
+TEST_P(StreamTest, ClosingWithUnreadInputLosesNoOutput) {
+  client_.stream->pause_reading();
+  server_.stream->write_copy(to_bytes("unread"));
+  server_.unit_size = kBlockSize;
+  const std::string expected = write_random_bytes(8 * kMiB);
+  client_.stream->close_after_flush();
+  ASSERT_TRUE(run_until(*loop_, [&] { return server_.is_closed && client_.is_closed; }));
+  EXPECT_TRUE(server_.received == expected);
+  EXPECT_TRUE(client_.received.empty());
+}
+
+TEST_P(StreamTest, ClosingEndsAlthoughThePeerNeverCloses) {
+  server_.stream->pause_reading();
+  client_.stream->close_after_flush();
+  EXPECT_TRUE(run_until(*loop_, [&] { return client_.is_closed; }));
+}
+
 TEST_P(StreamTest, DetachedStreamKeepsItsInputOnAnotherThread) {
   server_.unit_size = 6;
   client_.stream->write_copy(to_bytes("abc"));
@@ -117,6 +136,15 @@ TEST_P(StreamTest, ListensPrivately) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TcpAndUnix, StreamTest, ::testing::Bool());
+
+TEST(DeadPeerTimeoutTest, AllowsManyKeepaliveProbes) {
+  const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+  set_dead_peer_timeout(socket, 120s);
+  int interval_seconds = 0;
+  socklen_t size = sizeof(interval_seconds);
+  ASSERT_EQ(::getsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, &interval_seconds, &size), 0);
+  EXPECT_LE(interval_seconds, 10);
+}
 
 TEST(SocketAddressTest, ParsesAndClassifiesAddresses) {
   EXPECT_EQ(SocketAddress::parse_tcp("[::1]:80")->to_string(), "[::1]:80");

@@ -48,7 +48,8 @@ const BIO_METHOD* TlsSession::get_bio_method() {
   return kMethod;
 }
 
-TlsSession::TlsSession(SslPointer ssl) : ssl_(std::move(ssl)) {
+TlsSession::TlsSession(SslPointer ssl, std::uint64_t bytes_per_key)
+    : ssl_(std::move(ssl)), bytes_per_key_(bytes_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   CATENA_CHECK(bio != nullptr, "BIO_new failed");
   BIO_set_data(bio, this);
@@ -59,8 +60,8 @@ TlsSession::TlsSession(SslPointer ssl) : ssl_(std::move(ssl)) {
 }
 
 Status TlsSession::decrypt(ByteSpan received, ByteQueue& plaintext, ByteQueue& output) {
+  start_call(output);
   received_ = received;
-  output_ = &output;
   // Plaintext is shorter than its records, but the first record may have begun in an earlier call.
   Buffer destination;
   std::size_t used = 0;
@@ -81,26 +82,53 @@ Status TlsSession::decrypt(ByteSpan received, ByteQueue& plaintext, ByteQueue& o
 }
 
 Status TlsSession::encrypt(ByteQueue& plaintext, ByteQueue& output) {
-  output_ = &output;
+  if (has_failed_) {
+    return {};
+  }
+  start_call(output);
   if (SSL_is_init_finished(ssl_.get()) == 0) {
     if (const int result = SSL_do_handshake(ssl_.get()); result <= 0) {
       return check_result(result);
     }
   }
   while (!plaintext.empty()) {
+    if (encrypted_bytes_ >= bytes_per_key_ && SSL_version(ssl_.get()) == TLS1_3_VERSION &&
+        SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+      encrypted_bytes_ = 0;
+    }
     const Buffer record = plaintext.take(std::min(plaintext.size(), kMaxRecordSize));
     if (SSL_write(ssl_.get(), record.data(), static_cast<int>(record.size())) <= 0) {
+      has_failed_ = true;
       return make_tls_error("TLS write");
     }
+    encrypted_bytes_ += record.size();
   }
   return {};
 }
 
+void TlsSession::close_output(ByteQueue& output) {
+  if (!has_failed_ && SSL_is_init_finished(ssl_.get()) == 1 &&
+      (SSL_get_shutdown(ssl_.get()) & SSL_SENT_SHUTDOWN) == 0) {
+    start_call(output);
+    SSL_shutdown(ssl_.get());
+  }
+}
+
+void TlsSession::start_call(ByteQueue& output) {
+  output_ = &output;
+  // SSL_get_error would attribute an error that another connection left on this thread to this one.
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
+}
+
 // Interprets the nonpositive `result` of an SSL function.
-Status TlsSession::check_result(int result) const {
-  if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) {
+Status TlsSession::check_result(int result) {
+  const int error = SSL_get_error(ssl_.get(), result);
+  if (error == SSL_ERROR_WANT_READ) {
     return {};
   }
+  has_failed_ = has_failed_ || error != SSL_ERROR_ZERO_RETURN;
   return make_tls_error("TLS");
 }
 

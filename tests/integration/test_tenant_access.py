@@ -103,6 +103,19 @@ def test_revocation_closes_only_that_credentials_connections(cluster: Cluster, m
     other_handle.pwrite(bytes(512), 0)
 
 
+@pytest.mark.parametrize("method", METHODS)
+def test_requests_that_precede_a_disconnect_are_answered(cluster: Cluster, method: str) -> None:
+    client = TlsClient(cluster, method, "host1", "alpha")
+    for command, length in [("aio_pwrite", 4096), ("aio_pread", 1 << 20)] * 4:
+        handle = client.connect("alpha0")
+        buffers = [nbd.Buffer.from_bytearray(bytearray(length)) for _ in range(4)]
+        cookies = [getattr(handle, command)(buffer, 0) for buffer in buffers]
+        handle.aio_disconnect(0)
+        while not handle.aio_is_closed():
+            handle.poll(-1)
+        assert all(handle.aio_command_completed(cookie) for cookie in cookies)
+
+
 def is_disconnected(handle: Any) -> bool:
     try:
         handle.pread(512, 0)

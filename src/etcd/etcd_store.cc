@@ -13,13 +13,13 @@
 #include "base/assign_or_return.h"
 #include "base/background_thread.h"
 #include "etcd/etcd_client.h"
+#include "etcd/leader_key.h"
 
 namespace catena {
 namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr const char* kLeaderKey = "leader";
 constexpr std::string_view kDataPrefix = "data/";
 constexpr const char* kDataEnd = "data0";  // The first key after every key with kDataPrefix.
 
@@ -42,10 +42,6 @@ constexpr Duration kMaxReadTimeout = 5s;
 constexpr Duration kPageTimeout = 10s;
 constexpr std::size_t kPageKeyCount = 10'000;
 constexpr Duration kLogInterval = 10s;
-
-NodeId parse_leader(const std::string& value) {
-  return parse_node_id(value.substr(0, value.find(' '))).value_or(NodeId::kNone);
-}
 
 MetadataChange convert_entry(EtcdEntry entry) {
   return {entry.key.substr(kDataPrefix.size()),
@@ -112,8 +108,8 @@ class EtcdStore::Implementation {
 
   // The state from one snapshot to the end of the leadership that follows it. Guarded by `mutex_`.
   struct Attempt {
-    [[nodiscard]] std::string get_leader_value(std::uint64_t sequence) const {
-      return fmt::format("{} {}", token, sequence);
+    [[nodiscard]] std::string get_campaign_value() const {
+      return format_leader_value(token, 0, 0);
     }
 
     std::string token;  // Constant.
@@ -125,7 +121,9 @@ class EtcdStore::Implementation {
     Clock::time_point lease_expiry;
     bool is_leader_suspected = false;
     std::optional<NodeId> announced_leader;
-    std::uint64_t commit_count = 0;  // Only the writer thread uses it.
+    // Only the writer thread uses these.
+    std::uint64_t commit_count = 0;
+    std::size_t last_change_count = 0;
   };
   using AttemptPointer = std::shared_ptr<Attempt>;
 
@@ -223,8 +221,10 @@ class EtcdStore::Implementation {
                       return event.mod_revision == leader_.mod_revision &&
                              event.key == kLeaderKey && event.value == leader_.value;
                     });
-      has_diverged = !is_verified;
-      return is_verified && deliver_events(attempt, std::move(events));
+      std::erase_if(events,
+                    [&](const EtcdEntry& event) { return event.mod_revision <= revision_; });
+      has_diverged = !is_verified || !are_consecutive_commits(events, revision_ + 1);
+      return !has_diverged && deliver_events(attempt, std::move(events));
     };
     Status status =
         reader_.watch(is_verified ? revision_ + 1 : leader_.mod_revision, timeout, handle_events);
@@ -239,12 +239,8 @@ class EtcdStore::Implementation {
 
   // Returns whether to keep watching. A leader does not watch its own commits.
   bool deliver_events(const AttemptPointer& attempt, std::vector<EtcdEntry> events) {
-    const Revision old_revision = revision_;
     MetadataBatch changes;
     for (EtcdEntry& event : events) {
-      if (event.mod_revision <= old_revision) {
-        continue;
-      }
       revision_ = event.mod_revision;
       if (event.key == kLeaderKey) {
         leader_ = std::move(event);
@@ -257,7 +253,7 @@ class EtcdStore::Implementation {
         observer_->handle_changes(std::move(changes));
       });
     }
-    if (leader_.mod_revision > old_revision) {
+    if (!events.empty()) {
       publish_leader(attempt);
     }
     return is_in_phase(attempt, Phase::kFollowing);
@@ -273,7 +269,7 @@ class EtcdStore::Implementation {
     attempt->leader_change_time = Clock::now();
     attempt->is_leader_suspected = false;
     changed_.notify_all();
-    if (leader_.value == attempt->get_leader_value(0)) {
+    if (leader_.value == attempt->get_campaign_value()) {
       attempt->phase = Phase::kLeading;
       attempt->announced_leader = self_;
       notify_observer(attempt, [this] { observer_->handle_elected(); });
@@ -330,7 +326,7 @@ class EtcdStore::Implementation {
   void campaign(Attempt& attempt, std::unique_lock<std::mutex>& lock) {
     const EtcdCondition condition{kLeaderKey, std::nullopt, attempt.leader.mod_revision};
     lock.unlock();
-    std::ignore = writer_.transact(condition, {{kLeaderKey, attempt.get_leader_value(0)}},
+    std::ignore = writer_.transact(condition, {{kLeaderKey, attempt.get_campaign_value()}},
                                    kCommitTimeouts.front());
     lock.lock();
     attempt.last_write_time = Clock::now();
@@ -360,8 +356,12 @@ class EtcdStore::Implementation {
   }
 
   Status write_with_retries(const AttemptPointer& attempt, MetadataBatch changes) {
-    const EtcdCondition condition{kLeaderKey, attempt->get_leader_value(attempt->commit_count)};
-    const std::string next_value = attempt->get_leader_value(++attempt->commit_count);
+    const EtcdCondition condition{
+        kLeaderKey,
+        format_leader_value(attempt->token, attempt->commit_count, attempt->last_change_count)};
+    attempt->last_change_count = changes.size();
+    const std::string next_value =
+        format_leader_value(attempt->token, ++attempt->commit_count, changes.size());
     for (MetadataChange& change : changes) {
       change.key.insert(0, kDataPrefix);
     }

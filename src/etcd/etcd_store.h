@@ -11,10 +11,10 @@ namespace catena {
 
 // The MetadataStore on etcd. It uses every key of the etcd cluster.
 //
-// One key, "leader", holds "<replica> <nonce> <sequence>". Every commit compares that value and
-// advances the sequence, which fences earlier leaders and makes a commit safe to repeat after a
-// timeout. An idle leader commits empty batches, and a replica whose watch shows no commit for a
-// while replaces the value. See journal/etcd-store.md.
+// One key, "leader", holds "<replica> <nonce> <sequence> <change count>". Every commit compares
+// that value and advances the sequence, which fences earlier leaders and makes a commit safe to
+// repeat after a timeout. An idle leader commits empty batches, and a replica whose watch shows no
+// commit for a while replaces the value. See journal/etcd-store.md.
 class EtcdStore final : public MetadataStore {
  public:
   // Runs a callback on the observer's thread. Must be thread-safe.

@@ -18,6 +18,7 @@ namespace {
 // A replica that keeps a copy of the store as the config service does.
 struct Replica final : MetadataObserver {
   void handle_snapshot(MetadataBatch entries) override {
+    ++snapshot_count;
     content.clear();
     handle_changes(std::move(entries));
   }
@@ -34,6 +35,7 @@ struct Replica final : MetadataObserver {
   void handle_leader_changed(NodeId /*leader*/) override { is_leader = false; }
 
   std::map<std::string, std::string> content;
+  int snapshot_count = 0;
   bool is_leader = false;
   std::unique_ptr<EtcdStore> store;
 };
@@ -132,6 +134,22 @@ TEST_F(EtcdStoreTest, AcceptsTheLargestCommitAndLoadsManyPages) {
   first_.store->resign();
   ASSERT_TRUE(wait_until_leader(first_));
   EXPECT_EQ(first_.content.size(), kCommitCount * kMaxCommitChangeCount);
+}
+
+TEST_F(EtcdStoreTest, FollowerLoadsASnapshotOnlyIfItsWatchLacksAChange) {
+  start_replica(first_, 1);
+  ASSERT_TRUE(wait_until_leader(first_));
+  start_replica(second_, 2);
+  ASSERT_TRUE(run_until(*loop_, [&] { return second_.snapshot_count == 1; }));
+  ASSERT_TRUE(commit(first_, {{"deleted", "1"}}));
+  ASSERT_TRUE(commit(first_, {{"deleted", std::nullopt}, {"first", "1"}}));
+  ASSERT_TRUE(run_until(*loop_, [&] { return second_.content.contains("first"); }));
+  EXPECT_EQ(second_.snapshot_count, 1);
+
+  // etcd sends no event for the deletion of an absent key, as if the watch had lost it.
+  ASSERT_TRUE(commit(first_, {{"absent", std::nullopt}, {"second", "2"}}));
+  ASSERT_TRUE(run_until(*loop_, [&] { return second_.content.contains("second"); }));
+  EXPECT_EQ(second_.snapshot_count, 2);
 }
 
 TEST_F(EtcdStoreTest, CommitOfADeposedLeaderHasNoEffect) {

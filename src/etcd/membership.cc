@@ -7,6 +7,7 @@
 
 #include "base/assign_or_return.h"
 #include "etcd/etcd_client.h"
+#include "etcd/leader_key.h"
 #include "http/server.h"
 
 namespace catena {
@@ -62,7 +63,7 @@ JoinPlan plan_new_cluster(const NodeConfig& config) {
 // Takes the next step towards membership in the running cluster, and fails until none is left.
 Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
   // A linearizable read makes the member that answers the following calls current.
-  CATENA_RETURN_IF_ERROR(client.read_range("leader", "", 0, 1, 1s));
+  CATENA_RETURN_IF_ERROR(client.read_range(kLeaderKey, "", 0, 1, 1s));
   CATENA_ASSIGN_OR_RETURN(const Members members, client.list_members());
   const std::string peer_url = get_peer_url(config.get_own_replica());
   const EtcdMember* self = find_member(members, config.get_own_replica());
@@ -151,7 +152,7 @@ Result<bool> prepare_member_restart(const NodeConfig& config, const std::string&
   CATENA_ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::create(config));
   for (const ConfigReplica& replica : config.config_replicas) {
     client.select_member(replica.etcd_client_address);
-    if (replica.id == config.id || !client.read_range("leader", "", 0, 1, 500ms)) {
+    if (replica.id == config.id || !client.read_range(kLeaderKey, "", 0, 1, 500ms)) {
       continue;
     }
     const Result<Members> members = client.list_members();

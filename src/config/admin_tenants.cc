@@ -60,6 +60,24 @@ void record_revocation(Zone& zone, const TenantState& tenant, const std::string&
 
 }  // namespace
 
+Status check_credential_capacity(const decltype(Zone::tenants)& tenants,
+                                 const proto::TenantCredential& added) {
+  constexpr std::size_t kFieldHeaderSize = 3;
+  std::size_t byte_count = kFieldHeaderSize + added.ByteSizeLong();
+  for (const auto& [name, tenant] : tenants) {
+    for (const proto::TenantCredential& credential : tenant.record.credentials()) {
+      byte_count += kFieldHeaderSize + credential.ByteSizeLong();
+    }
+  }
+  if (byte_count > kMaxCredentialBytes) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "credential {} exceeds the limit of {} MiB for the names and keys of all "
+                      "credentials; revoke unused ones",
+                      quote_text(added.identity()), kMaxCredentialBytes / kMiB);
+  }
+  return {};
+}
+
 Status check_quota(Zone& zone, std::string_view tenant, std::uint64_t added_bytes) {
   CATENA_ASSIGN_OR_RETURN(const TenantState* state, find_tenant(zone, tenant));
   const std::uint64_t quota_bytes = state->record.quota_bytes();
@@ -138,10 +156,12 @@ AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& reques
     return make_error(ErrorCode::kFailedPrecondition, "tenant {} has the maximum of {} credentials",
                       quote_text(request.tenant()), kMaxCredentialsPerTenant);
   }
-  proto::TenantCredential& credential = *tenant->record.add_credentials();
+  proto::TenantCredential credential;
   credential.set_identity(request.identity());
   credential.set_tenant(request.tenant());
   credential.set_pre_shared_key(key_bytes);
+  CATENA_RETURN_IF_ERROR(check_credential_capacity(zone.tenants, credential));
+  *tenant->record.add_credentials() = std::move(credential);
   return write_tenant(zone, *tenant);
 }
 

@@ -7,6 +7,13 @@
 
 namespace catena::config {
 
+// Gateways receive all credentials of the zone in one message.
+inline constexpr std::size_t kMaxCredentialBytes = 4 * kMiB;
+
+// Returns an error if `added` would exceed the zone's kMaxCredentialBytes.
+Status check_credential_capacity(const decltype(Zone::tenants)& tenants,
+                                 const proto::TenantCredential& added);
+
 // Returns an error if `tenant` is unknown or may not provision `added_bytes` more.
 Status check_quota(Zone& zone, std::string_view tenant, std::uint64_t added_bytes);
 

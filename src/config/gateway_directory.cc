@@ -7,7 +7,8 @@
 namespace catena::config {
 namespace {
 
-constexpr int kMaxVolumesPerUpdate = 8192;
+// These limits and kMaxCredentialBytes keep an update within kMaxMessageSize.
+constexpr int kMaxVolumesPerUpdate = 1024;
 constexpr std::size_t kMaxListingScanCount = 4096;
 
 }  // namespace

@@ -1,0 +1,31 @@
+#include "config/admin_tenants.h"
+
+#include <gtest/gtest.h>
+
+namespace catena::config {
+namespace {
+
+TEST(CredentialCapacityTest, RefusesTheCredentialThatWouldOverflowAGatewayUpdate) {
+  proto::TenantCredential credential;
+  credential.set_identity(std::string(12, 'i'));
+  credential.set_tenant(std::string(12, 't'));
+  credential.set_pre_shared_key(std::string(32, 'k'));
+  decltype(Zone::tenants) tenants;
+  proto::GatewayUpdate update;
+  const auto add_credentials = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      *tenants[std::to_string(index % 8000)].record.add_credentials() = credential;
+      *update.mutable_credentials()->add_credentials() = credential;
+    }
+  };
+
+  add_credentials(60'000);
+  EXPECT_TRUE(check_credential_capacity(tenants, credential));
+  EXPECT_LE(update.ByteSizeLong(), kMaxCredentialBytes);
+  add_credentials(6'000);
+  EXPECT_GT(update.ByteSizeLong(), kMaxCredentialBytes);
+  EXPECT_FALSE(check_credential_capacity(tenants, credential));
+}
+
+}  // namespace
+}  // namespace catena::config

@@ -118,11 +118,21 @@ Status write_file(const std::filesystem::path& path, std::string_view content, m
 
 Status create_private_directory(const std::filesystem::path& path) {
   std::error_code error;
+  const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
+  std::filesystem::path existing_ancestor = absolute_path;
+  while (!error && !std::filesystem::exists(existing_ancestor, error)) {
+    existing_ancestor = existing_ancestor.parent_path();
+  }
   if (std::filesystem::create_directories(path, error)) {
     std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
   }
   if (error) {
     return make_file_error("create directory", path, error.value());
+  }
+  // A file is durable only if the entries of all directories above it are.
+  for (std::filesystem::path parent = absolute_path; parent != existing_ancestor;) {
+    parent = parent.parent_path();
+    CATENA_RETURN_IF_ERROR(flush_path(parent));
   }
   return {};
 }

@@ -176,6 +176,10 @@ Result<std::unique_ptr<FileDisk>> FileDisk::open(UringLoop& loop, const std::fil
       ::fcntl(file.get(), F_SETFL, O_DIRECT) != 0) {
     return make_file_error("enable O_DIRECT on", path);
   }
+  if (options.use_page_cache) {
+    // A failed flush leaves clean pages whose content is not on the disk. They outlive the process.
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
   const off_t size = ::lseek(file.get(), 0, SEEK_END);
   if (size < 0) {
     return make_file_error("get the size of", path);

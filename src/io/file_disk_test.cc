@@ -1,7 +1,9 @@
 #include "io/file_disk.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <optional>
@@ -84,6 +86,27 @@ TEST_P(FileDiskTest, DestroyedDiskRunsNoCompletion) {
   EXPECT_FALSE(has_completed);
 }
 
+class CachedFileDiskTest : public FileDiskTest {};
+
+TEST_P(CachedFileDiskTest, OpeningDropsTheCleanPagesOfAnEarlierProcess) {
+  auto disk = FileDisk::open(*loop_, path_, {.use_page_cache = true}).value();
+  if (!disk->needs_flush()) {
+    GTEST_SKIP() << "the directory is on tmpfs";
+  }
+  const Buffer data = Buffer::allocate_aligned(kBlockSize);
+  ASSERT_TRUE(wait_for_request([&](auto done) { disk->write_durably(0, data, std::move(done)); }));
+  disk.reset();
+  disk = FileDisk::open(*loop_, path_, {.use_page_cache = true}).value();
+
+  const FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  void* mapping = ::mmap(nullptr, kBlockSize, PROT_READ, MAP_SHARED, file.get(), 0);
+  unsigned char residency = 0;
+  ASSERT_EQ(::mincore(mapping, kBlockSize, &residency), 0);
+  EXPECT_EQ(residency & 1U, 0);
+  ::munmap(mapping, kBlockSize);
+}
+
+INSTANTIATE_TEST_SUITE_P(Disk, CachedFileDiskTest, ::testing::Values("/var/tmp"));
 INSTANTIATE_TEST_SUITE_P(DiskAndTmpfs, FileDiskTest, ::testing::Values("/var/tmp", "/dev/shm"));
 
 }  // namespace

@@ -34,7 +34,7 @@ std::vector<bench::VolumeTarget> list_targets(const BenchArguments& arguments) {
       targets.push_back(
           {.server_uri = arguments.uris[targets.size() % arguments.uris.size()],
            .name = arguments.names[group] + (arguments.count > 0 ? std::to_string(index) : ""),
-           .group = group});
+           .label = {.group = group}});
     }
   }
   return targets;

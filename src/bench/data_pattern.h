@@ -31,6 +31,7 @@ class DataPattern {
   // `offset` and the size of `destination` are multiples of kSectorSize.
   void fill(std::span<std::byte> destination, std::uint64_t offset, Version version) const;
   [[nodiscard]] SectorContent identify_sector(ByteSpan sector, std::uint64_t offset) const;
+  [[nodiscard]] std::uint32_t get_run_id() const { return run_id_; }
 
  private:
   void fill_sector(std::byte* sector, std::uint64_t offset, std::uint64_t stamp) const;

@@ -89,17 +89,16 @@ Failures LoadGenerator::prefill() {
   return collect_reports().failures;
 }
 
-Result<TimePoint> LoadGenerator::start_load(const Workload& workload) {
+Status LoadGenerator::start_load(const Workload& workload, TimePoint origin) {
   CATENA_RETURN_IF_ERROR(check_workload(workload));
   double total_weight = 0;
   for (std::size_t index = 0; index < volume_count_; ++index) {
     total_weight += Worker::get_volume_weight(workload, index);
   }
-  const TimePoint start_time = std::chrono::steady_clock::now();
   visit_workers([&](Worker& worker, std::size_t /*thread_index*/) {
-    worker.start_load(workload, total_weight, start_time);
+    worker.start_load(workload, total_weight, origin);
   });
-  return start_time;
+  return {};
 }
 
 Report LoadGenerator::stop_load() {
@@ -112,16 +111,14 @@ Failures LoadGenerator::read_back() {
   return collect_reports().failures;
 }
 
-void LoadGenerator::set_groups(const std::vector<std::uint32_t>& groups) {
-  visit_workers([&](Worker& worker, std::size_t /*thread_index*/) { worker.set_groups(groups); });
+void LoadGenerator::set_labels(const std::vector<VolumeLabel>& labels) {
+  visit_workers([&](Worker& worker, std::size_t /*thread_index*/) { worker.set_labels(labels); });
 }
 
-std::vector<std::uint64_t> LoadGenerator::take_written_block_counts() {
-  std::vector<std::uint64_t> counts(volume_count_);
-  visit_workers([&](Worker& worker, std::size_t /*thread_index*/) {
-    worker.take_written_block_counts(counts);
-  });
-  return counts;
+std::vector<VolumeState> LoadGenerator::get_states() {
+  std::vector<VolumeState> states(volume_count_);
+  visit_workers([&](Worker& worker, std::size_t /*thread_index*/) { worker.get_states(states); });
+  return states;
 }
 
 void LoadGenerator::run_step(Step step) {

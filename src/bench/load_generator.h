@@ -40,18 +40,16 @@ class LoadGenerator {
 
   // Writes the whole working set once.
   Failures prefill();
-  // Returns Report::start_time.
-  Result<TimePoint> start_load(const Workload& workload);
+  // The report counts its times from `origin`, which must not be in the future.
+  Status start_load(const Workload& workload, TimePoint origin = std::chrono::steady_clock::now());
   // Stops the arrivals and waits for the outstanding requests.
   Report stop_load();
   // Reads and checks every block that was written or trimmed.
   Failures read_back();
 
-  // Assigns each volume's group for the requests that complete from now on.
-  void set_groups(const std::vector<std::uint32_t>& groups);
-  // Returns for each volume the number of distinct blocks whose write or trim was acknowledged
-  // since the previous call. The first call starts the counting and returns zeros.
-  std::vector<std::uint64_t> take_written_block_counts();
+  // Both vectors are indexed like the targets. Labels apply to requests that complete from now on.
+  void set_labels(const std::vector<VolumeLabel>& labels);
+  std::vector<VolumeState> get_states();
 
  private:
   using Step = void (Worker::*)(std::function<void()> finish);

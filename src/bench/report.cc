@@ -1,34 +1,8 @@
 #include "bench/report.h"
 
-#include <nlohmann/json.hpp>
-
-template <>
-struct nlohmann::adl_serializer<catena::Duration> {
-  static void to_json(json& output, catena::Duration value) { output = value.count(); }
-  static void from_json(const json& input, catena::Duration& value) {
-    value = catena::Duration(input.get<catena::Duration::rep>());
-  }
-};
-
-template <>
-struct nlohmann::adl_serializer<catena::TimePoint> {
-  static void to_json(json& output, catena::TimePoint value) { output = value.time_since_epoch(); }
-  static void from_json(const json& input, catena::TimePoint& value) {
-    value = catena::TimePoint(input.get<catena::Duration>());
-  }
-};
+#include <algorithm>
 
 namespace catena::bench {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Histogram, count, maximum, buckets)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Statistics, read_latency, write_latency, read_bytes,
-                                   written_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeReport, name, group, request_count, longest_stall,
-                                   longest_stall_start)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failures, wrong_read_count, error_count, no_space_count,
-                                   unanswered_count, messages)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, start_time, duration, window, timelines, volumes,
-                                   failures, reconnect_count)
 
 void Statistics::merge(const Statistics& other) {
   read_latency.merge(other.read_latency);
@@ -73,6 +47,7 @@ void Report::merge(const Report& other) {
     }
   }
   volumes.insert(volumes.end(), other.volumes.begin(), other.volumes.end());
+  written_blocks.merge(other.written_blocks);
   failures.merge(other.failures);
   reconnect_count += other.reconnect_count;
 }
@@ -94,9 +69,5 @@ Statistics Report::sum_windows(std::optional<std::uint32_t> group, Duration begi
   }
   return sum;
 }
-
-nlohmann::json encode_report(const Report& report) { return report; }
-
-Report decode_report(const nlohmann::json& json) { return json.get<Report>(); }
 
 }  // namespace catena::bench

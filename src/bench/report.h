@@ -1,13 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
 #include "bench/histogram.h"
+#include "bench/written_blocks.h"
 
 namespace catena::bench {
 
@@ -59,13 +59,9 @@ struct Report {
   // Indexed by group, then by the window in which a request arrived.
   std::vector<std::vector<Statistics>> timelines;
   std::vector<VolumeReport> volumes;  // From LoadGenerator, in the order of its targets.
+  WrittenBlocks written_blocks;
   Failures failures;
   std::uint64_t reconnect_count = 0;
 };
-
-// A lossless form for passing a report between processes.
-nlohmann::json encode_report(const Report& report);
-// Throws nlohmann::json::exception unless `json` is a result of encode_report.
-Report decode_report(const nlohmann::json& json);
 
 }  // namespace catena::bench

@@ -13,15 +13,16 @@ std::uint32_t get_request_index(std::uint64_t cookie) { return static_cast<std::
 
 }  // namespace
 
-VolumeDriver::VolumeDriver(UringLoop& loop, const SocketAddress& address, const std::string& name,
-                           VolumeDriverHandler& handler, Report& report)
+VolumeDriver::VolumeDriver(UringLoop& loop, const SocketAddress& address,
+                           const VolumeTarget& target, VolumeDriverHandler& handler, Report& report)
     : loop_(loop),
-      name_(name),
+      name_(target.name),
       handler_(handler),
       report_(report),
-      client_(loop, address, name, *this),
-      pattern_(name, static_cast<std::uint32_t>(loop.get_random())),
-      model_(pattern_),
+      client_(loop, address, name_, *this),
+      pattern_(name_,
+               target.state ? target.state->run_id : static_cast<std::uint32_t>(loop.get_random())),
+      model_(pattern_, target.state.value_or(VolumeState())),
       timer_(loop) {}
 
 void VolumeDriver::open() { schedule_connect(0ns); }
@@ -59,12 +60,6 @@ void VolumeDriver::abandon_requests() {
       handler_.handle_completion(*this, request->access, request->arrival_time);
     }
   }
-}
-
-std::uint64_t VolumeDriver::take_written_block_count() {
-  const std::uint64_t count = written_blocks_ ? written_blocks_->size() : 0;
-  written_blocks_.emplace();
-  return count;
 }
 
 void VolumeDriver::handle_connected(std::uint64_t export_size) {
@@ -116,10 +111,6 @@ void VolumeDriver::check_reply(const Access& access, nbd::ErrorNumber error, con
                                access.offset, std::to_underlying(error)));
   } else if (access.kind != AccessKind::kRead) {
     model_.finish_write(access);
-    for (std::uint64_t block = access.offset / kBlockSize;
-         written_blocks_ && block < count_blocks(access.offset + access.length); ++block) {
-      written_blocks_->insert(block);
-    }
   } else if (const Status status = model_.finish_read(access, data.get_bytes()); !status) {
     record_failure(report_.failures.wrong_read_count, status.error().message);
   }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -30,7 +28,7 @@ class VolumeDriverHandler {
 // reconnects are counted in `report`.
 class VolumeDriver final : private NbdClientHandler {
  public:
-  VolumeDriver(UringLoop& loop, const SocketAddress& address, const std::string& name,
+  VolumeDriver(UringLoop& loop, const SocketAddress& address, const VolumeTarget& target,
                VolumeDriverHandler& handler, Report& report);
 
   // The first connection is not retried.
@@ -47,8 +45,6 @@ class VolumeDriver final : private NbdClientHandler {
   // Reports every request in flight to the handler as complete. They stay in flight for the model,
   // and their replies are still checked but not reported again.
   void abandon_requests();
-  // See LoadGenerator::take_written_block_counts.
-  std::uint64_t take_written_block_count();
 
  private:
   enum class State : std::uint8_t { kOpening, kOpen, kClosed };
@@ -83,7 +79,6 @@ class VolumeDriver final : private NbdClientHandler {
   std::uint32_t sequence_number_ = 0;
   Backoff backoff_{20ms, 1s};
   Timer timer_;
-  std::optional<absl::flat_hash_set<std::uint64_t>> written_blocks_;
 };
 
 }  // namespace catena::bench

@@ -56,6 +56,31 @@ bool has_sector(std::uint8_t sector_mask, std::size_t sector) {
 
 }  // namespace
 
+VolumeModel::VolumeModel(const DataPattern& pattern, const VolumeState& state)
+    : pattern_(pattern), newest_version_(state.newest_version) {
+  for (const auto& [index, page] : state.pages) {
+    pages_[index] = std::make_unique<Page>(page);
+  }
+  for (const VolumeState::Candidate& candidate : state.candidates) {
+    active_blocks_[candidate.block].candidates.push_back(
+        {candidate.is_pending ? kPendingTick : 0, candidate.version, candidate.sector_mask});
+  }
+}
+
+VolumeState VolumeModel::get_state() const {
+  VolumeState state{.run_id = pattern_.get_run_id(), .newest_version = newest_version_};
+  for (const auto& [index, page] : pages_) {
+    state.pages.emplace_back(index, *page);
+  }
+  for (const auto& [block, active] : active_blocks_) {
+    for (const Candidate& candidate : active.candidates) {
+      state.candidates.push_back({block, candidate.version, candidate.sector_mask,
+                                  candidate.completion_tick == kPendingTick});
+    }
+  }
+  return state;
+}
+
 void VolumeModel::begin(Access& access) {
   const bool is_resend = std::exchange(access.begin_tick, ++tick_) != 0;
   if (access.kind == AccessKind::kRead) {

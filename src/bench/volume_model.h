@@ -36,6 +36,24 @@ struct Access {
   std::vector<AllowedVersion> allowed_versions;  // For a read; ordered by block.
 };
 
+// What a volume may hold, in a form that lets a later process continue the verification.
+struct VolumeState {
+  static constexpr std::size_t kBlocksPerPage = 64;
+  using Page = std::array<Version, kBlocksPerPage>;
+  // One of several versions that a block may hold.
+  struct Candidate {
+    std::uint64_t block = 0;
+    Version version = 0;
+    std::uint8_t sector_mask = 0;
+    bool is_pending = false;  // Its write got no reply, and may still take effect.
+  };
+
+  std::uint32_t run_id = 0;
+  Version newest_version = 0;
+  std::vector<std::pair<std::uint64_t, Page>> pages;
+  std::vector<Candidate> candidates;
+};
+
 // Tracks which values each sector of a volume may hold under linearizability, given the order in
 // which requests began and finished, and checks reads against them. Trimmed sectors read as zero.
 //
@@ -45,6 +63,8 @@ struct Access {
 class VolumeModel {
  public:
   explicit VolumeModel(const DataPattern& pattern) : pattern_(pattern) {}
+  // Continues from a result of get_state. `pattern` must have the run id of `state`.
+  VolumeModel(const DataPattern& pattern, const VolumeState& state);
 
   // Call before sending `access`, and again before each resend, writes before reads. A resent write
   // may take effect a second time.
@@ -58,10 +78,11 @@ class VolumeModel {
 
   // Returns the first run of written or trimmed blocks at or after `block`, or a prefix of it.
   [[nodiscard]] std::optional<Interval> find_modified_blocks(std::uint64_t block) const;
+  [[nodiscard]] VolumeState get_state() const;
 
  private:
   static constexpr std::size_t kSectorsPerBlock = kBlockSize / kSectorSize;
-  static constexpr std::size_t kBlocksPerPage = 64;
+  static constexpr std::size_t kBlocksPerPage = VolumeState::kBlocksPerPage;
 
   struct Candidate {
     std::uint64_t completion_tick;
@@ -77,7 +98,7 @@ class VolumeModel {
     std::array<std::uint64_t, kSectorsPerBlock> trim_ticks{};  // When the last trim began.
     std::uint32_t request_count = 0;
   };
-  using Page = std::array<Version, kBlocksPerPage>;
+  using Page = VolumeState::Page;
 
   ActiveBlock& get_active_block(std::uint64_t block);
   void release_block(std::uint64_t block, ActiveBlock& active);

@@ -26,12 +26,13 @@ Worker::Worker(UringLoop& loop, std::uint64_t working_set_size, Duration timeout
 
 void Worker::add_volume(const SocketAddress& address, const VolumeTarget& target,
                         std::size_t index) {
-  auto driver = std::make_unique<VolumeDriver>(loop_, address, target.name,
+  auto driver = std::make_unique<VolumeDriver>(loop_, address, target,
                                                static_cast<VolumeDriverHandler&>(*this), report_);
   volume_positions_[driver.get()] = volumes_.size();
   volumes_.push_back({.index = index,
                       .driver = std::move(driver),
-                      .report = {.name = target.name, .group = target.group}});
+                      .report = {.name = target.name, .group = target.label.group},
+                      .block_weight = target.label.block_weight});
 }
 
 void Worker::open_volumes(Finish finish) {
@@ -132,6 +133,7 @@ void Worker::start_load(const Workload& workload, double total_weight, TimePoint
   picker_.emplace(workload, random_());
   report_.start_time = start_time;
   report_.window = workload.window;
+  report_.written_blocks.window = workload.block_window;
   is_closed_loop_running_ = workload.rate == 0;
   std::vector<double> weights;
   arrival_rate_ = 0;
@@ -139,6 +141,7 @@ void Worker::start_load(const Workload& workload, double total_weight, TimePoint
     weights.push_back(get_volume_weight(workload, volume.index));
     arrival_rate_ += workload.rate * weights.back() / total_weight;
     volume.cursor = 0;
+    volume.write_windows.clear();
     fill_depth(volume);
   }
   if (!is_closed_loop_running_) {
@@ -191,6 +194,7 @@ void Worker::handle_completion(VolumeDriver& driver, const Access& access, TimeP
   if (picker_) {
     Volume& volume = volumes_[volume_positions_.at(&driver)];
     record_latency(volume, access, arrival_time);
+    count_written_blocks(volume, access);
     fill_depth(volume);
   }
   continue_pass();
@@ -218,6 +222,17 @@ void Worker::record_latency(Volume& volume, const Access& access, TimePoint arri
   } else {
     statistics.write_latency.record(latency);
     statistics.written_bytes += access.kind == AccessKind::kWrite ? access.length : 0;
+  }
+}
+
+void Worker::count_written_blocks(Volume& volume, const Access& access) {
+  if (access.kind == AccessKind::kRead || volume.block_weight == 0) {
+    return;
+  }
+  const Duration time = loop_.get_time() - report_.start_time;
+  for (std::uint64_t block = access.offset / kBlockSize;
+       block < count_blocks(access.offset + access.length); ++block) {
+    report_.written_blocks.record(time, volume.block_weight, volume.write_windows[block]);
   }
 }
 
@@ -273,15 +288,16 @@ Report Worker::take_report() {
   return std::exchange(report_, {});
 }
 
-void Worker::set_groups(const std::vector<std::uint32_t>& groups) {
+void Worker::set_labels(const std::vector<VolumeLabel>& labels) {
   for (Volume& volume : volumes_) {
-    volume.report.group = groups.at(volume.index);
+    volume.report.group = labels.at(volume.index).group;
+    volume.block_weight = labels.at(volume.index).block_weight;
   }
 }
 
-void Worker::take_written_block_counts(std::vector<std::uint64_t>& counts) {
+void Worker::get_states(std::vector<VolumeState>& states) const {
   for (const Volume& volume : volumes_) {
-    counts.at(volume.index) = volume.driver->take_written_block_count();
+    states.at(volume.index) = volume.driver->get_model().get_state();
   }
 }
 

@@ -37,8 +37,8 @@ class Worker final : private VolumeDriverHandler {
   // Returns the outcome of the steps since the previous call.
   Report take_report();
   // Both vectors are indexed like the targets.
-  void set_groups(const std::vector<std::uint32_t>& groups);
-  void take_written_block_counts(std::vector<std::uint64_t>& counts);
+  void set_labels(const std::vector<VolumeLabel>& labels);
+  void get_states(std::vector<VolumeState>& states) const;
 
   static double get_volume_weight(const Workload& workload, std::size_t index);
 
@@ -47,6 +47,8 @@ class Worker final : private VolumeDriverHandler {
     std::size_t index = 0;
     std::unique_ptr<VolumeDriver> driver;
     VolumeReport report;
+    std::uint32_t block_weight = 0;
+    absl::flat_hash_map<std::uint64_t, std::uint32_t> write_windows;  // The last one of each block.
     std::uint64_t cursor = 0;  // The next offset of a pass or of a sequential workload.
     std::queue<TimePoint, std::list<TimePoint>> waiting_arrivals;
   };
@@ -64,6 +66,7 @@ class Worker final : private VolumeDriverHandler {
   void fill_depth(Volume& volume);
   void submit(Volume& volume, Access access, TimePoint arrival_time);
   void record_latency(Volume& volume, const Access& access, TimePoint arrival_time);
+  void count_written_blocks(Volume& volume, const Access& access);
   void begin_step(Finish finish);
   void note_progress();
   void check_timeout();

@@ -1,19 +1,27 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/block.h"
 #include "base/clock.h"
 #include "base/error.h"
+#include "bench/volume_model.h"
 
 namespace catena::bench {
+
+struct VolumeLabel {
+  std::uint32_t group = 0;         // Latency is reported per group. Use small numbers.
+  std::uint32_t block_weight = 0;  // How often Report::written_blocks counts each of its blocks.
+};
 
 struct VolumeTarget {
   std::string server_uri;  // nbd://HOST[:PORT] or nbd+unix://?socket=PATH
   std::string name;
-  std::uint32_t group = 0;  // Latency is reported per group. Use small numbers.
+  VolumeLabel label;
+  std::optional<VolumeState> state;  // Without it, data of any earlier run is accepted.
 };
 
 struct WeightedSize {
@@ -34,13 +42,14 @@ struct Workload {
   std::uint32_t depth = 16;
   double read_fraction = 0;
   double trim_fraction = 0;  // The remaining requests are writes.
-  std::vector<WeightedSize> sizes = {{}};
+  std::vector<WeightedSize> sizes = std::vector<WeightedSize>(1);
   // Zipf exponents; 0 is uniform. The first volume is the busiest. A closed loop has no volume
   // skew.
   double volume_skew = 0;
   double block_skew = 0;
   bool is_sequential = false;
-  Duration window = 1s;  // The resolution of the report's timeline.
+  Duration window = 1s;        // The resolution of the report's timeline.
+  Duration block_window = 1s;  // The resolution of Report::written_blocks.
 };
 
 Status check_workload(const Workload& workload);

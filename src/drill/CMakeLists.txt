@@ -1,1 +1,3 @@
-catena_add_component(drill DEPENDS catena_bench catena_deploy nlohmann_json::nlohmann_json)
+find_package(ZLIB REQUIRED)
+catena_add_component(drill DEPENDS catena_bench catena_deploy nlohmann_json::nlohmann_json
+                                   ZLIB::ZLIB)

@@ -4,31 +4,16 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 #include "base/assign_or_return.h"
-#include "base/units.h"
 #include "drill/interruption.h"
+#include "drill/progress.h"
 #include "recovery/types.h"
 
 namespace catena::drill {
 namespace {
 
 constexpr const char* kExtraPrefix = "drill-extra-";
-constexpr std::uint64_t kMinVolumeSize = kGiB;
-
-constexpr std::uint64_t kMinBandwidth = 256 * kKiB;
-constexpr Duration kBulkTimeout = 5min;
-constexpr Duration kOperatorTimeout = 30min;
-
-template <typename Predicate>
-std::size_t count_servers(const admin::ClusterStatus& status, const NodeNames& nodes,
-                          Predicate predicate) {
-  const std::set<std::string_view> names(nodes.begin(), nodes.end());
-  return std::ranges::count_if(status.server_list(), [&](const admin::ServerInfo& server) {
-    return names.contains(server.id()) && predicate(server);
-  });
-}
 
 std::vector<std::string> list_nbd_uris(const ClusterConfig& cluster) {
   std::vector<std::string> uris;
@@ -43,65 +28,55 @@ std::vector<std::string> list_nbd_uris(const ClusterConfig& cluster) {
 
 }  // namespace
 
-Drill::Drill(DrillRecord& record, ClusterConfig cluster, AdminClient client,
+Drill::Drill(const DrillOptions& options, ClusterConfig cluster, AdminClient client,
              FaultInjector& injector)
-    : record_(record),
-      options_(record.options),
+    : record_{.scenario = options.scenario},
+      options_(options),
       cluster_(std::move(cluster)),
       client_(std::move(client)),
       injector_(injector),
       random_(options_.seed),
-      nbd_uris_(options_.nbd_uris.empty() ? list_nbd_uris(cluster_) : options_.nbd_uris) {}
+      nbd_uris_(list_nbd_uris(cluster_)) {}
 
 Status Drill::start_load(ExtraVolumes extra_volumes) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
-  if (status.volumes().total() > 0 || nbd_uris_.empty() || status.servers().up() < kCopyCount) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "a drill fills its cluster, and needs no volumes, a gateway and three servers; "
-        "found {} volumes, {} gateways and {} servers",
-        status.volumes().total(), nbd_uris_.size(), status.servers().up());
-  }
   server_count_ = status.servers().up();
-  rack_count_ = status.racks_size();
   const std::uint64_t count = get_volume_count(options_, server_count_);
-  const std::uint64_t extra_count = extra_volumes == ExtraVolumes::kNone ? 0 : 1 + (count / 50);
+  extra_volume_count_ = extra_volumes == ExtraVolumes::kNone ? 0 : 1 + (count / 50);
   const std::uint64_t prefilled_count =
-      count + (extra_volumes == ExtraVolumes::kIdle ? extra_count : 0);
-  const auto bytes = static_cast<std::uint64_t>(
-      options_.usage * static_cast<double>(status.space().capacity_bytes()));
-  working_set_size_ = std::max<std::uint64_t>(
-      (bytes / kCopyCount / prefilled_count + (kBlockSize / 2)) / kBlockSize * kBlockSize,
-      kBlockSize);
+      count + (extra_volumes == ExtraVolumes::kIdle ? extra_volume_count_ : 0);
+  working_set_size_ = compute_working_set_size(status, options_.usage, prefilled_count);
   server_bytes_ = working_set_size_ * prefilled_count * kCopyCount / server_count_;
-  record_.description = fmt::format(
-      "{} servers in {} racks with {} each, {} gateways, {} volumes with {} each, {:.0f} "
-      "requests/s "
-      "of which {:.0f}% are reads",
-      server_count_, rack_count_, format_size(server_bytes_), nbd_uris_.size(), count,
-      format_size(working_set_size_), options_.workload.rate,
-      100 * options_.workload.read_fraction);
+  record_.description =
+      describe_zone(status, nbd_uris_.size(), count, working_set_size_, options_.workload);
+  for (const std::string& setting : options_.settings) {
+    record_.description += ", " + setting;
+  }
   fmt::print("{}\n", record_.description);
 
-  groups_.assign(count, kUntouched);
-  CATENA_ASSIGN_OR_RETURN(load_, create_volumes(kLoadPrefix, count, options_.workload, true));
-  CATENA_RETURN_IF_ERROR(start_extra_volumes(extra_volumes, extra_count));
-  CATENA_ASSIGN_OR_RETURN(const TimePoint start_time, load_->start_load());
+  labels_.resize(count);
+  bench::Workload workload = options_.workload;
+  workload.block_window = std::max<Duration>(options_.fault_duration / 100, 100ms);
+  CATENA_ASSIGN_OR_RETURN(load_, create_volumes(kLoadPrefix, count, workload, true));
+  CATENA_RETURN_IF_ERROR(start_extra_volumes(extra_volumes));
+  const TimePoint start_time = get_time();
+  CATENA_RETURN_IF_ERROR(load_->start_load(start_time));
   CATENA_ASSIGN_OR_RETURN(monitor_,
                           Monitor::start(cluster_, start_time, std::string(kLoadPrefix) + "0"));
   return {};
 }
 
-Status Drill::start_extra_volumes(ExtraVolumes extra_volumes, std::uint64_t count) {
+Status Drill::start_extra_volumes(ExtraVolumes extra_volumes) {
   if (extra_volumes == ExtraVolumes::kIdle) {
-    CATENA_RETURN_IF_ERROR(create_volumes(kExtraPrefix, count, options_.workload, true));
+    CATENA_RETURN_IF_ERROR(
+        create_volumes(kExtraPrefix, extra_volume_count_, options_.workload, true));
   } else if (extra_volumes == ExtraVolumes::kFilling) {
     // They fill over about twenty fault durations.
-    const double rate = static_cast<double>(count * count_blocks(working_set_size_)) /
+    const double rate = static_cast<double>(extra_volume_count_ * count_blocks(working_set_size_)) /
                         (20 * to_seconds(options_.fault_duration));
-    CATENA_ASSIGN_OR_RETURN(filling_load_,
-                            create_volumes(kExtraPrefix, count, {.rate = rate}, false));
-    CATENA_RETURN_IF_ERROR(filling_load_->start_load());
+    CATENA_ASSIGN_OR_RETURN(
+        filling_load_, create_volumes(kExtraPrefix, extra_volume_count_, {.rate = rate}, false));
+    CATENA_RETURN_IF_ERROR(filling_load_->start_load(get_time()));
     record_.is_filling = true;
   }
   return {};
@@ -112,28 +87,14 @@ Result<std::unique_ptr<LoadPool>> Drill::create_volumes(const std::string& prefi
                                                         const bench::Workload& workload,
                                                         bool is_prefilled) {
   const TimePoint start_time = get_time();
-  admin::Request request;
-  request.mutable_create_volume()->set_name(prefix);
-  request.mutable_create_volume()->set_count(count);
-  request.mutable_create_volume()->set_size_bytes(std::max(kMinVolumeSize, working_set_size_));
-  CATENA_RETURN_IF_ERROR(client_.call(request, kBulkTimeout));
-  volume_counts_[prefix] = count;
+  const VolumeSet volumes{prefix, count, working_set_size_, nbd_uris_};
+  CATENA_RETURN_IF_ERROR(drill::create_volumes(client_, volumes));
   const TimePoint creation_time = get_time();
-
-  std::vector<bench::VolumeTarget> targets;
-  targets.reserve(count);
-  for (std::uint64_t index = 0; index < count; ++index) {
-    targets.push_back({nbd_uris_[index % nbd_uris_.size()], prefix + std::to_string(index)});
-  }
   CATENA_ASSIGN_OR_RETURN(std::unique_ptr<LoadPool> pool,
-                          LoadPool::create(targets, working_set_size_, workload));
+                          LoadPool::create(volumes.list_targets(), working_set_size_, workload));
   if (is_prefilled) {
-    CATENA_RETURN_IF_ERROR(collect_failures(pool->prefill()));
-    if (record_.failures.has_any() || record_.failures.no_space_count > 0) {
-      return make_error(ErrorCode::kIo, "the prefill failed with {} ENOSPC errors; {}",
-                        record_.failures.no_space_count,
-                        fmt::join(record_.failures.messages, "; "));
-    }
+    CATENA_ASSIGN_OR_RETURN(const bench::Report report, pool->prefill());
+    CATENA_RETURN_IF_ERROR(check_prefill(report.failures));
   }
   fmt::print("created {} volumes in {:.1f} s, and prepared them in {:.1f} s\n", count,
              to_seconds(creation_time - start_time), to_seconds(get_time() - creation_time));
@@ -149,16 +110,10 @@ Status Drill::collect_failures(const Result<bench::Report>& report) {
 }
 
 Status Drill::apply_settings(std::size_t server_count, const SettingMap& scenario_settings) {
-  const double zone_rate = static_cast<double>(server_count * server_bytes_) /
-                           (10 * to_seconds(options_.fault_duration));
-  const auto format_share = [&](double share) {
-    return std::to_string(
-        std::max(static_cast<std::uint64_t>(zone_rate * std::min(share, 1.0)), kMinBandwidth));
-  };
-  SettingMap settings = scenario_settings;
-  settings["recovery.zone_bandwidth"] = format_share(1);
-  settings["recovery.rack_bandwidth"] = format_share(5 / static_cast<double>(rack_count_));
-  settings["recovery.server_bandwidth"] = format_share(12 / static_cast<double>(server_count_));
+  CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
+  SettingMap settings =
+      compute_budgets(status, server_count * server_bytes_, options_.fault_duration);
+  settings.insert(scenario_settings.begin(), scenario_settings.end());
   for (const std::string& setting : options_.settings) {
     const std::pair<std::string, std::string> parts =
         absl::StrSplit(setting, absl::MaxSplits('=', 1));
@@ -166,24 +121,7 @@ Status Drill::apply_settings(std::size_t server_count, const SettingMap& scenari
       settings[parts.first] = parts.second;
     }
   }
-  for (const auto& [key, value] : settings) {
-    CATENA_RETURN_IF_ERROR(set_recovery_setting(record_.settings, key, value));
-    CATENA_RETURN_IF_ERROR(set_setting(key, value));
-  }
-  return {};
-}
-
-Status Drill::set_setting(const std::string& key, const std::string& value) {
-  admin::Request request;
-  if (!original_settings_.contains(key)) {
-    request.mutable_get_settings();
-    CATENA_ASSIGN_OR_RETURN(admin::Response response, client_.call(request));
-    original_settings_[key] = (*response.mutable_settings()->mutable_settings())[key];
-  }
-  request.mutable_set_setting()->set_key(key);
-  request.mutable_set_setting()->set_value(value);
-  CATENA_RETURN_IF_ERROR(client_.call(request));
-  return {};
+  return set_settings(client_, settings);
 }
 
 // The first seconds of the load are left out, because they open connections and fill caches.
@@ -200,28 +138,28 @@ Status Drill::measure_baseline() {
 Status Drill::finish_load() {
   CATENA_RETURN_IF_ERROR(check_interruption());
   if (record_.error && is_partitioned_) {
-    CATENA_RETURN_IF_ERROR(end_partition({}));
+    CATENA_RETURN_IF_ERROR(end_partition());
   }
   // Rebalancing would otherwise continue while the stores are audited.
-  const Status settings_status = set_setting("recovery.rebalance", "false");
+  const Status settings_status = set_settings(client_, {{"recovery.rebalance", "false"}});
   CATENA_RETURN_IF_ERROR(wait_for_duration(options_.tail_duration));
   record_event("end of load");
   Result<bench::Report> report = load_->stop_load();
   CATENA_RETURN_IF_ERROR(collect_failures(report));
   record_.load = std::move(*report);
+  record_.storm = Period{record_.baseline.end_seconds, to_seconds(record_.load.duration)};
+  if (rejoin_seconds_) {
+    record_.missed_bytes = kBlockSize * record_.load.written_blocks.count_distinct(
+                                            from_seconds(record_.baseline.end_seconds),
+                                            from_seconds(*rejoin_seconds_));
+  }
   if (filling_load_ != nullptr) {
     CATENA_RETURN_IF_ERROR(collect_failures(filling_load_->stop_load()));
     CATENA_RETURN_IF_ERROR(collect_failures(filling_load_->read_back()));
   }
-  const auto is_settled = [&](const admin::ClusterStatus& status) {
-    record_.reserved_bytes = status.space().reserved_bytes();
-    record_.unhealthy_volume_count = status.volumes().total() - status.volumes().healthy();
-    return record_.error.has_value() || record_.reserved_bytes + record_.unhealthy_volume_count +
-                                                status.volumes().pending_deletions() ==
-                                            0;
-  };
-  const auto status =
-      monitor_->wait_for_status(is_settled, options_.heal_timeout, "every volume is healthy");
+  const Status status = monitor_->wait_for_sample(
+      [&](const StatusSample& sample) { return record_.error || sample.is_settled(); },
+      options_.heal_timeout, "every volume is healthy");
   record_.observations = monitor_->stop();
   CATENA_RETURN_IF_ERROR(collect_failures(load_->read_back()));
   record_event("read back");
@@ -229,62 +167,12 @@ Status Drill::finish_load() {
   return settings_status;
 }
 
-Status Drill::clean_up() {
-  load_.reset();
-  filling_load_.reset();
-  for (const auto& [key, value] : original_settings_) {
-    CATENA_RETURN_IF_ERROR(set_setting(key, value));
-  }
-  CATENA_RETURN_IF_ERROR(delete_volumes(kExtraPrefix));
-  return delete_volumes(kLoadPrefix);
-}
-
-Status Drill::delete_volumes(const std::string& prefix) {
-  if (const auto entry = volume_counts_.extract(prefix)) {
-    admin::Request request;
-    request.mutable_delete_volume()->set_name(prefix);
-    request.mutable_delete_volume()->set_count(entry.mapped());
-    request.mutable_delete_volume()->set_force(true);
-    CATENA_RETURN_IF_ERROR(client_.call(request, kBulkTimeout));
-  }
-  return {};
-}
-
 Status Drill::delete_idle_volumes() {
-  record_event(fmt::format("delete {} volumes", volume_counts_[kExtraPrefix]));
-  return delete_volumes(kExtraPrefix);
+  record_event(fmt::format("delete {} volumes", extra_volume_count_));
+  return delete_volumes(client_, kExtraPrefix, extra_volume_count_);
 }
 
-Result<admin::ClusterStatus> Drill::get_status() {
-  admin::Request request;
-  request.mutable_get_status()->set_include_servers(true);
-  CATENA_ASSIGN_OR_RETURN(admin::Response response, client_.call(request));
-  return std::move(*response.mutable_status());
-}
-
-Status Drill::refresh_volumes() {
-  volumes_.clear();
-  admin::Request request;
-  do {
-    request.mutable_list_volumes();
-    CATENA_ASSIGN_OR_RETURN(const admin::Response response, client_.call(request));
-    const admin::VolumeList& page = response.volume_list();
-    volumes_.insert(volumes_.end(), page.volumes().begin(), page.volumes().end());
-    request.mutable_list_volumes()->set_after_name(page.next_after_name());
-  } while (!request.list_volumes().after_name().empty());
-  return {};
-}
-
-Result<ChainMap> Drill::list_chains() {
-  CATENA_RETURN_IF_ERROR(refresh_volumes());
-  ChainMap chains;
-  for (const admin::VolumeInfo& volume : volumes_) {
-    for (const admin::ChainMemberInfo& member : volume.chain()) {
-      chains[volume.id()].push_back(member.server());
-    }
-  }
-  return chains;
-}
+Result<admin::ClusterStatus> Drill::get_status() { return drill::get_status(client_); }
 
 std::size_t Drill::get_share(double fraction) const {
   return std::max<std::size_t>(std::lround(fraction * static_cast<double>(server_count_)), 1);
@@ -301,73 +189,54 @@ Result<std::uint64_t> Drill::sum_used_bytes(const NodeNames& servers) {
 
 Result<NodeNames> Drill::choose_victims(std::size_t count, VictimChoice choice) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
-  CATENA_RETURN_IF_ERROR(refresh_volumes());
+  CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
   CATENA_ASSIGN_OR_RETURN(NodeNames victims,
                           select_victims(shuffle_servers(status, options_.victims, choice, random_),
-                                         volumes_, count, choice));
+                                         volumes, count, choice));
   CATENA_RETURN_IF_ERROR(mark_victims(victims));
   return victims;
 }
 
 Status Drill::mark_victims(const NodeNames& servers) {
-  CATENA_RETURN_IF_ERROR(refresh_volumes());
-  update_groups(volumes_, servers, groups_);
-  return load_->set_groups(groups_);
+  CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
+  update_labels(volumes, kLoadPrefix, servers, labels_);
+  return load_->set_labels(labels_);
 }
 
 Result<NodeNames> Drill::choose_gateways() {
   NodeNames gateways;
-  // With --nbd-uri it is not known which gateway serves which volume.
-  for (std::size_t index = 1; index < nbd_uris_.size() && options_.nbd_uris.empty(); index += 3) {
+  for (std::size_t index = 1; index < nbd_uris_.size(); index += 3) {
     gateways.push_back(format_node_id(cluster_.gateways[index].id));
-    for (std::size_t volume = index; volume < groups_.size(); volume += nbd_uris_.size()) {
-      groups_[volume] = kIsolated;
+    for (std::size_t volume = index; volume < labels_.size(); volume += nbd_uris_.size()) {
+      labels_[volume].group = kIsolated;
     }
   }
-  CATENA_RETURN_IF_ERROR(load_->set_groups(groups_));
+  CATENA_RETURN_IF_ERROR(load_->set_labels(labels_));
   return gateways;
-}
-
-// Waits for the operator, until the first of the servers changes its state.
-Status Drill::wait_for_state(const NodeNames& nodes, bool is_reachable) {
-  const auto has_changed = [&](const admin::ClusterStatus& status) {
-    return count_servers(status, nodes, [&](const admin::ServerInfo& server) {
-             return (server.state() != "unreachable") == is_reachable;
-           }) > 0;
-  };
-  if (!injector_.is_immediate() && !nodes.empty()) {
-    CATENA_RETURN_IF_ERROR(
-        monitor_->wait_for_status(has_changed, kOperatorTimeout, "the operator has acted"));
-  }
-  return {};
 }
 
 Status Drill::start_partition(const NodeNames& nodes) {
   CATENA_RETURN_IF_ERROR(injector_.start_partition(nodes));
   is_partitioned_ = true;
-  CATENA_RETURN_IF_ERROR(wait_for_state(nodes, false));
   record_event(fmt::format("cut off {} nodes", nodes.size()));
   return {};
 }
 
-Status Drill::end_partition(const NodeNames& nodes) {
+Status Drill::end_partition() {
   CATENA_RETURN_IF_ERROR(injector_.end_partition());
   is_partitioned_ = false;
-  CATENA_RETURN_IF_ERROR(wait_for_state(nodes, true));
   record_event("heal");
   return {};
 }
 
 Status Drill::kill_nodes(const NodeNames& nodes) {
   CATENA_RETURN_IF_ERROR(injector_.kill_nodes(nodes));
-  CATENA_RETURN_IF_ERROR(wait_for_state(nodes, false));
   record_event(fmt::format("kill {} servers", nodes.size()));
   return {};
 }
 
 Status Drill::restart_nodes(const NodeNames& nodes) {
   CATENA_RETURN_IF_ERROR(injector_.restart_nodes(nodes));
-  CATENA_RETURN_IF_ERROR(wait_for_state(nodes, true));
   record_event(fmt::format("start {} servers", nodes.size()));
   return {};
 }
@@ -379,7 +248,7 @@ Status Drill::add_servers(std::uint32_t count) {
       [&](const admin::ClusterStatus& status) {
         return status.servers().up() >= before.servers().up() + count;
       },
-      kOperatorTimeout, "the added servers are up"));
+      options_.heal_timeout, "the added servers are up"));
   record_event(fmt::format("add {} servers", count));
   return {};
 }
@@ -396,53 +265,44 @@ Status Drill::remove_servers(const NodeNames& servers) {
 Status Drill::wait_for_new_leader(std::uint64_t term, double begin_seconds) {
   CATENA_RETURN_IF_ERROR(monitor_->wait_for_status(
       [&](const admin::ClusterStatus& status) { return status.config().term() > term; },
-      injector_.is_immediate() ? options_.heal_timeout : kOperatorTimeout,
-      "the config service has a new leader"));
+      options_.heal_timeout, "the config service has a new leader"));
   record_.elections.push_back({begin_seconds, record_event("new leader")});
   return {};
 }
 
 Status Drill::wait_for_registration(const NodeNames& servers) {
   const auto has_registered = [&](const admin::ClusterStatus& status) {
-    return count_servers(status, servers, [](const admin::ServerInfo& server) {
-             return server.state() == "unreachable";
-           }) == 0;
+    return std::ranges::none_of(status.server_list(), [&](const admin::ServerInfo& server) {
+      return server.state() == "unreachable" && std::ranges::count(servers, server.id()) > 0;
+    });
   };
   CATENA_RETURN_IF_ERROR(monitor_->wait_for_status(has_registered, options_.heal_timeout,
                                                    "the servers have registered"));
   return {};
 }
 
-Status Drill::wait_for_rejoin(const NodeNames& nodes) {
+Status Drill::wait_for_rejoin() {
   // The leader requests the rejoins shortly after the servers are up, so the condition must last.
   std::size_t sample_count = 0;
-  const auto has_rejoined = [&](const admin::ClusterStatus& status) {
-    const bool is_idle =
-        status.config().running_chain_changes() + status.config().queued_chain_changes() == 0 &&
-        count_servers(status, nodes, [](const admin::ServerInfo& server) {
-          return server.state() != "up" || server.inactive_chain_count() > 0;
-        }) == 0;
-    sample_count = is_idle ? sample_count + 1 : 0;
+  const auto has_rejoined = [&](const StatusSample& sample) {
+    sample_count = sample.is_idle() ? sample_count + 1 : 0;
     return sample_count == 2;
   };
-  CATENA_RETURN_IF_ERROR(
-      monitor_->wait_for_status(has_rejoined, options_.heal_timeout, "the servers have rejoined"));
-  return {};
+  return monitor_->wait_for_sample(has_rejoined, options_.heal_timeout,
+                                   "the servers have rejoined");
 }
 
 Status Drill::wait_for_heal(double begin_seconds) {
   Heal& heal = record_.heals.emplace_back(Heal{.period = {begin_seconds}});
-  const auto is_healed = [&](const admin::ClusterStatus& status) {
-    heal.blocked_volume_count = status.recovery().volumes_blocked_on_space();
+  const auto is_healed = [&](const StatusSample& sample) {
+    heal.blocked_volume_count = sample.status.recovery().volumes_blocked_on_space();
     // A blocked volume is tried again within a second of a change.
-    const bool may_unblock =
-        heal.blocked_volume_count > 0 && monitor_->get_seconds() < begin_seconds + 2;
-    return !may_unblock && status.servers().up() == status.servers().total() &&
-           !status.recovery().has_heal_deadline() &&
-           status.volumes().by_copy_count(kCopyCount) + heal.blocked_volume_count >=
-               status.volumes().total();
+    const bool may_unblock = heal.blocked_volume_count > 0 && sample.seconds < begin_seconds + 2;
+    return !may_unblock && sample.status.servers().up() == sample.status.servers().total() &&
+           sample.is_healed();
   };
-  const auto status = monitor_->wait_for_status(is_healed, options_.heal_timeout, "the zone heals");
+  const Status status =
+      monitor_->wait_for_sample(is_healed, options_.heal_timeout, "the zone heals");
   heal.is_finished = status.has_value();
   heal.period.end_seconds = monitor_->get_seconds();
   if (!status && check_interruption()) {
@@ -457,9 +317,9 @@ Status Drill::wait_for_heal(double begin_seconds) {
 
 Status Drill::print_unhealthy_volumes() {
   constexpr int kMaxCount = 10;
-  CATENA_RETURN_IF_ERROR(refresh_volumes());
+  CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
   int count = 0;
-  for (const admin::VolumeInfo& volume : volumes_) {
+  for (const admin::VolumeInfo& volume : volumes) {
     if (volume.health() != "healthy" && ++count <= kMaxCount) {
       admin::Request request;
       request.mutable_explain_volume()->set_name(volume.name());
@@ -470,23 +330,15 @@ Status Drill::print_unhealthy_volumes() {
   return {};
 }
 
-Status Drill::start_counting_missed_blocks() {
-  CATENA_RETURN_IF_ERROR(load_->take_written_block_counts());
-  return {};
-}
-
-Status Drill::record_missed_blocks(const NodeNames& victims) {
-  CATENA_ASSIGN_OR_RETURN(const auto block_counts, load_->take_written_block_counts());
-  record_.missed_bytes = count_missed_blocks(volumes_, victims, block_counts) * kBlockSize;
+void Drill::end_outage(const NodeNames& victims) {
+  rejoin_seconds_ = monitor_->get_seconds();
   record_.victim_bytes = victims.size() * server_bytes_;
-  return {};
 }
 
 double Drill::record_event(std::string description) {
   const double seconds = monitor_->get_seconds();
-  fmt::print("{:7.1f} s  {}\n", seconds, description);
-  static_cast<void>(std::fflush(stdout));
   record_.events.push_back({seconds, std::move(description)});
+  print_progress(record_.events.back().to_string());
   return seconds;
 }
 

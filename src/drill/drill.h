@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <random>
 #include <string>
@@ -12,11 +11,9 @@
 #include "drill/monitor.h"
 #include "drill/record.h"
 #include "drill/victims.h"
+#include "drill/zone.h"
 
 namespace catena::drill {
-
-// The servers of each volume's chain, by volume id.
-using ChainMap = std::map<VolumeId, NodeNames>;
 
 // Volumes besides those that the main load overwrites.
 enum class ExtraVolumes : std::uint8_t {
@@ -28,7 +25,8 @@ enum class ExtraVolumes : std::uint8_t {
 // The steps from which scenarios are built. It puts its measurements in a DrillRecord.
 class Drill {
  public:
-  Drill(DrillRecord& record, ClusterConfig cluster, AdminClient client, FaultInjector& injector);
+  Drill(const DrillOptions& options, ClusterConfig cluster, AdminClient client,
+        FaultInjector& injector);
 
   // Creates and prefills the volumes, and starts the load and the monitor.
   Status start_load(ExtraVolumes extra_volumes);
@@ -38,8 +36,6 @@ class Drill {
   Status measure_baseline();
   // Stops the load and reads everything back.
   Status finish_load();
-  // Deletes the drill's volumes and restores the settings.
-  Status clean_up();
 
   // Returns at least one server.
   [[nodiscard]] std::size_t get_share(double fraction) const;
@@ -50,12 +46,11 @@ class Drill {
   // Returns a third of the gateways, and moves their volumes to the isolated group.
   Result<NodeNames> choose_gateways();
   Result<admin::ClusterStatus> get_status();
-  Result<ChainMap> list_chains();
   Result<std::uint64_t> sum_used_bytes(const NodeNames& servers);
 
-  // Each returns when the fault exists, or has ended. `nodes` must include a server.
+  // Each returns when the fault exists, or has ended.
   Status start_partition(const NodeNames& nodes);
-  Status end_partition(const NodeNames& nodes);
+  Status end_partition();
   Status kill_nodes(const NodeNames& nodes);
   Status restart_nodes(const NodeNames& nodes);
   Status add_servers(std::uint32_t count);
@@ -66,18 +61,19 @@ class Drill {
   Status wait_for_new_leader(std::uint64_t term, double begin_seconds);
   // Waits until all of `servers` have registered with the leader.
   Status wait_for_registration(const NodeNames& servers);
-  // Waits until all of `nodes` serve their chains, and no chain is changing.
-  Status wait_for_rejoin(const NodeNames& nodes);
+  // Waits until all servers serve their chains, and no chain is changing.
+  Status wait_for_rejoin();
   // Waits until no recovery work remains, and records it as a Heal from `begin_seconds`.
   Status wait_for_heal(double begin_seconds);
 
-  Status start_counting_missed_blocks();
-  // Records the distinct blocks written since then, once for each replica on `victims`.
-  Status record_missed_blocks(const NodeNames& victims);
+  // Marks the time at which the replicas on `victims` have stopped missing writes.
+  void end_outage(const NodeNames& victims);
 
   // Prints `description`, adds it to the report, and returns the time.
   double record_event(std::string description);
   [[nodiscard]] DrillRecord& get_record() { return record_; }
+  [[nodiscard]] const DrillOptions& get_options() const { return options_; }
+  [[nodiscard]] AdminClient& get_client() { return client_; }
   [[nodiscard]] Monitor& get_monitor() { return *monitor_; }
   [[nodiscard]] FaultInjector& get_injector() { return injector_; }
 
@@ -85,16 +81,11 @@ class Drill {
   Result<std::unique_ptr<LoadPool>> create_volumes(const std::string& prefix, std::uint64_t count,
                                                    const bench::Workload& workload,
                                                    bool is_prefilled);
-  Status start_extra_volumes(ExtraVolumes extra_volumes, std::uint64_t count);
-  Status set_setting(const std::string& key, const std::string& value);
-  Status delete_volumes(const std::string& prefix);
-  Status refresh_volumes();
+  Status start_extra_volumes(ExtraVolumes extra_volumes);
   Status print_unhealthy_volumes();
-
-  Status wait_for_state(const NodeNames& nodes, bool is_reachable);
   Status collect_failures(const Result<bench::Report>& report);
 
-  DrillRecord& record_;
+  DrillRecord record_;
   const DrillOptions& options_;
   ClusterConfig cluster_;
   AdminClient client_;
@@ -103,13 +94,11 @@ class Drill {
 
   std::vector<std::string> nbd_uris_;  // Volume i uses element i % size.
   std::size_t server_count_ = 0;
-  std::size_t rack_count_ = 0;
   std::uint64_t working_set_size_ = 0;
   std::uint64_t server_bytes_ = 0;
-  std::map<std::string, std::uint64_t> volume_counts_;  // By prefix.
-  SettingMap original_settings_;
-  std::vector<admin::VolumeInfo> volumes_;  // As of the last choice of victims.
-  std::vector<std::uint32_t> groups_;
+  std::uint64_t extra_volume_count_ = 0;
+  std::vector<bench::VolumeLabel> labels_;
+  std::optional<double> rejoin_seconds_;
   bool is_partitioned_ = false;
   std::unique_ptr<LoadPool> load_;
   std::unique_ptr<LoadPool> filling_load_;

@@ -36,20 +36,18 @@ Status apply_packet_filter(const std::string& rules) {
   return {};
 }
 
-class LocalInjector final : public FaultInjector {
- public:
-  explicit LocalInjector(LocalCluster& cluster) : cluster_(cluster) {}
+}  // namespace
 
-  // An etcd member does not connect from its own address, so it is also stopped.
-  Status start_partition(const NodeNames& names) override {
-    CATENA_ASSIGN_OR_RETURN(partitioned_nodes_, find_nodes(names));
-    std::vector<std::string> addresses;
-    addresses.reserve(partitioned_nodes_.size());
-    for (const LocalNode& node : partitioned_nodes_) {
-      addresses.push_back(node.config.source_host);
-    }
-    CATENA_RETURN_IF_ERROR(apply_packet_filter(fmt::format(
-        R"(table ip drill {{
+// An etcd member does not connect from its own address, so it is also stopped.
+Status FaultInjector::start_partition(const NodeNames& names) {
+  CATENA_ASSIGN_OR_RETURN(partitioned_nodes_, find_nodes(names));
+  std::vector<std::string> addresses;
+  addresses.reserve(partitioned_nodes_.size());
+  for (const LocalNode& node : partitioned_nodes_) {
+    addresses.push_back(node.config.source_host);
+  }
+  CATENA_RETURN_IF_ERROR(apply_packet_filter(fmt::format(
+      R"(table ip drill {{
              set inside {{ type ipv4_addr; elements = {{ {} }} }}
              chain input {{
                type filter hook input priority 0
@@ -58,77 +56,50 @@ class LocalInjector final : public FaultInjector {
              }}
            }}
         )",
-        fmt::join(addresses, ", "))));
-    signal_etcd_members(SIGSTOP);
-    return {};
-  }
+      fmt::join(addresses, ", "))));
+  signal_etcd_members(SIGSTOP);
+  return {};
+}
 
-  Status end_partition() override {
-    signal_etcd_members(SIGCONT);
-    return apply_packet_filter("delete table ip drill\n");
-  }
+Status FaultInjector::end_partition() {
+  signal_etcd_members(SIGCONT);
+  return apply_packet_filter("delete table ip drill\n");
+}
 
-  Status kill_nodes(const NodeNames& names) override {
-    CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes(names));
-    return stop_nodes(nodes, 0s);
-  }
+Status FaultInjector::kill_nodes(const NodeNames& names) {
+  CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes(names));
+  return stop_nodes(nodes, 0s);
+}
 
-  Status restart_nodes(const NodeNames& names) override {
-    CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes(names));
-    CATENA_RETURN_IF_ERROR(start_nodes(nodes));
-    return {};
-  }
+Status FaultInjector::restart_nodes(const NodeNames& names) {
+  CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes(names));
+  CATENA_RETURN_IF_ERROR(start_nodes(nodes));
+  return {};
+}
 
-  Status add_servers(std::uint32_t count) override {
-    CATENA_RETURN_IF_ERROR(cluster_.add_servers(count, "", 0));
-    return {};
-  }
+Status FaultInjector::add_servers(std::uint32_t count) {
+  CATENA_RETURN_IF_ERROR(cluster_.add_servers(count, "", 0));
+  return {};
+}
 
-  [[nodiscard]] bool is_immediate() const override { return true; }
-
- private:
-  [[nodiscard]] Result<std::vector<LocalNode>> find_nodes(const NodeNames& names) const {
-    NodeNames ids = names;
-    for (const std::string& name : names) {
-      CATENA_ASSIGN_OR_RETURN(const NodeId node, parse_node_id(name));
-      if (get_role(node) == Role::kConfig) {
-        ids.push_back(get_etcd_member_name(node));
-      }
-    }
-    return ids.empty() ? std::vector<LocalNode>() : select_nodes(cluster_.get_nodes(), ids);
-  }
-
-  void signal_etcd_members(int signal_number) const {
-    for (const LocalNode& node : partitioned_nodes_) {
-      if (const auto pid = node.role == "etcd" ? node.find_pid() : std::nullopt) {
-        kill(*pid, signal_number);
-      }
+Result<std::vector<LocalNode>> FaultInjector::find_nodes(const NodeNames& names) const {
+  NodeNames ids = names;
+  for (const std::string& name : names) {
+    CATENA_ASSIGN_OR_RETURN(const NodeId node, parse_node_id(name));
+    if (get_role(node) == Role::kConfig) {
+      ids.push_back(get_etcd_member_name(node));
     }
   }
+  return ids.empty() ? std::vector<LocalNode>() : select_nodes(cluster_.get_nodes(), ids);
+}
 
-  LocalCluster& cluster_;
-  std::vector<LocalNode> partitioned_nodes_;
-};
-
-class OperatorInjector final : public FaultInjector {
- public:
-  Status start_partition(const NodeNames& nodes) override { return instruct("partition", nodes); }
-  Status end_partition() override { return instruct("heal", {}); }
-  Status kill_nodes(const NodeNames& nodes) override { return instruct("kill", nodes); }
-  Status restart_nodes(const NodeNames& nodes) override { return instruct("start", nodes); }
-  Status add_servers(std::uint32_t count) override {
-    return instruct("add-servers", {std::to_string(count)});
+void FaultInjector::signal_etcd_members(int signal_number) const {
+  for (const LocalNode& node : partitioned_nodes_) {
+    if (const auto pid = node.role == "etcd" ? node.find_pid() : std::nullopt) {
+      kill(*pid, signal_number);
+    }
   }
-  [[nodiscard]] bool is_immediate() const override { return false; }
-
- private:
-  static Status instruct(std::string_view action, const NodeNames& arguments) {
-    fmt::print("ACTION {} {}\n", action, fmt::join(arguments, " "));
-    return std::fflush(stdout) == 0 ? Status() : make_system_error("write an instruction");
-  }
-};
-
-}  // namespace
+}
 
 Status enter_private_network() {
   const uid_t user = geteuid();
@@ -152,13 +123,5 @@ Status enter_private_network() {
 }
 
 void raise_cpu_share(pid_t pid) { std::ofstream(fmt::format("/proc/{}/autogroup", pid)) << "-10"; }
-
-std::unique_ptr<FaultInjector> make_local_injector(LocalCluster& cluster) {
-  return std::make_unique<LocalInjector>(cluster);
-}
-
-std::unique_ptr<FaultInjector> make_operator_injector() {
-  return std::make_unique<OperatorInjector>();
-}
 
 }  // namespace catena::drill

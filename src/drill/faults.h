@@ -1,31 +1,34 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
 #include "deploy/local_cluster.h"
+#include "drill/options.h"
 
 namespace catena::drill {
 
-using NodeNames = std::vector<std::string>;
-
-// Injects faults. The drill confirms their effect through the config service, so a function may
-// return before the fault exists. A config replica stands for itself and its etcd member.
+// Injects faults into a local cluster that was started after enter_private_network. A config
+// replica stands for itself and its etcd member.
 class FaultInjector {
  public:
-  virtual ~FaultInjector() = default;
+  explicit FaultInjector(LocalCluster& cluster) : cluster_(cluster) {}
 
-  // Drops all packets between `nodes` and every other node.
-  virtual Status start_partition(const NodeNames& nodes) = 0;
-  virtual Status end_partition() = 0;
-  virtual Status kill_nodes(const NodeNames& nodes) = 0;
-  virtual Status restart_nodes(const NodeNames& nodes) = 0;
-  virtual Status add_servers(std::uint32_t count) = 0;
-  // Whether a fault exists when its function returns.
-  [[nodiscard]] virtual bool is_immediate() const = 0;
+  // Drops all packets between `names` and every other node.
+  Status start_partition(const NodeNames& names);
+  Status end_partition();
+  Status kill_nodes(const NodeNames& names);
+  Status restart_nodes(const NodeNames& names);
+  Status add_servers(std::uint32_t count);
+
+ private:
+  [[nodiscard]] Result<std::vector<LocalNode>> find_nodes(const NodeNames& names) const;
+  void signal_etcd_members(int signal_number) const;
+
+  LocalCluster& cluster_;
+  std::vector<LocalNode> partitioned_nodes_;
 };
 
 // Moves this process, which must have one thread, to a new network namespace with only a loopback
@@ -35,10 +38,5 @@ Status enter_private_network();
 // Raises the CPU share of the session of process `pid`, if the user may. A busy single thread would
 // otherwise get no more of a saturated machine than each of hundreds of storage servers.
 void raise_cpu_share(pid_t pid);
-
-// Requires that `cluster` was started after enter_private_network.
-std::unique_ptr<FaultInjector> make_local_injector(LocalCluster& cluster);
-// Prints each fault as an instruction to the operator.
-std::unique_ptr<FaultInjector> make_operator_injector();
 
 }  // namespace catena::drill

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <map>
 
+#include "drill/latency_summary.h"
 #include "recovery/types.h"
 #include "wire/grant.h"
 
@@ -15,8 +16,9 @@ namespace {
 
 constexpr double kLeft = 60;
 constexpr double kRight = 990;
-constexpr double kTop = 18;
-constexpr double kBottom = 168;
+constexpr double kTop = 42;
+constexpr double kBottom = 192;
+constexpr int kChartHeight = 216;
 
 constexpr const char* kBlue = "#2463c9";
 constexpr const char* kGreen = "#17854b";
@@ -25,10 +27,14 @@ constexpr const char* kRed = "#c92a2a";
 
 constexpr std::string_view kStyle = R"(
 body { font: 14px system-ui, sans-serif; color: #1c2330; max-width: 1000px; margin: 24px auto }
-h2 { font-size: 15px; margin: 20px 0 0 } h2 span { font-weight: normal; margin-left: 14px }
 table { border-collapse: collapse; width: 100% } td { padding: 4px 8px; border-top: 1px solid #dde }
 .pass { color: #17854b; font-weight: bold } .fail { color: #c92a2a; font-weight: bold }
-svg text { font-size: 11px; fill: #566 } polyline { fill: none; stroke-width: 1.5 }
+svg { margin-top: 12px }
+)";
+
+constexpr std::string_view kChartStyle = R"(
+text { font: 11px sans-serif; fill: #566 } text.title { font-size: 14px; fill: #1c2330 }
+polyline { fill: none; stroke-width: 1.5 }
 .grid { stroke: #e4e6ee } .event { stroke: #99a; stroke-dasharray: 3 3 }
 )";
 
@@ -86,6 +92,7 @@ struct ValueAxis {
   double step = 1;
 };
 
+// Returns the elements of an SVG image.
 std::string format_chart(const Chart& chart, const DrillRecord& record) {
   const double end_seconds = std::max(to_seconds(record.load.duration), 1.0);
   const auto get_x = [&](double seconds) {
@@ -113,7 +120,7 @@ std::string format_chart(const Chart& chart, const DrillRecord& record) {
   }
   for (const Series& series : chart.series) {
     legend +=
-        fmt::format(R"(<span style="color: {}">&#9473; {}</span>)", series.color, series.name);
+        fmt::format(R"(<tspan dx="14" fill="{}">&#8212; {}</tspan>)", series.color, series.name);
     svg += fmt::format(R"(<polyline stroke="{}" points=")", series.color);
     for (const auto& [seconds, value] : series.points) {
       svg +=
@@ -121,8 +128,9 @@ std::string format_chart(const Chart& chart, const DrillRecord& record) {
     }
     svg += R"("/>)";
   }
-  return fmt::format("<h2>{}{}</h2>\n<svg viewBox=\"0 0 1000 188\">{}</svg>\n", chart.title, legend,
-                     svg);
+  return fmt::format(
+      R"(<text class="title" x="4" y="18"><tspan font-weight="bold">{}</tspan>{}</text>{})",
+      chart.title, legend, svg);
 }
 
 Series make_limit(std::string name, double value, const DrillRecord& record) {
@@ -154,7 +162,8 @@ Chart make_traffic_chart(const DrillRecord& record) {
     copied.points.emplace_back(seconds + 0.5,
                                record.observations.traffic.sum_bytes(seconds, seconds + 1) / kMiB);
   }
-  const double budget = static_cast<double>(record.settings.zone_bandwidth) / kMiB;
+  const double budget =
+      static_cast<double>(record.get_final_status().recovery().zone_bandwidth()) / kMiB;
   return {"Recovery traffic, MiB/s", {make_limit("zone budget", budget, record), copied}};
 }
 
@@ -170,10 +179,10 @@ Chart make_space_chart(const DrillRecord& record) {
 Chart make_copy_count_chart(const DrillRecord& record) {
   Chart chart{"Volumes by reachable full copies",
               {{"none", kRed}, {"one", kOrange}, {"two", kBlue}, {"three", kGreen}}};
-  for (const StatusSample& status : record.observations.statuses) {
-    for (int count = 0; count < status.volumes.by_copy_count_size(); ++count) {
-      chart.series.at(count).points.emplace_back(status.seconds,
-                                                 status.volumes.by_copy_count(count));
+  for (const StatusSample& sample : record.observations.statuses) {
+    for (int count = 0; count < sample.status.volumes().by_copy_count_size(); ++count) {
+      chart.series.at(count).points.emplace_back(sample.seconds,
+                                                 sample.status.volumes().by_copy_count(count));
     }
   }
   return chart;
@@ -191,32 +200,60 @@ Chart make_config_chart(const DrillRecord& record) {
           true};
 }
 
+constexpr std::array kChartMakers = {make_latency_chart, make_traffic_chart, make_space_chart,
+                                     make_copy_count_chart, make_config_chart};
+
+std::string format_event(const DrillRecord& record, std::size_t index) {
+  return fmt::format("{}: {} ({:.1f} s)", index + 1, escape_html(record.events[index].description),
+                     record.events[index].seconds);
+}
+
 }  // namespace
 
 std::string format_html_report(const DrillRecord& record, const std::vector<Check>& checks) {
   std::string page = fmt::format(
       "<!DOCTYPE html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>Catena drill: "
       "{0}</title>\n"
-      "<style>{1}</style>\n<h1>Drill: {0}</h1>\n<p>{2}. {3}</p>\n<table>\n",
-      escape_html(record.options.scenario), kStyle, escape_html(record.description),
-      escape_html(fmt::format("{}", fmt::join(record.options.settings, " "))));
+      "<style>{1}{2}</style>\n<h1>Drill: {0}</h1>\n<p>{3}</p>\n<table>\n",
+      escape_html(record.scenario), kStyle, kChartStyle, escape_html(record.description));
   for (const Check& check : checks) {
     page += fmt::format("<tr><td class=\"{0}\">{0}</td><td>{1}</td><td>{2}</td></tr>\n",
                         check.is_passed ? "pass" : "fail", escape_html(check.promise),
                         escape_html(check.measured));
   }
-  page += "</table>\n<p>";
+  page += fmt::format("</table>\n<pre>{}</pre>\n<p>", escape_html(format_latencies(record)));
   for (std::size_t index = 0; index < record.events.size(); ++index) {
-    page +=
-        fmt::format("<b>{}</b>&nbsp;{} ({:.1f}&nbsp;s) &ensp;", index + 1,
-                    escape_html(record.events[index].description), record.events[index].seconds);
+    page += format_event(record, index) + " &ensp;";
   }
   page += "</p>\n";
-  for (const auto make_chart : {make_latency_chart, make_traffic_chart, make_space_chart,
-                                make_copy_count_chart, make_config_chart}) {
-    page += format_chart(make_chart(record), record);
+  for (const auto make_chart : kChartMakers) {
+    page += fmt::format("<svg viewBox=\"0 0 1000 {}\">{}</svg>\n", kChartHeight,
+                        format_chart(make_chart(record), record));
   }
   return page + "</html>\n";
+}
+
+std::string format_picture(const DrillRecord& record) {
+  constexpr std::size_t kEventsPerRow = 3;
+  constexpr int kRowHeight = 16;
+  std::string elements;
+  int height = 0;
+  for (const auto make_chart : kChartMakers) {
+    elements += fmt::format("<g transform=\"translate(0 {})\">{}</g>\n", height,
+                            format_chart(make_chart(record), record));
+    height += kChartHeight;
+  }
+  for (std::size_t index = 0; index < record.events.size(); ++index) {
+    height += index % kEventsPerRow == 0 ? kRowHeight : 0;
+    elements += fmt::format(
+        "<text x=\"{}\" y=\"{}\">{}</text>\n",
+        kLeft + ((kRight - kLeft) * static_cast<double>(index % kEventsPerRow) / kEventsPerRow),
+        height, format_event(record, index));
+  }
+  return fmt::format(R"(<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 1000 {}">)"
+                     R"(<style>{}</style><rect width="100%" height="100%" fill="white"/>{}</svg>)"
+                     "\n",
+                     height + kRowHeight, kChartStyle, elements);
 }
 
 }  // namespace catena::drill

@@ -1,9 +1,10 @@
 #include "drill/judge.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/units.h"
+#include "drill/latency_summary.h"
 #include "wire/grant.h"
 
 namespace catena::drill {
@@ -47,14 +48,15 @@ void check_correctness(const DrillRecord& record, Checks& checks) {
 }
 
 void check_latency(const DrillRecord& record, Checks& checks) {
-  const auto get_p99 = [&](double begin_seconds, Duration end) {
-    return to_seconds(record.load.sum_windows(kUntouched, from_seconds(begin_seconds), end)
-                          .get_combined_latency()
-                          .get_quantile(0.99));
+  if (!record.storm) {
+    return;
+  }
+  const auto get_p99 = [&](const Period& period) {
+    return to_seconds(
+        sum_period(record, period, kUntouched).get_combined_latency().get_quantile(0.99));
   };
-  const double baseline =
-      get_p99(record.baseline.begin_seconds, from_seconds(record.baseline.end_seconds));
-  const double storm = get_p99(record.baseline.end_seconds, Duration::max());
+  const double baseline = get_p99(record.baseline);
+  const double storm = get_p99(*record.storm);
   checks.push_back({"untouched_latency", "Untouched volumes' p99 is at most 1.2x the baseline",
                     fmt::format("{:.2f}x: {:.2f} ms against {:.2f} ms", divide(storm, baseline),
                                 1000 * storm, 1000 * baseline),
@@ -81,9 +83,9 @@ void check_latency(const DrillRecord& record, Checks& checks) {
 // Returns the time from the start of `period` until no volume had fewer than two copies.
 double get_two_copy_seconds(const DrillRecord& record, const Period& period) {
   double seconds = period.begin_seconds;
-  for (const StatusSample& status : record.observations.statuses) {
-    if (status.volumes.by_copy_count(0) + status.volumes.by_copy_count(1) > 0) {
-      seconds = std::max(seconds, status.seconds);
+  for (const StatusSample& sample : record.observations.statuses) {
+    if (sample.status.volumes().by_copy_count(0) + sample.status.volumes().by_copy_count(1) > 0) {
+      seconds = std::max(seconds, sample.seconds);
     }
   }
   return seconds - period.begin_seconds;
@@ -97,7 +99,7 @@ void check_outage(const DrillRecord& record, Checks& checks) {
   checks.push_back(
       {"new_copies", "No new full copy", std::to_string(new_copy_count), new_copy_count == 0});
   const auto copied_bytes = static_cast<std::uint64_t>(
-      record.observations.traffic.sum_bytes(0, to_seconds(record.load.duration) + 1));
+      record.observations.traffic.sum_bytes(0, record.observations.statuses.back().seconds + 1));
   const double ratio = divide(copied_bytes, *record.missed_bytes);
   checks.push_back({"copied_bytes", "At most 1.2x the missed blocks are copied",
                     fmt::format("{:.2f}x: {} of {}", ratio, format_size(copied_bytes),
@@ -121,21 +123,21 @@ void check_outage(const DrillRecord& record, Checks& checks) {
   }
 }
 
-// Returns the deadline that stood shortly after every server was up. Later ones do not count.
+// Returns the deadline that stood shortly after every server was up, or after the start of `period`
+// if some never were. Later ones do not count.
 std::optional<double> find_deadline(const DrillRecord& record, const Period& period) {
   constexpr double kSettleSeconds = 3;  // The leader revises its first estimate.
+  auto samples =
+      record.observations.statuses | std::views::filter([&](const StatusSample& sample) {
+        return sample.seconds >= period.begin_seconds && sample.seconds <= period.end_seconds;
+      });
+  const auto stable = std::ranges::find(samples, 0U, &StatusSample::down_count);
+  const double settled_seconds =
+      (stable == samples.end() ? period.begin_seconds : stable->seconds) + kSettleSeconds;
   std::optional<double> deadline_seconds;
-  std::optional<double> stable_seconds;
-  for (const StatusSample& status : record.observations.statuses) {
-    if (status.seconds < period.begin_seconds || status.seconds > period.end_seconds) {
-      continue;
-    }
-    if (!stable_seconds && status.are_all_servers_up) {
-      stable_seconds = status.seconds;
-    }
-    const bool is_settled = stable_seconds && status.seconds > *stable_seconds + kSettleSeconds;
-    if (status.deadline_seconds && (!deadline_seconds || !is_settled)) {
-      deadline_seconds = status.deadline_seconds;
+  for (const StatusSample& sample : samples) {
+    if (sample.get_deadline_seconds() && (!deadline_seconds || sample.seconds <= settled_seconds)) {
+      deadline_seconds = sample.get_deadline_seconds();
     }
   }
   return deadline_seconds;
@@ -166,14 +168,14 @@ void check_deadlines(const DrillRecord& record, Checks& checks) {
 
 void check_resources(const DrillRecord& record, Checks& checks) {
   const Observations& observed = record.observations;
-  const double zone = divide(observed.traffic.zone_peak, record.settings.zone_bandwidth);
-  const double rack = divide(observed.traffic.rack_peak, record.settings.rack_bandwidth);
-  const double server = divide(observed.traffic.server_peak, record.settings.server_bandwidth);
-  checks.push_back(
-      {"budget", "Recovery stays within its budgets in every 1 s window",
-       fmt::format("zone {:.1f}% of {}/s, rack {:.1f}%, server {:.1f}%", 100 * zone,
-                   format_size(record.settings.zone_bandwidth), 100 * rack, 100 * server),
-       std::max({zone, rack, server}) <= 1});
+  const admin::ClusterStatus::Recovery& budgets = record.get_final_status().recovery();
+  const double zone = divide(observed.traffic.zone_peak, budgets.zone_bandwidth());
+  const double rack = divide(observed.traffic.rack_peak, budgets.rack_bandwidth());
+  const double server = divide(observed.traffic.server_peak, budgets.server_bandwidth());
+  checks.push_back({"budget", "Recovery stays within its budgets in every 1 s window",
+                    fmt::format("zone {:.1f}% of {}/s, rack {:.1f}%, server {:.1f}%", 100 * zone,
+                                format_size(budgets.zone_bandwidth()), 100 * rack, 100 * server),
+                    std::max({zone, rack, server}) <= 1});
   double bytes = 0;
   double seconds = 0;
   for (const Heal& heal : record.heals) {
@@ -188,7 +190,7 @@ void check_resources(const DrillRecord& record, Checks& checks) {
     seconds += period.get_seconds();
   }
   if (record.is_budget_binding) {
-    const double share = divide(divide(bytes, seconds), record.settings.zone_bandwidth);
+    const double share = divide(divide(bytes, seconds), budgets.zone_bandwidth());
     checks.push_back({"budget_use", "At least 90% of the zone's budget is used while work remains",
                       fmt::format("{:.1f}% over {:.1f} s", 100 * share, seconds), share >= 0.9});
   }
@@ -233,23 +235,28 @@ void check_config(const DrillRecord& record, Checks& checks) {
 }
 
 void check_leaks(const DrillRecord& record, Checks& checks) {
-  const StoreAudit audit = record.audit.value_or(StoreAudit{});
-  const std::string stores =
-      record.audit ? fmt::format(
-                         "fsck of {} stores: {} leaked and {} damaged blocks, {} leaked, {} "
-                         "missing and {} diverged replicas",
-                         audit.store_count, audit.leaked_block_count, audit.damaged_block_count,
-                         audit.leaked_replica_count, audit.missing_replica_count,
-                         audit.diverged_volume_count)
-                   : "stores not checked; run `catena fsck` on each";
+  const admin::ClusterStatus& status = record.get_final_status();
+  checks.push_back({"settled", "In the end every volume is healthy, and nothing stays reserved",
+                    fmt::format("{} volumes unhealthy, {} reserved, {} deletions pending",
+                                status.volumes().total() - status.volumes().healthy(),
+                                format_size(status.space().reserved_bytes()),
+                                status.volumes().pending_deletions()),
+                    record.observations.statuses.back().is_settled()});
+  if (!record.audit) {
+    return;
+  }
+  const StoreAudit& audit = *record.audit;
   checks.push_back(
-      {"leaks", "No block, replica or reservation leaks",
-       fmt::format("{} reserved, {} volumes unhealthy; {}", format_size(record.reserved_bytes),
-                   record.unhealthy_volume_count, stores),
-       record.reserved_bytes + record.unhealthy_volume_count + audit.leaked_block_count +
-               audit.damaged_block_count + audit.leaked_replica_count +
-               audit.missing_replica_count + audit.diverged_volume_count ==
-           0});
+      {"leaks", "No block or replica leaks, by fsck",
+       fmt::format("{} of {} stores: {} leaked and {} damaged blocks, {} leaked, {} missing and {} "
+                   "diverged replicas",
+                   audit.store_count, status.servers().total(), audit.leaked_block_count,
+                   audit.damaged_block_count, audit.leaked_replica_count,
+                   audit.missing_replica_count, audit.diverged_volume_count),
+       audit.store_count == status.servers().total() &&
+           audit.leaked_block_count + audit.damaged_block_count + audit.leaked_replica_count +
+                   audit.missing_replica_count + audit.diverged_volume_count ==
+               0});
 }
 
 }  // namespace
@@ -261,22 +268,6 @@ std::vector<Check> judge_drill(const DrillRecord& record) {
     add_checks(record, checks);
   }
   return checks;
-}
-
-nlohmann::ordered_json describe_drill(const DrillRecord& record, const std::vector<Check>& checks) {
-  nlohmann::ordered_json result{{"scenario", record.options.scenario},
-                                {"description", record.description},
-                                {"passed", std::ranges::all_of(checks, &Check::is_passed)}};
-  result["peak_zone_budget_fraction"] =
-      divide(record.observations.traffic.zone_peak, record.settings.zone_bandwidth);
-  for (const Check& check : checks) {
-    result["checks"][check.key] = {
-        {"promise", check.promise}, {"measured", check.measured}, {"passed", check.is_passed}};
-  }
-  for (const Event& event : record.events) {
-    result["events"].push_back({{"seconds", event.seconds}, {"description", event.description}});
-  }
-  return result;
 }
 
 }  // namespace catena::drill

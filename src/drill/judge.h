@@ -1,6 +1,5 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
@@ -17,7 +16,5 @@ struct Check {
 
 // Returns a check for each promise that applies to the scenario.
 std::vector<Check> judge_drill(const DrillRecord& record);
-
-nlohmann::ordered_json describe_drill(const DrillRecord& record, const std::vector<Check>& checks);
 
 }  // namespace catena::drill

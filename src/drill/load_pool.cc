@@ -11,6 +11,7 @@
 
 #include "base/assign_or_return.h"
 #include "bench/load_generator.h"
+#include "bench/serialization.h"
 #include "drill/faults.h"
 #include "drill/interruption.h"
 
@@ -60,21 +61,18 @@ json execute_request(bench::LoadGenerator& generator, const bench::Workload& wor
                      const json& request) {
   const std::string operation = request.at("operation");
   if (operation == "start") {
-    const Result<TimePoint> time = generator.start_load(workload);
-    return time ? json(time->time_since_epoch().count()) : json{{"error", time.error().message}};
+    const Status status = generator.start_load(workload, request.at("origin").get<TimePoint>());
+    return status ? json() : json{{"error", status.error().message}};
   }
   if (operation == "stop") {
-    return encode_report(generator.stop_load());
+    return generator.stop_load();
   }
   if (operation == "prefill" || operation == "read_back") {
-    return encode_report(bench::Report{.failures = operation == "prefill" ? generator.prefill()
-                                                                          : generator.read_back()});
+    return bench::Report{.failures =
+                             operation == "prefill" ? generator.prefill() : generator.read_back()};
   }
-  if (operation == "count_blocks") {
-    return generator.take_written_block_counts();
-  }
-  if (operation == "set_groups") {
-    generator.set_groups(request.at("groups"));
+  if (operation == "set_labels") {
+    generator.set_labels(request.at("labels"));
   }
   return nullptr;
 }
@@ -100,7 +98,7 @@ json execute_request(bench::LoadGenerator& generator, const bench::Workload& wor
 Result<std::unique_ptr<LoadPool>> LoadPool::create(const std::vector<bench::VolumeTarget>& volumes,
                                                    std::uint64_t working_set_size,
                                                    const bench::Workload& workload) {
-  std::unique_ptr<LoadPool> pool(new LoadPool(volumes.size()));
+  std::unique_ptr<LoadPool> pool(new LoadPool());
   const std::size_t child_count = 1 + ((volumes.size() - 1) / kMaxChildVolumeCount);
   bench::Workload child_workload = workload;
   child_workload.rate /= static_cast<double>(child_count);
@@ -125,7 +123,7 @@ Result<std::unique_ptr<LoadPool>> LoadPool::create(const std::vector<bench::Volu
     }
     pool->children_.push_back({pid, std::move(parent_socket)});
   }
-  CATENA_RETURN_IF_ERROR(pool->call_children("count_blocks"));
+  CATENA_RETURN_IF_ERROR(pool->call_children("connect"));
   return pool;
 }
 
@@ -158,9 +156,9 @@ Result<std::vector<json>> LoadPool::call_children(const char* operation) {
 
 Result<bench::Report> LoadPool::collect_reports(const char* operation) {
   CATENA_ASSIGN_OR_RETURN(const std::vector<json> replies, call_children(operation));
-  bench::Report report = bench::decode_report(replies.front());
-  for (const json& reply : std::span(replies).subspan(1)) {
-    report.merge(bench::decode_report(reply));
+  bench::Report report;
+  for (const json& reply : replies) {
+    report.merge(reply.get<bench::Report>());
   }
   return report;
 }
@@ -169,26 +167,18 @@ Result<bench::Report> LoadPool::prefill() { return collect_reports("prefill"); }
 Result<bench::Report> LoadPool::stop_load() { return collect_reports("stop"); }
 Result<bench::Report> LoadPool::read_back() { return collect_reports("read_back"); }
 
-Result<TimePoint> LoadPool::start_load() {
-  CATENA_ASSIGN_OR_RETURN(const std::vector<json> replies, call_children("start"));
-  return TimePoint(Duration(replies.front().get<std::int64_t>()));
-}
-
-Status LoadPool::set_groups(const std::vector<std::uint32_t>& groups) {
-  CATENA_RETURN_IF_ERROR(call_children([&](std::size_t index) {
-    return json{{"operation", "set_groups"},
-                {"groups", select_share(groups, index, children_.size())}};
-  }));
+Status LoadPool::start_load(TimePoint origin) {
+  CATENA_RETURN_IF_ERROR(
+      call_children([&](std::size_t) { return json{{"operation", "start"}, {"origin", origin}}; }));
   return {};
 }
 
-Result<std::vector<std::uint64_t>> LoadPool::take_written_block_counts() {
-  CATENA_ASSIGN_OR_RETURN(const std::vector<json> replies, call_children("count_blocks"));
-  std::vector<std::uint64_t> counts(volume_count_);
-  for (std::size_t index = 0; index < volume_count_; ++index) {
-    counts[index] = replies[index % replies.size()].at(index / replies.size());
-  }
-  return counts;
+Status LoadPool::set_labels(const std::vector<bench::VolumeLabel>& labels) {
+  CATENA_RETURN_IF_ERROR(call_children([&](std::size_t index) {
+    return json{{"operation", "set_labels"},
+                {"labels", select_share(labels, index, children_.size())}};
+  }));
+  return {};
 }
 
 }  // namespace catena::drill

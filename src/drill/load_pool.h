@@ -30,11 +30,10 @@ class LoadPool {
   // These correspond to the functions of bench::LoadGenerator. The reports of `prefill` and
   // `read_back` hold only failures, and Report::volumes is in no particular order.
   Result<bench::Report> prefill();
-  Result<TimePoint> start_load();
+  Status start_load(TimePoint origin);
   Result<bench::Report> stop_load();
   Result<bench::Report> read_back();
-  Status set_groups(const std::vector<std::uint32_t>& groups);
-  Result<std::vector<std::uint64_t>> take_written_block_counts();
+  Status set_labels(const std::vector<bench::VolumeLabel>& labels);
 
  private:
   struct Child {
@@ -42,7 +41,7 @@ class LoadPool {
     FileDescriptor socket;
   };
 
-  explicit LoadPool(std::size_t volume_count) : volume_count_(volume_count) {}
+  LoadPool() = default;
 
   // Sends each child the request for its index, then collects the replies.
   Result<std::vector<nlohmann::json>> call_children(
@@ -50,7 +49,6 @@ class LoadPool {
   Result<std::vector<nlohmann::json>> call_children(const char* operation);
   Result<bench::Report> collect_reports(const char* operation);
 
-  std::size_t volume_count_;
   std::vector<Child> children_;  // Volume i belongs to child i % size.
 };
 

@@ -5,6 +5,7 @@
 #include "base/assign_or_return.h"
 #include "base/background_thread.h"
 #include "drill/interruption.h"
+#include "recovery/types.h"
 
 namespace catena::drill {
 namespace {
@@ -17,11 +18,37 @@ constexpr Duration kProbeTimeout = 2s;
 
 }  // namespace
 
+std::optional<double> StatusSample::get_deadline_seconds() const {
+  if (!status.recovery().has_heal_deadline()) {
+    return std::nullopt;
+  }
+  return seconds + status.recovery().heal_deadline() - status.time();
+}
+
+bool StatusSample::is_idle() const {
+  return down_count + inactive_count + status.config().running_chain_changes() +
+             status.config().queued_chain_changes() ==
+         0;
+}
+
+bool StatusSample::is_healed() const {
+  return !status.recovery().has_heal_deadline() &&
+         status.volumes().by_copy_count(kCopyCount) +
+                 status.recovery().volumes_blocked_on_space() >=
+             status.volumes().total();
+}
+
+bool StatusSample::is_settled() const {
+  return status.volumes().healthy() == status.volumes().total() &&
+         status.space().reserved_bytes() + status.volumes().pending_deletions() == 0;
+}
+
 Result<std::unique_ptr<Monitor>> Monitor::start(const ClusterConfig& cluster, TimePoint start_time,
-                                                const std::string& probed_volume) {
+                                                const std::string& probed_volume,
+                                                const NodeNames& victims) {
   CATENA_ASSIGN_OR_RETURN(AdminClient status_client, AdminClient::create(cluster));
 
-  std::unique_ptr<Monitor> monitor(new Monitor(start_time));
+  std::unique_ptr<Monitor> monitor(new Monitor(start_time, victims));
   monitor->status_thread_ = start_background_thread(
       [&self = *monitor, client = std::move(status_client)](const std::stop_token& token) mutable {
         self.poll_statuses(token, std::move(client));
@@ -51,24 +78,37 @@ void Monitor::poll_statuses(const std::stop_token& stop_token, AdminClient clien
   }
 }
 
+StatusSample Monitor::make_sample(const admin::ClusterStatus& status) const {
+  StatusSample sample{.seconds = get_seconds()};
+  sample.status.set_time(status.time());
+  *sample.status.mutable_volumes() = status.volumes();
+  *sample.status.mutable_servers() = status.servers();
+  *sample.status.mutable_space() = status.space();
+  *sample.status.mutable_recovery() = status.recovery();
+  *sample.status.mutable_config() = status.config();
+  sample.lowest_free_fraction = status.servers().up() > 0 ? status.space().lowest_free_fraction()
+                                                          : observations_.lowest_free_fraction;
+  for (const admin::ServerInfo& server : status.server_list()) {
+    if (server.mode() == "removed") {
+      continue;
+    }
+    sample.down_count += server.state() == "up" ? 0 : 1;
+    sample.inactive_count += server.state() == "up" && server.inactive_chain_count() > 0 ? 1 : 0;
+    if (server.state() == "unreachable" && victims_.contains(server.id())) {
+      ++sample.unreachable_victim_count;
+    }
+  }
+  return sample;
+}
+
 void Monitor::record_status(admin::ClusterStatus status, TimePoint request_time) {
   const std::scoped_lock lock(mutex_);
-  const double seconds = get_seconds();
   Observations& observed = observations_;
-  const double free_fraction = status.servers().up() > 0 ? status.space().lowest_free_fraction()
-                                                         : observed.lowest_free_fraction;
-  const bool are_all_servers_up =
-      std::ranges::all_of(status.server_list(), [](const admin::ServerInfo& server) {
-        return server.state() == "up" || server.mode() == "removed";
-      });
-  observed.statuses.push_back({seconds, status.volumes(), free_fraction, are_all_servers_up});
-  if (status.recovery().has_heal_deadline()) {
-    observed.statuses.back().deadline_seconds =
-        seconds + status.recovery().heal_deadline() - status.time();
-  }
-  observed.lowest_free_fraction = std::min(observed.lowest_free_fraction, free_fraction);
+  const StatusSample& sample = observed.statuses.emplace_back(make_sample(status));
+  observed.lowest_free_fraction =
+      std::min(observed.lowest_free_fraction, sample.lowest_free_fraction);
   for (const admin::ServerInfo& server : status.server_list()) {
-    if (traffic_.add_reading(server, seconds)) {
+    if (traffic_.add_reading(server, sample.seconds)) {
       observed.lowest_free_fraction_after_copy =
           std::min(observed.lowest_free_fraction_after_copy,
                    1 - (static_cast<double>(server.used_bytes()) /
@@ -125,6 +165,18 @@ Result<admin::ClusterStatus> Monitor::wait_for_status(const Condition& condition
   };
   CATENA_RETURN_IF_ERROR(wait_for_condition(is_satisfied, timeout, description));
   return status;
+}
+
+Status Monitor::wait_for_sample(const SampleCondition& condition, Duration timeout,
+                                std::string_view description) {
+  const auto is_satisfied = [&](const admin::ClusterStatus& status) {
+    std::unique_lock lock(mutex_);
+    const StatusSample sample = make_sample(status);
+    lock.unlock();
+    return condition(sample);
+  };
+  CATENA_RETURN_IF_ERROR(wait_for_status(is_satisfied, timeout, description));
+  return {};
 }
 
 Observations Monitor::stop() {

@@ -4,11 +4,13 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "admin/admin_client.h"
+#include "drill/options.h"
 #include "drill/traffic.h"
 
 namespace catena::drill {
@@ -16,10 +18,20 @@ namespace catena::drill {
 // Times are in seconds since the start of the load.
 struct StatusSample {
   double seconds = 0;
-  admin::ClusterStatus::Volumes volumes;
+  admin::ClusterStatus status;  // Without the lists of servers, racks and problems.
   double lowest_free_fraction = 1;
-  bool are_all_servers_up = false;
-  std::optional<double> deadline_seconds;
+  // These exclude removed servers.
+  std::uint64_t unreachable_victim_count = 0;
+  std::uint64_t down_count = 0;      // Servers in any state but "up".
+  std::uint64_t inactive_count = 0;  // Servers that are up and do not serve all of their chains.
+
+  [[nodiscard]] std::optional<double> get_deadline_seconds() const;
+  // Every server serves its chains, and no chain is changing.
+  [[nodiscard]] bool is_idle() const;
+  // Every volume has three copies or is blocked on space, and no copy remains to be made.
+  [[nodiscard]] bool is_healed() const;
+  // Every volume is healthy, and no reservation or deletion is pending.
+  [[nodiscard]] bool is_settled() const;
 };
 
 struct ProbeSample {
@@ -46,24 +58,33 @@ class Monitor {
  public:
   using Condition = std::function<bool(const admin::ClusterStatus&)>;
 
+  using SampleCondition = std::function<bool(const StatusSample&)>;
+
+  // `victims` are server ids.
   static Result<std::unique_ptr<Monitor>> start(const ClusterConfig& cluster, TimePoint start_time,
-                                                const std::string& probed_volume);
+                                                const std::string& probed_volume,
+                                                const NodeNames& victims = {});
 
   [[nodiscard]] double get_seconds() const;
   // Returns the first status that satisfies `condition` and was requested after this call.
   Result<admin::ClusterStatus> wait_for_status(const Condition& condition, Duration timeout,
                                                std::string_view description);
+  Status wait_for_sample(const SampleCondition& condition, Duration timeout,
+                         std::string_view description);
   Observations stop();
 
  private:
-  explicit Monitor(TimePoint start_time) : start_time_(start_time) {}
+  Monitor(TimePoint start_time, const NodeNames& victims)
+      : start_time_(start_time), victims_(victims.begin(), victims.end()) {}
 
   void poll_statuses(const std::stop_token& stop_token, AdminClient client);
   void probe_config(const std::stop_token& stop_token, AdminClient client,
                     const std::string& volume, TimePoint time);
+  [[nodiscard]] StatusSample make_sample(const admin::ClusterStatus& status) const;
   void record_status(admin::ClusterStatus status, TimePoint request_time);
 
   TimePoint start_time_;
+  std::set<std::string> victims_;
   std::mutex mutex_;  // Guards the following four.
   admin::ClusterStatus status_;
   TimePoint status_request_time_;

@@ -11,11 +11,25 @@
 
 namespace catena::drill {
 
+using NodeNames = std::vector<std::string>;
+
+struct ReportFiles {
+  std::filesystem::path html_file = "drill-report.html";
+  std::filesystem::path json_file;     // Optional.
+  std::filesystem::path picture_file;  // Optional.
+};
+
+inline constexpr double kDefaultUsage = 0.85;
+
+inline bench::Workload make_default_workload() {
+  return {.rate = 1000, .read_fraction = 0.2, .volume_skew = 0.99, .block_skew = 0.99};
+}
+
+// The options of a drill on a local cluster.
 struct DrillOptions {
   std::string scenario;
   std::uint64_t seed = 1;
 
-  // For a local cluster.
   std::filesystem::path directory;  // Empty for a new one in /dev/shm.
   std::uint32_t server_count = 30;
   std::uint32_t rack_count = 10;
@@ -23,23 +37,18 @@ struct DrillOptions {
   std::uint64_t capacity_bytes = 64 * kMiB;
   bool keeps_directory = false;
 
-  // For an existing cluster, in which the operator injects the faults.
-  std::filesystem::path cluster_file;
-  std::vector<std::string> nbd_uris;  // Empty means the gateways of the cluster file.
-  std::vector<std::string> victims;   // Empty means a random choice.
+  NodeNames victims;  // The servers that may fail; empty means all.
 
   std::uint64_t volume_count = 0;  // 0 means 200 replicas for each server.
-  double usage = 0.85;
-  bench::Workload workload{
-      .rate = 1000, .read_fraction = 0.2, .volume_skew = 0.99, .block_skew = 0.99};
+  double usage = kDefaultUsage;
+  bench::Workload workload = make_default_workload();
   Duration baseline_duration = 15s;
   Duration fault_duration{};  // 0 means the scenario's default.
   Duration tail_duration = 5s;
   Duration heal_timeout = 10min;
   std::vector<std::string> settings;  // "KEY=VALUE"; they override the scenario's.
 
-  std::filesystem::path report_file = "drill-report.html";
-  std::filesystem::path json_file;
+  ReportFiles report_files;
 };
 
 inline std::uint64_t get_volume_count(const DrillOptions& options, std::uint64_t server_count) {

@@ -7,8 +7,6 @@
 
 #include "bench/report.h"
 #include "drill/monitor.h"
-#include "drill/options.h"
-#include "recovery/settings.h"
 
 // What a drill measured. Times are in seconds since the start of the load.
 namespace catena::drill {
@@ -20,6 +18,10 @@ enum VolumeGroup : std::uint32_t {
 };
 
 struct Event {
+  [[nodiscard]] std::string to_string() const {
+    return fmt::format("{:7.1f} s  {}", seconds, description);
+  }
+
   double seconds = 0;
   std::string description;
 };
@@ -49,13 +51,13 @@ struct StoreAudit {
 };
 
 struct DrillRecord {
-  DrillOptions options;
-  std::string description;  // Of the cluster and the load.
-  RecoverySettings settings;
+  std::string scenario;
+  std::string description;     // Of the cluster and the load.
   std::optional<Error> error;  // Why the scenario ended early.
   std::vector<Event> events;
 
   Period baseline;
+  std::optional<Period> storm;  // From the fault to the end of the load.
   std::vector<Heal> heals;
   std::vector<Period> elections;   // The config service had no leader.
   bool is_budget_binding = false;  // Every heal is limited by the zone's budget.
@@ -70,11 +72,13 @@ struct DrillRecord {
   bool is_filling = false;  // Tenants allocate space, and may get ENOSPC.
 
   bench::Report load;
-  bench::Failures failures;  // Of all loads, prefills and read-backs.
-  Observations observations;
-  std::uint64_t reserved_bytes = 0;  // At the end.
-  std::uint64_t unhealthy_volume_count = 0;
+  bench::Failures failures;   // Of all loads, prefills and read-backs.
+  Observations observations;  // It has at least one status.
   std::optional<StoreAudit> audit;
+
+  [[nodiscard]] const admin::ClusterStatus& get_final_status() const {
+    return observations.statuses.back().status;
+  }
 };
 
 }  // namespace catena::drill

@@ -8,9 +8,8 @@
 #include "base/assign_or_return.h"
 #include "base/file.h"
 #include "base/units.h"
-#include "drill/html_report.h"
 #include "drill/interruption.h"
-#include "drill/judge.h"
+#include "drill/results.h"
 #include "drill/scenarios.h"
 #include "drill/store_audit.h"
 
@@ -28,7 +27,7 @@ Result<Scenario> resolve_options(DrillOptions& options) {
     options.fault_duration = scenario.fault_duration;
   }
   // An unwritable report fails now rather than after the run.
-  CATENA_RETURN_IF_ERROR(write_file(options.report_file, "", kPublicFileMode));
+  CATENA_RETURN_IF_ERROR(write_file(options.report_files.html_file, "", kPublicFileMode));
   install_interruption_handler();
   return scenario;
 }
@@ -47,33 +46,9 @@ Status run_scenario(const Scenario& scenario, Drill& drill) {
   return check_interruption();
 }
 
-Status publish_results(const DrillRecord& record) {
-  const std::vector<Check> checks = judge_drill(record);
-  std::vector<std::string> failed_keys;
-  for (const Check& check : checks) {
-    fmt::print("{}  {}: {}\n", check.is_passed ? "pass" : "FAIL", check.promise, check.measured);
-    if (!check.is_passed) {
-      failed_keys.push_back(check.key);
-    }
-  }
-  const DrillOptions& options = record.options;
-  CATENA_RETURN_IF_ERROR(
-      write_file(options.report_file, format_html_report(record, checks), kPublicFileMode));
-  if (!options.json_file.empty()) {
-    CATENA_RETURN_IF_ERROR(write_file(
-        options.json_file, describe_drill(record, checks).dump(2) + "\n", kPublicFileMode));
-  }
-  fmt::print("report: {}\n", options.report_file.string());
-  if (!failed_keys.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition, "drill '{}' failed: {}", options.scenario,
-                      fmt::join(failed_keys, ", "));
-  }
-  return {};
-}
-
 // Stops the config service first, so that stopping the servers changes no chain.
 Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
-  CATENA_ASSIGN_OR_RETURN(const ChainMap chains, drill.list_chains());
+  CATENA_ASSIGN_OR_RETURN(const ChainMap chains, list_chains(drill.get_client()));
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, drill.get_status());
   std::vector<LocalNode> servers;
   std::vector<LocalNode> other_nodes;
@@ -94,12 +69,14 @@ Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
     }
     CATENA_RETURN_IF_ERROR(stop_nodes(*nodes, 0s));
   }
-  CATENA_ASSIGN_OR_RETURN(record.audit,
-                          audit_stores(servers, chains, record.options.directory / "fsck"));
+  CATENA_ASSIGN_OR_RETURN(const auto stores,
+                          run_fsck(servers, drill.get_options().directory / "fsck"));
+  record.audit = audit_stores(stores, chains);
   return {};
 }
 
-Status run_on_local_cluster(const Scenario& scenario, DrillRecord& record, LocalCluster& cluster) {
+Status run_on_local_cluster(const Scenario& scenario, const DrillOptions& options,
+                            LocalCluster& cluster) {
   CATENA_RETURN_IF_ERROR(cluster.start());
   for (const LocalNode& node : cluster.get_nodes()) {
     if (const auto pid = node.role != "storage" ? node.find_pid() : std::nullopt) {
@@ -109,11 +86,11 @@ Status run_on_local_cluster(const Scenario& scenario, DrillRecord& record, Local
   CATENA_ASSIGN_OR_RETURN(const ClusterConfig config,
                           load_cluster_config(cluster.get_cluster_file()));
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(config));
-  const std::unique_ptr<FaultInjector> injector = make_local_injector(cluster);
-  Drill drill(record, config, std::move(client), *injector);
+  FaultInjector injector(cluster);
+  Drill drill(options, config, std::move(client), injector);
   CATENA_RETURN_IF_ERROR(run_scenario(scenario, drill));
-  record_error(record, audit_cluster(cluster, drill));
-  return publish_results(record);
+  record_error(drill.get_record(), audit_cluster(cluster, drill));
+  return publish_results(drill.get_record(), options.report_files);
 }
 
 Status check_directory(const DrillOptions& options) {
@@ -148,9 +125,8 @@ Status run_local_drill(DrillOptions options) {
   Result<LocalCluster> cluster = LocalCluster::configure(
       options.directory, {options.server_count, options.rack_count, options.gateway_count,
                           options.capacity_bytes, options.settings});
-  DrillRecord record{.options = options};
-  const Status status =
-      cluster ? run_on_local_cluster(scenario, record, *cluster) : std::unexpected(cluster.error());
+  const Status status = cluster ? run_on_local_cluster(scenario, options, *cluster)
+                                : std::unexpected(cluster.error());
   if (cluster) {
     CATENA_RETURN_IF_ERROR(stop_nodes(cluster->get_nodes(), 0s));
   }
@@ -158,18 +134,6 @@ Status run_local_drill(DrillOptions options) {
     std::filesystem::remove_all(options.directory);
   }
   return status;
-}
-
-Status run_operator_drill(DrillOptions options, const ClusterConfig& cluster) {
-  CATENA_ASSIGN_OR_RETURN(const Scenario scenario, resolve_options(options));
-  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
-  const std::unique_ptr<FaultInjector> injector = make_operator_injector();
-  DrillRecord record{.options = std::move(options)};
-  Drill drill(record, cluster, std::move(client), *injector);
-  const Status status = run_scenario(scenario, drill);
-  record_error(record, drill.clean_up());
-  CATENA_RETURN_IF_ERROR(status);
-  return publish_results(record);
 }
 
 }  // namespace catena::drill

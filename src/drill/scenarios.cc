@@ -14,8 +14,7 @@ constexpr double kPartitionFraction = 0.3;
 constexpr double kRestartFraction = 400.0 / 900;
 
 Status wait_for_fault_duration(Drill& drill, double fraction = 1) {
-  return wait_for_duration(
-      from_seconds(fraction * to_seconds(drill.get_record().options.fault_duration)));
+  return wait_for_duration(from_seconds(fraction * to_seconds(drill.get_options().fault_duration)));
 }
 
 // Chooses the victims first, so that the baseline covers the same untouched volumes as the fault.
@@ -31,9 +30,9 @@ Status finish_outage(Drill& drill, const NodeNames& victims, bool is_restart) {
   if (is_restart) {
     record.registration_seconds = drill.record_event("registered") - begin_seconds;
   }
-  CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin(victims));
+  CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin());
   record.rejoin_seconds = drill.record_event("rejoined") - begin_seconds;
-  CATENA_RETURN_IF_ERROR(drill.record_missed_blocks(victims));
+  drill.end_outage(victims);
   return drill.wait_for_heal(begin_seconds);
 }
 
@@ -48,15 +47,14 @@ Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
     nodes.push_back(status.config().leader());
   }
   drill.get_record().resume_allowance = includes_leader ? 3s : 0s;
-  CATENA_RETURN_IF_ERROR(drill.start_counting_missed_blocks());
   const double request_seconds = drill.get_monitor().get_seconds();
   CATENA_RETURN_IF_ERROR(drill.start_partition(nodes));
-  const TimePoint end_time = get_time() + drill.get_record().options.fault_duration;
+  const TimePoint end_time = get_time() + drill.get_options().fault_duration;
   if (includes_leader) {
     CATENA_RETURN_IF_ERROR(drill.wait_for_new_leader(status.config().term(), request_seconds));
   }
   CATENA_RETURN_IF_ERROR(wait_for_duration(end_time - get_time()));
-  CATENA_RETURN_IF_ERROR(drill.end_partition(nodes));
+  CATENA_RETURN_IF_ERROR(drill.end_partition());
   return finish_outage(drill, victims, false);
 }
 
@@ -64,7 +62,6 @@ Status run_restart(Drill& drill) {
   CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
                           prepare_outage(drill, kRestartFraction, VictimChoice::kRandom));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
-  CATENA_RETURN_IF_ERROR(drill.start_counting_missed_blocks());
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
   CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill));
   CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
@@ -91,7 +88,7 @@ Status disturb_copies(Drill& drill) {
     return !source.empty() && !destination.empty();
   };
   CATENA_RETURN_IF_ERROR(drill.get_monitor().wait_for_status(
-      find_active_servers, drill.get_record().options.heal_timeout, "copies are running"));
+      find_active_servers, drill.get_options().heal_timeout, "copies are running"));
   CATENA_RETURN_IF_ERROR(drill.mark_victims(servers));
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(servers));
   CATENA_RETURN_IF_ERROR(drill.delete_idle_volumes());
@@ -111,7 +108,7 @@ Status replace_until(Drill& drill, std::size_t victim_count, double fraction, bo
           return static_cast<double>(bytes) >= progress * static_cast<double>(victim_bytes) ||
                  (bytes > 0 && !status.recovery().has_heal_deadline());
         },
-        drill.get_record().options.heal_timeout, "the replacement has progressed");
+        drill.get_options().heal_timeout, "the replacement has progressed");
   };
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
   if (is_disturbed) {
@@ -160,7 +157,7 @@ Status cut_repeatedly(Drill& drill, const NodeNames& servers, int count, double 
     CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill, cut == 0 ? 0 : fraction / 2));
     CATENA_RETURN_IF_ERROR(drill.start_partition(servers));
     CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill, fraction));
-    CATENA_RETURN_IF_ERROR(drill.end_partition(servers));
+    CATENA_RETURN_IF_ERROR(drill.end_partition());
   }
   return {};
 }
@@ -179,7 +176,7 @@ Status run_flapping(Drill& drill) {
   };
   CATENA_ASSIGN_OR_RETURN(
       const admin::ClusterStatus status,
-      drill.get_monitor().wait_for_status(is_fully_granted, drill.get_record().options.heal_timeout,
+      drill.get_monitor().wait_for_status(is_fully_granted, drill.get_options().heal_timeout,
                                           "the budget is granted"));
   const double kill_seconds = drill.record_event(fmt::format(
       "kill the leader with {}% of the budget granted",
@@ -197,24 +194,28 @@ Status run_steady(Drill& drill) {
 }
 
 constexpr auto kScenarios = std::to_array<Scenario>({
-    {"partition", "A", "Cuts off a random 30% of the servers", 90s, ExtraVolumes::kNone,
+    {"partition", "A", FaultKind::kPartition, "Cuts off a random 30% of the servers", 90s,
+     ExtraVolumes::kNone,
      [](Drill& drill) { return run_partition(drill, VictimChoice::kRandom, false); }},
-    {"rack-partition", "A-racks", "Cuts off 30% of the racks", 90s, ExtraVolumes::kNone,
+    {"rack-partition", "A-racks", FaultKind::kPartition, "Cuts off 30% of the racks", 90s,
+     ExtraVolumes::kNone,
      [](Drill& drill) { return run_partition(drill, VictimChoice::kWholeRacks, false); }},
-    {"leader-partition", "A-leader", "Cuts off 30% of the servers, the config leader and gateways",
-     90s, ExtraVolumes::kNone,
+    {"leader-partition", "A-leader", FaultKind::kLeaderPartition,
+     "Cuts off 30% of the servers, the config leader and gateways", 90s, ExtraVolumes::kNone,
      [](Drill& drill) { return run_partition(drill, VictimChoice::kRandom, true); }},
-    {"restart", "B", "Kills and restarts four of every nine servers", 20s, ExtraVolumes::kNone,
-     run_restart},
-    {"return", "C", "Servers return at 1%, 50% and 99% of their replacement; copies are disturbed",
-     4s, ExtraVolumes::kIdle, run_return},
-    {"loss", "D",
+    {"restart", "B", FaultKind::kRestart, "Kills and restarts four of every nine servers", 20s,
+     ExtraVolumes::kNone, run_restart},
+    {"return", "C", FaultKind::kReturn,
+     "Servers return at 1%, 50% and 99% of their replacement; copies are disturbed", 4s,
+     ExtraVolumes::kIdle, run_return},
+    {"loss", "D", FaultKind::kLoss,
      "Loses one server, 5%, and 5% more, then adds servers, while tenants fill volumes", 4s,
      ExtraVolumes::kFilling, run_loss},
-    {"flapping", "E", "Flapping servers, repeated cuts, and a leader change under a full budget",
-     12s, ExtraVolumes::kNone, run_flapping},
-    {"steady", "none", "No fault; shows the noise of the measurements", 30s, ExtraVolumes::kNone,
-     run_steady},
+    {"flapping", "E", FaultKind::kFlapping,
+     "Flapping servers, repeated cuts, and a leader change under a full budget", 12s,
+     ExtraVolumes::kNone, run_flapping},
+    {"steady", "none", FaultKind::kNone, "No fault; shows the noise of the measurements", 30s,
+     ExtraVolumes::kNone, run_steady},
 });
 
 }  // namespace

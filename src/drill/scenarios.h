@@ -7,9 +7,21 @@
 
 namespace catena::drill {
 
+// Selects the targets that apply when an operator injects the fault.
+enum class FaultKind : std::uint8_t {
+  kNone,
+  kPartition,
+  kLeaderPartition,
+  kRestart,
+  kReturn,  // Servers fail, and some or all return during their replacement.
+  kLoss,
+  kFlapping,
+};
+
 struct Scenario {
   std::string_view name;
   std::string_view alias;
+  FaultKind fault_kind;
   std::string_view description;
   Duration fault_duration;
   ExtraVolumes extra_volumes;

@@ -18,6 +18,8 @@ using nlohmann::json;
 
 constexpr Duration kFsckTimeout = 1h;
 
+}  // namespace
+
 Result<std::vector<json>> run_fsck(std::span<const LocalNode> servers,
                                    const std::filesystem::path& directory) {
   CATENA_RETURN_IF_ERROR(create_private_directory(directory));
@@ -51,11 +53,7 @@ Result<std::vector<json>> run_fsck(std::span<const LocalNode> servers,
   return stores;
 }
 
-}  // namespace
-
-Result<StoreAudit> audit_stores(std::span<const LocalNode> servers, const ChainMap& chains,
-                                const std::filesystem::path& output_directory) {
-  CATENA_ASSIGN_OR_RETURN(const std::vector<json> stores, run_fsck(servers, output_directory));
+StoreAudit audit_stores(const std::vector<json>& stores, const ChainMap& chains) {
   StoreAudit audit{.store_count = stores.size()};
   for (const auto& [id, chain] : chains) {
     audit.missing_replica_count += chain.size();

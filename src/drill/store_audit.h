@@ -1,16 +1,20 @@
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <span>
 
 #include "deploy/node_group.h"
-#include "drill/drill.h"
+#include "drill/record.h"
+#include "drill/zone.h"
 
 namespace catena::drill {
 
-// Runs `catena fsck` on the stores of the stopped `servers`, and compares their replicas with
-// `chains` and with each other. The output of fsck goes to `output_directory`.
-Result<StoreAudit> audit_stores(std::span<const LocalNode> servers, const ChainMap& chains,
-                                const std::filesystem::path& output_directory);
+// Runs `catena fsck --json` on the stores of the stopped `servers`, and returns its entries.
+Result<std::vector<nlohmann::json>> run_fsck(std::span<const LocalNode> servers,
+                                             const std::filesystem::path& directory);
+
+// Compares the replicas in entries of `catena fsck --json` with `chains` and with each other.
+StoreAudit audit_stores(const std::vector<nlohmann::json>& stores, const ChainMap& chains);
 
 }  // namespace catena::drill

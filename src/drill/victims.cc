@@ -13,25 +13,20 @@
 namespace catena::drill {
 namespace {
 
-// Returns the index of a volume of the main load.
-std::optional<std::size_t> parse_load_index(const admin::VolumeInfo& volume) {
+std::optional<std::size_t> parse_index(const std::string& name, std::string_view prefix) {
   std::size_t index = 0;
   const bool is_valid =
-      volume.name().starts_with(kLoadPrefix) &&
-      absl::SimpleAtoi(volume.name().substr(std::string_view(kLoadPrefix).size()), &index);
+      name.starts_with(prefix) && absl::SimpleAtoi(name.substr(prefix.size()), &index);
   return is_valid ? std::optional(index) : std::nullopt;
 }
 
-std::size_t count_members_in(const admin::VolumeInfo& volume,
-                             const std::set<std::string>& servers) {
-  return std::ranges::count_if(volume.chain(), [&](const admin::ChainMemberInfo& member) {
-    return servers.contains(member.server());
-  });
+bool is_victim(const admin::ChainMemberInfo& member, const std::set<std::string>& victims) {
+  return victims.contains(member.server()) || victims.contains(member.rack());
 }
 
 bool loses_all_copies(const admin::VolumeInfo& volume, const std::set<std::string>& victims) {
   return std::ranges::all_of(volume.chain(), [&](const admin::ChainMemberInfo& member) {
-    return member.state() != "full" || !member.reachable() || victims.contains(member.server());
+    return member.state() != "full" || !member.reachable() || is_victim(member, victims);
   });
 }
 
@@ -77,30 +72,22 @@ Result<NodeNames> select_victims(const NodeNames& candidates, VolumeInfos volume
   return NodeNames(victims.begin(), victims.end());
 }
 
-void update_groups(VolumeInfos volumes, const NodeNames& servers,
-                   std::vector<std::uint32_t>& groups) {
-  const std::set<std::string> victims(servers.begin(), servers.end());
+void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames& victims,
+                   std::vector<bench::VolumeLabel>& labels) {
+  const std::set<std::string> names(victims.begin(), victims.end());
   for (const admin::VolumeInfo& volume : volumes) {
-    if (const auto index = parse_load_index(volume);
-        index && count_members_in(volume, victims) > 0) {
-      groups.at(*index) = std::max<std::uint32_t>(
-          groups.at(*index), loses_all_copies(volume, victims) ? kIsolated : kTouched);
-    }
-  }
-}
-
-std::uint64_t count_missed_blocks(VolumeInfos volumes, const NodeNames& servers,
-                                  const std::vector<std::uint64_t>& block_counts) {
-  const std::set<std::string> victims(servers.begin(), servers.end());
-  std::uint64_t block_count = 0;
-  for (const admin::VolumeInfo& volume : volumes) {
-    if (const auto index = parse_load_index(volume)) {
+    const std::size_t member_count = std::ranges::count_if(
+        volume.chain(),
+        [&](const admin::ChainMemberInfo& member) { return is_victim(member, names); });
+    if (const auto index = parse_index(volume.name(), prefix);
+        index && *index < labels.size() && member_count > 0) {
+      bench::VolumeLabel& label = labels[*index];
+      label.group = std::max<std::uint32_t>(label.group,
+                                            loses_all_copies(volume, names) ? kIsolated : kTouched);
       // A write is acknowledged only while one of the original members is in the chain.
-      block_count +=
-          block_counts.at(*index) * std::min(count_members_in(volume, victims), kCopyCount - 1);
+      label.block_weight = std::min(member_count, kCopyCount - 1);
     }
   }
-  return block_count;
 }
 
 }  // namespace catena::drill

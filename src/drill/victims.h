@@ -7,12 +7,9 @@
 #include <vector>
 
 #include "config/admin.pb.h"
-#include "drill/faults.h"
+#include "drill/options.h"
 
 namespace catena::drill {
-
-// Volume i of the main load has this prefix and the number i as its name.
-inline constexpr const char* kLoadPrefix = "drill-";
 
 using VolumeInfos = std::span<const admin::VolumeInfo>;
 
@@ -28,11 +25,10 @@ NodeNames shuffle_servers(const admin::ClusterStatus& status, const NodeNames& a
 // Returns at least one and at most `count` of `candidates`, preferring the first.
 Result<NodeNames> select_victims(const NodeNames& candidates, VolumeInfos volumes,
                                  std::size_t count, VictimChoice choice);
-// Raises the VolumeGroup of each volume of the main load that has a member on `servers`.
-void update_groups(VolumeInfos volumes, const NodeNames& servers,
-                   std::vector<std::uint32_t>& groups);
-// Sums `block_counts` once for each member on `servers`.
-std::uint64_t count_missed_blocks(VolumeInfos volumes, const NodeNames& servers,
-                                  const std::vector<std::uint64_t>& block_counts);
+// Updates label i for the failure of `victims`, which are servers or racks, if `volumes` includes
+// the volume that is named `prefix` and i. Temporary and partial members count too. The group only
+// rises, and the block weight becomes the number of replicas that will miss a write.
+void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames& victims,
+                   std::vector<bench::VolumeLabel>& labels);
 
 }  // namespace catena::drill

@@ -3,17 +3,16 @@
 import json
 import signal
 import subprocess
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from cluster import CATENA, Cluster, get_error_line, run_program, wait_until
+from cluster import CATENA, get_error_line, run_program, wait_until
 
 LOAD_OPTIONS = ("--rate", "500", "--baseline", "1s", "--tail", "1s", "--heal-timeout", "2m")
 CLUSTER_OPTIONS = ("--servers", "20", "--capacity", "16M", "--volumes", "400")
-SAFETY_CHECKS = ("completed", "correctness", "free_space", "leaks")
+SAFETY_CHECKS = ("completed", "correctness", "free_space", "settled", "leaks")
 OUTAGE_CHECKS = (*SAFETY_CHECKS, "new_copies", "copied_bytes")
 # A server's counter is read every 250 ms, so a window of 1 s can include bytes of 1.5 s.
 MAX_MEASURED_BUDGET_FRACTION = 1.5
@@ -63,35 +62,6 @@ def test_reflex_policy_fails_the_drill(work_directory: Path) -> None:
     assert not report["checks"]["new_copies"]["passed"]
     assert not report["checks"]["copied_bytes"]["passed"]
     assert report["checks"]["correctness"]["passed"]
-
-
-def test_operator_injects_the_fault(make_cluster: Callable[..., Cluster],
-                                    work_directory: Path) -> None:
-    cluster = make_cluster(servers=9, capacity="8M")
-    settings = cluster.run_json("recovery", "settings")
-    actions = {"kill": cluster.kill, "start": cluster.start}
-    with subprocess.Popen([CATENA, "drill", "restart", "--operator", cluster.cluster_file,
-                           "--volumes", "90", "--fault", "2s", *LOAD_OPTIONS,
-                           *get_report_options(work_directory)],
-                          stdout=subprocess.PIPE, text=True) as drill:
-        for line in drill.stdout or ():
-            print(line, end="")
-            if line.startswith("ACTION "):
-                _, action, *nodes = line.split()
-                actions.pop(action)(*nodes)
-    assert not actions
-    report = json.loads((work_directory / "report.json").read_text())
-    assert list_failed_checks(report, OUTAGE_CHECKS) == []
-    assert cluster.get_status()["volumes"]["total"] == 0
-    assert cluster.run_json("recovery", "settings") == settings
-
-
-def test_refuses_a_cluster_that_has_volumes(cluster: Cluster, work_directory: Path) -> None:
-    cluster.create_volume("tenant-data")
-    error = cluster.run_failing("drill", "restart", "--operator", cluster.cluster_file,
-                                *get_report_options(work_directory))
-    assert "found 1 volumes" in error
-    assert cluster.get_status()["volumes"]["total"] == 1
 
 
 def test_rejects_bad_input(work_directory: Path) -> None:

@@ -1,0 +1,77 @@
+#include "drill/latency_summary.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <nlohmann/json.hpp>
+
+namespace catena::drill {
+namespace {
+
+using nlohmann::ordered_json;
+
+// Indexed by VolumeGroup.
+constexpr std::array kGroupNames = {"untouched", "touched", "isolated"};
+
+ordered_json describe_period(const DrillRecord& record, const Period& period,
+                             std::optional<std::uint32_t> group) {
+  const bench::Statistics statistics = sum_period(record, period, group);
+  const auto describe = [&](const bench::Histogram& latency) {
+    const auto get_ms = [&](double quantile) {
+      return 1000 * to_seconds(latency.get_quantile(quantile));
+    };
+    return ordered_json{
+        {"per_second", static_cast<double>(latency.count) / std::max(period.get_seconds(), 1.0)},
+        {"p50_ms", get_ms(0.5)},
+        {"p99_ms", get_ms(0.99)},
+        {"p999_ms", get_ms(0.999)},
+        {"max_ms", get_ms(1)}};
+  };
+  return {{"writes", describe(statistics.write_latency)},
+          {"reads", describe(statistics.read_latency)}};
+}
+
+}  // namespace
+
+bench::Statistics sum_period(const DrillRecord& record, const Period& period,
+                             std::optional<std::uint32_t> group) {
+  return record.load.sum_windows(group, from_seconds(period.begin_seconds),
+                                 from_seconds(period.end_seconds));
+}
+
+ordered_json describe_latencies(const DrillRecord& record) {
+  ordered_json result;
+  const auto add_period = [&](const char* name, const Period& period) {
+    result[name]["all"] = describe_period(record, period, std::nullopt);
+    const std::size_t group_count = record.load.timelines.size();
+    for (std::uint32_t group = 0; group_count > 1 && group < group_count; ++group) {
+      result[name][kGroupNames.at(group)] = describe_period(record, period, group);
+    }
+  };
+  add_period("baseline", record.baseline);
+  if (record.storm) {
+    add_period("storm", *record.storm);
+  }
+  return result;
+}
+
+std::string format_latencies(const DrillRecord& record) {
+  std::string text = fmt::format("{:<26}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "", "per s", "p50 ms",
+                                 "p99 ms", "p99.9 ms", "max ms");
+  const ordered_json periods = describe_latencies(record);
+  for (const auto& [period, groups] : periods.items()) {
+    for (const auto& [group, kinds] : groups.items()) {
+      for (const auto& [kind, values] : kinds.items()) {
+        text += fmt::format("{:<10}{:<10}{:<6}", period, group, kind);
+        for (const auto& [key, value] : values.items()) {
+          text += fmt::format("{:>10.{}f}", value.get<double>(), key == "per_second" ? 0 : 2);
+        }
+        text += '\n';
+      }
+    }
+  }
+  return text;
+}
+
+}  // namespace catena::drill

@@ -1,0 +1,67 @@
+#include "drill/results.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+#include "drill/html_report.h"
+#include "drill/judge.h"
+#include "drill/latency_summary.h"
+
+namespace catena::drill {
+namespace {
+
+std::string format_json_report(const DrillRecord& record, const std::vector<Check>& checks) {
+  nlohmann::ordered_json result{{"scenario", record.scenario},
+                                {"description", record.description},
+                                {"passed", std::ranges::all_of(checks, &Check::is_passed)}};
+  result["peak_zone_budget_fraction"] =
+      record.observations.traffic.zone_peak /
+      static_cast<double>(record.get_final_status().recovery().zone_bandwidth());
+  for (const Check& check : checks) {
+    result["checks"][check.key] = {
+        {"promise", check.promise}, {"measured", check.measured}, {"passed", check.is_passed}};
+  }
+  result["latency"] = describe_latencies(record);
+  for (const Event& event : record.events) {
+    result["events"].push_back({{"seconds", event.seconds}, {"description", event.description}});
+  }
+  return result.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace
+
+Status publish_results(const DrillRecord& record, const ReportFiles& files) {
+  if (record.observations.statuses.empty()) {
+    return make_error(ErrorCode::kUnavailable, "the config service answered no status request");
+  }
+  fmt::print("{}", format_latencies(record));
+  const std::vector<Check> checks = judge_drill(record);
+  std::vector<std::string> failed_keys;
+  for (const Check& check : checks) {
+    fmt::print("{}  {}: {}\n", check.is_passed ? "pass" : "FAIL", check.promise, check.measured);
+    if (!check.is_passed) {
+      failed_keys.push_back(check.key);
+    }
+  }
+  if (!record.audit) {
+    fmt::print("not checked: leaks, because there is no output of `catena fsck --json`\n");
+  }
+  CATENA_RETURN_IF_ERROR(
+      write_file(files.html_file, format_html_report(record, checks), kPublicFileMode));
+  if (!files.json_file.empty()) {
+    CATENA_RETURN_IF_ERROR(
+        write_file(files.json_file, format_json_report(record, checks), kPublicFileMode));
+  }
+  if (!files.picture_file.empty()) {
+    CATENA_RETURN_IF_ERROR(write_file(files.picture_file, format_picture(record), kPublicFileMode));
+  }
+  fmt::print("report: {}\n", files.html_file.string());
+  if (!failed_keys.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition, "drill '{}' failed: {}", record.scenario,
+                      fmt::join(failed_keys, ", "));
+  }
+  return {};
+}
+
+}  // namespace catena::drill

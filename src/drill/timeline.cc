@@ -1,0 +1,152 @@
+#include "drill/timeline.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+namespace catena::drill {
+namespace {
+
+using Samples = std::span<const StatusSample>;
+
+// The leader notices a failure up to this long after it began.
+constexpr double kDetectionSeconds = 2;
+
+void set_error(DrillRecord& record, std::string_view message) {
+  if (!record.error) {
+    record.error = make_error(ErrorCode::kFailedPrecondition, "{}", message).error();
+  }
+}
+
+Samples drop_before(Samples samples, double seconds) {
+  return {std::ranges::lower_bound(samples, seconds, {}, &StatusSample::seconds), samples.end()};
+}
+
+void add_elections(DrillRecord& record, FaultKind kind) {
+  const Samples samples = record.observations.statuses;
+  for (std::size_t index = 1; index < samples.size(); ++index) {
+    if (samples[index].status.config().term() > samples[index - 1].status.config().term()) {
+      record.events.push_back({samples[index].seconds, "new leader"});
+      // In the other scenarios, an election is a failure of the config service.
+      if (kind == FaultKind::kLeaderPartition || kind == FaultKind::kFlapping) {
+        record.elections.push_back({samples[index - 1].seconds, samples[index].seconds});
+      }
+    }
+  }
+}
+
+// Returns the last time at which the victims were still at their peak number.
+double find_first_return(Samples samples) {
+  const auto peak = std::ranges::max_element(samples.rbegin(), samples.rend(), {},
+                                             &StatusSample::unreachable_victim_count);
+  return peak->seconds;
+}
+
+// Returns the last time at which a victim failed or returned, or a server was added or removed.
+double find_last_change(Samples samples) {
+  const auto change = std::adjacent_find(
+      samples.rbegin(), samples.rend(), [](const StatusSample& later, const StatusSample& earlier) {
+        return later.unreachable_victim_count != earlier.unreachable_victim_count ||
+               later.status.servers().total() != earlier.status.servers().total();
+      });
+  return change == samples.rend() ? samples.front().seconds : change->seconds;
+}
+
+void add_heal(DrillRecord& record, double begin_seconds) {
+  const Samples samples = drop_before(record.observations.statuses, begin_seconds);
+  const auto healed = std::ranges::find_if(samples, &StatusSample::is_healed);
+  Heal& heal = record.heals.emplace_back(
+      Heal{.period = {begin_seconds, record.observations.statuses.back().seconds}});
+  if (healed == samples.end()) {
+    set_error(record, "the observer ended before the zone had healed");
+    return;
+  }
+  heal.is_finished = true;
+  heal.period.end_seconds = healed->seconds;
+  heal.blocked_volume_count = healed->status.recovery().volumes_blocked_on_space();
+  record.events.push_back(
+      {healed->seconds, heal.blocked_volume_count == 0 ? "three copies" : "blocked on space"});
+}
+
+// Returns the time by which every replica had rejoined its chain.
+double add_rejoin(DrillRecord& record, FaultKind kind, double end_seconds) {
+  const Samples samples = drop_before(record.observations.statuses, end_seconds);
+  const auto get_seconds = [&](Samples::iterator sample) {
+    return sample == samples.end() ? record.observations.statuses.back().seconds : sample->seconds;
+  };
+  const auto registered = std::ranges::find(samples, 0U, &StatusSample::unreachable_victim_count);
+  // The leader requests the rejoins shortly after the servers are up, so the condition must last.
+  const auto rejoined =
+      std::search_n(registered, samples.end(), 2, true,
+                    [](const StatusSample& sample, bool) { return sample.is_idle(); });
+  if (kind == FaultKind::kRestart) {
+    record.registration_seconds = get_seconds(registered) - end_seconds;
+  }
+  record.rejoin_seconds = get_seconds(rejoined) - end_seconds;
+  if (registered != samples.end()) {
+    record.events.push_back({registered->seconds, "all victims reachable"});
+  }
+  if (rejoined != samples.end()) {
+    record.events.push_back({rejoined->seconds, "rejoined"});
+  }
+  return get_seconds(rejoined);
+}
+
+std::optional<Period> add_fault(DrillRecord& record, FaultKind kind, const Period& load_period,
+                                std::optional<double> begin_seconds,
+                                std::optional<double> end_seconds) {
+  const Samples all_samples = record.observations.statuses;
+  const auto first = std::ranges::find_if(all_samples, [&](const StatusSample& sample) {
+    return sample.unreachable_victim_count > all_samples.front().unreachable_victim_count;
+  });
+  if (first == all_samples.end()) {
+    set_error(record, "no victim became unreachable while the observer ran");
+    return std::nullopt;
+  }
+  const Samples samples(first, all_samples.end());
+  const double last_normal_seconds = std::prev(first)->seconds;
+  const double begin = begin_seconds.value_or(last_normal_seconds);
+  record.events.push_back(
+      {begin, fmt::format("{} victims fail",
+                          std::ranges::max(samples, {}, &StatusSample::unreachable_victim_count)
+                              .unreachable_victim_count)});
+  record.baseline.end_seconds = std::floor(begin - (begin_seconds ? 0 : kDetectionSeconds));
+  record.storm = Period{record.baseline.end_seconds, load_period.end_seconds};
+  if (record.baseline.get_seconds() < 1) {
+    set_error(record, "the fault began before the load had a baseline");
+  }
+
+  const bool is_outage = kind == FaultKind::kPartition || kind == FaultKind::kLeaderPartition ||
+                         kind == FaultKind::kRestart;
+  const double end =
+      end_seconds.value_or(is_outage ? find_first_return(samples) : find_last_change(samples));
+  record.events.push_back({end, is_outage ? "end of the fault" : "last change of the servers"});
+  add_heal(record, end);
+  if (record.heals.back().period.end_seconds > load_period.end_seconds + 1) {
+    set_error(record, "the load ended before the zone had healed");
+  }
+  record.is_budget_binding = kind == FaultKind::kLoss;
+  if (is_outage && kind != FaultKind::kRestart) {
+    record.resume_allowance = kind == FaultKind::kLeaderPartition ? 3s : 0s;
+  }
+  return is_outage ? std::optional(Period{begin, add_rejoin(record, kind, end)}) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Period> derive_timeline(DrillRecord& record, FaultKind kind,
+                                      const Period& load_period,
+                                      std::optional<double> begin_seconds,
+                                      std::optional<double> end_seconds) {
+  record.baseline = load_period;
+  record.events.push_back({load_period.begin_seconds, "baseline"});
+  record.events.push_back({load_period.end_seconds, "end of load"});
+  add_elections(record, kind);
+  const std::optional<Period> outage =
+      kind == FaultKind::kNone ? std::nullopt
+                               : add_fault(record, kind, load_period, begin_seconds, end_seconds);
+  std::ranges::stable_sort(record.events, {}, &Event::seconds);
+  return outage;
+}
+
+}  // namespace catena::drill

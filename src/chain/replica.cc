@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kCommandMemory = 120s;
 constexpr Duration kRefusalMemory = 1s;
 constexpr Duration kMinReportedStall = 100ms;
+constexpr std::size_t kMaxHeldRequestCount = 2 * kRequestWindow;
 
 std::optional<ChainPosition> find_position(const proto::Volume& volume, NodeId self) {
   ChainPosition position{.volume = volume.spec().id(), .epoch = volume.epoch()};
@@ -126,6 +127,9 @@ void Replica::handle_activation(const proto::Volume& volume) {
     } else {
       member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_);
       refusal_times_.reset();
+      for (Callback& handler : std::exchange(held_requests_, {})) {
+        handler();
+      }
     }
     context_.host.report_status(volume_);
   }));
@@ -211,6 +215,16 @@ void Replica::handle_map_damage() {
   context_.host.report_status(volume_);
 }
 
+bool Replica::can_hold_request(Epoch epoch) const {
+  return !member_ && log_ && epoch == sealed_epoch_ && epoch == log_->get_prepared_epoch() &&
+         held_requests_.size() < kMaxHeldRequestCount;
+}
+
+void Replica::hold_request(Callback handler) {
+  count_probe("chain.request_held");
+  held_requests_.push_back(std::move(handler));
+}
+
 proto::ReplicaStatus Replica::make_status() {
   proto::ReplicaStatus status;
   status.set_volume_id(volume_);
@@ -277,6 +291,7 @@ void Replica::stop_service() {
   last_command_time_ = context_.loop.get_time();
   seal_lifetime_.reset();
   member_.reset();
+  held_requests_.clear();
   log_fetcher_.reset();
 }
 

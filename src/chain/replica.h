@@ -33,6 +33,12 @@ class Replica {
   void handle_lease_request(NodeId sender, Lease lease);
   void handle_map_damage();
 
+  // Returns whether `epoch` is prepared, is not active yet, and has room for another held request.
+  // A gateway learns of an epoch at the same time as its members, which must first persist it.
+  [[nodiscard]] bool can_hold_request(Epoch epoch) const;
+  // Runs `handler` after the activation. The next seal drops it, and the gateway resends.
+  void hold_request(Callback handler);
+
   // Returns null unless the replica serves `epoch`.
   [[nodiscard]] ChainMember* find_member(Epoch epoch) const {
     return member_ && member_->get_position().epoch == epoch ? member_.get() : nullptr;
@@ -78,6 +84,7 @@ class Replica {
   std::unique_ptr<LogFetcher> log_fetcher_;
   std::unique_ptr<ChainMember> member_;
   std::unique_ptr<GrantedTask> task_;
+  std::vector<Callback> held_requests_;
   Lifetime seal_lifetime_;  // Ends with the next seal or deletion.
 };
 

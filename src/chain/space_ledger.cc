@@ -38,8 +38,15 @@ SpaceLedger::SpaceLedger(const Store& store)
 
 std::uint64_t SpaceLedger::get_available_blocks(SpaceLimit limit) const {
   const SpaceUsage usage = store_.get_space_usage();
-  return subtract_saturating(get_limit_blocks(usage, limit),
-                             usage.used_blocks + usage.uncommitted_blocks + unused_credit_);
+  const std::uint64_t stored_blocks = usage.used_blocks + usage.uncommitted_blocks;
+  if (limit != SpaceLimit::kRecovery) {
+    return subtract_saturating(get_limit_blocks(usage, limit), stored_blocks + unused_credit_);
+  }
+  // Tenants' credit is backed by the withheld blocks, so it does not count against the reserve.
+  return std::min(
+      subtract_saturating(get_limit_blocks(usage, limit), stored_blocks + unused_recovery_credit_),
+      subtract_saturating(get_limit_blocks(usage, SpaceLimit::kAllocation),
+                          stored_blocks + unused_credit_));
 }
 
 bool SpaceLedger::may_allocate() const {
@@ -70,6 +77,9 @@ void SpaceCredit::consume(std::uint64_t block_count) {
   const std::uint64_t covered = std::min(block_count, unused_);
   unused_ -= covered;
   ledger_.unused_credit_ -= covered;
+  const std::uint64_t covered_for_recovery = std::min(covered, unused_for_recovery_);
+  unused_for_recovery_ -= covered_for_recovery;
+  ledger_.unused_recovery_credit_ -= covered_for_recovery;
   consumed_ += block_count;
 }
 
@@ -82,6 +92,10 @@ bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t uncommitted_blocks,
   const std::uint64_t granted = std::min(missing, available);
   unused_ += granted;
   ledger_.unused_credit_ += granted;
+  if (limit == SpaceLimit::kRecovery) {
+    unused_for_recovery_ += granted;
+    ledger_.unused_recovery_credit_ += granted;
+  }
   return granted == missing;
 }
 

@@ -31,6 +31,7 @@ class SpaceLedger {
 
   const Store& store_;
   std::uint64_t unused_credit_ = 0;
+  std::uint64_t unused_recovery_credit_ = 0;  // The part that was granted under kRecovery.
   std::uint64_t standing_credit_pool_;
   std::uint64_t recovery_reservations_ = 0;
 };
@@ -60,6 +61,7 @@ class SpaceCredit {
   std::uint64_t standing_;
   std::uint64_t consumed_ = 0;
   std::uint64_t unused_ = 0;
+  std::uint64_t unused_for_recovery_ = 0;  // The part that was granted under kRecovery.
 };
 
 // Space that is set aside for one copy. It binds other copies, but not tenants' writes.

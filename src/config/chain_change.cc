@@ -322,7 +322,6 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) 
   ++zone.running_change_count;
   reset_resend_timer(volume);
   zone.index_volume(volume);
-  zone.queue.push(volume);
 }
 
 void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) {

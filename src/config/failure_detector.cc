@@ -67,12 +67,30 @@ void FailureDetector::check_servers(Duration delay) {
   recent_delay_ = std::max(delay, recent_delay_ * 15 / 16);
   zone_.failure_timeout = zone_.options.failure_timeout + 2 * recent_delay_;
   const TimePoint now = zone_.get_time();
+  // The timeouts of one fault are a heartbeat interval apart. Without a common verdict, the first
+  // changes would choose members that are about to time out, and would have to be repeated.
+  const bool has_timeout = std::ranges::any_of(zone_.servers, [&](const auto& entry) {
+    return entry.second.liveness == Liveness::kReachable && is_silent(entry.second, now);
+  });
+  const Duration advance = has_timeout ? zone_.options.failure_timeout / 3 : 0ns;
   for (auto& [id, server] : zone_.servers) {
-    check_server(server, now);
+    check_server(server, now, advance);
   }
 }
 
-void FailureDetector::check_server(ServerState& server, TimePoint now) {
+Duration FailureDetector::get_timeout(const ServerState& server) const {
+  return zone_.failure_timeout + std::min(Duration(server.heartbeat.scheduling_delay_ns()),
+                                          zone_.options.failure_timeout / 2);
+}
+
+bool FailureDetector::is_silent(const ServerState& server, TimePoint time) const {
+  const Duration timeout = get_timeout(server);
+  // After an election a server first has to find the leader.
+  return time - server.heartbeat_time > timeout &&
+         time - zone_.start_time > timeout + zone_.options.failure_timeout / 2;
+}
+
+void FailureDetector::check_server(ServerState& server, TimePoint now, Duration advance) {
   if (server.is_held_down && now >= server.hold_down_end &&
       server.slow_sync_fraction < kSlowDiskFraction) {
     server.is_held_down = false;
@@ -81,16 +99,10 @@ void FailureDetector::check_server(ServerState& server, TimePoint now) {
   if (server.liveness == Liveness::kUnreachable) {
     return;
   }
-  const Duration timeout =
-      zone_.failure_timeout +
-      std::min(Duration(server.heartbeat.scheduling_delay_ns()), zone_.options.failure_timeout / 2);
-  // After an election a server first has to find the leader.
-  const bool is_silent = now - server.heartbeat_time > timeout &&
-                         now - zone_.start_time > timeout + zone_.options.failure_timeout / 2;
   const bool is_registration_overdue =
       server.liveness == Liveness::kUnknown &&
-      now - server.liveness_time > kRegistrationTimeoutFactor * timeout;
-  if (is_silent || is_registration_overdue) {
+      now - server.liveness_time > kRegistrationTimeoutFactor * get_timeout(server);
+  if (is_silent(server, now + advance) || is_registration_overdue) {
     set_liveness(server, Liveness::kUnreachable);
   }
 }
@@ -316,7 +328,7 @@ NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> serve
                                                    NodeId required) {
   const TimePoint now = zone_.get_time();
   NodeId worst = NodeId::kNone;
-  std::tuple<int, int, bool> worst_rank;
+  std::tuple<int, int, bool, bool> worst_rank;
   for (const NodeId server : servers) {
     int chain_count = 0;
     int zone_count = 0;
@@ -327,7 +339,11 @@ NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> serve
       zone_count += static_cast<int>(is_recent(link, now, kLinkFailureMemory));
       is_accused |= link.last_reporter == peer && is_recent(link, now, kLinkFailureMemory);
     }
-    if (const std::tuple rank(chain_count, zone_count, is_accused);
+    // Otherwise the two ends of a link would take turns, each with its own short hold-downs.
+    const ServerState& state = zone_.get_server(server);
+    const bool was_evicted =
+        state.recent_eviction_count > 0 && now - state.hold_down_end <= kFailureMemory;
+    if (const std::tuple rank(chain_count, zone_count, was_evicted, is_accused);
         server != required && chain_count != 0 && rank >= worst_rank) {
       worst = server;
       worst_rank = rank;

@@ -42,7 +42,10 @@ class FailureDetector {
 
  private:
   void set_liveness(ServerState& server, Liveness liveness);
-  void check_server(ServerState& server, TimePoint now);
+  [[nodiscard]] Duration get_timeout(const ServerState& server) const;
+  [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
+  // The server's heartbeat timeout ends `advance` earlier than usual.
+  void check_server(ServerState& server, TimePoint now, Duration advance);
   void update_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
   void count_disturbance();
   void count_failure(ServerState& server);

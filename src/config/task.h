@@ -2,25 +2,44 @@
 
 #include <utility>
 
+#include "base/lifetime.h"
 #include "io/event_loop.h"
 
 namespace catena::config {
 
-// Runs a function in a later iteration of the event loop, once for any number of requests. Work
-// that schedules its own continuation therefore lets the loop receive messages in between.
+// Runs a function after the events that are ready, once for any number of requests. A report, the
+// evaluation that it causes and the resulting command therefore take one iteration of the event
+// loop. A function that schedules itself continues in the next iteration, after new messages.
 class Task {
  public:
-  Task(EventLoop& loop, Callback function) : timer_(loop), function_(std::move(function)) {}
+  Task(EventLoop& loop, Callback function)
+      : loop_(loop), continuation_timer_(loop), function_(std::move(function)) {}
 
   void schedule() {
-    if (!timer_.is_running()) {
-      timer_.start(0ns, [this] { function_(); });
+    if (std::exchange(is_scheduled_, true)) {
+      return;
+    }
+    if (is_running_) {
+      continuation_timer_.start(0ns, [this] { run_function(); });
+    } else {
+      loop_.defer(lifetime_.guard([this] { run_function(); }));
     }
   }
 
  private:
-  Timer timer_;
+  void run_function() {
+    is_scheduled_ = false;
+    is_running_ = true;
+    function_();
+    is_running_ = false;
+  }
+
+  EventLoop& loop_;
+  Timer continuation_timer_;
   Callback function_;
+  bool is_scheduled_ = false;
+  bool is_running_ = false;
+  Lifetime lifetime_;
 };
 
 // Runs a function at a fixed interval until it is destroyed.

@@ -29,8 +29,12 @@ void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
   order.set_epoch(epoch);
 }
 
-// Returns whether it changed `member`.
-bool update_member(Zone& zone, const VolumeState& volume, proto::Member& member) {
+// Who must learn of a change of the record. A later value includes the earlier ones.
+enum class Audience : std::uint8_t { kNone, kGateways, kMembers };
+
+// The members are not told that one of them has become full: none of them acts on it, and the
+// messages would be a third of a catch-up's (journal/storm-latency.md).
+Audience update_member(Zone& zone, const VolumeState& volume, proto::Member& member) {
   const ServerState& server = zone.get_server(NodeId{member.server()});
   bool is_full = member.is_full();
   if (is_disk_lost(server, member.disk_id())) {
@@ -40,13 +44,14 @@ bool update_member(Zone& zone, const VolumeState& volume, proto::Member& member)
     is_full = replica != nullptr && replica->is_full &&
               replica->prepared_epoch >= volume.record.volume().epoch();
   }
-  if (is_full == member.is_full() && server.record.address() == member.address()) {
-    return false;
+  const bool has_same_address = server.record.address() == member.address();
+  if (is_full == member.is_full() && has_same_address) {
+    return Audience::kNone;
   }
   member.set_is_full(is_full);
   member.set_is_temporary(member.is_temporary() && !is_full);
   member.set_address(server.record.address());
-  return true;
+  return is_full && has_same_address ? Audience::kGateways : Audience::kMembers;
 }
 
 // Returns whether it changed `record`.
@@ -71,14 +76,14 @@ bool update_other_replicas(Zone& zone, proto::Volume& record) {
 
 void update_record(Zone& zone, VolumeState& volume) {
   proto::Volume& record = *volume.record.mutable_volume();
-  bool has_member_changed = false;
+  Audience audience = Audience::kNone;
   for (proto::Member& member : *record.mutable_members()) {
-    has_member_changed |= update_member(zone, volume, member);
+    audience = std::max(audience, update_member(zone, volume, member));
   }
   const bool has_other_change = update_other_replicas(zone, record);
-  if (has_member_changed) {
+  if (audience == Audience::kMembers) {
     zone.write_volume_for_members(volume);
-  } else if (has_other_change) {
+  } else if (has_other_change || audience == Audience::kGateways) {
     zone.write_volume(volume);
   }
 }

@@ -3,9 +3,13 @@
 namespace catena::config {
 namespace {
 
-// Per priority and loop iteration. Every priority gets a share, so that none starves. Smaller
-// limits put fewer commands in each message, and sending dominates (journal/config-throughput.md).
-constexpr std::array<std::size_t, 3> kEvaluationLimits = {4096, 2048, 1024};
+// Per loop iteration. Every priority gets a share, so that none starves.
+constexpr std::size_t kMaxChangingCount = 4096;
+constexpr std::size_t kMaxStalledCount = 8192;
+constexpr std::size_t kMaxBackgroundCount = 1024;
+// Of the stalled volumes. A higher limit puts more commands in each message, but delays the busy
+// volumes' changes behind those of the others (journal/storm-latency.md).
+constexpr std::size_t kMaxStartedChangeCount = 768;
 constexpr Duration kStallReportLifetime = 1500ms;
 
 }  // namespace
@@ -33,11 +37,16 @@ void VolumeQueue::push(VolumeState& volume) {
   } else if (is_stalled(volume, loop_.get_time())) {
     priority = VolumePriority::kStalled;
   }
-  if (priority < volume.queued_priority) {
-    volume.queued_priority = priority;
-    queues_[std::to_underlying(priority)].push_back(volume.id);
-    evaluation_task_.schedule();
+  if (priority >= volume.queued_priority) {
+    return;
   }
+  volume.queued_priority = priority;
+  if (priority == VolumePriority::kStalled) {
+    stalled_.emplace(volume.stall.start_time, volume.id);
+  } else {
+    (priority == VolumePriority::kChanging ? changing_ : background_).push_back(volume.id);
+  }
+  evaluation_task_.schedule();
 }
 
 void VolumeQueue::push_at(VolumeState& volume, TimePoint time) {
@@ -58,25 +67,43 @@ void VolumeQueue::cancel_wakeup(VolumeState& volume) {
   }
 }
 
-std::size_t VolumeQueue::get_stalled_count() const {
-  return queues_[std::to_underlying(VolumePriority::kStalled)].size();
+void VolumeQueue::evaluate_volumes() {
+  if (!is_started_) {
+    return;
+  }
+  evaluate_queue(changing_, VolumePriority::kChanging, kMaxChangingCount);
+  std::size_t started_count = 0;
+  for (std::size_t count = 0;
+       count < kMaxStalledCount && started_count < kMaxStartedChangeCount && !stalled_.empty();
+       ++count) {
+    const VolumeId id = stalled_.extract(stalled_.begin()).value().second;
+    started_count += evaluate_entry(id, VolumePriority::kStalled) ? 1 : 0;
+  }
+  evaluate_queue(background_, VolumePriority::kBackground, kMaxBackgroundCount);
+  if (!changing_.empty() || !stalled_.empty() || !background_.empty()) {
+    evaluation_task_.schedule();
+  }
 }
 
-void VolumeQueue::evaluate_volumes() {
-  for (std::size_t priority = 0; is_started_ && priority < queues_.size(); ++priority) {
-    std::deque<VolumeId>& queue = queues_[priority];
-    for (std::size_t count = 0; count < kEvaluationLimits[priority] && !queue.empty(); ++count) {
-      VolumeState* volume = lookup_(queue.front());
-      queue.pop_front();
-      // An entry is obsolete if the volume was queued again with a higher priority.
-      if (volume != nullptr && std::to_underlying(volume->queued_priority) == priority) {
-        volume->queued_priority = VolumePriority::kNotQueued;
-        handler_(*volume);
-      }
-    }
-    if (!queue.empty()) {
-      evaluation_task_.schedule();
-    }
+// Returns whether the volume was evaluated and has a proposal.
+bool VolumeQueue::evaluate_entry(VolumeId id, VolumePriority priority) {
+  VolumeState* volume = lookup_(id);
+  // An entry is obsolete if the volume was queued again with a higher priority.
+  if (volume == nullptr || volume->queued_priority != priority) {
+    return false;
+  }
+  volume->queued_priority = VolumePriority::kNotQueued;
+  handler_(*volume);
+  volume = lookup_(id);
+  return volume != nullptr && volume->change != nullptr;
+}
+
+void VolumeQueue::evaluate_queue(std::deque<VolumeId>& queue, VolumePriority priority,
+                                 std::size_t limit) {
+  for (std::size_t count = 0; count < limit && !queue.empty(); ++count) {
+    const VolumeId id = queue.front();
+    queue.pop_front();
+    evaluate_entry(id, priority);
   }
 }
 

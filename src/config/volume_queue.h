@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_set.h>
 
-#include <array>
 #include <deque>
 #include <functional>
 
@@ -12,7 +11,8 @@
 namespace catena::config {
 
 // The volumes that the leader must evaluate, now or at a later time. Volumes in the middle of a
-// change go first and those with waiting I/O next. Each loop iteration evaluates a bounded number.
+// change go first. Those with waiting I/O are next, in the order in which their stalls began, which
+// puts busy volumes first. Each loop iteration does a bounded amount of work.
 class VolumeQueue {
  public:
   using Lookup = std::move_only_function<VolumeState*(VolumeId)>;
@@ -30,10 +30,12 @@ class VolumeQueue {
 
   void cancel_wakeup(VolumeState& volume);
 
-  [[nodiscard]] std::size_t get_stalled_count() const;
+  [[nodiscard]] std::size_t get_stalled_count() const { return stalled_.size(); }
 
  private:
   void evaluate_volumes();
+  bool evaluate_entry(VolumeId id, VolumePriority priority);
+  void evaluate_queue(std::deque<VolumeId>& queue, VolumePriority priority, std::size_t limit);
   void push_due_volumes();
   void start_wakeup_timer();
 
@@ -41,7 +43,9 @@ class VolumeQueue {
   Lookup lookup_;
   Handler handler_;
   bool is_started_ = false;
-  std::array<std::deque<VolumeId>, 3> queues_;  // Indexed by VolumePriority.
+  std::deque<VolumeId> changing_;
+  absl::btree_set<std::pair<TimePoint, VolumeId>> stalled_;  // By Stall::start_time.
+  std::deque<VolumeId> background_;
   absl::btree_set<std::pair<TimePoint, VolumeId>> wakeups_;
   Task evaluation_task_;
   Timer wakeup_timer_;

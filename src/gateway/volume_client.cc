@@ -196,6 +196,11 @@ void VolumeClient::dispatch_requests() {
   if (!is_busy_ && !(read_window_.is_empty() && write_window_.is_empty())) {
     is_busy_ = true;
     busy_callback_();
+    // A volume that was idle when its member failed need not wait for the stall threshold.
+    if (has_unreachable_member()) {
+      count_probe("gateway.stall_predicted");
+      send_stall_report(context_.loop.get_time(), 0ns);
+    }
   }
 }
 
@@ -307,9 +312,18 @@ void VolumeClient::report_stall(TimePoint now) {
                                        write_window_.get_oldest_start_time()});
   set_stalled(age >= kStallThreshold || read_window_.is_interrupted() ||
               write_window_.is_interrupted());
-  if (!is_stalled_) {
-    return;
+  if (is_stalled_) {
+    send_stall_report(now, age);
   }
+}
+
+bool VolumeClient::has_unreachable_member() {
+  return std::ranges::any_of(record_.members(), [&](const proto::Member& member) {
+    return context_.monitor.is_unreachable(NodeId{member.server()});
+  });
+}
+
+void VolumeClient::send_stall_report(TimePoint now, Duration age) {
   proto::StalledVolume report;
   std::uint32_t unreachable_members = 0;
   for (const proto::Member& member : record_.members()) {

@@ -58,6 +58,8 @@ class VolumeClient final : private RequestWindow::Handler {
   static void complete_request(GuestRequestList& list, GuestRequestList::iterator request);
 
   void report_stall(TimePoint now);
+  bool has_unreachable_member();
+  void send_stall_report(TimePoint now, Duration age);
   void set_stalled(bool is_stalled);
 
   GatewayContext& context_;

@@ -43,6 +43,11 @@ std::optional<VolumeQueue::Entry> VolumeQueue::find_next(const std::optional<Ent
   return next == entries_.end() ? std::nullopt : std::optional(*next);
 }
 
+bool VolumeQueue::contains(VolumeId id, Urgency urgency) const {
+  const auto known = priorities_.find(id);
+  return known != priorities_.end() && known->second.urgency == urgency;
+}
+
 void ChangeQueue::update_volume(const Volume& volume, const VolumePlan& plan) {
   if (plan.change) {
     changes_.insert(volume.id, make_priority(zone_, volume.get_urgency(volume.copy_count), 0));
@@ -118,24 +123,54 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
   if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
     admit_new_copies();
   }
-  for (std::size_t count = 0; count < kMaxRequestsPerCall && has_capacity(); ++count) {
+  for (std::size_t count = 0; count < kMaxRequestsPerCall && has_capacity();) {
     const auto entry = changes_.find_next(std::nullopt);
     if (!entry) {
       break;
     }
-    changes_.erase(entry->second);
-    // A volume that is changing or has changed is planned again in any case.
-    Volume* volume = zone_.find_volume(entry->second);
-    if (volume != nullptr && !volume->is_changing && !volume->is_dirty) {
-      const VolumePlan plan = plan_volume(zone_, *volume);
-      if (plan.change) {
-        request_change(*volume, make_chain(zone_, *volume, plan.members), *plan.change);
-      } else {
-        zone_.refresh_volume(*volume);
+    for (const VolumeId id : list_batch(*entry)) {
+      if (has_capacity()) {
+        start_queued_change(id);
+        ++count;
       }
     }
   }
   return std::exchange(requests_, {});
+}
+
+// Returns the volume of `entry`, and the equally urgent ones that wait to join the same server.
+// Their chains share that server's few neighbors, so each message carries many commands.
+std::vector<VolumeId> ChangeQueue::list_batch(const VolumeQueue::Entry& entry) const {
+  std::vector<VolumeId> ids{entry.second};
+  const Volume* volume = zone_.find_volume(entry.second);
+  if (volume == nullptr) {
+    return ids;
+  }
+  const auto* joining = std::ranges::find_if(volume->replicas, [&](const Replica& replica) {
+    return !volume->is_active(replica) && zone_.is_present(replica);
+  });
+  if (joining != volume->replicas.end()) {
+    std::ranges::copy_if(zone_.get_server(joining->server).volumes, std::back_inserter(ids),
+                         [&](VolumeId id) {
+                           return id != entry.second && changes_.contains(id, entry.first.urgency);
+                         });
+  }
+  return ids;
+}
+
+void ChangeQueue::start_queued_change(VolumeId id) {
+  changes_.erase(id);
+  // A volume that is changing or has changed is planned again in any case.
+  Volume* volume = zone_.find_volume(id);
+  if (volume == nullptr || volume->is_changing || volume->is_dirty) {
+    return;
+  }
+  const VolumePlan plan = plan_volume(zone_, *volume);
+  if (plan.change) {
+    request_change(*volume, make_chain(zone_, *volume, plan.members), *plan.change);
+  } else {
+    zone_.refresh_volume(*volume);
+  }
 }
 
 void ChangeQueue::admit_new_copies() {

@@ -28,6 +28,7 @@ class VolumeQueue {
   // Returns the first entry, or the first one after `cursor`.
   [[nodiscard]] std::optional<Entry> find_next(const std::optional<Entry>& cursor) const;
   [[nodiscard]] bool contains(VolumeId id) const { return priorities_.contains(id); }
+  [[nodiscard]] bool contains(VolumeId id, Urgency urgency) const;
 
  private:
   absl::btree_set<Entry> entries_;
@@ -60,6 +61,8 @@ class ChangeQueue {
   };
   enum class AdmissionResult : std::uint8_t { kDone, kBlocked, kBusy };
 
+  [[nodiscard]] std::vector<VolumeId> list_batch(const VolumeQueue::Entry& entry) const;
+  void start_queued_change(VolumeId id);
   void unblock_queued_volumes();
   void admit_new_copies();
   AdmissionResult admit_new_copy(Volume& volume);

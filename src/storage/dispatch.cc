@@ -53,6 +53,13 @@ ReplyStatus refuse_request(ReplicaTable& table, NodeId sender, VolumeId volume, 
   return ReplyStatus::kStaleEpoch;
 }
 
+// Returns the replica if it is about to serve the request's epoch.
+template <typename Request>
+Replica* find_activating_replica(const ReplicaTable& table, const Request& request) {
+  Replica* replica = table.find_replica(request.volume);
+  return replica != nullptr && replica->can_hold_request(request.epoch) ? replica : nullptr;
+}
+
 void dispatch_write(ReplicaTable& table, NodeId sender, Buffer body) {
   const auto request = body.take_value<WriteRequest>();
   if (!request || (get_role(sender) == Role::kGateway && request->gateway != sender)) {
@@ -60,6 +67,10 @@ void dispatch_write(ReplicaTable& table, NodeId sender, Buffer body) {
   }
   if (ChainMember* member = find_member(table, *request)) {
     member->handle_write(sender, *request, std::move(body));
+  } else if (Replica* replica = find_activating_replica(table, *request)) {
+    replica->hold_request([replica, sender, request = *request, body = std::move(body)]() mutable {
+      replica->find_member(request.epoch)->handle_write(sender, request, std::move(body));
+    });
   } else {
     send_write_reply(table.get_context().transport, sender, *request,
                      refuse_request(table, sender, request->volume, request->epoch));
@@ -73,6 +84,10 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
   }
   if (ChainMember* member = find_member(table, *request)) {
     member->handle_read(sender, *request);
+  } else if (Replica* replica = find_activating_replica(table, *request)) {
+    replica->hold_request([replica, sender, request = *request] {
+      replica->find_member(request.epoch)->handle_read(sender, request);
+    });
   } else {
     send_read_reply(table.get_context().transport, sender, *request,
                     refuse_request(table, sender, request->volume, request->epoch));

@@ -32,7 +32,8 @@ void ObservedStore::remove_replica(VolumeId volume) {
 }
 
 void ObservedStore::append(VolumeId volume, const Record& record) {
-  unsynced_records_.push_back(uncommitted_records_[volume].emplace_back(summarize_record(record)));
+  unsynced_records_[volume].push_back(
+      uncommitted_records_[volume].emplace_back(summarize_record(record)));
   store_->append(volume, record);
 }
 
@@ -60,13 +61,25 @@ void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max
 }
 
 void ObservedStore::sync(Callback callback) {
-  store_->sync([this, records = std::exchange(unsynced_records_, {}),
-                callback = std::move(callback)]() mutable {
-    for (const RecordSummary& record : records) {
-      monitor_.handle_durable_record(server_, record);
+  store_->sync(report_durable_records(std::exchange(unsynced_records_, {}), std::move(callback)));
+}
+
+void ObservedStore::sync_volume(VolumeId volume, Callback callback) {
+  UnsyncedRecords records;
+  records.insert(unsynced_records_.extract(volume));
+  store_->sync_volume(volume, report_durable_records(std::move(records), std::move(callback)));
+}
+
+// Returns a callback that reports `records` to the monitor and then runs `callback`.
+Callback ObservedStore::report_durable_records(UnsyncedRecords records, Callback callback) {
+  return [this, records = std::move(records), callback = std::move(callback)]() mutable {
+    for (const auto& [volume, summaries] : records) {
+      for (const RecordSummary& record : summaries) {
+        monitor_.handle_durable_record(server_, record);
+      }
     }
     callback();
-  });
+  };
 }
 
 }  // namespace catena::sim

@@ -24,6 +24,7 @@ class ObservedStore final : public Store {
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
   void sync(Callback callback) override;
+  void sync_volume(VolumeId volume, Callback callback) override;
 
   void set_listener(StoreListener* listener) override { store_->set_listener(listener); }
   [[nodiscard]] std::uint64_t get_disk_id() const override { return store_->get_disk_id(); }
@@ -43,13 +44,21 @@ class ObservedStore final : public Store {
   void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) override {
     store_->scan(volume, std::move(request), std::move(completion));
   }
+  void find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
+                      Completion<AllocatedBlocks> completion) override {
+    store_->find_allocated(volume, range, max_interval_count, std::move(completion));
+  }
 
  private:
+  using UnsyncedRecords = std::map<VolumeId, std::vector<RecordSummary>>;
+
+  Callback report_durable_records(UnsyncedRecords records, Callback callback);
+
   std::unique_ptr<Store> store_;
   NodeId server_;
   InvariantMonitor& monitor_;
   std::map<VolumeId, std::deque<RecordSummary>> uncommitted_records_;
-  std::vector<RecordSummary> unsynced_records_;
+  UnsyncedRecords unsynced_records_;
 };
 
 }  // namespace catena::sim

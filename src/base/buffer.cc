@@ -1,9 +1,9 @@
 #include "base/buffer.h"
 
-#include <algorithm>
 #include <new>
 
 #include "base/block.h"
+#include "base/copy_bytes.h"
 
 namespace catena {
 
@@ -23,7 +23,7 @@ Buffer Buffer::allocate_aligned(std::size_t size) {
 
 Buffer Buffer::copy_from(ByteSpan bytes) {
   Buffer buffer = allocate(bytes.size());
-  std::ranges::copy(bytes, buffer.data());
+  copy_bytes(bytes, buffer.data());
   return buffer;
 }
 

@@ -8,7 +8,11 @@ namespace catena {
 namespace {
 
 void add_if_selected(const MapEntry& entry, Interval range, MapLookup& lookup) {
-  if (entry.get_version() >= lookup.min_version && entry.get_kind() != EntryKind::kHole) {
+  if (lookup.needs_only_allocation) {
+    if (entry.is_data()) {
+      lookup.allocated.add(entry.get_range());
+    }
+  } else if (entry.get_version() >= lookup.min_version && entry.get_kind() != EntryKind::kHole) {
     lookup.entries.push_back(entry.clip(range));
   }
 }
@@ -43,7 +47,8 @@ std::uint64_t BlockMap::look_up(Interval range, MapLookup& lookup) {
   const std::uint64_t end = std::min(range.end, kMaxVolumeBlockCount);
   auto newer = overlay.lower_bound(range.begin);
   for (std::uint64_t block = range.begin; block < end;) {
-    if (lookup.remaining_steps == 0 || lookup.entries.size() >= lookup.max_entry_count ||
+    if (lookup.remaining_steps == 0 ||
+        lookup.entries.size() + lookup.allocated.get_intervals().size() >= lookup.max_entry_count ||
         lookup.page_keys.size() >= lookup.max_page_count) {
       return block;
     }
@@ -63,7 +68,15 @@ std::uint64_t BlockMap::look_up(Interval range, MapLookup& lookup) {
 std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
   const auto page = find_page(range.begin);
   const PageSummary& summary = page->second;
-  range.end = std::min(range.end, get_page_range(page).end);
+  const Interval page_range = get_page_range(page);
+  range.end = std::min(range.end, page_range.end);
+  if (lookup.needs_only_allocation && !summary.is_damaged &&
+      (summary.data_count == 0 || summary.data_count == page_range.end - page_range.begin)) {
+    if (summary.data_count != 0) {
+      lookup.allocated.add(range);
+    }
+    return range.end;
+  }
   if (summary.max_version < lookup.min_version) {
     return range.end;
   }

@@ -66,15 +66,17 @@ using PageKeys = absl::InlinedVector<std::uint32_t, 4>;
 // The input and output of BlockMap::look_up. Several calls may accumulate into one object.
 struct MapLookup {
   LogIndex min_version = 0;
+  bool needs_only_allocation = false;  // Selects the output `allocated` instead of `entries`.
   // The lookup stops early when it has reached one of these limits.
   std::size_t max_entry_count = std::numeric_limits<std::size_t>::max();
   std::size_t max_page_count = std::numeric_limits<std::size_t>::max();
   std::size_t remaining_steps = std::numeric_limits<std::size_t>::max();
 
   absl::InlinedVector<MapEntry, 4> entries;  // Clipped to the range, without holes.
+  IntervalSet allocated;                     // Its intervals count towards max_entry_count.
   PageKeys page_keys;                        // The pages that the result depends on.
-  bool needs_fetch = false;                  // If set, `entries` is incomplete.
-  bool has_damage = false;                   // If set, `entries` is incomplete.
+  bool needs_fetch = false;                  // If set, the output is incomplete.
+  bool has_damage = false;                   // If set, the output is incomplete.
 };
 
 // The committed blocks of one replica: pages that partition the block numbers, and an overlay of

@@ -168,20 +168,27 @@ void BlockReader::load_blocks(StoredBlocks blocks, LoadCallback callback) {
   }
 }
 
+template <typename Value, typename Retry>
+bool BlockReader::require_complete(BlockMap& map, const MapLookup& lookup,
+                                   Store::Completion<Value>& completion, Retry retry) {
+  if (Status status = check_lookup(map, lookup); !status) {
+    complete_later(state_.io, std::move(completion), std::unexpected(std::move(status.error())));
+    return false;
+  }
+  if (lookup.needs_fetch) {
+    state_.cache.fetch(map, lookup.page_keys,
+                       [retry = std::move(retry), completion = std::move(completion)](
+                           const PageCache::Pins&) mutable { retry(std::move(completion)); });
+  }
+  return !lookup.needs_fetch;
+}
+
 void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
                        Store::Completion<ReadResult> completion) {
   MapLookup lookup;
   map->look_up(range, lookup);
-  if (Status status = check_lookup(*map, lookup); !status) {
-    complete_later(state_.io, std::move(completion), std::unexpected(std::move(status.error())));
-    return;
-  }
-  if (lookup.needs_fetch) {
-    state_.cache.fetch(
-        *map, lookup.page_keys,
-        [this, map, range, completion = std::move(completion)](const PageCache::Pins&) mutable {
-          read(map, range, std::move(completion));
-        });
+  if (!require_complete(*map, lookup, completion,
+                        [this, map, range](auto done) { read(map, range, std::move(done)); })) {
     return;
   }
   if (std::ranges::none_of(lookup.entries, &MapEntry::is_data)) {
@@ -204,7 +211,7 @@ void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
               });
 }
 
-void BlockReader::scan(const std::shared_ptr<BlockMap>& map, ScanRequest request,
+void BlockReader::scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& request,
                        Store::Completion<ScanResult> completion) {
   MapLookup lookup{.max_entry_count = std::clamp<std::size_t>(
                        request.max_block_count, kMaxPageEntries * 2, kMaxBatchExtentCount),
@@ -215,16 +222,8 @@ void BlockReader::scan(const std::shared_ptr<BlockMap>& map, ScanRequest request
     lookup.min_version = request.versions.get_intervals().front().begin;
     next_block = map->look_up(request.range, lookup);
   }
-  if (Status status = check_lookup(*map, lookup); !status) {
-    complete_later(state_.io, std::move(completion), std::unexpected(std::move(status.error())));
-    return;
-  }
-  if (lookup.needs_fetch) {
-    state_.cache.fetch(*map, lookup.page_keys,
-                       [this, map, request = std::move(request),
-                        completion = std::move(completion)](const PageCache::Pins&) mutable {
-                         scan(map, std::move(request), std::move(completion));
-                       });
+  if (!require_complete(*map, lookup, completion,
+                        [this, map, request](auto done) { scan(map, request, std::move(done)); })) {
     return;
   }
   select_entries(lookup.entries, request, next_block);
@@ -244,6 +243,30 @@ void BlockReader::scan(const std::shared_ptr<BlockMap>& map, ScanRequest request
                                   completion = std::move(completion)](LoadedBlocks loaded) mutable {
     completion(make_scan_result(entries, next_block, std::move(loaded)));
   });
+}
+
+void BlockReader::find_allocated(const std::shared_ptr<BlockMap>& map, Interval range,
+                                 std::size_t max_interval_count,
+                                 Store::Completion<AllocatedBlocks> completion) {
+  max_interval_count = std::min(max_interval_count, kMaxBatchExtentCount);
+  // The start of one more interval shows where the last requested one ends.
+  MapLookup lookup{.needs_only_allocation = true,
+                   .max_entry_count = max_interval_count + 1,
+                   .max_page_count = kMaxScanPageCount,
+                   .remaining_steps = kMaxScanStepCount};
+  std::uint64_t next_block = map->look_up(range, lookup);
+  if (!require_complete(*map, lookup, completion, [=, this](auto done) {
+        find_allocated(map, range, max_interval_count, std::move(done));
+      })) {
+    return;
+  }
+  if (const auto& intervals = lookup.allocated.get_intervals();
+      intervals.size() > max_interval_count) {
+    next_block = intervals[max_interval_count].begin;
+  }
+  complete_later(
+      state_.io, std::move(completion),
+      AllocatedBlocks{lookup.allocated.intersect({{range.begin, next_block}}), next_block});
 }
 
 }  // namespace catena

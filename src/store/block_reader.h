@@ -31,10 +31,19 @@ class BlockReader {
   // See Store.
   void read(const std::shared_ptr<BlockMap>& map, Interval range,
             Store::Completion<ReadResult> completion);
-  void scan(const std::shared_ptr<BlockMap>& map, ScanRequest request,
+  void scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& request,
             Store::Completion<ScanResult> completion);
+  void find_allocated(const std::shared_ptr<BlockMap>& map, Interval range,
+                      std::size_t max_interval_count,
+                      Store::Completion<AllocatedBlocks> completion);
 
  private:
+  // Returns true if `lookup` is complete. Otherwise it takes `completion`, and either fails it or
+  // passes it to `retry` when the missing pages are loaded.
+  template <typename Value, typename Retry>
+  bool require_complete(BlockMap& map, const MapLookup& lookup,
+                        Store::Completion<Value>& completion, Retry retry);
+
   StoreState& state_;
 };
 

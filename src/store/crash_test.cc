@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <deque>
 #include <map>
+#include <optional>
 #include <random>
 
 #include "base/probe.h"
@@ -42,6 +43,19 @@ struct ModelReplica {
 };
 
 using Model = std::map<VolumeId, ModelReplica>;
+
+// Every state that a crash may leave of one volume, oldest first. Nullopt stands for no replica.
+struct History {
+  std::deque<std::optional<ModelReplica>> states = {std::nullopt};
+  std::uint64_t first_number = 0;
+
+  [[nodiscard]] std::uint64_t get_last_number() const { return first_number + states.size() - 1; }
+  void discard_before(std::uint64_t number) {
+    for (; first_number < number; ++first_number) {
+      states.pop_front();
+    }
+  }
+};
 
 void fill_blocks(VolumeId volume, ModelReplica& replica, Interval range, ModelBlock content) {
   for (std::uint64_t block = range.begin; block < std::min(range.end, kVolumeBlockCount); ++block) {
@@ -108,9 +122,22 @@ class CrashRun {
            usage.capacity_blocks + usage.withheld_blocks;
   }
 
+  std::optional<ModelReplica> find_replica(VolumeId volume) const {
+    return model_.contains(volume) ? std::optional(model_.at(volume)) : std::nullopt;
+  }
+
   void record_state() {
-    if (states_.empty() || states_.back() != model_) {
-      states_.push_back(model_);
+    for (VolumeId volume = 0; volume < kVolumeCount; ++volume) {
+      if (auto state = find_replica(volume); histories_[volume].states.back() != state) {
+        histories_[volume].states.push_back(std::move(state));
+      }
+    }
+  }
+
+  void declare_model_durable() {
+    record_state();
+    for (History& history : histories_) {
+      history.discard_before(history.get_last_number());
     }
   }
 
@@ -134,6 +161,8 @@ class CrashRun {
       install(volume);
     } else if (choice < 155) {
       start_read(volume);
+    } else if (choice < 170) {
+      start_volume_sync(volume);
     } else if (choice < 180) {
       start_sync();
     } else {
@@ -144,7 +173,7 @@ class CrashRun {
 
   void append(VolumeId volume) {
     ModelReplica& replica = model_[volume];
-    ModelRecord record{draw_range(16), draw(5) != 0};
+    ModelRecord record{draw_range(max_record_blocks_), draw(5) != 0};
     record.is_data &= has_space(record.range);
     if (!record.is_data && draw(30) == 0) {
       record.range.end = draw(2) == 0 ? kMaxVolumeBlockCount : record.range.begin;
@@ -208,9 +237,9 @@ class CrashRun {
   void start_read(VolumeId volume) {
     const Interval range = draw_range(64);
     const auto expected = model_[volume].blocks;
-    const std::uint64_t state_number = first_state_number_ + states_.size();
+    const std::uint64_t state_number = histories_[volume].get_last_number();
     harness_.store->read(volume, range, [=, this](const Result<ReadResult>& result) {
-      const bool is_unchanged = state_number == first_state_number_ + states_.size() &&
+      const bool is_unchanged = state_number == histories_[volume].get_last_number() &&
                                 model_.contains(volume) && model_[volume].blocks == expected;
       if (!result) {
         EXPECT_TRUE(result.error().code == ErrorCode::kNotFound && !is_unchanged);
@@ -240,11 +269,22 @@ class CrashRun {
 
   void start_sync() {
     record_state();
-    harness_.store->sync([this, number = first_state_number_ + states_.size() - 1] {
-      EXPECT_GE(number, first_state_number_);
-      for (; first_state_number_ < number; ++first_state_number_) {
-        states_.pop_front();
+    std::array<std::uint64_t, kVolumeCount> numbers{};
+    std::ranges::transform(histories_, numbers.begin(), &History::get_last_number);
+    harness_.store->sync([this, numbers, sync_number = ++sync_count_] {
+      EXPECT_LT(std::exchange(completed_sync_number_, sync_number), sync_number);
+      for (VolumeId volume = 0; volume < kVolumeCount; ++volume) {
+        histories_[volume].discard_before(numbers[volume]);
       }
+    });
+  }
+
+  void start_volume_sync(VolumeId volume) {
+    harness_.store->sync_volume(volume, [this, volume, sync_number = ++sync_count_,
+                                         number = histories_[volume].get_last_number()] {
+      EXPECT_LT(completed_sync_number_, sync_number);
+      EXPECT_GE(number, histories_[volume].first_number);
+      histories_[volume].discard_before(number);
     });
   }
 
@@ -273,6 +313,19 @@ class CrashRun {
     }
   }
 
+  void verify_allocation(VolumeId volume, const ModelReplica& replica) {
+    for (Interval range{draw(kVolumeBlockCount), kVolumeBlockCount}; range.begin < range.end;) {
+      const std::size_t max_interval_count = 1 + draw(8);
+      const Result<AllocatedBlocks> result =
+          harness_.find_allocated(volume, range, max_interval_count);
+      ASSERT_TRUE(result && result->next_block > range.begin && result->next_block <= range.end);
+      EXPECT_LE(result->blocks.get_intervals().size(), max_interval_count);
+      for (; range.begin < result->next_block; ++range.begin) {
+        EXPECT_EQ(result->blocks.contains(range.begin), replica.blocks[range.begin].is_data);
+      }
+    }
+  }
+
   Model read_recovered_model() {
     Model model;
     for (const RecoveredReplica& recovered : harness_.store->take_recovered_replicas()) {
@@ -287,6 +340,7 @@ class CrashRun {
                     has_content(record.blocks.data.get_bytes(), record.get_range(), record.index));
       }
       scan_blocks(recovered.volume, replica);
+      verify_allocation(recovered.volume, replica);
     }
     return model;
   }
@@ -307,18 +361,20 @@ class CrashRun {
     const Status status = harness_.open();
     ASSERT_TRUE(status) << status.error().message;
     model_ = read_recovered_model();
-    ASSERT_NE(std::ranges::find(states_, model_), states_.end())
-        << "the recovered state is no prefix that includes the synced mutations";
+    for (VolumeId volume = 0; volume < kVolumeCount; ++volume) {
+      ASSERT_NE(std::ranges::count(histories_[volume].states, find_replica(volume)), 0)
+          << "the state of volume=" << volume << " is no prefix with the synced mutations";
+    }
     for (const ReplicaReport& replica : report->replicas) {
       EXPECT_EQ(replica.used_blocks, count_used_blocks(model_.at(replica.volume)));
     }
-    states_ = {model_};
+    declare_model_durable();
   }
 
   void verify_idle_store() {
     harness_.disk->get_faults().stall_probability = 0;
     harness_.world.run_for(2s);
-    states_ = {model_};  // Mutations without a sync are durable by now.
+    declare_model_durable();  // Mutations without a sync are durable by now.
     std::uint64_t used_blocks = 0;
     for (const auto& [volume, replica] : model_) {
       ModelReplica scanned;
@@ -350,8 +406,10 @@ class CrashRun {
   std::mt19937_64 random_;
   StoreHarness harness_;
   Model model_;
-  std::deque<Model> states_ = {Model()};  // Every state that a crash may leave, oldest first.
-  std::uint64_t first_state_number_ = 0;
+  std::uint64_t max_record_blocks_ = draw(2) == 0 ? 16 : kMaxTransferBlockCount;
+  std::array<History, kVolumeCount> histories_;
+  std::uint64_t sync_count_ = 0;
+  std::uint64_t completed_sync_number_ = 0;  // Of the last Store::sync that completed.
 };
 
 std::uint64_t get_environment_number(const char* name, std::uint64_t default_value) {
@@ -368,7 +426,7 @@ TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
   }
   for (const char* probe :
        {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
-        "store.pages_joined", "store.tombstones_compacted"}) {
+        "store.bulk_waited", "store.pages_joined", "store.tombstones_compacted"}) {
     EXPECT_TRUE(seed_count < 100 || get_probe_counts()[probe] > 0) << probe;
   }
 }

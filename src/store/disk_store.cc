@@ -1,6 +1,7 @@
 #include "store/disk_store.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/probe.h"
 
@@ -11,6 +12,8 @@ constexpr std::size_t kMaxMetadataSize = 4 * kKiB;
 constexpr std::size_t kMaxCommitStateSize = kKiB;
 // Of the 1 KiB per replica in a checkpoint slot, the rest is left for headers and for growth.
 constexpr std::size_t kStateSizePerReplica = 640;
+// Large installs share one queue, so that they do not delay the live writes of their volumes.
+constexpr VolumeId kInstallQueue = std::numeric_limits<VolumeId>::max();
 
 BlockAllocator make_data_allocator(StoreState& state) {
   ReferenceCounts allocated = state.maps.get_mapped_blocks().get_references();
@@ -36,6 +39,7 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
       journal_(*state_, make_data_allocator(*state_)),
       checkpoints_(*state_, journal_),
       reader_(*state_),
+      scheduler_(state_->io),
       trimmer_(*state_),
       temperatures_(state_->superblock.geometry.get_data_blocks()),
       recovered_(std::move(recovered)) {
@@ -64,30 +68,45 @@ bool DiskStore::has_room(const Demand& demand) const {
   return journal_.has_room(demand.block_count, demand.entry_size);
 }
 
-bool DiskStore::can_run_now(const Demand& demand) const {
-  return backlog_.empty() && has_room(demand);
-}
-
-void DiskStore::wait_for_room(const Demand& demand, Callback run) {
+template <typename Function>
+void DiskStore::run_with_room(const Demand& demand, Function function) {
   if (backlog_.empty()) {
+    if (has_room(demand)) {
+      function();
+      return;
+    }
     count_probe("store.backlog");
     state_->io.request_progress();
   }
-  backlog_.push_back({demand, std::move(run)});
+  backlog_.push_back({demand, std::move(function)});
 }
 
 template <typename Function>
-void DiskStore::submit(const Demand& demand, Function function) {
-  if (can_run_now(demand)) {
-    function();
-  } else {
-    wait_for_room(demand, std::move(function));
+void DiskStore::start_operation(const Demand& demand, Function function) {
+  run_with_room(demand, std::move(function));
+  if (demand.block_count >= BulkScheduler::kMinBulkBlocks) {
+    start_sync([this, block_count = demand.block_count] {
+      scheduler_.finish(block_count);
+      state_->io.request_progress();
+    });
   }
 }
 
 template <typename Function>
-void DiskStore::submit_mutation(std::size_t entry_size, Function function) {
-  submit({.is_mutation = true, .entry_size = entry_size},
+void DiskStore::submit(VolumeId volume, const Demand& demand, Function function) {
+  if (scheduler_.try_start(volume, demand.block_count)) {
+    start_operation(demand, std::move(function));
+    return;
+  }
+  scheduler_.enqueue(volume, demand.block_count,
+                     [this, demand, function = std::move(function)]() mutable {
+                       start_operation(demand, std::move(function));
+                     });
+}
+
+template <typename Function>
+void DiskStore::submit_mutation(VolumeId volume, std::size_t entry_size, Function function) {
+  submit(volume, {.is_mutation = true, .entry_size = entry_size},
          [this, function = std::move(function)]() mutable {
            if (!state_->io.get_failure()) {
              function();
@@ -96,20 +115,29 @@ void DiskStore::submit_mutation(std::size_t entry_size, Function function) {
          });
 }
 
-// Calls `function` with the block map of `volume` and `completion`, after all earlier calls.
 template <typename Value, typename Function>
 void DiskStore::submit_query(VolumeId volume, Completion<Value> completion, Function function) {
-  submit({}, [this, volume, completion = std::move(completion),
-              function = std::move(function)]() mutable {
-    trimmer_.record_activity();
-    const StoredReplica* replica = state_->replicas.find(volume);
-    if (const std::optional<Error>& failure = state_->io.get_failure()) {
-      complete_later(state_->io, std::move(completion), std::unexpected(*failure));
-    } else if (replica == nullptr) {
-      complete_later(state_->io, std::move(completion),
-                     make_error(ErrorCode::kNotFound, "store has no replica of volume={}", volume));
-    } else {
-      function(replica->map, std::move(completion));
+  submit(
+      volume, {},
+      [this, volume, completion = std::move(completion), function = std::move(function)]() mutable {
+        trimmer_.record_activity();
+        const StoredReplica* replica = state_->replicas.find(volume);
+        if (const std::optional<Error>& failure = state_->io.get_failure()) {
+          complete_later(state_->io, std::move(completion), std::unexpected(*failure));
+        } else if (replica == nullptr) {
+          complete_later(
+              state_->io, std::move(completion),
+              make_error(ErrorCode::kNotFound, "store has no replica of volume={}", volume));
+        } else {
+          function(replica->map, std::move(completion));
+        }
+      });
+}
+
+void DiskStore::start_sync(Callback callback) {
+  run_with_room({}, [this, callback = std::move(callback)]() mutable {
+    if (!state_->io.get_failure()) {
+      journal_.sync(std::move(callback));
     }
   });
 }
@@ -123,7 +151,7 @@ void DiskStore::start() {
     state_->maps.find_sparse_pages(*map);
   }
   // This group overwrites a torn one and confirms the recovered ones, before any block is reused.
-  submit_mutation(0, [this] { journal_.seal_group(); });
+  run_with_room({.is_mutation = true}, [this] { journal_.seal_group(); });
   for (const RecoveredReplica& replica : recovered_) {
     if (replica.uncommitted_records.size() !=
         get_replica(replica.volume).uncommitted_records.size()) {
@@ -132,7 +160,7 @@ void DiskStore::start() {
                       replica.commit_index + replica.uncommitted_records.size() + 1);
     }
   }
-  submit({}, [this] { recovery_end_ = journal_.cut_log().position; });
+  run_with_room({}, [this] { recovery_end_ = journal_.cut_log().position; });
 }
 
 Result<bool> DiskStore::is_started() const {
@@ -170,7 +198,7 @@ void DiskStore::set_metadata(VolumeId volume, std::string metadata) {
   if (state_->replicas.find(volume) == nullptr) {
     waiting_replicas_.insert(volume);
   }
-  submit_mutation(size, [this, volume, metadata = std::move(metadata)] {
+  submit_mutation(volume, size, [this, volume, metadata = std::move(metadata)] {
     waiting_replicas_.erase(volume);
     journal_.get_open_group().add_entry(EntryType::kMetadata, volume, to_bytes(metadata));
     state_->replicas.set_metadata(volume, metadata);
@@ -178,7 +206,7 @@ void DiskStore::set_metadata(VolumeId volume, std::string metadata) {
 }
 
 void DiskStore::remove_replica(VolumeId volume) {
-  submit_mutation(0, [this, volume] {
+  submit_mutation(volume, 0, [this, volume] {
     if (state_->replicas.find(volume) != nullptr) {
       journal_.get_open_group().add_entry(EntryType::kRemove, volume);
       state_->replicas.remove(volume);
@@ -196,12 +224,9 @@ void DiskStore::append(VolumeId volume, const Record& record) {
                record.index, record.first_block, record.block_count, record.blocks.data.size());
   const Demand demand{true, true, block_count,
                       sizeof(StoredRecordHeader) + (block_count * sizeof(StoredBlock))};
-  if (can_run_now(demand)) {
-    apply_append(volume, record);
-    return;
-  }
+  scheduler_.record_request(volume, block_count);
   waiting_blocks_ += block_count;
-  wait_for_room(demand, [this, volume, record] {
+  submit(volume, demand, [this, volume, record] {
     waiting_blocks_ -= record.blocks.get_block_count();
     apply_append(volume, record);
   });
@@ -211,11 +236,7 @@ void DiskStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
   CATENA_CHECK(commit_state.size() <= kMaxCommitStateSize, "volume={} size={}", volume,
                commit_state.size());
   const Demand demand{.is_mutation = true, .entry_size = sizeof(index) + commit_state.size()};
-  if (can_run_now(demand)) {
-    apply_commit(volume, index, commit_state);
-    return;
-  }
-  wait_for_room(demand, [this, volume, index, state = Buffer::copy_from(commit_state)] {
+  submit(volume, demand, [this, volume, index, state = Buffer::copy_from(commit_state)] {
     apply_commit(volume, index, state.get_bytes());
   });
 }
@@ -256,7 +277,7 @@ void DiskStore::drop_damaged_pages(VolumeId volume) {
     return;
   }
   for (const Interval range : replica->map->list_damaged_ranges()) {
-    submit_mutation(sizeof(MapEntry), [this, map = replica->map, range] {
+    submit_mutation(volume, sizeof(MapEntry), [this, map = replica->map, range] {
       if (!map->is_removed) {
         apply_entries(*map, {{MapEntry::for_range(range, 0, EntryKind::kHole)}});
       }
@@ -265,7 +286,7 @@ void DiskStore::drop_damaged_pages(VolumeId volume) {
 }
 
 void DiskStore::mark_complete(VolumeId volume) {
-  submit_mutation(0, [this, volume] {
+  submit_mutation(volume, 0, [this, volume] {
     const StoredReplica* replica = state_->replicas.find(volume);
     if (replica != nullptr && !replica->map->is_complete) {
       journal_.get_open_group().add_entry(EntryType::kComplete, volume);
@@ -275,7 +296,12 @@ void DiskStore::mark_complete(VolumeId volume) {
 }
 
 void DiskStore::sync(Callback callback) {
-  submit({}, [this, callback = std::move(callback)]() mutable {
+  scheduler_.run_after_queues(
+      [this, callback = std::move(callback)]() mutable { start_sync(std::move(callback)); });
+}
+
+void DiskStore::sync_volume(VolumeId volume, Callback callback) {
+  submit(volume, {}, [this, callback = std::move(callback)]() mutable {
     if (!state_->io.get_failure()) {
       journal_.sync(std::move(callback));
     }
@@ -285,6 +311,7 @@ void DiskStore::sync(Callback callback) {
 void DiskStore::read(VolumeId volume, Interval range, Completion<ReadResult> completion) {
   CATENA_CHECK(range.end - range.begin <= kMaxTransferBlockCount, "volume={} begin={} end={}",
                volume, range.begin, range.end);
+  scheduler_.record_request(volume, range.end - range.begin);
   submit_query(volume, std::move(completion),
                [this, range](const std::shared_ptr<BlockMap>& map, Completion<ReadResult> done) {
                  reader_.read(map, range, std::move(done));
@@ -294,12 +321,25 @@ void DiskStore::read(VolumeId volume, Interval range, Completion<ReadResult> com
 void DiskStore::scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) {
   submit_query(volume, std::move(completion),
                [this, request = std::move(request)](const std::shared_ptr<BlockMap>& map,
-                                                    Completion<ScanResult> done) mutable {
-                 reader_.scan(map, std::move(request), std::move(done));
+                                                    Completion<ScanResult> done) {
+                 reader_.scan(map, request, std::move(done));
+               });
+}
+
+void DiskStore::find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
+                               Completion<AllocatedBlocks> completion) {
+  CATENA_CHECK(max_interval_count != 0, "volume={}", volume);
+  submit_query(volume, std::move(completion),
+               [this, range, max_interval_count](const std::shared_ptr<BlockMap>& map,
+                                                 Completion<AllocatedBlocks> done) {
+                 reader_.find_allocated(map, range, max_interval_count, std::move(done));
                });
 }
 
 void DiskStore::make_progress() {
+  const std::uint64_t occupied_blocks = get_occupied_blocks();
+  scheduler_.make_progress();
+  has_released_space_ |= get_occupied_blocks() < occupied_blocks;
   if (!state_->io.get_failure()) {
     state_->maps.make_progress();
     journal_.make_progress(!backlog_.empty());
@@ -403,7 +443,7 @@ void DiskStore::apply_entries(BlockMap& map, std::span<const MapEntry> entries) 
 }
 
 void DiskStore::discard_records(VolumeId volume, LogIndex first_index) {
-  submit_mutation(sizeof(first_index), [this, volume, first_index] {
+  submit_mutation(volume, sizeof(first_index), [this, volume, first_index] {
     StoredReplica* replica = state_->replicas.find(volume);
     if (replica != nullptr && !replica->uncommitted_records.empty()) {
       journal_.get_open_group().add_entry(EntryType::kDiscard, volume,
@@ -416,7 +456,9 @@ void DiskStore::discard_records(VolumeId volume, LogIndex first_index) {
 void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
   const Demand demand{true, true, task->batch.blocks.get_block_count(),
                       journal_.get_group_size_limit()};
-  submit(demand, [this, task = std::move(task)]() mutable { run_install(std::move(task)); });
+  const bool is_bulk = demand.block_count >= BulkScheduler::kMinBulkBlocks;
+  const VolumeId queue = is_bulk ? kInstallQueue : task->map->volume;
+  submit(queue, demand, [this, task = std::move(task)]() mutable { run_install(std::move(task)); });
 }
 
 void DiskStore::run_install(std::unique_ptr<InstallTask> task) {

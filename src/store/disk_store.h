@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/block_reader.h"
+#include "store/bulk_scheduler.h"
 #include "store/checkpoint.h"
 #include "store/install_plan.h"
 #include "store/journal.h"
@@ -14,8 +15,9 @@
 
 namespace catena {
 
-// The Store on a Disk. A call normally takes effect at once. When the log or the data area has no
-// room until background work finishes, that call and all later ones wait in a backlog, in order.
+// The Store on a Disk. A call normally takes effect at once, but may wait in two stages. First the
+// BulkScheduler may delay it with its volume. Then, if the log or the data area has no room until
+// background work finishes, that call and all later ones wait in a backlog, in order.
 class DiskStore final : public Store {
  public:
   // `recovered` lacks the uncommitted records of `state` that are damaged.
@@ -42,8 +44,11 @@ class DiskStore final : public Store {
   void drop_damaged_pages(VolumeId volume) override;
   void mark_complete(VolumeId volume) override;
   void sync(Callback callback) override;
+  void sync_volume(VolumeId volume, Callback callback) override;
   void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override;
   void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) override;
+  void find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
+                      Completion<AllocatedBlocks> completion) override;
 
  private:
   // What an operation needs before it can run.
@@ -72,14 +77,18 @@ class DiskStore final : public Store {
   [[nodiscard]] std::uint64_t get_occupied_blocks() const;
 
   [[nodiscard]] bool has_room(const Demand& demand) const;
-  [[nodiscard]] bool can_run_now(const Demand& demand) const;
-  void wait_for_room(const Demand& demand, Callback run);
   template <typename Function>
-  void submit(const Demand& demand, Function function);
+  void run_with_room(const Demand& demand, Function function);
   template <typename Function>
-  void submit_mutation(std::size_t entry_size, Function function);
+  void start_operation(const Demand& demand, Function function);
+  template <typename Function>
+  void submit(VolumeId volume, const Demand& demand, Function function);
+  template <typename Function>
+  void submit_mutation(VolumeId volume, std::size_t entry_size, Function function);
   template <typename Value, typename Function>
   void submit_query(VolumeId volume, Completion<Value> completion, Function function);
+
+  void start_sync(Callback callback);
 
   [[nodiscard]] StoredReplica& get_replica(VolumeId volume) const;
   void apply_append(VolumeId volume, const Record& record);
@@ -94,13 +103,14 @@ class DiskStore final : public Store {
   Journal journal_;
   CheckpointWriter checkpoints_;
   BlockReader reader_;
+  BulkScheduler scheduler_;
   MemoryTrimmer trimmer_;
   TemperaturePredictor temperatures_;
   std::vector<RecoveredReplica> recovered_;
   StoreListener* listener_ = nullptr;
   std::deque<Operation> backlog_;
-  std::uint64_t waiting_blocks_ = 0;  // Of appends in the backlog and of unfinished installs.
-  absl::btree_set<VolumeId> waiting_replicas_;  // Whose creation is in the backlog.
+  std::uint64_t waiting_blocks_ = 0;            // Of waiting appends and of unfinished installs.
+  absl::btree_set<VolumeId> waiting_replicas_;  // Whose creation waits.
   std::optional<std::uint64_t> recovery_end_;   // Log position after the groups that `start` wrote.
   bool has_released_space_ = false;
   bool is_failure_reported_ = false;

@@ -30,13 +30,15 @@ StoreGeometry add_metadata_areas(StoreGeometry geometry) {
 }
 
 StoreGeometry compute_geometry(std::uint64_t capacity_blocks) {
+  // A checkpoint costs as much in a small store as in a larger one with as many replicas.
+  const std::uint64_t min_log_blocks =
+      std::clamp(capacity_blocks / 8, count_blocks(2 * kMiB), count_blocks(32 * kMiB));
   return add_metadata_areas({
       .capacity_blocks = capacity_blocks,
       .withheld_blocks = std::max(count_blocks(4 * kMiB), capacity_blocks / 25),
       .spare_blocks = std::clamp(capacity_blocks / 100, count_blocks(kMiB), count_blocks(kGiB)),
-      .log_blocks =
-          std::clamp(capacity_blocks / 32, count_blocks(2 * kMiB), count_blocks(256 * kMiB)) +
-          std::min(capacity_blocks / 4096, count_blocks(2 * kGiB)),
+      .log_blocks = std::clamp(capacity_blocks / 32, min_log_blocks, count_blocks(256 * kMiB)) +
+                    std::min(capacity_blocks / 4096, count_blocks(2 * kGiB)),
       .max_replica_count = std::clamp<std::uint64_t>(capacity_blocks / 64, kMinReplicaLimit, 65536),
   });
 }

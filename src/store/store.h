@@ -74,6 +74,13 @@ struct ScanResult {
   std::vector<std::uint64_t> damaged_blocks;
 };
 
+struct AllocatedBlocks {
+  IntervalSet blocks;  // Those with data, below `next_block`.
+  // Above range.begin. It is below range.end after a bounded amount of work, or if the next
+  // interval would exceed the requested count.
+  std::uint64_t next_block = 0;
+};
+
 struct ReadResult {
   BlockData blocks;  // Unmapped blocks are zero. Empty if the whole range is unmapped.
   std::vector<std::uint64_t> damaged_blocks;  // If not empty, `blocks` must not be used.
@@ -107,9 +114,10 @@ class StoreListener {
 
 // The replicas of one server on one disk. Not thread-safe.
 //
-// Mutations take effect at once for later calls and become durable in call order: a crash keeps a
-// prefix of them, which includes all that precede a completed sync. Mutations without a sync are
-// made durable with the next group commit, or within about a second.
+// Mutations take effect at once for later calls, and those of one volume become durable in call
+// order: a crash keeps a prefix of them, which includes all that precede a completed sync. Other
+// volumes may overtake a large append. Mutations without a sync are made durable with the next
+// group commit, or within about a second.
 //
 // The caller keeps used_blocks + uncommitted_blocks within capacity_blocks + withheld_blocks. The
 // store then never fails or blocks indefinitely for lack of space.
@@ -163,11 +171,18 @@ class Store {
   // Starts a group commit and runs `callback` when all earlier mutations are durable. Callbacks
   // run in call order.
   virtual void sync(Callback callback) = 0;
+  // Like sync, but for the mutations of one volume, so it does not wait for the queued bulk data of
+  // others. `callback` may run before that of an earlier sync, but not after that of a later one.
+  virtual void sync_volume(VolumeId volume, Callback callback) = 0;
 
   // Each block that the following return was its committed content at some time between the call
   // and the completion. A read covers at most kMaxTransferBlockCount blocks.
   virtual void read(VolumeId volume, Interval range, Completion<ReadResult> completion) = 0;
   virtual void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) = 0;
+  // Lists at most `max_interval_count` (at least 1) intervals of blocks with data. Reads no page of
+  // the block map whose range is all data or has none.
+  virtual void find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
+                              Completion<AllocatedBlocks> completion) = 0;
 };
 
 }  // namespace catena

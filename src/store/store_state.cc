@@ -16,7 +16,7 @@ StoreOptions fill_defaults(StoreOptions options, const StoreGeometry& geometry, 
           : std::clamp<std::size_t>(options.max_page_entries, 8, kMaxPageEntries);
   if (!options.max_inline_blocks) {
     options.max_inline_blocks =
-        disk.needs_flush() ? std::min<std::uint64_t>(16, geometry.log_blocks / 1024) : 0;
+        disk.needs_flush() ? std::min<std::uint64_t>(16, geometry.log_blocks / 256) : 0;
   }
   return options;
 }

@@ -116,7 +116,7 @@ TEST(StoreGeometryTest, DiskSizeAndCapacityAreInverse) {
     EXPECT_EQ(StoreGeometry::for_disk_size(geometry.get_disk_size())->capacity_blocks,
               capacity / kBlockSize);
   }
-  EXPECT_LE(StoreGeometry::for_capacity(64 * kMiB)->get_disk_size(), 82 * kMiB);
+  EXPECT_LE(StoreGeometry::for_capacity(64 * kMiB)->get_disk_size(), 88 * kMiB);
   EXPECT_THAT(StoreGeometry::for_capacity(16 * kTiB),
               FailsWith(ErrorCode::kInvalidArgument, "TiB"));
   EXPECT_THAT(StoreGeometry::for_disk_size(kMiB),
@@ -272,8 +272,41 @@ TEST(StoreTest, OneGroupCoversAllVolumesWithTwoDurableWrites) {
   EXPECT_EQ(test.disk->get_counters().flush_count, before.flush_count);
 }
 
+TEST(StoreTest, SmallWriteOvertakesTheBulkWritesOfAnotherVolume) {
+  constexpr VolumeId kQuietVolume = 2;
+  constexpr std::uint64_t kBulkRecordCount = 100;
+  TestStore test(StoreGeometry::for_capacity(64 * kMiB).value());
+  test.store->set_metadata(kQuietVolume, "");
+  test.write({0, 1}, kQuietVolume);
+  std::uint64_t durable_count = 0;
+  for (std::uint64_t index = 0; index < kBulkRecordCount; ++index) {
+    test.append(kVolume, {0, kMaxTransferBlockCount}, true);
+    test.store->sync_volume(kVolume, [&] { ++durable_count; });
+  }
+  test.append(kQuietVolume, {1, 2}, true);
+  ASSERT_TRUE(test.wait_for<void>(
+      [&](auto done) { test.store->sync_volume(kQuietVolume, [done] { done(Status()); }); }));
+  EXPECT_LE(durable_count, 2);
+  test.sync();
+  EXPECT_EQ(durable_count, kBulkRecordCount);
+}
+
+TEST(StoreTest, AllocationOfDensePagesNeedsNoRead) {
+  TestStore test;
+  for (std::uint64_t block = 0; block < 1500; block += 50) {
+    test.write({block, block + 50});
+  }
+  test.force_checkpoint();
+  ASSERT_TRUE(test.restart());
+  const std::uint64_t read_count = test.disk->get_counters().read_count;
+  const AllocatedBlocks result = test.find_allocated(kVolume, {10, 1000}, 1).value();
+  EXPECT_EQ(result.blocks, (IntervalSet{{10, 1000}}));
+  EXPECT_EQ(result.next_block, 1000);
+  EXPECT_EQ(test.disk->get_counters().read_count, read_count);
+}
+
 TEST(StoreTest, SmallGroupIsOneDurableWriteAndSurvivesPowerLoss) {
-  TestStore test(StoreGeometry::for_capacity(kGiB).value());
+  TestStore test(StoreGeometry::for_capacity(64 * kMiB).value());
   test.wait_until_idle();
   const MemoryDisk::Counters before = test.disk->get_counters();
   test.write({5, 7});

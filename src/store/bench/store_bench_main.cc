@@ -16,7 +16,7 @@ namespace {
 constexpr const char* kPhaseHelp =
     "Phases, run in order: restart, idle, roofline (one durable 4 KiB write at a time), or "
     "fill, write or read followed by any of ,depth=64 ,blocks=1 ,skew=0 ,seconds=3 ,passes=N "
-    ",rate=N (open loop)";
+    ",rate=N (open loop) ,bulk=N (256 KiB writes in flight on other volumes)";
 
 struct Settings {
   std::string path;
@@ -156,7 +156,8 @@ class Benchmark final : public StoreListener {
     if (const auto count = static_cast<double>(result.latency.count); count != 0) {
       const CpuTimes cpu = get_cpu_times();
       const MeasuredDisk::Counters counters = disk_.take_counters();
-      const auto bytes = static_cast<double>(result.block_count * kBlockSize);
+      const auto bytes =
+          static_cast<double>((result.block_count + result.bulk_block_count) * kBlockSize);
       const auto get_microseconds = [&](double quantile) {
         return result.latency.get_quantile(quantile) / 1us;
       };

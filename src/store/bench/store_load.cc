@@ -17,10 +17,13 @@ constexpr std::array<std::byte, 100> kCommitState{};
 Result<StorePhase> parse_store_phase(const std::string& text) {
   const std::vector<std::string> parts = absl::StrSplit(text, ',');
   const std::string& kind = parts[0];
-  std::map<std::string, double> values = {
-      {"depth", 64},  {"blocks", kind == "fill" ? kMaxTransferBlockCount : 1},
-      {"skew", 0},    {"rate", 0},
-      {"seconds", 3}, {"passes", kind == "fill" ? 1 : 0}};
+  std::map<std::string, double> values = {{"depth", 64},
+                                          {"blocks", kind == "fill" ? kMaxTransferBlockCount : 1},
+                                          {"skew", 0},
+                                          {"rate", 0},
+                                          {"bulk", 0},
+                                          {"seconds", 3},
+                                          {"passes", kind == "fill" ? 1 : 0}};
   bool is_valid = kind == "fill" || kind == "write" || kind == "read";
   for (const std::string& part : std::span(parts).subspan(1)) {
     const std::pair<std::string, std::string> option = absl::StrSplit(part, '=');
@@ -40,7 +43,8 @@ Result<StorePhase> parse_store_phase(const std::string& text) {
                      .block_skew = values["skew"],
                      .is_sequential = kind == "fill"},
                     values["passes"] != 0 ? 24h : from_seconds(values["seconds"]),
-                    values["passes"]};
+                    values["passes"],
+                    static_cast<std::uint32_t>(values["bulk"])};
 }
 
 StoreLoad::StoreLoad(UringLoop& loop, std::uint64_t volume_count, std::uint64_t volume_size,
@@ -73,12 +77,16 @@ PhaseResult StoreLoad::run_phase(const StorePhase& phase) {
           ? std::numeric_limits<std::uint64_t>::max()
           : static_cast<std::uint64_t>(phase.pass_count * static_cast<double>(working_set_blocks));
   rate_ = phase.workload.rate;
+  has_bulk_writes_ = phase.bulk_depth != 0 && volumes_.size() > 1;
   if (rate_ != 0) {
     ++active_count_;  // Stands for the arrivals to come.
     start_due_requests(loop_.get_time());
   }
   while (rate_ == 0 && active_count_ < phase.workload.depth) {
     start_request(loop_.get_time());
+  }
+  for (std::uint32_t count = 0; has_bulk_writes_ && count < phase.bulk_depth; ++count) {
+    start_bulk_write();
   }
   loop_.run();
   return std::exchange(result_, {});
@@ -97,14 +105,14 @@ void StoreLoad::start_due_requests(TimePoint arrival_time) {
   if (!is_finished(arrival_time)) {
     loop_.start_timer(arrival_time - now,
                       [this, arrival_time] { start_due_requests(arrival_time); });
-  } else if (--active_count_ == 0) {
-    loop_.stop();
+  } else {
+    end_activity();
   }
 }
 
 void StoreLoad::start_request(TimePoint start_time) {
   ++active_count_;
-  const VolumeId volume = request_count_++ % volumes_.size();
+  const VolumeId volume = has_bulk_writes_ ? 0 : request_count_++ % volumes_.size();
   const Access access = picker_->pick_access(volume_size_, volumes_[volume].cursor);
   const std::uint64_t first_block = access.offset / kBlockSize;
   const std::uint64_t block_count = access.length / kBlockSize;
@@ -117,18 +125,38 @@ void StoreLoad::start_request(TimePoint start_time) {
                  });
     return;
   }
+  write_blocks(volume, {first_block, first_block + block_count},
+               [this, start_time] { finish_request(start_time); });
+}
+
+void StoreLoad::start_bulk_write() {
+  ++active_count_;
+  const VolumeId volume = 1 + (request_count_++ % (volumes_.size() - 1));
+  const std::uint64_t first_block =
+      random_() % (volume_size_ / kBlockSize / kMaxTransferBlockCount) * kMaxTransferBlockCount;
+  write_blocks(volume, {first_block, first_block + kMaxTransferBlockCount}, [this] {
+    result_.bulk_block_count += kMaxTransferBlockCount;
+    if (!is_finished(loop_.get_time())) {
+      start_bulk_write();
+    }
+    end_activity();
+  });
+}
+
+void StoreLoad::write_blocks(VolumeId volume, Interval range, Callback callback) {
+  const std::uint64_t block_count = range.end - range.begin;
   const std::size_t source_block = request_count_ % (kSourceBlockCount - block_count);
   const LogIndex index = ++volumes_[volume].last_index;
   store_->append(
       volume, {index,
-               first_block,
+               range.begin,
                block_count,
                {},
                {source_.checksums.slice(source_block * kChecksumSize, block_count * kChecksumSize),
-                source_.data.slice(source_block * kBlockSize, access.length)}});
-  store_->sync([this, volume, index, start_time] {
+                source_.data.slice(source_block * kBlockSize, block_count * kBlockSize)}});
+  store_->sync_volume(volume, [this, volume, index, callback = std::move(callback)]() mutable {
     store_->commit(volume, index, kCommitState);
-    finish_request(start_time);
+    callback();
   });
 }
 
@@ -138,6 +166,10 @@ void StoreLoad::finish_request(TimePoint start_time) {
   if (rate_ == 0 && !is_finished(now)) {
     start_request(now);
   }
+  end_activity();
+}
+
+void StoreLoad::end_activity() {
   if (--active_count_ == 0) {
     loop_.stop();
   }

@@ -17,6 +17,8 @@ struct StorePhase {
   Workload workload;  // `depth` is the total over all volumes.
   Duration duration = Duration::max();
   double pass_count = 0;  // If not 0, the phase ends after this multiple of the working set.
+  // Large writes in flight beside the workload, which then uses only the first volume.
+  std::uint32_t bulk_depth = 0;
 };
 
 // Parses "KIND[,KEY=VALUE]...". See the help text of store_bench.
@@ -25,6 +27,7 @@ Result<StorePhase> parse_store_phase(const std::string& text);
 struct PhaseResult {
   Histogram latency;
   std::uint64_t block_count = 0;
+  std::uint64_t bulk_block_count = 0;
 };
 
 // A load that uses the store as a chain member does: append, sync, then commit.
@@ -48,6 +51,9 @@ class StoreLoad {
   void start_due_requests(TimePoint arrival_time);
   void start_request(TimePoint start_time);
   void finish_request(TimePoint start_time);
+  void start_bulk_write();
+  void write_blocks(VolumeId volume, Interval range, Callback callback);
+  void end_activity();
 
   UringLoop& loop_;
   Store* store_ = nullptr;
@@ -59,6 +65,7 @@ class StoreLoad {
   std::optional<AccessPicker> picker_;
   std::mt19937_64 random_{loop_.get_random()};
   double rate_ = 0;  // Poisson arrivals per second, or 0 for a closed loop.
+  bool has_bulk_writes_ = false;
   TimePoint end_time_;
   std::uint64_t max_block_count_ = 0;
   std::uint32_t active_count_ = 0;

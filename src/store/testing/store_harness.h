@@ -87,6 +87,13 @@ class StoreHarness : public StoreListener {
     return wait_for<ScanResult>([&](auto done) { store->scan(volume, request, std::move(done)); });
   }
 
+  Result<AllocatedBlocks> find_allocated(VolumeId volume, Interval range,
+                                         std::size_t max_interval_count) {
+    return wait_for<AllocatedBlocks>([&](auto done) {
+      store->find_allocated(volume, range, max_interval_count, std::move(done));
+    });
+  }
+
   Status install(VolumeId volume, const BlockBatch& batch, std::uint64_t max_allocated_blocks) {
     return wait_for<void>(
         [&](auto done) { store->install(volume, batch, max_allocated_blocks, std::move(done)); });

@@ -13,6 +13,8 @@ constexpr Duration kTickInterval = 50ms;
 constexpr Duration kMaintenanceInterval = 5s;
 constexpr Duration kSlowDiskDelay = 20ms;
 constexpr int kMaxReportedStallCount = 4096;
+// A registration describes every replica in one message, in 430 bytes with the longest names.
+constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / kKiB;
 
 }  // namespace
 
@@ -253,7 +255,7 @@ proto::SpaceStatus ReplicaTable::make_space_status() const {
   status.set_capacity_bytes(usage.capacity_blocks * kBlockSize);
   status.set_used_bytes(usage.used_blocks * kBlockSize);
   // One slot holds the server's own metadata.
-  status.set_max_replica_count(usage.max_replica_count - 1);
+  status.set_max_replica_count(std::min(usage.max_replica_count - 1, kMaxReplicaCount));
   status.set_reserved_bytes(context_.ledger.get_recovery_reservations() * kBlockSize);
   return status;
 }

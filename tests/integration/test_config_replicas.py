@@ -106,15 +106,30 @@ def test_empty_members_form_no_cluster_while_one_with_data_is_down(cluster):
         assert not (get_data_directory(cluster, member) / "store").exists()
 
 
-def test_lost_store_is_rebuilt_from_the_storage_servers(cluster):
-    cluster.create_volume("disk")
-    with cluster.connect("disk") as handle:
-        handle.pwrite(b"x" * 4096, 0)
+def erase_metadata_store(cluster):
     cluster.kill(*ETCD_MEMBERS)
     for member in ETCD_MEMBERS:
         shutil.rmtree(get_data_directory(cluster, member))
     cluster.start(*ETCD_MEMBERS)
     wait_until(lambda: cluster.get_status()["config"]["rolled_back"], "the loss is detected")
+
+
+def test_rebuild_works_with_the_most_replicas_and_the_longest_names(make_cluster):
+    cluster = make_cluster(servers=3, capacity="6G", settings={"storage.sparse_file": "true"})
+    tenant = "t" * 128
+    cluster.run("tenant", "create", tenant)
+    assert "replica limit" in cluster.run_failing(
+        "volume", "create", "v" * 123, "--size", "1M", "--tenant", tenant, "--count", 21000)
+    cluster.wait_until_healthy()
+    erase_metadata_store(cluster)
+    assert cluster.run_json("config", "rebuild") == {"server_count": 3, "volume_count": 8192}
+
+
+def test_lost_store_is_rebuilt_from_the_storage_servers(cluster):
+    cluster.create_volume("disk")
+    with cluster.connect("disk") as handle:
+        handle.pwrite(b"x" * 4096, 0)
+    erase_metadata_store(cluster)
     assert "catena config rebuild" in cluster.run("status").stdout
 
     assert cluster.run_json("config", "rebuild") == {"server_count": 4, "volume_count": 1}

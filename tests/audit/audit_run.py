@@ -28,7 +28,7 @@ class AuditRun:
         self.random = random.Random(options.seed)
         self.outage_seconds: float = options.outage_seconds
         self.lone_member_seconds: float = options.lone_member_seconds
-        self.writer_gateway = 0
+        self.writer_gateway, self.reader_gateway = cluster.list_nodes("gateway")
 
     @contextlib.contextmanager
     def record_event(self, name: str, **details: Any) -> Iterator[dict[str, Any]]:

@@ -6,10 +6,12 @@ import math
 from typing import Iterator
 
 import linearizability
-from record import (BLOCK_SECTORS, DISCONNECTED, SUCCESS, WRITE_COMMANDS, Event, Operation)
+from record import ABANDONED, BLOCK_SECTORS, DISCONNECTED, SUCCESS, WRITE_COMMANDS, Event, Operation
 
 # The default failure timeout. A request that waits for a failure detection takes longer.
 UNTOUCHED_LATENCY_LIMIT_SECONDS = 1.0
+# A gateway listens some time after the command that starts it has returned.
+RESTART_SECONDS = 10.0
 
 
 @dataclasses.dataclass
@@ -30,18 +32,23 @@ def select_events(events: list[Event], key: str, volume: str) -> list[Event]:
     return [event for event in events if volume in event.details.get(key, [])]
 
 
+def permits_error(event: Event, operation: Operation, has_trims: bool) -> bool:
+    if operation.outcome == DISCONNECTED:
+        # A gateway that has restarted needs the config service to open a volume.
+        roles = ("gateway", "config", "etcd") if operation.command == "connect" else ("gateway",)
+        return (any(node.startswith(roles) for node in event.details.get("nodes", []))
+                and event.overlaps(operation.start_time - RESTART_SECONDS, operation.end_time))
+    commands = {"EPERM": WRITE_COMMANDS, "ENOSPC": ["write"] if has_trims else []}
+    return (event.details.get("permitted_error") == operation.outcome
+            and operation.command in commands[operation.outcome]
+            and event.overlaps(operation.start_time, operation.end_time))
+
+
 def find_unexpected_errors(history: list[Operation], events: list[Event]) -> Iterator[str]:
-    """Only a write may fail: with EPERM in a takeover, or with ENOSPC if it may allocate."""
     has_trims = any(operation.command == "trim" for operation in history)
     for operation in history:
-        if operation.outcome in (SUCCESS, DISCONNECTED):
-            continue
-        may_fail = operation.command in WRITE_COMMANDS
-        if operation.outcome == "ENOSPC":
-            may_fail = operation.command == "write" and has_trims
-        if not (may_fail and any(event.details.get("permitted_error") == operation.outcome
-                                 and event.overlaps(operation.start_time, operation.end_time)
-                                 for event in events)):
+        if operation.outcome not in (SUCCESS, ABANDONED) and not any(
+                permits_error(event, operation, has_trims) for event in events):
             yield str(operation)
 
 

@@ -11,7 +11,7 @@ import collections
 import math
 from typing import Iterator
 
-from record import DISCONNECTED, INVALID_VERSION, SUCCESS, WRITE_COMMANDS, Operation
+from record import ABANDONED, DISCONNECTED, INVALID_VERSION, SUCCESS, WRITE_COMMANDS, Operation
 
 # At equal times, starts sort first, which treats the operations as concurrent.
 START_WRITE, START_READ, END_READ, SETTLE_WRITE = range(4)
@@ -33,7 +33,8 @@ def compute_settle_times(writes: list[Operation]) -> list[float]:
         fence_times[connection] = fence_time
         fence_time = min(fence_time, first_acknowledgements[connection])
     return [min(fence_times[write.connection],
-                math.inf if write.outcome == DISCONNECTED else write.end_time) for write in writes]
+                math.inf if write.outcome in (ABANDONED, DISCONNECTED) else write.end_time)
+            for write in writes]
 
 
 class SectorRegisters:

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -11,6 +12,8 @@ from pathlib import Path
 from typing import Any, Iterable
 
 from operator_client import OperatorClient, wait_until
+from record import BLOCK_BYTES
+from sector_codec import MAGIC
 
 NAMESPACE_VARIABLE = "CATENA_AUDIT_NAMESPACE"
 
@@ -94,6 +97,23 @@ class LocalCluster(OperatorClient):
 
     def restore_snapshot(self, node_id: str) -> None:
         copy_directory(self.get_snapshot_directory(node_id), self.get_data_directory(node_id))
+
+    def damage_blocks(self, node_id: str, generator: random.Random) -> int:
+        """Invert a byte in a tenth of the store's blocks with client data, and count them."""
+        capacity_bytes = self.get_json("server", "list")[0]["capacity_bytes"]
+        block_count = 0
+        with (self.get_data_directory(node_id) / "store").open("r+b", buffering=0) as file:
+            # The data area ends the file, and is at least 4% larger than the capacity.
+            end = file.seek(0, os.SEEK_END)
+            start = end - int(capacity_bytes * 1.04) // BLOCK_BYTES * BLOCK_BYTES
+            offsets = range(start, end, BLOCK_BYTES)
+            for offset in generator.sample(offsets, len(offsets) // 10):
+                block = os.pread(file.fileno(), BLOCK_BYTES, offset)
+                if block.startswith(MAGIC):
+                    os.pwrite(file.fileno(), bytes([block[-1] ^ 0xFF]), offset + BLOCK_BYTES - 1)
+                    block_count += 1
+            os.fsync(file.fileno())
+        return block_count
 
     def wipe_node(self, node_id: str) -> None:
         shutil.rmtree(self.get_data_directory(node_id))

@@ -7,7 +7,7 @@ from typing import Any
 
 import nbd
 
-from record import DISCONNECTED, SECTOR_BYTES, SUCCESS
+from record import ABANDONED, DISCONNECTED, SECTOR_BYTES, SUCCESS
 
 
 def connect_uri(uri: str) -> Any:
@@ -32,7 +32,7 @@ class NbdConnection:
     async def send_request(self, function_name: str, *arguments: Any) -> str:
         """Call the libnbd function `function_name` and return the outcome of its request."""
         if not self.is_open:
-            return DISCONNECTED
+            return ABANDONED
         reply = self.loop.create_future()
 
         def complete_request(error: Any) -> int:
@@ -53,14 +53,14 @@ class NbdConnection:
             if not (self.handle.aio_is_dead() or self.handle.aio_is_closed()):
                 raise
         if self.handle.aio_is_dead() or self.handle.aio_is_closed():
-            self.close()
+            self.close(DISCONNECTED)
         elif self.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
             self.loop.add_writer(self.socket, self.call_library, "aio_notify_write")
         else:
             self.loop.remove_writer(self.socket)
 
-    def close(self) -> None:
-        """Close without NBD_CMD_DISC, as a killed client does, and abandon pending requests."""
+    def close(self, outcome: str = ABANDONED) -> None:
+        """Close without NBD_CMD_DISC, as a killed client does, and end pending requests."""
         if not self.is_open:
             return
         self.is_open = False
@@ -69,5 +69,5 @@ class NbdConnection:
         self.socket.close()
         for reply in self.pending_replies:
             if not reply.done():
-                reply.set_result(DISCONNECTED)
+                reply.set_result(outcome)
         self.handle = None

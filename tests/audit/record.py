@@ -19,8 +19,10 @@ BLOCK_BYTES = SECTOR_BYTES * BLOCK_SECTORS
 INVALID_VERSION = -1
 WRITE_COMMANDS = ("write", "trim", "zero")
 SUCCESS = "ok"
-# The connection closed before the reply. Any other outcome is the name of an NBD error.
+# The gateway, or the client, closed the connection before the reply. Any other outcome is the name
+# of an NBD error.
 DISCONNECTED = "disconnected"
+ABANDONED = "abandoned"
 
 UNIX_TIME_OFFSET = time.time() - time.monotonic()
 

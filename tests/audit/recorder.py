@@ -21,7 +21,7 @@ from typing import Any, Callable, Coroutine
 import nbd
 
 from nbd_connection import NbdConnection, connect_uri
-from record import (BLOCK_SECTORS, DISCONNECTED, SECTOR_BYTES, SUCCESS, Operation, get_time)
+from record import BLOCK_SECTORS, DISCONNECTED, SECTOR_BYTES, SUCCESS, Operation, get_time
 from sector_codec import SectorCodec
 
 HOT_SECTORS = 256

@@ -20,14 +20,18 @@ from operator_client import AuditError
 
 # Each scenario with its number of runs per round.
 SCENARIO_WEIGHTS = {
-    scenarios.overlap_faults: 6,
+    scenarios.overlap_faults: 3,
     scenarios.fail_one_server: 3,
     scenarios.isolate_tail_with_reader: 2,
     scenarios.kill_cluster: 1,
     scenarios.wipe_two_members: 1,
     scenarios.wipe_survivor: 2,
     scenarios.wipe_during_catch_up: 1,
-    scenarios.roll_back_server: 1,
+    scenarios.wipe_server: 3,
+    scenarios.roll_back_server: 2,
+    scenarios.remove_isolated_server: 1,
+    scenarios.drain_server: 1,
+    scenarios.damage_blocks: 1,
     scenarios.run_lone_old_disk: 1,
     scenarios.run_lone_empty_disk: 1,
     scenarios.replace_etcd_disk: 1,
@@ -37,6 +41,7 @@ SCENARIO_WEIGHTS = {
     space_scenarios.lose_servers_without_space: 1,
     space_scenarios.fail_full_servers: 1,
     space_scenarios.measure_recovery_traffic: 1,
+    scenarios.roll_back_cluster: 0,
 }
 SCENARIOS = {scenario.__name__: scenario for scenario in SCENARIO_WEIGHTS}
 # Budgets that bind at this size, and hold-downs that some faults outlast.
@@ -47,12 +52,12 @@ SETTINGS = ["recovery.zone_bandwidth=24M", "recovery.rack_bandwidth=16M",
 
 
 def generate_scenarios(options: argparse.Namespace) -> Iterator[Any]:
-    """Yield the named scenarios once, or shuffled rounds for `options.seconds`."""
-    if not options.seconds:
-        yield from (SCENARIOS[name] for name in options.scenario or SCENARIOS)
-        return
+    """Yield each selected scenario once, or shuffled rounds for `options.seconds`."""
     scenario_round = [SCENARIOS[name] for name in options.scenario or []] or [
         scenario for scenario, weight in SCENARIO_WEIGHTS.items() for _ in range(weight)]
+    if not options.seconds:
+        yield from dict.fromkeys(scenario_round)
+        return
     generator = random.Random(options.seed)
     rounds = (generator.sample(scenario_round, len(scenario_round)) for _ in itertools.count())
     deadline = time.monotonic() + options.seconds

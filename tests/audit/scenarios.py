@@ -13,12 +13,17 @@ from transient_faults import (TRANSIENT_FAULTS, choose_victims, partition_nodes,
 # Long enough for the disk requests of a paused process to complete.
 DISK_IDLE_SECONDS = 0.2
 
+DiskFault = Callable[[AuditRun, list[str]], None]
 
-def overlap_faults(run: AuditRun) -> None:
-    """Start and end transient faults in random order, with no time to heal between them."""
+
+def overlap_faults(run: AuditRun, action: Callable[[], None] = lambda: None) -> None:
+    """Start and end transient faults in random order, and call `action` once among them."""
     active_faults: list[contextlib.ExitStack] = []
     remaining_count = run.random.randint(4, 10)
-    while remaining_count or active_faults:
+    action_step = run.random.randrange(remaining_count)
+    for step in range(2 * remaining_count):
+        if step == action_step:
+            action()
         if remaining_count and run.random.randrange(3) >= len(active_faults):
             remaining_count -= 1
             active_faults.append(contextlib.ExitStack())
@@ -43,9 +48,42 @@ def fail_one_server(run: AuditRun) -> None:
 def isolate_tail_with_reader(run: AuditRun) -> None:
     """Cut off the servers from which one gateway reads, while the other gateway writes."""
     chain = run.cluster.get_chains()[run.random.choice(run.volumes)]
-    reader_gateway = run.cluster.list_nodes("gateway")[1 - run.writer_gateway]
-    with partition_nodes(run, [*chain[-run.random.randint(1, 2):], reader_gateway]):
+    with partition_nodes(run, [*chain[-run.random.randint(1, 2):], run.reader_gateway]):
         run.sleep_randomly(3, 5)
+
+
+def remove_isolated_server(run: AuditRun) -> None:
+    """Remove a server that still runs beside a reading gateway, and readmit it later."""
+    server = run.cluster.get_chains()[run.random.choice(run.volumes)][-1]
+    with partition_nodes(run, [server, run.reader_gateway]):
+        run.sleep_randomly(0, 3)
+        with record_fault(run, "remove", [server]):
+            run.cluster.run_command("server", "remove", server)
+        run.sleep_randomly(1, 5)
+    run.wait_for_clients()
+    run.cluster.run_command("server", "add", server)
+
+
+def drain_server(run: AuditRun) -> None:
+    """Move a server's replicas during other faults, and let rebalancing refill it afterwards."""
+    server = run.choose_chain()[0]
+    with record_fault(run, "drain", [server]):
+        run.cluster.run_command("server", "drain", server)
+        overlap_faults(run)
+        run.cluster.run_command("server", "drain", server, "--wait")
+    run.cluster.run_command("server", "add", server)
+
+
+def damage_blocks(run: AuditRun) -> None:
+    """Damage one member's data, and then lose another, so that the damaged one is a source."""
+    damaged, victim = run.choose_chain()[:2]
+    with record_fault(run, "bit rot", [damaged]) as details:
+        details["block_count"] = run.cluster.damage_blocks(damaged, run.random)
+    run.sleep_randomly(1, 3)
+    restart_on_disk(run, [victim], wipe_nodes)
+    run.wait_for_healing()
+    # Later scenarios assume three intact copies, and a scrub takes minutes at this budget.
+    restart_on_disk(run, [damaged], wipe_nodes)
 
 
 def kill_cluster(run: AuditRun) -> None:
@@ -63,6 +101,11 @@ def roll_back_nodes(run: AuditRun, node_ids: list[str]) -> None:
     with record_fault(run, "rollback", node_ids):
         for node_id in node_ids:
             run.cluster.restore_snapshot(node_id)
+
+
+def restart_on_disk(run: AuditRun, node_ids: list[str], replace_disk: DiskFault) -> None:
+    with stop_nodes(run, node_ids):
+        replace_disk(run, node_ids)
 
 
 def save_snapshots(run: AuditRun, node_ids: list[str]) -> None:
@@ -99,8 +142,7 @@ def wipe_during_catch_up(run: AuditRun) -> None:
     with stop_nodes(run, [returning]):
         run.sleep_randomly(3, 6)
     run.sleep_randomly(0, 1.5)
-    with stop_nodes(run, [victim]):
-        wipe_nodes(run, [victim])
+    restart_on_disk(run, [victim], wipe_nodes)
 
 
 def roll_back_server(run: AuditRun) -> None:
@@ -108,13 +150,27 @@ def roll_back_server(run: AuditRun) -> None:
     victims = run.choose_chain()[:1]
     if run.random.random() < 0.5 or not run.cluster.get_snapshot_directory(victims[0]).exists():
         save_snapshots(run, victims)
-    with stop_nodes(run, victims):
-        roll_back_nodes(run, victims)
-    overlap_faults(run)
+    overlap_faults(run, lambda: restart_on_disk(run, victims, roll_back_nodes))
 
 
-def run_lone_member(run: AuditRun, replace_disk: Callable[[AuditRun, list[str]], None],
-                    member: str) -> None:
+def wipe_server(run: AuditRun) -> None:
+    """Lose one server at a random point of a series of other faults."""
+    victims = run.choose_chain()[:1]
+    overlap_faults(run, lambda: restart_on_disk(run, victims, wipe_nodes))
+
+
+def roll_back_cluster(run: AuditRun) -> None:
+    """Lose acknowledged writes on purpose, against the assumptions. The checker must fail."""
+    servers = run.cluster.list_nodes("storage", "config", "etcd")
+    with stop_nodes(run, list(run.cluster.nodes)):
+        for node_id in servers:
+            run.cluster.save_snapshot(node_id)
+    run.wait_for_healing()
+    with stop_nodes(run, list(run.cluster.nodes)):
+        roll_back_nodes(run, servers)
+
+
+def run_lone_member(run: AuditRun, replace_disk: DiskFault, member: str) -> None:
     """Run `member` alone on a replaced disk. Its volumes must neither answer nor change."""
     cluster = run.cluster
     chains = cluster.get_chains()
@@ -163,8 +219,7 @@ def replace_etcd_disk(run: AuditRun) -> None:
     victims = run.choose_nodes(1, "etcd")
     save_snapshots(run, victims)
     change_chains(run)
-    with stop_nodes(run, victims):
-        run.random.choice([roll_back_nodes, wipe_nodes])(run, victims)
+    restart_on_disk(run, victims, run.random.choice([roll_back_nodes, wipe_nodes]))
     change_chains(run)
 
 
@@ -202,13 +257,12 @@ def stop_config_service(run: AuditRun) -> None:
 
 def fence_gateway(run: AuditRun) -> None:
     """Move the writers away from a gateway that still holds their writes."""
-    gateways = run.cluster.list_nodes("gateway")
-    old_gateway = gateways[run.writer_gateway]
-    run.writer_gateway = (run.writer_gateway + 1) % len(gateways)
+    old_gateway, run.writer_gateway = run.writer_gateway, run.reader_gateway
+    run.reader_gateway = old_gateway
     with run.record_event("takeover", permitted_error="EPERM"):
         with run.random.choice([pause_nodes, partition_nodes])(run, [old_gateway]):
             for volume in run.volumes:
-                run.cluster.run_command("volume", "attach", volume, gateways[run.writer_gateway])
+                run.cluster.run_command("volume", "attach", volume, run.writer_gateway)
             run.recorder.send_signal(signal.SIGUSR1)
             run.sleep_randomly(1, 3)
         run.wait_for_clients()

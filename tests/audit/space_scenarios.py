@@ -14,7 +14,7 @@ from local_cluster import run_nft
 from nbd_connection import connect_uri
 from operator_client import wait_until
 from record import get_time
-from scenarios import wipe_nodes
+from scenarios import restart_on_disk, wipe_nodes
 from transient_faults import TRANSIENT_FAULTS, install_rules, match_packets, stop_nodes
 
 MEBIBYTE = 1 << 20
@@ -114,8 +114,7 @@ def measure_recovery_traffic(run: AuditRun) -> None:
         samples.append([start_time, get_time(), dict(zip(servers, payloads))])
 
     run.recorder.send_signal(signal.SIGSTOP)
-    with stop_nodes(run, victims):
-        wipe_nodes(run, victims)
+    restart_on_disk(run, victims, wipe_nodes)
     with run.record_event("network sample") as details, install_rules(rules) as table:
         while len(samples) < 40 or not run.cluster.is_healed():
             sample_counters(table)

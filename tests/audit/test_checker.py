@@ -5,7 +5,7 @@ import pytest
 import cluster_checks
 import history_checks
 from linearizability import find_violations
-from record import DISCONNECTED, INVALID_VERSION, SUCCESS, Event, Operation
+from record import ABANDONED, DISCONNECTED, INVALID_VERSION, SUCCESS, Event, Operation
 from sector_codec import SectorCodec
 
 
@@ -19,7 +19,7 @@ def make_read(version, start_time, end_time):
 
 
 FIRST_WRITE = make_write(1, 0, 1)
-ABANDONED_WRITE = make_write(2, 2, 3, DISCONNECTED)
+ABANDONED_WRITE = make_write(2, 2, 3, ABANDONED)
 NEXT_CONNECTION_WRITE = make_write(3, 6, 7, connection=1, sector=1)
 
 LEGAL_HISTORIES = {
@@ -84,6 +84,14 @@ def test_only_allocating_writes_to_full_servers_may_fail(outcome, start_time, ha
     history = [make_write(1, 0, 1, command="trim" if has_trims else "write"),
                make_write(2, start_time, start_time + 0.5, outcome)]
     events = [Event("full servers", 3, 5, {"permitted_error": "ENOSPC"})]
+    assert len(history_checks.check_volume("v", history, events).unexpected_errors) \
+        == expected_count
+
+
+@pytest.mark.parametrize("node, expected_count", [("gateway-1", 0), ("storage-1", 1)])
+def test_only_a_fault_of_a_gateway_may_close_a_connection(node, expected_count):
+    history = [FIRST_WRITE, make_write(2, 2, 3, DISCONNECTED)]
+    events = [Event("kill", 2, 4, {"nodes": [node]})]
     assert len(history_checks.check_volume("v", history, events).unexpected_errors) \
         == expected_count
 

@@ -97,16 +97,14 @@ def reset_connections(run: AuditRun, node_ids: list[str]) -> ContextManager[None
 
 
 def choose_victims(run: AuditRun) -> list[str]:
-    cluster, draw = run.cluster, run.random
+    draw = run.random
     replica_index = draw.randint(1, 3)
-    # A reader's gateway beside a server keeps reading from it after the server is removed.
-    reader_gateway = cluster.list_nodes("gateway")[1 - run.writer_gateway]
     return draw.choice([
         run.choose_nodes(1, "storage"),
         run.choose_nodes(1, "storage"),
         run.choose_nodes(2, "storage"),
         run.choose_nodes(draw.randint(3, 5), "storage"),
-        run.choose_nodes(draw.randint(1, 3), "storage") + [reader_gateway],
+        run.choose_nodes(draw.randint(1, 3), "storage") + [run.reader_gateway],
         run.choose_nodes(1, "gateway"),
         run.choose_nodes(draw.randint(1, 2), "config"),
         run.choose_nodes(draw.randint(1, 2), "etcd"),

@@ -30,7 +30,8 @@ class AdminClientTest : public testing::Test {
       }
     };
     servers_.push_back(
-        HttpServer::start("127.0.0.1:0", tls_.get_files(), ApiHandler(kToken, backend)).value());
+        HttpServer::start("127.0.0.1:0", tls_.get_files(), ApiHandler(token_file_, backend))
+            .value());
     return servers_.back()->get_address();
   }
 
@@ -51,6 +52,7 @@ class AdminClientTest : public testing::Test {
   }
 
   TestTls tls_;
+  std::filesystem::path token_file_ = tls_.add_file("replica.token", kToken);
   admin::Request request_;
   std::mutex mutex_;
   std::vector<admin::Request> requests_;

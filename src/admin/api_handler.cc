@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "admin/admin_token.h"
 #include "admin/api_routes.h"
 #include "admin/dashboard_files.h"
 #include "admin/openapi.h"
@@ -76,8 +77,9 @@ bool ApiHandler::is_authorized(const HttpRequest& request) const {
   } else if (scheme != "bearer") {
     return false;
   }
-  return token.size() == admin_token_.size() &&
-         CRYPTO_memcmp(token.data(), admin_token_.data(), token.size()) == 0;
+  const Result<std::string> expected = load_admin_token(admin_token_file_);
+  return expected && token.size() == expected->size() &&
+         CRYPTO_memcmp(token.data(), expected->data(), token.size()) == 0;
 }
 
 std::optional<HttpResponse> ApiHandler::answer_locally(const HttpRequest& request) const {

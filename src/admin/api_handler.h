@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -22,8 +23,9 @@ class ApiHandler {
   // Must call the callback once, on any thread.
   using Backend = std::function<void(admin::Request, OutcomeCallback)>;
 
-  ApiHandler(std::string admin_token, Backend backend)
-      : admin_token_(std::move(admin_token)), backend_(std::move(backend)) {}
+  // Reads `admin_token_file` for every request, so that a new token needs no restart.
+  ApiHandler(std::filesystem::path admin_token_file, Backend backend)
+      : admin_token_file_(std::move(admin_token_file)), backend_(std::move(backend)) {}
 
   void operator()(const HttpRequest& request, HttpServer::Responder respond) const;
 
@@ -32,7 +34,7 @@ class ApiHandler {
   // Returns the response if the config service has no part in it.
   [[nodiscard]] std::optional<HttpResponse> answer_locally(const HttpRequest& request) const;
 
-  std::string admin_token_;
+  std::filesystem::path admin_token_file_;
   Backend backend_;
 };
 

@@ -6,6 +6,7 @@
 #include "base/assign_or_return.h"
 #include "base/background_thread.h"
 #include "etcd/membership.h"
+#include "etcd/run_etcd.h"
 
 namespace catena {
 namespace {
@@ -30,8 +31,9 @@ std::string poll_etcd_member(EtcdClient& client, const ConfigReplica& replica) {
 
 }  // namespace
 
-Result<std::unique_ptr<ReplicaMonitor>> ReplicaMonitor::start(const NodeConfig& config) {
-  std::unique_ptr<ReplicaMonitor> monitor(new ReplicaMonitor());
+Result<std::unique_ptr<ReplicaMonitor>> ReplicaMonitor::start(
+    const NodeConfig& config, std::function<void(Status)> moved_callback) {
+  std::unique_ptr<ReplicaMonitor> monitor(new ReplicaMonitor(config, std::move(moved_callback)));
   for (const ConfigReplica& replica : config.config_replicas) {
     CATENA_ASSIGN_OR_RETURN(HttpClient admin_api,
                             HttpClient::create(get_tls_files(config), config.source_host));
@@ -62,6 +64,11 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
       state.set_reachable(
           admin_api.send(replica.admin_address, {"GET", "/"}, kRequestTimeout).has_value());
       state.set_etcd_state(poll_etcd_member(etcd, replica));
+      if (state.etcd_state() == "voter") {
+        if (Status status = check_replica_not_moved(config_, etcd); !status) {
+          moved_callback_(std::move(status));
+        }
+      }
     }
     lock.lock();
     states_ = std::move(states);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -17,7 +18,10 @@ namespace catena {
 // voter once it has caught up.
 class ReplicaMonitor {
  public:
-  static Result<std::unique_ptr<ReplicaMonitor>> start(const NodeConfig& config);
+  // Calls `moved_callback` on that thread if this replica's id has moved to another host. `config`
+  // must outlive the monitor.
+  static Result<std::unique_ptr<ReplicaMonitor>> start(const NodeConfig& config,
+                                                       std::function<void(Status)> moved_callback);
 
   // Adds the state of the replicas to `status`, and a problem for each that is not healthy.
   void extend_status(admin::ClusterStatus& status) const;
@@ -29,10 +33,13 @@ class ReplicaMonitor {
     EtcdClient etcd;
   };
 
-  ReplicaMonitor() = default;
+  ReplicaMonitor(const NodeConfig& config, std::function<void(Status)> moved_callback)
+      : config_(config), moved_callback_(std::move(moved_callback)) {}
 
   void run(const std::stop_token& stop);
 
+  const NodeConfig& config_;
+  const std::function<void(Status)> moved_callback_;
   std::vector<Target> targets_;
   mutable std::mutex mutex_;
   std::vector<admin::ClusterStatus::Replica> states_;  // Guarded by `mutex_`.

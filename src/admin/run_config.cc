@@ -14,6 +14,7 @@
 #include "config/config_service.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_store.h"
+#include "etcd/run_etcd.h"
 #include "metrics/metrics_server.h"
 #include "node/node_transport.h"
 #include "recovery/settings.h"
@@ -104,7 +105,8 @@ struct AdminBackend {
 
 Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend) {
   const NodeConfig& config = backend.config;
-  CATENA_ASSIGN_OR_RETURN(std::string token, load_admin_token(config.credentials.admin_token_file));
+  const std::filesystem::path& token_file = config.credentials.admin_token_file;
+  CATENA_RETURN_IF_ERROR(load_admin_token(token_file));
   const auto post_request = [&](admin::Request request, ApiHandler::OutcomeCallback callback) {
     backend.loop.post(
         [&backend, request = std::move(request), callback = std::move(callback)]() mutable {
@@ -113,7 +115,7 @@ Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend)
         });
   };
   return HttpServer::start(config.get_own_replica().admin_address, get_tls_files(config),
-                           ApiHandler(std::move(token), post_request));
+                           ApiHandler(token_file, post_request));
 }
 
 }  // namespace
@@ -123,6 +125,7 @@ Status run_config(const NodeConfig& config) {
   CATENA_ASSIGN_OR_RETURN(const DataDirectoryLock lock,
                           DataDirectoryLock::acquire(config.data_directory, config.cluster_id,
                                                      format_node_id(config.id)));
+  CATENA_RETURN_IF_ERROR(check_replica_not_moved(config));
   CATENA_ASSIGN_OR_RETURN(const auto loop, UringLoop::create());
   for (const int signal_number : {SIGTERM, SIGINT}) {
     loop->handle_signal(signal_number, [&] { loop->stop(); });
@@ -132,7 +135,14 @@ Status run_config(const NodeConfig& config) {
                             loop->post(std::move(callback));
                           }));
   ConfigService service(*loop, *transport, *store, std::move(options));
-  CATENA_ASSIGN_OR_RETURN(const auto monitor, ReplicaMonitor::start(config));
+  Status exit_status;
+  const auto stop_with_error = [&](Status status) {
+    loop->post([&, status = std::move(status)] {
+      exit_status = status;
+      loop->stop();
+    });
+  };
+  CATENA_ASSIGN_OR_RETURN(const auto monitor, ReplicaMonitor::start(config, stop_with_error));
   const AdminBackend backend{config, *loop, *store, service, *monitor};
   CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(backend));
   const auto collect = [&](MetricsWriter& writer) { backend.collect_metrics(writer); };
@@ -141,7 +151,7 @@ Status run_config(const NodeConfig& config) {
   spdlog::info("{} listens at {}; admin API at https://{}", config.id, config.listen_address,
                api->get_address());
   loop->run();
-  return {};
+  return exit_status;
 }
 
 }  // namespace catena

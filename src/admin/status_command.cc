@@ -1,15 +1,28 @@
 #include <absl/strings/str_join.h>
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <cmath>
+#include <thread>
 
 #include "admin/command_support.h"
+#include "base/assign_or_return.h"
 #include "base/units.h"
 
 namespace catena {
 namespace {
 
 using ClusterStatus = admin::ClusterStatus;
+
+constexpr Duration kWaitPollInterval = 250ms;
+// Longer than the config service takes to notice a node that has just stopped.
+constexpr Duration kMinHealthyDuration = 3s;
+
+struct WaitOptions {
+  bool is_enabled = false;
+  Duration timeout = 30min;
+  std::string ignored_replica;
+};
 
 // Joins the counts that are not zero, for example "5 up, 1 unreachable".
 std::string format_counts(std::initializer_list<std::pair<std::uint64_t, const char*>> counts) {
@@ -78,8 +91,7 @@ std::string describe_recovery(const ClusterStatus& status) {
   return recovery.correlated_fault() ? text + " (correlated fault)" : text;
 }
 
-void print_status(const admin::Request& /*request*/, const admin::Response& response) {
-  const ClusterStatus& status = response.status();
+void print_status(const ClusterStatus& status) {
   const ClusterStatus::Volumes& volumes = status.volumes();
   const ClusterStatus::Servers& servers = status.servers();
   const ClusterStatus::Recovery& recovery = status.recovery();
@@ -117,12 +129,75 @@ void print_status(const admin::Request& /*request*/, const admin::Response& resp
   print_table(rows);
 }
 
+// Fails if stopping one more rack or config host would be unsafe.
+Status check_health(const ClusterStatus& status, const WaitOptions& options) {
+  constexpr ErrorCode kCode = ErrorCode::kUnavailable;
+  if (status.config().rolled_back() || status.volumes().healthy() != status.volumes().total()) {
+    return make_error(kCode, "{} of {} healthy; data is {}", status.volumes().healthy(),
+                      format_count(status.volumes().total(), "volume"), describe_safety(status));
+  }
+  if (status.config().replicas().empty()) {
+    return make_error(kCode, "the config replicas have not been polled yet");
+  }
+  for (const ClusterStatus::Replica& replica : status.config().replicas()) {
+    if (!replica.reachable() && replica.id() != options.ignored_replica) {
+      return make_error(kCode, "{} is unreachable", replica.id());
+    }
+    if (replica.etcd_state() != "voter") {
+      return make_error(kCode, "the etcd member of {} is in the state \"{}\"", replica.id(),
+                        replica.etcd_state());
+    }
+  }
+  return {};
+}
+
+Status wait_until_healthy(AdminClient& client, const admin::Request& request,
+                          const WaitOptions& options) {
+  using Clock = std::chrono::steady_clock;
+  const auto start_time = Clock::now();
+  for (auto unhealthy_time = start_time; Clock::now() < unhealthy_time + kMinHealthyDuration;) {
+    std::this_thread::sleep_for(kWaitPollInterval);
+    const Result<admin::Response> response = client.call(request);
+    const Status health =
+        response ? check_health(response->status(), options) : std::unexpected(response.error());
+    if (health) {
+      continue;
+    }
+    unhealthy_time = Clock::now();
+    if (health.error().code != ErrorCode::kUnavailable) {
+      return health;
+    }
+    if (unhealthy_time >= start_time + options.timeout) {
+      return make_error(ErrorCode::kTimeout, "the cluster is not healthy after {}: {}",
+                        format_duration(options.timeout), health.error().message);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_status_command(CLI::App& program) {
   const AdminCommand command(program, "status", "Say whether data is safe and what recovery does");
   command.request->mutable_get_status();
-  command.set_printer(print_status);
+  const auto options = std::make_shared<WaitOptions>();
+  CLI::Option* wait = command.app.add_flag(
+      "--wait", options->is_enabled, "First wait until every volume and config replica is healthy");
+  add_duration_option(command.app, "--timeout", options->timeout, "Longest wait; default 30m")
+      ->needs(wait);
+  command.app
+      .add_option("--ignore", options->ignored_replica, "A config replica that may be stopped")
+      ->type_name("NODE_ID")
+      ->needs(wait);
+  command.set_action([options](const CommandContext& context, admin::Request& request) -> Status {
+    if (options->is_enabled) {
+      CATENA_RETURN_IF_ERROR(wait_until_healthy(context.client, request, *options));
+    }
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+    context.is_json ? print_json(convert_selected_field(response))
+                    : print_status(response.status());
+    return {};
+  });
 }
 
 }  // namespace catena

@@ -20,8 +20,27 @@ struct AddServerOptions {
   std::uint64_t capacity_bytes = 0;
 };
 
+struct InitOptions {
+  std::string inventory_file;
+  std::string directory;
+  std::optional<std::string> rotation_step;
+  Rotation rotation;
+};
+
+std::string describe_next_action(const Rotation& rotation) {
+  if (!rotation.key_step) {
+    return rotation.replaces_admin_token ? "config host; the new admin token needs no restart"
+                                         : "host and start its new nodes";
+  }
+  const std::string action = "host and restart all nodes, one rack at a time";
+  return rotation.key_step == RotationStep::kFinish
+             ? action
+             : fmt::format("{}.\nOnly then run `--rotate-keys {}`", action,
+                           rotation.key_step == RotationStep::kBegin ? "switch" : "finish");
+}
+
 Status apply_inventory(const std::filesystem::path& inventory_file,
-                       const std::filesystem::path& directory) {
+                       const std::filesystem::path& directory, const Rotation& rotation = {}) {
   CATENA_ASSIGN_OR_RETURN(const Inventory inventory, load_inventory(inventory_file));
   if (LocalCluster::open(directory)) {
     return make_error(ErrorCode::kFailedPrecondition, "'{}' holds a cluster of `catena dev up`",
@@ -29,16 +48,15 @@ Status apply_inventory(const std::filesystem::path& inventory_file,
   }
   CATENA_ASSIGN_OR_RETURN(const FileDescriptor lock, wait_for_directory_lock(directory));
   CATENA_ASSIGN_OR_RETURN(const std::vector<PlannedNode> nodes,
-                          write_deployment(inventory, directory));
+                          write_deployment(inventory, directory, rotation));
   for (const PlannedNode& node : nodes) {
     if (node.is_new) {
       fmt::print("Added {} on {}\n", node.config.id, node.host_name);
     }
   }
-  fmt::print(
-      "Copy {} to /etc/catena on each host and start its nodes.\n  export CATENA_CLUSTER={}\n",
-      (directory / kHostsDirectoryName / "HOST").string(),
-      quote_for_shell(std::filesystem::absolute(directory / kClusterFileName)));
+  fmt::print("Copy {} to /etc/catena on each {}.\n  export CATENA_CLUSTER={}\n",
+             (directory / kHostsDirectoryName / "HOST").string(), describe_next_action(rotation),
+             quote_for_shell(std::filesystem::absolute(directory / kClusterFileName)));
   return {};
 }
 
@@ -74,16 +92,28 @@ Status add_server(const ClusterConfig& cluster, const AddServerOptions& options)
 }
 
 void add_init_command(CLI::App& program) {
-  const auto inventory_file = std::make_shared<std::string>();
-  const auto directory = std::make_shared<std::string>();
+  const auto options = std::make_shared<InitOptions>();
   CLI::App& command = *program.add_subcommand(
       "init", "Write each host's configuration and credentials from an inventory");
-  command.add_option("INVENTORY", *inventory_file, "A TOML file of hosts and racks")->required();
-  command.add_option("--dir", *directory, "The output directory; an existing one is updated")
+  command.add_option("INVENTORY", options->inventory_file, "A TOML file of hosts and racks")
+      ->required();
+  command
+      .add_option("--dir", options->directory, "The output directory; an existing one is updated")
       ->type_name("DIR")
       ->required();
-  set_action(command,
-             [inventory_file, directory] { return apply_inventory(*inventory_file, *directory); });
+  command.add_flag("--rotate-admin-token", options->rotation.replaces_admin_token,
+                   "Replace the admin token");
+  command
+      .add_option("--rotate-keys", options->rotation_step,
+                  "Replace the node keys and the control CA: begin, switch, then finish")
+      ->type_name("STEP");
+  set_action(command, [options]() -> Status {
+    if (options->rotation_step) {
+      CATENA_ASSIGN_OR_RETURN(options->rotation.key_step,
+                              parse_rotation_step(*options->rotation_step));
+    }
+    return apply_inventory(options->inventory_file, options->directory, options->rotation);
+  });
 }
 
 void add_server_add_command(CLI::App& program) {

@@ -1,6 +1,9 @@
 #include "deploy/cluster_secrets.h"
 
+#include <algorithm>
+#include <array>
 #include <cstring>
+#include <utility>
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
@@ -10,13 +13,26 @@ namespace catena {
 namespace {
 
 constexpr std::string_view kSecretsFileName = "secrets.toml";
+constexpr std::array<std::string_view, 3> kRotationStepNames = {"begin", "switch", "finish"};
+
+std::string_view get_step_name(RotationStep step) {
+  return kRotationStepNames.at(std::to_underlying(step));
+}
 
 Binding bind_secret(Secret& value) {
   return {.parse = [&value](const std::string& text) -> Status {
             CATENA_ASSIGN_OR_RETURN(value, parse_secret(text));
             return {};
           },
-          .format = [&value] { return format_secret(value); }};
+          .format = [&value] { return value == Secret{} ? "" : format_secret(value); }};
+}
+
+Binding bind_rotation_step(RotationStep& value) {
+  return {.parse = [&value](const std::string& text) -> Status {
+            CATENA_ASSIGN_OR_RETURN(value, parse_rotation_step(text));
+            return {};
+          },
+          .format = [&value] { return std::string(get_step_name(value)); }};
 }
 
 Schema make_schema(ClusterSecrets& secrets) {
@@ -25,10 +41,16 @@ Schema make_schema(ClusterSecrets& secrets) {
           {"cluster_id", bind_cluster_id(secrets.cluster_id), kRequired},
           {"cluster_secret", bind_secret(secrets.cluster_secret), kRequired},
           {"admin_token", bind_string(secrets.admin_token), kRequired},
+          {"rotation_step", bind_rotation_step(secrets.rotation_step)},
+          {"alternate_cluster_secret", bind_secret(secrets.alternate_cluster_secret)},
           {"control_ca.certificate", bind_string(secrets.control_authority.certificate), kRequired},
           {"control_ca.private_key", bind_string(secrets.control_authority.private_key), kRequired},
           {"nbd_ca.certificate", bind_string(secrets.nbd_authority.certificate), kRequired},
           {"nbd_ca.private_key", bind_string(secrets.nbd_authority.private_key), kRequired},
+          {"alternate_control_ca.certificate",
+           bind_string(secrets.alternate_control_authority.certificate)},
+          {"alternate_control_ca.private_key",
+           bind_string(secrets.alternate_control_authority.private_key)},
       }};
 }
 
@@ -41,11 +63,52 @@ Result<CertificateAuthority> create_authority(std::string_view purpose, std::uin
   return authority;
 }
 
+Result<ClusterSecrets> save_secrets(ClusterSecrets& secrets,
+                                    const std::filesystem::path& directory) {
+  CATENA_RETURN_IF_ERROR(write_file_durably(directory / kSecretsFileName,
+                                            format_toml(make_schema(secrets)), kSecretFileMode));
+  return load_cluster_secrets(directory);
+}
+
+Status advance_rotation(ClusterSecrets& secrets, RotationStep step) {
+  const auto next_step = static_cast<RotationStep>((std::to_underlying(secrets.rotation_step) + 1) %
+                                                   kRotationStepNames.size());
+  if (step != next_step) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "key rotation step '{}' is out of order: expected '{}'", get_step_name(step),
+                      get_step_name(next_step));
+  }
+  secrets.rotation_step = step;
+  if (step == RotationStep::kBegin) {
+    secrets.alternate_cluster_secret = generate_secret();
+    CATENA_ASSIGN_OR_RETURN(secrets.alternate_control_authority,
+                            create_authority("control", secrets.cluster_id));
+  } else if (step == RotationStep::kSwitch) {
+    std::swap(secrets.cluster_secret, secrets.alternate_cluster_secret);
+    std::swap(secrets.control_authority, secrets.alternate_control_authority);
+  } else {
+    secrets.alternate_cluster_secret = {};
+    secrets.alternate_control_authority = {};
+  }
+  return {};
+}
+
+std::string format_node_keys(const ClusterSecrets& secrets, NodeId node) {
+  std::string text = format_secret(issue_node_secret(secrets.cluster_secret, node)) + "\n";
+  if (secrets.rotation_step != RotationStep::kFinish) {
+    text += format_secret(issue_node_secret(secrets.alternate_cluster_secret, node)) + "\n";
+  }
+  return text;
+}
+
+// `trusted_authorities` starts with the certificate of `authority`.
 Status write_certificate_files(const CertificateAuthority& authority,
+                               const std::string& trusted_authorities,
                                const CertificateSubject& subject, const CredentialFiles& files,
                                const std::filesystem::path& directory) {
   std::string private_key = read_file(directory / files.private_key_file).value_or("");
-  if (private_key.empty()) {
+  if (private_key.empty() ||
+      !read_file(directory / files.ca_file).value_or("").starts_with(authority.certificate)) {
     private_key = generate_private_key();
   }
   CATENA_ASSIGN_OR_RETURN(const std::string certificate,
@@ -54,14 +117,29 @@ Status write_certificate_files(const CertificateAuthority& authority,
       write_file(directory / files.private_key_file, private_key, kSecretFileMode));
   CATENA_RETURN_IF_ERROR(
       write_file(directory / files.certificate_file, certificate, kPublicFileMode));
-  return write_file(directory / files.ca_file, authority.certificate + "\n", kPublicFileMode);
+  return write_file(directory / files.ca_file, trusted_authorities + "\n", kPublicFileMode);
 }
 
 }  // namespace
 
+Result<RotationStep> parse_rotation_step(std::string_view name) {
+  const auto* position = std::ranges::find(kRotationStepNames, name);
+  if (position == kRotationStepNames.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown key rotation step '{}': expected {}",
+                      name, fmt::join(kRotationStepNames, ", "));
+  }
+  return static_cast<RotationStep>(position - kRotationStepNames.begin());
+}
+
 Result<ClusterSecrets> load_cluster_secrets(const std::filesystem::path& directory) {
   ClusterSecrets secrets;
   CATENA_RETURN_IF_ERROR(load_toml_file(directory / kSecretsFileName, make_schema(secrets)));
+  if (secrets.rotation_step != RotationStep::kFinish &&
+      secrets.alternate_cluster_secret == Secret{}) {
+    return make_error(
+        ErrorCode::kCorruption, "{}: rotation_step '{}' requires alternate_cluster_secret",
+        (directory / kSecretsFileName).string(), get_step_name(secrets.rotation_step));
+  }
   return secrets;
 }
 
@@ -72,9 +150,24 @@ Result<ClusterSecrets> create_cluster_secrets(const std::filesystem::path& direc
   CATENA_ASSIGN_OR_RETURN(secrets.control_authority,
                           create_authority("control", secrets.cluster_id));
   CATENA_ASSIGN_OR_RETURN(secrets.nbd_authority, create_authority("NBD", secrets.cluster_id));
-  CATENA_RETURN_IF_ERROR(write_file_durably(directory / kSecretsFileName,
-                                            format_toml(make_schema(secrets)), kSecretFileMode));
-  return load_cluster_secrets(directory);
+  return save_secrets(secrets, directory);
+}
+
+Result<ClusterSecrets> rotate_cluster_secrets(const std::filesystem::path& directory,
+                                              const Rotation& rotation) {
+  CATENA_ASSIGN_OR_RETURN(ClusterSecrets secrets, load_cluster_secrets(directory));
+  if (rotation.key_step && rotation.key_step != secrets.rotation_step) {
+    CATENA_RETURN_IF_ERROR(advance_rotation(secrets, *rotation.key_step));
+  }
+  if (rotation.replaces_admin_token) {
+    secrets.admin_token = format_secret(generate_secret());
+  }
+  return save_secrets(secrets, directory);
+}
+
+std::string format_control_authorities(const ClusterSecrets& secrets) {
+  const std::string& alternate = secrets.alternate_control_authority.certificate;
+  return secrets.control_authority.certificate + (alternate.empty() ? "" : "\n" + alternate);
 }
 
 CredentialFiles get_credential_files(Role role) {
@@ -93,26 +186,27 @@ CredentialFiles get_credential_files(Role role) {
 Status write_node_credentials(const ClusterSecrets& secrets, NodeId node, const std::string& host,
                               const std::filesystem::path& directory) {
   const CredentialFiles files = get_credential_files(get_role(node));
-  CATENA_RETURN_IF_ERROR(write_file(
-      directory / files.node_key_file,
-      format_secret(issue_node_secret(secrets.cluster_secret, node)) + "\n", kSecretFileMode));
+  CATENA_RETURN_IF_ERROR(write_file(directory / files.node_key_file,
+                                    format_node_keys(secrets, node), kSecretFileMode));
   if (get_role(node) == Role::kStorage) {
     return {};
   }
   CertificateSubject subject{.common_name = format_node_id(node), .hosts = {host}};
   if (get_role(node) == Role::kGateway) {
-    return write_certificate_files(secrets.nbd_authority, subject, files, directory);
+    return write_certificate_files(secrets.nbd_authority, secrets.nbd_authority.certificate,
+                                   subject, files, directory);
   }
   subject.is_client = true;
   CATENA_RETURN_IF_ERROR(
       write_file(directory / files.admin_token_file, secrets.admin_token + "\n", kSecretFileMode));
-  return write_certificate_files(secrets.control_authority, subject, files, directory);
+  return write_certificate_files(secrets.control_authority, format_control_authorities(secrets),
+                                 subject, files, directory);
 }
 
 Status write_tenant_certificate(const ClusterSecrets& secrets, const std::string& identity,
                                 const std::filesystem::path& directory) {
   CATENA_RETURN_IF_ERROR(create_private_directory(directory));
-  return write_certificate_files(secrets.nbd_authority,
+  return write_certificate_files(secrets.nbd_authority, secrets.nbd_authority.certificate,
                                  {.common_name = identity, .is_client = true},
                                  {.ca_file = "ca-cert.pem",
                                   .certificate_file = "client-cert.pem",

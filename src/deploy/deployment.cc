@@ -7,7 +7,6 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
-#include "deploy/cluster_secrets.h"
 #include "settings/cluster_config.h"
 #include "settings/schema.h"
 
@@ -88,7 +87,7 @@ Status write_operator_files(const ClusterSecrets& secrets, const std::vector<Pla
   }
   CATENA_RETURN_IF_ERROR(create_private_directory(directory / "operator"));
   CATENA_RETURN_IF_ERROR(write_file(directory / cluster.ca_file,
-                                    secrets.control_authority.certificate + "\n", kPublicFileMode));
+                                    format_control_authorities(secrets) + "\n", kPublicFileMode));
   CATENA_RETURN_IF_ERROR(write_file(directory / "operator/nbd-ca.pem",
                                     secrets.nbd_authority.certificate + "\n", kPublicFileMode));
   CATENA_RETURN_IF_ERROR(write_file(directory / cluster.admin_token_file,
@@ -125,7 +124,11 @@ Status remove_obsolete_nodes(const std::vector<NodeAssignment>& old_assignments,
   return {};
 }
 
-Result<ClusterSecrets> load_or_create_secrets(const std::filesystem::path& directory) {
+Result<ClusterSecrets> prepare_secrets(const std::filesystem::path& directory,
+                                       const Rotation& rotation) {
+  if (rotation.key_step || rotation.replaces_admin_token) {
+    return rotate_cluster_secrets(directory, rotation);
+  }
   Result<ClusterSecrets> secrets = load_cluster_secrets(directory);
   if (secrets || secrets.error().code != ErrorCode::kNotFound) {
     return secrets;
@@ -142,7 +145,8 @@ Result<ClusterSecrets> load_or_create_secrets(const std::filesystem::path& direc
 }  // namespace
 
 Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
-                                                  const std::filesystem::path& directory) {
+                                                  const std::filesystem::path& directory,
+                                                  const Rotation& rotation) {
   CATENA_RETURN_IF_ERROR(validate_inventory(inventory));
   std::vector<NodeAssignment> assignments;
   if (std::filesystem::exists(directory / kClusterFileName)) {
@@ -156,7 +160,7 @@ Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
         node.config.gateway, get_node_directory(directory, node.host_name, node.config.id)));
   }
 
-  CATENA_ASSIGN_OR_RETURN(const ClusterSecrets secrets, load_or_create_secrets(directory));
+  CATENA_ASSIGN_OR_RETURN(const ClusterSecrets secrets, prepare_secrets(directory, rotation));
   CATENA_RETURN_IF_ERROR(write_file_durably(
       directory / kAssignmentsFileName,
       std::string(kGeneratedNotice) + format_toml(make_assignments_schema(assignments)),

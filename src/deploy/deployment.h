@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "deploy/cluster_secrets.h"
 #include "deploy/inventory.h"
 #include "deploy/node_plan.h"
 
@@ -20,8 +21,9 @@ inline constexpr std::string_view kNodeFileName = "node.toml";
 //   hosts/HOST/NODE/           node.toml and the credentials of one node
 //   secrets.toml, nodes.toml   what a later call needs to keep the secrets and the node ids
 //
-// An invalid inventory changes nothing.
+// An invalid inventory or rotation changes nothing.
 Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
-                                                  const std::filesystem::path& directory);
+                                                  const std::filesystem::path& directory,
+                                                  const Rotation& rotation = {});
 
 }  // namespace catena

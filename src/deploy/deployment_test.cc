@@ -34,8 +34,8 @@ class DeploymentTest : public testing::Test {
   void SetUp() override { ASSERT_EQ(apply_inventory(), ""); }
 
   // Returns the error message, or an empty string.
-  std::string apply_inventory() {
-    const auto nodes = write_deployment(inventory_, directory_.get_path());
+  std::string apply_inventory(const Rotation& rotation = {}) {
+    const auto nodes = write_deployment(inventory_, directory_.get_path(), rotation);
     return nodes ? "" : nodes.error().message;
   }
 
@@ -96,6 +96,30 @@ TEST_F(DeploymentTest, ReplacementConfigReplicaTakesTheFreedId) {
 
   EXPECT_FALSE(load_node("b", "config-2"));
   EXPECT_EQ(load_node("d", "config-2").value().get_own_replica().address, "192.0.2.4:7400");
+}
+
+TEST_F(DeploymentTest, RotationStepsAreOrderedAndRepeatableAndLeaveNoOldKey) {
+  const auto load_secrets = [&] { return load_cluster_secrets(directory_.get_path()).value(); };
+  const ClusterSecrets old_secrets = load_secrets();
+  const std::string old_private_key =
+      read_file(load_node("a", "config-1").value().credentials.private_key_file).value();
+  EXPECT_THAT(apply_inventory({RotationStep::kSwitch}), HasSubstr("expected 'begin'"));
+  ASSERT_EQ(apply_inventory({RotationStep::kBegin}), "");
+  const Secret new_secret = load_secrets().alternate_cluster_secret;
+  EXPECT_THAT(apply_inventory({RotationStep::kFinish}), HasSubstr("expected 'switch'"));
+  ASSERT_EQ(apply_inventory({RotationStep::kBegin}), "");
+  ASSERT_EQ(apply_inventory(), "");
+  EXPECT_THAT(read_host_files("a"), HasSubstr(old_private_key));
+  EXPECT_THAT(read_host_files("e"), Not(HasSubstr(format_secret(new_secret))));
+  for (const RotationStep step :
+       {RotationStep::kSwitch, RotationStep::kSwitch, RotationStep::kFinish}) {
+    ASSERT_EQ(apply_inventory({step}), "");
+    EXPECT_EQ(load_secrets().cluster_secret, new_secret);
+  }
+  for (const std::string& text : {format_secret(old_secrets.cluster_secret),
+                                  old_secrets.control_authority.certificate, old_private_key}) {
+    EXPECT_THAT(read_host_files("a"), Not(HasSubstr(text)));
+  }
 }
 
 TEST_F(DeploymentTest, InvalidInventoryIsRefusedAndChangesNothing) {

@@ -24,8 +24,12 @@ fs::path get_store_directory(const NodeConfig& config) {
   return config.etcd_data_directory / "store";
 }
 
+fs::path get_name_file(const NodeConfig& config) {
+  return config.etcd_data_directory / "member-name";
+}
+
 Result<JoinPlan> prepare_data_directory(const NodeConfig& config) {
-  const fs::path name_file = config.etcd_data_directory / "member-name";
+  const fs::path name_file = get_name_file(config);
   const Result<std::string> name = read_file(name_file);
   std::error_code error;
   if (fs::exists(get_store_directory(config) / "member" / "wal", error)) {
@@ -93,10 +97,39 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
 
 }  // namespace
 
+Status check_replica_not_moved(const NodeConfig& config, EtcdClient& client) {
+  const Result<std::string> name = read_file(get_name_file(config));
+  // A linearizable read makes the member's list current.
+  if (!name || !client.read_range("leader", "", 0, 1, 500ms)) {
+    return {};
+  }
+  for (const EtcdMember& member : client.list_members().value_or(std::vector<EtcdMember>())) {
+    if (member.name.starts_with(fmt::format("{}.", config.id)) && member.name != *name &&
+        member.peer_url != get_peer_url(config.get_own_replica())) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} has moved to {}: delete its configuration and '{}' from this host",
+                        config.id, member.peer_url, config.etcd_data_directory.string());
+    }
+  }
+  return {};
+}
+
+Status check_replica_not_moved(const NodeConfig& config) {
+  CATENA_ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::create(config));
+  for (const ConfigReplica& replica : config.config_replicas) {
+    if (replica.id != config.id) {
+      client.select_member(replica.etcd_client_address);
+      CATENA_RETURN_IF_ERROR(check_replica_not_moved(config, client));
+    }
+  }
+  return {};
+}
+
 Status run_etcd(const NodeConfig& config) {
   CATENA_ASSIGN_OR_RETURN(const DataDirectoryLock lock,
                           DataDirectoryLock::acquire(config.etcd_data_directory, config.cluster_id,
                                                      get_etcd_member_name(config.id)));
+  CATENA_RETURN_IF_ERROR(check_replica_not_moved(config));
   CATENA_ASSIGN_OR_RETURN(const JoinPlan plan, prepare_data_directory(config));
   CATENA_ASSIGN_OR_RETURN(std::vector<std::string> arguments, make_arguments(config, plan));
   std::vector<char*> pointers;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -31,6 +32,9 @@ struct Credentials {
   std::uint64_t cluster_id = 0;
   // The result of issue_node_secret for this node.
   Secret secret{};
+  // Set during a key rotation. This node also connects to servers that use the cluster secret from
+  // which this one was issued, but accepts connections only with `secret`.
+  std::optional<Secret> alternate_secret;
 };
 
 // Returns whether `node` holds the cluster secret. Only such nodes accept connections.

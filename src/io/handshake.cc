@@ -7,6 +7,7 @@ namespace catena {
 Handshake::Handshake(const NodeIdentity& identity, bool is_client, bool requires_tls)
     : is_client_(is_client),
       secret_(identity.credentials.secret),
+      alternate_secret_(identity.credentials.alternate_secret),
       hello_{.requires_tls = static_cast<std::uint8_t>(requires_tls),
              .sender = identity.node,
              .cluster_id = identity.credentials.cluster_id,
@@ -41,7 +42,7 @@ Status Handshake::handle_input(Buffer input, ByteQueue& output) {
       hello_.receiver = peer_hello_.sender;
     }
     CATENA_RETURN_IF_ERROR(check_peer_hello());
-    derive_session_secret();
+    secret_ = derive_session_secret(secret_);
     if (!is_client_) {
       output.append_copy(get_object_bytes(hello_));
       output.append_copy(compute_proof(/*of_client=*/false));
@@ -50,8 +51,11 @@ Status Handshake::handle_input(Buffer input, ByteQueue& output) {
     return {};
   }
 
-  if (!are_secrets_equal(input.take_value<Secret>().value_or(Secret{}),
-                         compute_proof(!is_client_))) {
+  const Secret proof = input.take_value<Secret>().value_or(Secret{});
+  if (is_client_ && alternate_secret_ && !are_secrets_equal(proof, compute_proof(!is_client_))) {
+    secret_ = derive_session_secret(*alternate_secret_);
+  }
+  if (!are_secrets_equal(proof, compute_proof(!is_client_))) {
     return make_error(ErrorCode::kPermissionDenied,
                       "authentication failed: the secrets of {} and {} do not match", hello_.sender,
                       peer_hello_.sender);
@@ -97,13 +101,14 @@ Status Handshake::check_peer_hello() const {
   return {};
 }
 
-void Handshake::derive_session_secret() {
+Secret Handshake::derive_session_secret(const Secret& node_secret) const {
   const Hello& client = is_client_ ? hello_ : peer_hello_;
   const Hello& server = is_client_ ? peer_hello_ : hello_;
   std::string label = "catena connection ";
   label += to_string_view(get_object_bytes(client));
   label += to_string_view(get_object_bytes(server));
-  secret_ = derive_secret(is_client_ ? secret_ : issue_node_secret(secret_, client.sender), label);
+  return derive_secret(is_client_ ? node_secret : issue_node_secret(node_secret, client.sender),
+                       label);
 }
 
 Secret Handshake::compute_proof(bool of_client) const {

@@ -66,12 +66,13 @@ class Handshake {
   Handshake(const NodeIdentity& identity, bool is_client, bool requires_tls);
 
   [[nodiscard]] Status check_peer_hello() const;
-  void derive_session_secret();
+  [[nodiscard]] Secret derive_session_secret(const Secret& node_secret) const;
   [[nodiscard]] Secret compute_proof(bool of_client) const;
 
   bool is_client_;
   State state_ = State::kAwaitingHello;
   Secret secret_;  // This node's secret, and after the Hellos the connection's.
+  std::optional<Secret> alternate_secret_;
   Hello hello_;
   Hello peer_hello_;
 };

@@ -131,6 +131,20 @@ TEST_P(SocketTransportTest, RefusesAnotherSecret) {
   expect_refusal(options, kFirstServer);
 }
 
+TEST_P(SocketTransportTest, ClientConnectsWithItsAlternateSecret) {
+  SocketTransportOptions options = make_options(kGateway);
+  options.credentials.alternate_secret = options.credentials.secret;
+  options.credentials.secret = generate_secret();
+  const auto server = start_node(kFirstServer);
+  const auto gateway = start_node(options);
+  gateway->set_address(kFirstServer, *server);
+  gateway->send(kFirstServer, "request");
+  ASSERT_TRUE(wait_for_messages(*server, 1));
+
+  options.credentials.alternate_secret = generate_secret();
+  expect_refusal(options, kFirstServer);
+}
+
 TEST_P(SocketTransportTest, RefusesAnotherCluster) {
   SocketTransportOptions options = make_options(kSecondServer);
   ++options.credentials.cluster_id;

@@ -1,22 +1,40 @@
 #include "node/node_transport.h"
 
+#include <absl/strings/str_split.h>
+
 #include "base/assign_or_return.h"
 #include "base/file.h"
 
 namespace catena {
+namespace {
+
+// The key file has the node's secret and, during a key rotation, a second line with the alternate.
+Result<Credentials> parse_credentials(std::uint64_t cluster_id, const std::string& key_text) {
+  const std::pair<std::string, std::string> lines =
+      absl::StrSplit(key_text, absl::MaxSplits('\n', 1), absl::SkipWhitespace());
+  Credentials credentials{.cluster_id = cluster_id};
+  CATENA_ASSIGN_OR_RETURN(credentials.secret, parse_secret(lines.first));
+  if (!lines.second.empty()) {
+    CATENA_ASSIGN_OR_RETURN(credentials.alternate_secret, parse_secret(lines.second));
+  }
+  return credentials;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<SocketTransport>> create_node_transport(UringLoop& loop,
                                                                const NodeConfig& config,
                                                                std::uint32_t shard) {
   const std::filesystem::path& key_file = config.credentials.node_key_file;
   CATENA_ASSIGN_OR_RETURN(const std::string key_text, read_file(key_file));
-  const Result<Secret> secret = parse_secret(key_text);
-  if (!secret) {
-    return make_error(secret.error().code, "{}: {}", key_file.string(), secret.error().message);
+  const Result<Credentials> credentials = parse_credentials(config.cluster_id, key_text);
+  if (!credentials) {
+    return make_error(credentials.error().code, "{}: {}", key_file.string(),
+                      credentials.error().message);
   }
   const SocketTransportOptions options{
       .node = make_node_id(get_role(config.id), get_number(config.id), shard),
-      .credentials = {config.cluster_id, *secret},
+      .credentials = *credentials,
       .address = config.listen_address.empty() ? config.source_host : config.listen_address,
       .force_tls = config.force_tls};
   CATENA_ASSIGN_OR_RETURN(auto transport, SocketTransport::create(loop, options));

@@ -46,6 +46,22 @@ class Deployment(Cluster):
     def wait_for_servers(self, count):
         wait_until(lambda: self.get_status()["servers"]["up"] == count, f"{count} servers are up")
 
+    def restart_nodes(self, name, *node_ids):
+        """Installs the host's current files, and restarts the given nodes or all."""
+        self.run("host", "stop", "--dir", self.root / "machines" / name, *node_ids)
+        self.run("host", "start", "--dir", self.install_host(name), *node_ids)
+
+    def apply_inventory(self, *options):
+        self.run("init", self.write_inventory(), "--dir", self.directory, *options)
+
+    def wait_for_replicas(self):
+        """Waits until every config replica runs and its etcd member votes."""
+        def get_states():
+            replicas = self.get_status()["config"]["replicas"]
+            return [(replica["reachable"], replica["etcd_state"]) for replica in replicas]
+
+        wait_until(lambda: get_states() == [(True, "voter")] * 3, "all config replicas are healthy")
+
     def get_nbd_uri(self, volume, gateway="gateway-1"):
         return f"nbd+unix:///{volume}?socket={self.root}/machines/vm/data/{gateway}/nbd.sock"
 
@@ -56,7 +72,7 @@ def deployment(work_directory):
     for name in "abc":
         deployment.add_host(name, "config = true\nservers = 1")
     deployment.add_host("vm", "gateways = 2")
-    deployment.run("init", deployment.write_inventory(), "--dir", deployment.directory)
+    deployment.apply_inventory()
     yield deployment
     for host_directory in work_directory.glob("machines/*"):
         deployment.run("host", "stop", "--force", "--dir", host_directory)
@@ -107,7 +123,7 @@ def test_device_that_holds_a_file_system_is_not_formatted(deployment, work_direc
     content = image.read_bytes()
     with open_device(image) as device:
         deployment.add_host("d", f'devices = ["{device}"]')
-        deployment.run("init", deployment.write_inventory(), "--dir", deployment.directory)
+        deployment.apply_inventory()
         error = deployment.run_failing("host", "start", "--dir", deployment.install_host("d"))
     assert str(device) in error
     assert image.read_bytes() == content
@@ -120,16 +136,25 @@ def test_config_replica_moves_to_another_host(deployment, work_directory):
 
     machines = work_directory / "machines"
     deployment.run("host", "stop", "--force", "--dir", machines / "a", "config-1", "etcd-1")
-    shutil.rmtree(machines / "a/config-1")
     deployment.inventory = deployment.inventory.replace("config = true", "", 1)
     deployment.add_host("d", "config = true")
-    deployment.run("init", deployment.write_inventory(), "--dir", deployment.directory)
+    deployment.apply_inventory()
+    deployment.restart_nodes("b", "config-2")
+    deployment.restart_nodes("c", "config-3")
+    deployment.run("host", "start", "--dir", deployment.install_host("d"), "etcd-1")
+    wait_until(lambda: [problem["reason"] for problem in deployment.get_status()["problems"]]
+               == ["config-1 is unreachable"], "etcd-1 votes")
+    for name, *node_ids in (("a", "storage-1"), ("b", "storage-2"), ("c", "storage-3"), ("vm",)):
+        deployment.restart_nodes(name, *node_ids)
+    deployment.run("status", "--wait", "--ignore", "config-1")
+    assert "config-1 is unreachable" in deployment.run_failing("status", "--wait", "--timeout", 0)
     deployment.start_hosts("d")
-    wait_until(lambda: any("now votes" in path.read_text()
-                           for path in machines.glob("*/logs/config-*.log")), "etcd-1 votes")
-    for name in ("a", "b", "c", "vm"):
-        deployment.run("host", "stop", "--dir", machines / name)
-        deployment.start_hosts(name)
+    deployment.run("status", "--wait")
+
+    # The old host still has the configuration and the data of the replica.
+    for role in ("etcd", "config"):
+        error = deployment.run_failing(role, "--config", machines / "a/config-1/node.toml")
+        assert f"config-1 has moved to https://{deployment.subnet}.5:" in error
 
     # A quorum now needs the new replica.
     deployment.run("host", "stop", "--force", "--dir", machines / "b", "config-2", "etcd-2")
@@ -137,6 +162,45 @@ def test_config_replica_moves_to_another_host(deployment, work_directory):
     deployment.create_volume("after")
     assert [volume["name"] for volume in deployment.run_json("volume", "list")] == [
         "after", "before"]
+
+
+def test_keys_are_rotated_one_host_at_a_time_while_a_volume_is_in_use(deployment, work_directory):
+    deployment.start_hosts("a", "b", "c", "vm")
+    deployment.wait_for_servers(3)
+    deployment.create_volume("data")
+    old_deployment = Cluster(shutil.copytree(deployment.directory, work_directory / "old"))
+    data = b""
+    for step in ("begin", "switch", "finish"):
+        deployment.apply_inventory("--rotate-keys", step)
+        for name in ("a", "vm", "b", "c"):
+            deployment.restart_nodes(name)
+            deployment.wait_for_servers(3)
+            deployment.wait_for_replicas()
+            with deployment.connect("data") as handle:
+                data += os.urandom(4096)
+                handle.pwrite(data[-4096:], len(data) - 4096)
+                assert handle.pread(len(data), 0) == data
+            deployment.wait_until_healthy()
+
+    assert "certificate" in old_deployment.run_failing("status")
+    machine = work_directory / "machines/a"
+    shutil.copy(old_deployment.directory / "hosts/a/storage-1/node.key", machine / "storage-1")
+    for command in ("stop", "start"):
+        deployment.run("host", command, "--dir", machine, "storage-1")
+    wait_until(lambda: "do not match" in (machine / "logs/storage-1.log").read_text(),
+               "the old key is refused")
+    deployment.wait_for_servers(2)
+
+
+def test_admin_token_is_rotated_without_a_restart(deployment, work_directory):
+    deployment.start_hosts("a", "b", "c")
+    old_deployment = Cluster(shutil.copytree(deployment.directory, work_directory / "old"))
+    old_deployment.get_status()
+    deployment.apply_inventory("--rotate-admin-token")
+    for name in "abc":
+        deployment.install_host(name)
+    deployment.wait_for_servers(3)
+    assert "admin token" in old_deployment.run_failing("status")
 
 
 def test_issued_certificate_opens_the_tenants_volume(cluster, work_directory):

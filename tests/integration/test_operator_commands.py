@@ -109,6 +109,7 @@ def test_status_and_explain_follow_a_server_loss_with_paused_recovery(cluster):
     wait_until(lambda: "1 volume with two reachable copies" in cluster.run("status").stdout,
                "status shows the lost copy")
     assert "PAUSED" in cluster.run("status").stdout
+    assert "0 of 1 volume healthy" in cluster.run_failing("status", "--wait", "--timeout", "1s")
     assert list_names(cluster, "--unhealthy") == ["disk"]
     wait_until(lambda: "paused" in cluster.run("volume", "explain", "disk").stdout,
                "explain names the pause")

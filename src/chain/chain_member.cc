@@ -15,15 +15,21 @@ constexpr Duration kForwardingMemory = 5s;
 
 }  // namespace
 
-bool StallDetector::update(bool is_waiting, std::uint64_t progress, TimePoint now) {
+bool StallDetector::update(bool is_waiting, std::uint64_t progress, TimePoint now,
+ Duration min_retry_interval) {
   if (!is_waiting || progress != progress_ || tick_count_ == 0) {
     progress_ = progress;
     start_time_ = now;
+    retry_time_ = now;
     tick_count_ = is_waiting ? 1 : 0;
     return false;
   }
   ++tick_count_;
-  return std::has_single_bit(tick_count_) || tick_count_ % kMaxRetryTickInterval == 0;
+  const bool is_due =
+      (std::has_single_bit(tick_count_) || tick_count_ % kMaxRetryTickInterval == 0) &&
+      now - retry_time_ >= min_retry_interval;
+  retry_time_ = is_due ? now : retry_time_;
+  return is_due;
 }
 
 ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
@@ -106,16 +112,16 @@ bool ChainMember::handle_tick(TimePoint now) {
                           is_recent(unanswered_probe_time_);
   const bool holds_credit =
       sequencer_ && replicator_.has_requested_credit() && log_.get_records().empty();
-  if (write_stall_.update(is_waiting, log_.get_commit_index(), now)) {
+  if (write_stall_.update(is_waiting, log_.get_commit_index(), now, context_.min_retry_interval)) {
     replicator_.probe_chain();
   }
   // Chains that each hold part of the credit that they need would otherwise wait for each other.
-  if (idle_credit_.update(holds_credit, log_.get_commit_index(), now) &&
+  if (idle_credit_.update(holds_credit, log_.get_commit_index(), now, context_.min_retry_interval) &&
       idle_credit_.get_stall_duration(now) >= kIdleCreditTimeout) {
     replicator_.release_credit();
     idle_credit_ = {};
   }
-  if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_answered_count(), now)) {
+  if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_answered_count(), now, context_.min_retry_interval)) {
     reader_.request_leases();
   }
   is_ticking_ = is_waiting || holds_credit || reader_.is_waiting_for_lease();

@@ -14,7 +14,7 @@ class StallDetector {
  public:
   // Call once per tick. Returns whether the stalled work should be retried in this tick; the
   // retries of one stall become less frequent.
-  bool update(bool is_waiting, std::uint64_t progress, TimePoint now);
+  bool update(bool is_waiting, std::uint64_t progress, TimePoint now, Duration min_retry_interval);
   // Returns zero unless the work has been waiting for at least two ticks.
   [[nodiscard]] Duration get_stall_duration(TimePoint now) const {
     return tick_count_ > 1 ? now - start_time_ : 0ns;
@@ -24,6 +24,7 @@ class StallDetector {
   std::uint64_t progress_ = 0;
   std::uint64_t tick_count_ = 0;
   TimePoint start_time_;
+  TimePoint retry_time_;
 };
 
 // A replica's service in one active epoch. It exists from the activation to the next seal, and is

@@ -47,6 +47,9 @@ struct ChainContext {
   BlockClient block_client{loop, transport};
   ChainMetrics metrics;
   std::uint64_t status_sequence = 0;
+  // Between two retries of one stalled chain. It grows with the number of stalled chains, which
+  // bounds the server's retry rate (I8).
+  Duration min_retry_interval{};
 };
 
 }  // namespace catena

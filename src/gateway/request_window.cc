@@ -15,6 +15,8 @@ constexpr Duration kMinTimeout = 300ms;
 constexpr Duration kMaxTimeout = 3s;
 constexpr int kTimeoutLatencyFactor = 3;
 constexpr int kLatencySmoothingFactor = 8;
+// The timeout also grows with the number of stalled volumes, which bounds the probe rate (I8).
+constexpr int kMaxProbesPerSecond = 100;
 
 constexpr Duration kRouteLifetime = 5s;
 // A server refuses briefly in every chain change, which is no reason to leave the preferred route.
@@ -144,9 +146,14 @@ void RequestWindow::handle_connection_closed(NodeId server) {
   }
 }
 
+Duration RequestWindow::get_min_probe_interval() const {
+  return from_seconds(static_cast<double>(context_.statistics.stalled_volume_count) / kMaxProbesPerSecond);
+}
+
 void RequestWindow::check_timeouts(TimePoint now) {
   const Duration timeout =
-      std::clamp(kTimeoutLatencyFactor * smoothed_latency_, kMinTimeout, kMaxTimeout);
+      std::max(std::clamp(kTimeoutLatencyFactor * smoothed_latency_, kMinTimeout, kMaxTimeout),
+get_min_probe_interval());
   EntryMap::value_type* probe = nullptr;
   for (auto& item : entries_) {
     const Entry& entry = item.second;
@@ -162,7 +169,7 @@ void RequestWindow::check_timeouts(TimePoint now) {
   }
   if (probe != nullptr && now >= next_probe_time_) {
     count_probe("gateway.probe_after_timeout");
-    next_probe_time_ = now + probe_backoff_.take_delay(context_.loop.get_random());
+    next_probe_time_ = now + std::max(probe_backoff_.take_delay(context_.loop.get_random()), get_min_probe_interval());
     rotate_route(now);
     transmit_entry(*probe, now);
   }

@@ -79,6 +79,7 @@ class RequestWindow {
 
  private:
   std::optional<Route> select_route(const Entry& entry, TimePoint now);
+  [[nodiscard]] Duration get_min_probe_interval() const;
   void rotate_route(TimePoint now);
   void transmit_all(State state);
   void retry_refused_entries();

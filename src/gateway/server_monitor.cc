@@ -5,14 +5,19 @@
 namespace catena {
 namespace {
 
-constexpr Duration kPingInterval = 200ms;
-constexpr int kUnreachablePingCount = 1s / kPingInterval;
-constexpr int kExpiryPingCount = 10s / kPingInterval;
+constexpr Duration kInterval = 200ms;
+constexpr int kIntervalsPerTimeout = 1s / kInterval;
+// Only a closed connection loses a ping, so one per timeout suffices. Other traffic that arrives
+// before this interval makes it unnecessary.
+constexpr int kPingIntervalIndex = 3;
+// A silent server is remembered for longer, because a new request must not wait for it again.
+constexpr int kSilentExpiryCount = 10s / kInterval;
+constexpr int kAnsweringExpiryCount = 1s / kInterval;
 
 }  // namespace
 
 void ServerMonitor::suspect_server(NodeId server) {
-  suspects_[server].pings_since_query = 0;
+  suspects_[server].intervals_since_query = 0;
   if (!ping_timer_.is_running()) {
     ping_timer_.start(0ns, [this] { send_pings(); });
   }
@@ -27,27 +32,32 @@ bool ServerMonitor::handle_connection_closed(NodeId server) {
 
 bool ServerMonitor::is_unreachable(NodeId server) {
   const auto entry = suspects_.find(server);
-  if (entry == suspects_.end()) {
+  if (entry == suspects_.end() ||
+      (!entry->second.is_closed && entry->second.silent_interval_count <= kIntervalsPerTimeout)) {
     return false;
   }
-  Suspect& suspect = entry->second;
-  suspect.pings_since_query = 0;
-  return suspect.is_closed || suspect.unanswered_ping_count > kUnreachablePingCount;
+  entry->second.intervals_since_query = 0;
+  return true;
 }
 
 void ServerMonitor::send_pings() {
   absl::erase_if(suspects_, [](const auto& entry) {
-    return entry.second.pings_since_query > kExpiryPingCount;
+    const Suspect& suspect = entry.second;
+    const bool has_answered = !suspect.is_closed && suspect.silent_interval_count == 0;
+    return suspect.intervals_since_query >
+           (has_answered ? kAnsweringExpiryCount : kSilentExpiryCount);
   });
   for (auto& [server, suspect] : suspects_) {
-    ++suspect.unanswered_ping_count;
-    ++suspect.pings_since_query;
-    // The data connection exists already. Opening another to every server of a large fault would
-    // occupy this thread with handshakes.
-    transport_.send(server, Lane::kData, MessageType::kPing, {});
+    ++suspect.intervals_since_query;
+    if (suspect.silent_interval_count++ % kIntervalsPerTimeout == kPingIntervalIndex ||
+        suspect.is_closed) {
+      // The data connection exists already. Opening another to every server of a large fault would
+      // occupy this thread with handshakes.
+      transport_.send(server, Lane::kData, MessageType::kPing, {});
+    }
   }
   if (!suspects_.empty()) {
-    ping_timer_.start(kPingInterval, [this] { send_pings(); });
+    ping_timer_.start(kInterval, [this] { send_pings(); });
   }
 }
 

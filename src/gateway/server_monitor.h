@@ -14,11 +14,11 @@ class ServerMonitor {
  public:
   ServerMonitor(EventLoop& loop, Transport& transport) : transport_(transport), ping_timer_(loop) {}
 
-  // Pings `server` until it sends any message, or until nobody has asked about it for a while.
+  // Pings `server` whenever it is silent, until nobody has asked about it for a while.
   void suspect_server(NodeId server);
   void handle_message(NodeId server) {
-    if (!suspects_.empty()) {
-      suspects_.erase(server);
+    if (const auto entry = suspects_.find(server); entry != suspects_.end()) {
+      entry->second = {.intervals_since_query = entry->second.intervals_since_query};
     }
   }
   // Returns false if the server's connection was already known to be closed.
@@ -27,10 +27,10 @@ class ServerMonitor {
   bool is_unreachable(NodeId server);
 
  private:
-  // Silence is counted in pings instead of time, so that a pause of this process accuses no server.
+  // Silence is counted in intervals, not in time, so that a pause of this process accuses nobody.
   struct Suspect {
-    int unanswered_ping_count = 0;
-    int pings_since_query = 0;
+    int silent_interval_count = 0;
+    int intervals_since_query = 0;
     bool is_closed = false;
   };
 

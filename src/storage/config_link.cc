@@ -10,6 +10,7 @@ namespace catena {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 250ms;
+constexpr Duration kEarlyHeartbeatInterval = 1s;
 // After this much silence from the leader, heartbeats go to every config replica.
 constexpr Duration kLeaderTimeout = 600ms;
 constexpr Duration kMaxRetryAfter = 30s;
@@ -96,6 +97,13 @@ void ConfigLink::send_heartbeat() {
         transport_.get_queued_bytes(node, Lane::kControl) < 64 * kKiB) {
       send_protobuf(transport_, node, Lane::kControl, MessageType::kHeartbeat, heartbeat);
     }
+  }
+}
+
+void ConfigLink::send_early_heartbeat() {
+  if (const TimePoint now = loop_.get_time(); now >= next_early_heartbeat_time_) {
+    next_early_heartbeat_time_ = now + kEarlyHeartbeatInterval;
+    send_heartbeat();
   }
 }
 

@@ -34,6 +34,8 @@ class ConfigLink {
   void observe_leader(NodeId sender, std::uint64_t term);
   // Sends a heartbeat ahead of its schedule.
   void send_heartbeat();
+  // Like send_heartbeat, at a bounded rate. The next periodic heartbeat follows in any case.
+  void send_early_heartbeat();
   // Drops the message if no leader is known.
   void send_to_leader(MessageType type, const google::protobuf::MessageLite& message);
 
@@ -56,6 +58,7 @@ class ConfigLink {
   std::uint64_t leader_term_ = 0;
   TimePoint leader_deadline_ = TimePoint::min();
   Duration scheduling_delay_ = 0ns;
+  TimePoint next_early_heartbeat_time_ = TimePoint::min();
   Timer heartbeat_timer_;
 
   Timer registration_timer_;

@@ -6,8 +6,9 @@ namespace catena {
 namespace {
 
 constexpr int kIntervalsPerTimeout = 4;
-// The members of a stalled chain probe each other more often than this.
-constexpr int kIntervalsWithoutPing = 2;
+// Only a closed connection loses a ping, so one per timeout suffices. It leaves half of the timeout
+// for other traffic to arrive, and the other half for its answer.
+constexpr int kPingIntervalIndex = kIntervalsPerTimeout / 2;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ bool PeerMonitor::update(const std::set<NodeId>& peers, TimePoint now) {
     }
     peer.interval_end = now + (failure_timeout_ / kIntervalsPerTimeout);
     has_new_failure |= peer.silent_interval_count == kIntervalsPerTimeout;
-    if (++peer.silent_interval_count > kIntervalsWithoutPing) {
+    if (peer.silent_interval_count++ % kIntervalsPerTimeout == kPingIntervalIndex) {
       transport_.send(node, Lane::kControl, MessageType::kPing, {});
     }
   }

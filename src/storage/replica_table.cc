@@ -10,6 +10,7 @@ namespace {
 
 constexpr VolumeId kServerMetadataVolume = 0;
 constexpr Duration kTickInterval = 50ms;
+constexpr int kMaxRetriesPerSecond = 50;
 constexpr Duration kMaintenanceInterval = 5s;
 constexpr Duration kSlowDiskDelay = 20ms;
 constexpr int kMaxReportedStallCount = 4096;
@@ -196,6 +197,7 @@ void ReplicaTable::send_reports() {
 void ReplicaTable::handle_tick() {
   const TimePoint now = context_.loop.get_time();
   std::set<NodeId> stalled_peers;
+  int stalled_count = 0;
   for (const VolumeId volume : std::exchange(ticking_volumes_, {})) {
     Replica& replica = *find_replica(volume);
     if (!replica.handle_tick(now)) {
@@ -203,15 +205,17 @@ void ReplicaTable::handle_tick() {
     }
     start_ticks(volume);
     if (replica.is_active() && replica.find_stall(now)) {
+      ++stalled_count;
       for (const proto::Member& member : replica.find_log()->get_activation().members()) {
         stalled_peers.insert(NodeId{member.server()});
       }
     }
   }
+  context_.min_retry_interval = Duration(1s) * stalled_count / kMaxRetriesPerSecond;
   stalled_peers.erase(context_.self);
   const bool had_stalls = std::exchange(has_stalls_, !stalled_peers.empty());
   if (peer_monitor_.update(stalled_peers, now) || (has_stalls_ && !had_stalls)) {
-    config_link_.send_heartbeat();
+    config_link_.send_early_heartbeat();
   }
 }
 

@@ -44,6 +44,19 @@ TEST_F(VolumeModelTest, RejectsLostAndStaleWrites) {
   EXPECT_TRUE(accepts(get_data(second)));
 }
 
+TEST_F(VolumeModelTest, RestoredModelKnowsAcknowledgedAndUnansweredWrites) {
+  const Access first = write();
+  const Access second = write();
+  model_ = VolumeModel(pattern_, model_.get_state());
+  EXPECT_FALSE(accepts(get_data(first)));
+  const Access unanswered = begin(AccessKind::kWrite);
+  EXPECT_GT(unanswered.version, second.version);
+  model_ = VolumeModel(pattern_, model_.get_state());
+  EXPECT_TRUE(accepts(get_data(second)));
+  EXPECT_TRUE(accepts(get_data(unanswered)));
+  EXPECT_FALSE(accepts(get_data(second)));
+}
+
 TEST_F(VolumeModelTest, RejectsDamagedMisplacedAndForeignData) {
   const Access access = write();
   std::vector<std::byte> data = get_data(access);

@@ -8,25 +8,9 @@
 #include "base/assign_or_return.h"
 #include "drill/interruption.h"
 #include "drill/progress.h"
-#include "recovery/types.h"
+#include "drill/timeline.h"
 
 namespace catena::drill {
-namespace {
-
-constexpr const char* kExtraPrefix = "drill-extra-";
-
-std::vector<std::string> list_nbd_uris(const ClusterConfig& cluster) {
-  std::vector<std::string> uris;
-  uris.reserve(cluster.gateways.size());
-  for (const GatewayEndpoint& gateway : cluster.gateways) {
-    uris.push_back(gateway.nbd_socket.empty()
-                       ? "nbd://" + gateway.nbd_address
-                       : "nbd+unix://?socket=" + gateway.nbd_socket.string());
-  }
-  return uris;
-}
-
-}  // namespace
 
 Drill::Drill(const DrillOptions& options, ClusterConfig cluster, AdminClient client,
              FaultInjector& injector)
@@ -36,83 +20,23 @@ Drill::Drill(const DrillOptions& options, ClusterConfig cluster, AdminClient cli
       client_(std::move(client)),
       injector_(injector),
       random_(options_.seed),
-      nbd_uris_(list_nbd_uris(cluster_)) {}
+      load_(options_, cluster_, client_) {}
 
 Status Drill::start_load(ExtraVolumes extra_volumes) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
   server_count_ = status.servers().up();
-  const std::uint64_t count = get_volume_count(options_, server_count_);
-  extra_volume_count_ = extra_volumes == ExtraVolumes::kNone ? 0 : 1 + (count / 50);
-  const std::uint64_t prefilled_count =
-      count + (extra_volumes == ExtraVolumes::kIdle ? extra_volume_count_ : 0);
-  working_set_size_ = compute_working_set_size(status, options_.usage, prefilled_count);
-  server_bytes_ = working_set_size_ * prefilled_count * kCopyCount / server_count_;
-  record_.description =
-      describe_zone(status, nbd_uris_.size(), count, working_set_size_, options_.workload);
-  for (const std::string& setting : options_.settings) {
-    record_.description += ", " + setting;
-  }
-  fmt::print("{}\n", record_.description);
-
-  labels_.resize(count);
-  bench::Workload workload = options_.workload;
-  workload.block_window = std::max<Duration>(options_.fault_duration / 100, 100ms);
-  CATENA_ASSIGN_OR_RETURN(load_, create_volumes(kLoadPrefix, count, workload, true));
-  CATENA_RETURN_IF_ERROR(start_extra_volumes(extra_volumes));
-  const TimePoint start_time = get_time();
-  CATENA_RETURN_IF_ERROR(load_->start_load(start_time));
+  CATENA_RETURN_IF_ERROR(load_.prepare(extra_volumes, record_));
+  const TimePoint origin = get_time();
+  CATENA_RETURN_IF_ERROR(load_.start(origin));
   CATENA_ASSIGN_OR_RETURN(monitor_,
-                          Monitor::start(cluster_, start_time, std::string(kLoadPrefix) + "0"));
-  return {};
-}
-
-Status Drill::start_extra_volumes(ExtraVolumes extra_volumes) {
-  if (extra_volumes == ExtraVolumes::kIdle) {
-    CATENA_RETURN_IF_ERROR(
-        create_volumes(kExtraPrefix, extra_volume_count_, options_.workload, true));
-  } else if (extra_volumes == ExtraVolumes::kFilling) {
-    // They fill over about twenty fault durations.
-    const double rate = static_cast<double>(extra_volume_count_ * count_blocks(working_set_size_)) /
-                        (20 * to_seconds(options_.fault_duration));
-    CATENA_ASSIGN_OR_RETURN(
-        filling_load_, create_volumes(kExtraPrefix, extra_volume_count_, {.rate = rate}, false));
-    CATENA_RETURN_IF_ERROR(filling_load_->start_load(get_time()));
-    record_.is_filling = true;
-  }
-  return {};
-}
-
-Result<std::unique_ptr<LoadPool>> Drill::create_volumes(const std::string& prefix,
-                                                        std::uint64_t count,
-                                                        const bench::Workload& workload,
-                                                        bool is_prefilled) {
-  const TimePoint start_time = get_time();
-  const VolumeSet volumes{prefix, count, working_set_size_, nbd_uris_};
-  CATENA_RETURN_IF_ERROR(drill::create_volumes(client_, volumes));
-  const TimePoint creation_time = get_time();
-  CATENA_ASSIGN_OR_RETURN(std::unique_ptr<LoadPool> pool,
-                          LoadPool::create(volumes.list_targets(), working_set_size_, workload));
-  if (is_prefilled) {
-    CATENA_ASSIGN_OR_RETURN(const bench::Report report, pool->prefill());
-    CATENA_RETURN_IF_ERROR(check_prefill(report.failures));
-  }
-  fmt::print("created {} volumes in {:.1f} s, and prepared them in {:.1f} s\n", count,
-             to_seconds(creation_time - start_time), to_seconds(get_time() - creation_time));
-  return pool;
-}
-
-Status Drill::collect_failures(const Result<bench::Report>& report) {
-  if (!report) {
-    return std::unexpected(report.error());
-  }
-  record_.failures.merge(report->failures);
+                          Monitor::start(cluster_, origin, std::string(kLoadPrefix) + "0"));
   return {};
 }
 
 Status Drill::apply_settings(std::size_t server_count, const SettingMap& scenario_settings) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
   SettingMap settings =
-      compute_budgets(status, server_count * server_bytes_, options_.fault_duration);
+      compute_budgets(status, server_count * load_.get_server_bytes(), options_.fault_duration);
   settings.insert(scenario_settings.begin(), scenario_settings.end());
   for (const std::string& setting : options_.settings) {
     const std::pair<std::string, std::string> parts =
@@ -144,32 +68,19 @@ Status Drill::finish_load() {
   const Status settings_status = set_settings(client_, {{"recovery.rebalance", "false"}});
   CATENA_RETURN_IF_ERROR(wait_for_duration(options_.tail_duration));
   record_event("end of load");
-  Result<bench::Report> report = load_->stop_load();
-  CATENA_RETURN_IF_ERROR(collect_failures(report));
-  record_.load = std::move(*report);
-  record_.storm = Period{record_.baseline.end_seconds, to_seconds(record_.load.duration)};
-  if (rejoin_seconds_) {
-    record_.missed_bytes = kBlockSize * record_.load.written_blocks.count_distinct(
-                                            from_seconds(record_.baseline.end_seconds),
-                                            from_seconds(*rejoin_seconds_));
-  }
-  if (filling_load_ != nullptr) {
-    CATENA_RETURN_IF_ERROR(collect_failures(filling_load_->stop_load()));
-    CATENA_RETURN_IF_ERROR(collect_failures(filling_load_->read_back()));
-  }
+  CATENA_RETURN_IF_ERROR(load_.stop(record_));
   const Status status = monitor_->wait_for_sample(
       [&](const StatusSample& sample) { return record_.error || sample.is_settled(); },
       options_.heal_timeout, "every volume is healthy");
   record_.observations = monitor_->stop();
-  CATENA_RETURN_IF_ERROR(collect_failures(load_->read_back()));
+  record_.storm = Period{record_.baseline.end_seconds, to_seconds(record_.load.duration)};
+  add_rejoin(record_);
+  add_missed_bytes(record_, record_.load.written_blocks, 0s);
+  CATENA_RETURN_IF_ERROR(load_.read_back(record_));
   record_event("read back");
+  std::ranges::stable_sort(record_.events, {}, &Event::seconds);
   CATENA_RETURN_IF_ERROR(status);
   return settings_status;
-}
-
-Status Drill::delete_idle_volumes() {
-  record_event(fmt::format("delete {} volumes", extra_volume_count_));
-  return delete_volumes(client_, kExtraPrefix, extra_volume_count_);
 }
 
 Result<admin::ClusterStatus> Drill::get_status() { return drill::get_status(client_); }
@@ -193,26 +104,9 @@ Result<NodeNames> Drill::choose_victims(std::size_t count, VictimChoice choice) 
   CATENA_ASSIGN_OR_RETURN(NodeNames victims,
                           select_victims(shuffle_servers(status, options_.victims, choice, random_),
                                          volumes, count, choice));
-  CATENA_RETURN_IF_ERROR(mark_victims(victims));
+  CATENA_RETURN_IF_ERROR(load_.mark_victims(victims));
+  monitor_->set_victims(victims);
   return victims;
-}
-
-Status Drill::mark_victims(const NodeNames& servers) {
-  CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
-  update_labels(volumes, kLoadPrefix, servers, labels_);
-  return load_->set_labels(labels_);
-}
-
-Result<NodeNames> Drill::choose_gateways() {
-  NodeNames gateways;
-  for (std::size_t index = 1; index < nbd_uris_.size(); index += 3) {
-    gateways.push_back(format_node_id(cluster_.gateways[index].id));
-    for (std::size_t volume = index; volume < labels_.size(); volume += nbd_uris_.size()) {
-      labels_[volume].group = kIsolated;
-    }
-  }
-  CATENA_RETURN_IF_ERROR(load_->set_labels(labels_));
-  return gateways;
 }
 
 Status Drill::start_partition(const NodeNames& nodes) {
@@ -270,23 +164,11 @@ Status Drill::wait_for_new_leader(std::uint64_t term, double begin_seconds) {
   return {};
 }
 
-Status Drill::wait_for_registration(const NodeNames& servers) {
-  const auto has_registered = [&](const admin::ClusterStatus& status) {
-    return std::ranges::none_of(status.server_list(), [&](const admin::ServerInfo& server) {
-      return server.state() == "unreachable" && std::ranges::count(servers, server.id()) > 0;
-    });
-  };
-  CATENA_RETURN_IF_ERROR(monitor_->wait_for_status(has_registered, options_.heal_timeout,
-                                                   "the servers have registered"));
-  return {};
-}
-
 Status Drill::wait_for_rejoin() {
-  // The leader requests the rejoins shortly after the servers are up, so the condition must last.
   std::size_t sample_count = 0;
   const auto has_rejoined = [&](const StatusSample& sample) {
     sample_count = sample.is_idle() ? sample_count + 1 : 0;
-    return sample_count == 2;
+    return sample_count == kIdleSampleCount;
   };
   return monitor_->wait_for_sample(has_rejoined, options_.heal_timeout,
                                    "the servers have rejoined");
@@ -328,11 +210,6 @@ Status Drill::print_unhealthy_volumes() {
     }
   }
   return {};
-}
-
-void Drill::end_outage(const NodeNames& victims) {
-  rejoin_seconds_ = monitor_->get_seconds();
-  record_.victim_bytes = victims.size() * server_bytes_;
 }
 
 double Drill::record_event(std::string description) {

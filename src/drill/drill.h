@@ -3,24 +3,16 @@
 #include <memory>
 #include <random>
 #include <string>
-#include <vector>
 
 #include "admin/admin_client.h"
 #include "drill/faults.h"
-#include "drill/load_pool.h"
+#include "drill/local_load.h"
 #include "drill/monitor.h"
 #include "drill/record.h"
 #include "drill/victims.h"
 #include "drill/zone.h"
 
 namespace catena::drill {
-
-// Volumes besides those that the main load overwrites.
-enum class ExtraVolumes : std::uint8_t {
-  kNone,
-  kIdle,     // Prefilled and detached, so that the scenario can delete them.
-  kFilling,  // Empty at first, and written at a low rate.
-};
 
 // The steps from which scenarios are built. It puts its measurements in a DrillRecord.
 class Drill {
@@ -41,10 +33,6 @@ class Drill {
   [[nodiscard]] std::size_t get_share(double fraction) const;
   // Chooses reachable servers, and marks them.
   Result<NodeNames> choose_victims(std::size_t count, VictimChoice choice);
-  // Moves the volumes of `servers` out of the untouched group.
-  Status mark_victims(const NodeNames& servers);
-  // Returns a third of the gateways, and moves their volumes to the isolated group.
-  Result<NodeNames> choose_gateways();
   Result<admin::ClusterStatus> get_status();
   Result<std::uint64_t> sum_used_bytes(const NodeNames& servers);
 
@@ -55,35 +43,25 @@ class Drill {
   Status restart_nodes(const NodeNames& nodes);
   Status add_servers(std::uint32_t count);
   Status remove_servers(const NodeNames& servers);
-  Status delete_idle_volumes();
 
   // Records the time from `begin_seconds` until a leader later than `term` answers.
   Status wait_for_new_leader(std::uint64_t term, double begin_seconds);
-  // Waits until all of `servers` have registered with the leader.
-  Status wait_for_registration(const NodeNames& servers);
   // Waits until all servers serve their chains, and no chain is changing.
   Status wait_for_rejoin();
   // Waits until no recovery work remains, and records it as a Heal from `begin_seconds`.
   Status wait_for_heal(double begin_seconds);
-
-  // Marks the time at which the replicas on `victims` have stopped missing writes.
-  void end_outage(const NodeNames& victims);
 
   // Prints `description`, adds it to the report, and returns the time.
   double record_event(std::string description);
   [[nodiscard]] DrillRecord& get_record() { return record_; }
   [[nodiscard]] const DrillOptions& get_options() const { return options_; }
   [[nodiscard]] AdminClient& get_client() { return client_; }
+  [[nodiscard]] LocalLoad& get_load() { return load_; }
   [[nodiscard]] Monitor& get_monitor() { return *monitor_; }
   [[nodiscard]] FaultInjector& get_injector() { return injector_; }
 
  private:
-  Result<std::unique_ptr<LoadPool>> create_volumes(const std::string& prefix, std::uint64_t count,
-                                                   const bench::Workload& workload,
-                                                   bool is_prefilled);
-  Status start_extra_volumes(ExtraVolumes extra_volumes);
   Status print_unhealthy_volumes();
-  Status collect_failures(const Result<bench::Report>& report);
 
   DrillRecord record_;
   const DrillOptions& options_;
@@ -91,17 +69,9 @@ class Drill {
   AdminClient client_;
   FaultInjector& injector_;
   std::mt19937_64 random_;
-
-  std::vector<std::string> nbd_uris_;  // Volume i uses element i % size.
+  LocalLoad load_;
   std::size_t server_count_ = 0;
-  std::uint64_t working_set_size_ = 0;
-  std::uint64_t server_bytes_ = 0;
-  std::uint64_t extra_volume_count_ = 0;
-  std::vector<bench::VolumeLabel> labels_;
-  std::optional<double> rejoin_seconds_;
   bool is_partitioned_ = false;
-  std::unique_ptr<LoadPool> load_;
-  std::unique_ptr<LoadPool> filling_load_;
   std::unique_ptr<Monitor> monitor_;
 };
 

@@ -18,6 +18,7 @@ constexpr double kLeft = 60;
 constexpr double kRight = 990;
 constexpr double kTop = 42;
 constexpr double kBottom = 192;
+constexpr double kLabelWidth = 14;
 constexpr int kChartHeight = 216;
 
 constexpr const char* kBlue = "#2463c9";
@@ -113,10 +114,13 @@ std::string format_chart(const Chart& chart, const DrillRecord& record) {
     svg += fmt::format(R"(<text x="{:.1f}" y="{}" text-anchor="middle">{:g} s</text>)",
                        get_x(tick * time_step), kBottom + 15, tick * time_step);
   }
+  double label_x = 0;
   for (std::size_t index = 0; index < record.events.size(); ++index) {
+    const double event_x = get_x(record.events[index].seconds);
+    label_x = std::max(event_x, label_x + kLabelWidth);
     svg += fmt::format(R"(<line class="event" x1="{0:.1f}" x2="{0:.1f}" y1="{1}" y2="{2}"/>)"
-                       R"(<text x="{0:.1f}" y="{1}" dy="-4" text-anchor="middle">{3}</text>)",
-                       get_x(record.events[index].seconds), kTop, kBottom, index + 1);
+                       R"(<text x="{4:.1f}" y="{1}" dy="-4" text-anchor="middle">{3}</text>)",
+                       event_x, kTop, kBottom, index + 1, label_x);
   }
   for (const Series& series : chart.series) {
     legend +=

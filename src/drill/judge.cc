@@ -16,6 +16,7 @@ constexpr double kMaxLatencyRatio = 1.2;
 constexpr double kMaxCopyRatio = 1.2;
 constexpr double kMaxHealSeconds = 60;
 constexpr double kMaxMissedFraction = 0.05;  // Above it, only the published deadline applies.
+constexpr double kSettleSeconds = 3;         // The leader revises its first deadline.
 
 // Returns 0 if `denominator` is 0.
 double divide(auto numerator, auto denominator) {
@@ -60,24 +61,29 @@ void check_latency(const DrillRecord& record, Checks& checks) {
   checks.push_back({"untouched_latency", "Untouched volumes' p99 is at most 1.2x the baseline",
                     fmt::format("{:.2f}x: {:.2f} ms against {:.2f} ms", divide(storm, baseline),
                                 1000 * storm, 1000 * baseline),
-                    storm <= kMaxLatencyRatio * baseline});
-  if (!record.resume_allowance) {
+                    storm > 0 && storm <= kMaxLatencyRatio * baseline});
+}
+
+void check_resume(const DrillRecord& record, Checks& checks) {
+  if (!record.outage || record.outage->kind == FaultKind::kRestart) {
     return;
   }
+  const Duration allowance = record.outage->kind == FaultKind::kLeaderPartition ? 3s : 0s;
   std::vector<double> stalls;
   for (const bench::VolumeReport& volume : record.load.volumes) {
-    if (volume.group == kTouched) {
+    if (volume.group == kTouched && volume.request_count > 0) {
       stalls.push_back(to_seconds(volume.longest_stall));
     }
   }
-  const double p99_limit = to_seconds(3s + *record.resume_allowance);
-  const double limit = to_seconds(5s + *record.resume_allowance);
+  const double p99_limit = to_seconds(3s + allowance);
+  const double limit = to_seconds(5s + allowance);
   checks.push_back({"resume",
                     fmt::format("Volumes with a reachable copy resume: p99 in {} s, all in {} s",
                                 p99_limit, limit),
                     fmt::format("p99 {:.2f} s, longest {:.2f} s, over {} volumes",
                                 get_quantile(stalls, 0.99), get_quantile(stalls, 1), stalls.size()),
-                    get_quantile(stalls, 0.99) <= p99_limit && get_quantile(stalls, 1) <= limit});
+                    !stalls.empty() && get_quantile(stalls, 0.99) <= p99_limit &&
+                        get_quantile(stalls, 1) <= limit});
 }
 
 // Returns the time from the start of `period` until no volume had fewer than two copies.
@@ -91,22 +97,40 @@ double get_two_copy_seconds(const DrillRecord& record, const Period& period) {
   return seconds - period.begin_seconds;
 }
 
+std::uint64_t count_new_members(const DrillRecord& record) {
+  std::uint64_t count = 0;
+  for (const auto& [id, chain] : record.final_chains) {
+    if (const auto initial = record.initial_chains.find(id);
+        initial != record.initial_chains.end()) {
+      count += std::ranges::count_if(chain, [&](const std::string& server) {
+        return std::ranges::count(initial->second, server) == 0;
+      });
+    }
+  }
+  return count;
+}
+
 void check_outage(const DrillRecord& record, Checks& checks) {
-  if (!record.missed_bytes || record.heals.empty()) {
+  if (!record.outage || record.heals.empty()) {
     return;
   }
+  const Outage& outage = *record.outage;
   const std::uint64_t new_copy_count = record.observations.new_copy_count;
-  checks.push_back(
-      {"new_copies", "No new full copy", std::to_string(new_copy_count), new_copy_count == 0});
+  const std::uint64_t new_member_count = count_new_members(record);
+  checks.push_back({"new_copies", "No new full copy",
+                    fmt::format("{} started, {} new members in the {} chains that were compared",
+                                new_copy_count, new_member_count, record.initial_chains.size()),
+                    new_copy_count + new_member_count == 0});
   const auto copied_bytes = static_cast<std::uint64_t>(
       record.observations.traffic.sum_bytes(0, record.observations.statuses.back().seconds + 1));
-  const double ratio = divide(copied_bytes, *record.missed_bytes);
+  const double ratio = divide(copied_bytes, outage.missed_bytes);
   checks.push_back({"copied_bytes", "At most 1.2x the missed blocks are copied",
                     fmt::format("{:.2f}x: {} of {}", ratio, format_size(copied_bytes),
-                                format_size(*record.missed_bytes)),
-                    ratio <= kMaxCopyRatio});
+                                format_size(outage.missed_bytes)),
+                    static_cast<double>(copied_bytes) <=
+                        kMaxCopyRatio * static_cast<double>(outage.missed_bytes)});
   const Heal& heal = record.heals.back();
-  const double missed_fraction = divide(*record.missed_bytes, record.victim_bytes);
+  const double missed_fraction = divide(outage.missed_bytes, outage.victim_bytes);
   checks.push_back(
       {"heal_time", "Three copies within 60 s, if at most 5% of the cut-off data was missed",
        fmt::format("{:.1f} s with {:.1f}% missed; two copies after {:.1f} s",
@@ -114,19 +138,18 @@ void check_outage(const DrillRecord& record, Checks& checks) {
                    get_two_copy_seconds(record, heal.period)),
        heal.is_finished &&
            (heal.period.get_seconds() <= kMaxHealSeconds || missed_fraction > kMaxMissedFraction)});
-  if (record.registration_seconds) {
+  if (outage.kind == FaultKind::kRestart) {
     checks.push_back({"registration",
                       "Restarted servers are registered, with their replicas, within 5 s",
                       fmt::format("{:.1f} s; the last chain changed after {:.1f} s",
-                                  *record.registration_seconds, record.rejoin_seconds),
-                      *record.registration_seconds <= 5});
+                                  outage.registration_seconds, outage.rejoin_seconds),
+                      outage.registration_seconds <= 5});
   }
 }
 
 // Returns the deadline that stood shortly after every server was up, or after the start of `period`
 // if some never were. Later ones do not count.
 std::optional<double> find_deadline(const DrillRecord& record, const Period& period) {
-  constexpr double kSettleSeconds = 3;  // The leader revises its first estimate.
   auto samples =
       record.observations.statuses | std::views::filter([&](const StatusSample& sample) {
         return sample.seconds >= period.begin_seconds && sample.seconds <= period.end_seconds;
@@ -151,14 +174,15 @@ void check_deadlines(const DrillRecord& record, Checks& checks) {
     const std::string limit =
         deadline_seconds
             ? fmt::format(" of {:.1f} s", *deadline_seconds - heal.period.begin_seconds)
-            : "";
+            : " with no deadline";
     const std::string blocked = heal.blocked_volume_count > 0
                                     ? fmt::format(" ({} blocked)", heal.blocked_volume_count)
                                     : "";
     results.push_back(fmt::format("{:.1f} s{}{}", heal.period.get_seconds(), limit, blocked));
     is_passed = is_passed && heal.is_finished &&
                 (heal.blocked_volume_count > 0 ||
-                 heal.period.end_seconds <= deadline_seconds.value_or(heal.period.end_seconds));
+                 heal.period.end_seconds <=
+                     deadline_seconds.value_or(heal.period.begin_seconds + kSettleSeconds));
   }
   if (!results.empty()) {
     checks.push_back({"deadline", "The published heal deadline is met where there is space",
@@ -166,7 +190,7 @@ void check_deadlines(const DrillRecord& record, Checks& checks) {
   }
 }
 
-void check_resources(const DrillRecord& record, Checks& checks) {
+void check_budgets(const DrillRecord& record, Checks& checks) {
   const Observations& observed = record.observations;
   const admin::ClusterStatus::Recovery& budgets = record.get_final_status().recovery();
   const double zone = divide(observed.traffic.zone_peak, budgets.zone_bandwidth());
@@ -194,8 +218,16 @@ void check_resources(const DrillRecord& record, Checks& checks) {
     checks.push_back({"budget_use", "At least 90% of the zone's budget is used while work remains",
                       fmt::format("{:.1f}% over {:.1f} s", 100 * share, seconds), share >= 0.9});
   }
-  const double free_percent = 100 * (record.is_filling ? observed.lowest_free_fraction_after_copy
-                                                       : observed.lowest_free_fraction);
+}
+
+void check_free_space(const DrillRecord& record, Checks& checks) {
+  const Observations& observed = record.observations;
+  // Tenants that fill their volumes may use the reserve.
+  const double free_percent =
+      100 * (record.is_filling
+                 ? observed.lowest_free_fraction_after_copy
+                 : std::min(observed.lowest_free_fraction,
+                            record.audit.value_or(StoreAudit()).lowest_free_fraction));
   checks.push_back({"free_space", "Recovery leaves at least 5% free on every server",
                     fmt::format("{:.1f}%", free_percent), free_percent >= kSpaceReservePercent});
 }
@@ -203,6 +235,7 @@ void check_resources(const DrillRecord& record, Checks& checks) {
 void check_config(const DrillRecord& record, Checks& checks) {
   std::vector<double> latencies;
   std::size_t unanswered_count = 0;
+  std::size_t retry_after_count = 0;
   for (const ProbeSample& probe : record.observations.probes) {
     const bool overlaps_election = std::ranges::any_of(record.elections, [&](const Period& period) {
       // Each probing client finds the new leader with its next request, within a second.
@@ -212,6 +245,7 @@ void check_config(const DrillRecord& record, Checks& checks) {
     if (!overlaps_election) {
       latencies.push_back(probe.latency_seconds);
       unanswered_count += probe.is_answered ? 0 : 1;
+      retry_after_count += probe.has_retry_after ? 1 : 0;
     }
   }
   std::string elections;
@@ -225,12 +259,14 @@ void check_config(const DrillRecord& record, Checks& checks) {
                    unanswered_count, latencies.size(), elections),
        !latencies.empty() && unanswered_count == 0 && get_quantile(latencies, 1) <= 2 &&
            get_quantile(latencies, 0.99) <= 0.2});
-  if (record.missed_bytes) {
+  if (record.outage) {
     const Observations& observed = record.observations;
     checks.push_back({"retry_afters", "Under 1% of config requests get a retry-after",
-                      fmt::format("{} of {}, with {} chain changes", observed.shed_request_count,
-                                  observed.request_count, observed.chain_change_count),
-                      divide(observed.shed_request_count, observed.request_count) < 0.01});
+                      fmt::format("{} of {} requests and {} of {} probes, with {} chain changes",
+                                  observed.shed_request_count, observed.request_count,
+                                  retry_after_count, latencies.size(), observed.chain_change_count),
+                      std::max(divide(observed.shed_request_count, observed.request_count),
+                               divide(retry_after_count, latencies.size())) < 0.01});
   }
 }
 
@@ -263,8 +299,9 @@ void check_leaks(const DrillRecord& record, Checks& checks) {
 
 std::vector<Check> judge_drill(const DrillRecord& record) {
   Checks checks;
-  for (const auto add_checks : {check_correctness, check_latency, check_outage, check_deadlines,
-                                check_resources, check_config, check_leaks}) {
+  for (const auto add_checks :
+       {check_correctness, check_latency, check_resume, check_outage, check_deadlines,
+        check_budgets, check_free_space, check_config, check_leaks}) {
     add_checks(record, checks);
   }
   return checks;

@@ -129,22 +129,22 @@ Result<DrillRecord> merge_run_files(RunFiles files, const FaultTimes& times) {
   DrillRecord record{.scenario = zone.scenario,
                      .description = describe_run(files),
                      .error = check_completeness(files.loads),
-                     .victim_bytes = zone.victim_bytes,
-                     .observations = std::move(zone.observations)};
+
+                     .observations = std::move(zone.observations),
+                     .initial_chains = std::move(zone.initial_chains),
+                     .final_chains = zone.chains};
   const auto to_relative = [&](std::optional<double> time) {
     return time.transform(
         [&](double seconds) { return seconds - static_cast<double>(zone.origin); });
   };
-  const std::optional<Period> outage = derive_timeline(
-      record, scenario.fault_kind, load_period, to_relative(times.begin), to_relative(times.end));
+  derive_timeline(record, scenario.fault_kind, load_period, to_relative(times.begin),
+                  to_relative(times.end));
+  if (record.outage) {
+    record.outage->victim_bytes = zone.victim_bytes;
+  }
   for (LoadRecord& load : files.loads) {
     const Duration offset = std::chrono::seconds(load.origin - zone.origin);
-    if (outage) {
-      record.missed_bytes = record.missed_bytes.value_or(0) +
-                            (kBlockSize * load.report.written_blocks.count_distinct(
-                                              from_seconds(outage->begin_seconds) - offset,
-                                              from_seconds(outage->end_seconds) - offset));
-    }
+    add_missed_bytes(record, load.report.written_blocks, offset);
     shift_report(load.report, offset);
     record.load.merge(load.report);
   }

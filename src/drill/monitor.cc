@@ -44,11 +44,10 @@ bool StatusSample::is_settled() const {
 }
 
 Result<std::unique_ptr<Monitor>> Monitor::start(const ClusterConfig& cluster, TimePoint start_time,
-                                                const std::string& probed_volume,
-                                                const NodeNames& victims) {
+                                                const std::string& probed_volume) {
   CATENA_ASSIGN_OR_RETURN(AdminClient status_client, AdminClient::create(cluster));
 
-  std::unique_ptr<Monitor> monitor(new Monitor(start_time, victims));
+  std::unique_ptr<Monitor> monitor(new Monitor(start_time));
   monitor->status_thread_ = start_background_thread(
       [&self = *monitor, client = std::move(status_client)](const std::stop_token& token) mutable {
         self.poll_statuses(token, std::move(client));
@@ -62,6 +61,11 @@ Result<std::unique_ptr<Monitor>> Monitor::start(const ClusterConfig& cluster, Ti
         }));
   }
   return monitor;
+}
+
+void Monitor::set_victims(const NodeNames& servers) {
+  const std::scoped_lock lock(mutex_);
+  victims_ = {servers.begin(), servers.end()};
 }
 
 double Monitor::get_seconds() const { return to_seconds(get_time() - start_time_); }
@@ -141,10 +145,12 @@ void Monitor::probe_config(const std::stop_token& stop_token, AdminClient client
   request.mutable_show_volume()->set_name(volume);
   for (; !stop_token.stop_requested(); time += kProbeInterval * kProbeThreadCount) {
     std::this_thread::sleep_until(time);
+    const std::size_t retry_after_count = client.get_retry_after_count();
     const bool is_answered = client.call(request, kProbeTimeout).has_value();
     const std::scoped_lock lock(mutex_);
-    observations_.probes.push_back(
-        {to_seconds(time - start_time_), to_seconds(get_time() - time), is_answered});
+    observations_.probes.push_back({to_seconds(time - start_time_), to_seconds(get_time() - time),
+                                    is_answered,
+                                    client.get_retry_after_count() > retry_after_count});
   }
 }
 

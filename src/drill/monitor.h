@@ -38,6 +38,7 @@ struct ProbeSample {
   double seconds = 0;  // When the request was scheduled.
   double latency_seconds = 0;
   bool is_answered = false;
+  bool has_retry_after = false;
 };
 
 struct Observations {
@@ -60,11 +61,10 @@ class Monitor {
 
   using SampleCondition = std::function<bool(const StatusSample&)>;
 
-  // `victims` are server ids.
   static Result<std::unique_ptr<Monitor>> start(const ClusterConfig& cluster, TimePoint start_time,
-                                                const std::string& probed_volume,
-                                                const NodeNames& victims = {});
+                                                const std::string& probed_volume);
 
+  void set_victims(const NodeNames& servers);
   [[nodiscard]] double get_seconds() const;
   // Returns the first status that satisfies `condition` and was requested after this call.
   Result<admin::ClusterStatus> wait_for_status(const Condition& condition, Duration timeout,
@@ -74,8 +74,7 @@ class Monitor {
   Observations stop();
 
  private:
-  Monitor(TimePoint start_time, const NodeNames& victims)
-      : start_time_(start_time), victims_(victims.begin(), victims.end()) {}
+  explicit Monitor(TimePoint start_time) : start_time_(start_time) {}
 
   void poll_statuses(const std::stop_token& stop_token, AdminClient client);
   void probe_config(const std::stop_token& stop_token, AdminClient client,
@@ -84,8 +83,8 @@ class Monitor {
   void record_status(admin::ClusterStatus status, TimePoint request_time);
 
   TimePoint start_time_;
+  std::mutex mutex_;  // Guards the following five.
   std::set<std::string> victims_;
-  std::mutex mutex_;  // Guards the following four.
   admin::ClusterStatus status_;
   TimePoint status_request_time_;
   TrafficRecorder traffic_;

@@ -94,9 +94,12 @@ Status observe_zone(const ObserveOptions& options, const ClusterConfig& cluster)
 
   const Origin origin = get_origin();
   record.origin = origin.unix_seconds;
-  CATENA_ASSIGN_OR_RETURN(
-      const auto monitor,
-      Monitor::start(cluster, origin.time, std::string(kLoadPrefix) + "0-0", servers));
+  CATENA_ASSIGN_OR_RETURN(const auto monitor,
+                          Monitor::start(cluster, origin.time, std::string(kLoadPrefix) + "0-0"));
+  monitor->set_victims(servers);
+  if (is_outage(scenario.fault_kind)) {
+    CATENA_ASSIGN_OR_RETURN(record.initial_chains, list_chains(client));
+  }
   wait_for_end(*monitor, options);
   record.observations = monitor->stop();
   const Status status = record_final_state(client, record);

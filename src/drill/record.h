@@ -7,6 +7,7 @@
 
 #include "bench/report.h"
 #include "drill/monitor.h"
+#include "drill/zone.h"
 
 // What a drill measured. Times are in seconds since the start of the load.
 namespace catena::drill {
@@ -16,6 +17,23 @@ enum VolumeGroup : std::uint32_t {
   kTouched,   // It lost a member, and keeps a reachable copy and its gateway.
   kIsolated,  // It lost all of its members or its gateway.
 };
+
+// Selects the targets that apply.
+enum class FaultKind : std::uint8_t {
+  kNone,
+  kPartition,
+  kLeaderPartition,
+  kRestart,
+  kReturn,  // Servers fail, and some or all return during their replacement.
+  kLoss,
+  kFlapping,
+};
+
+// Returns whether every server returns before it is replaced.
+inline bool is_outage(FaultKind kind) {
+  return kind == FaultKind::kPartition || kind == FaultKind::kLeaderPartition ||
+         kind == FaultKind::kRestart;
+}
 
 struct Event {
   [[nodiscard]] std::string to_string() const {
@@ -41,6 +59,17 @@ struct Heal {
   std::uint64_t blocked_volume_count = 0;
 };
 
+// See is_outage.
+struct Outage {
+  FaultKind kind = FaultKind::kPartition;
+  Period period;
+  std::uint64_t victim_bytes = 0;
+  std::uint64_t missed_bytes = 0;
+  // From the end of `period` until every victim had registered, and until no chain was changing.
+  double registration_seconds = 0;
+  double rejoin_seconds = 0;
+};
+
 struct StoreAudit {
   std::uint64_t store_count = 0;
   std::uint64_t leaked_block_count = 0;  // Includes misallocated ones.
@@ -48,6 +77,7 @@ struct StoreAudit {
   std::uint64_t leaked_replica_count = 0;
   std::uint64_t missing_replica_count = 0;
   std::uint64_t diverged_volume_count = 0;
+  double lowest_free_fraction = 1;
 };
 
 struct DrillRecord {
@@ -62,18 +92,14 @@ struct DrillRecord {
   std::vector<Period> elections;   // The config service had no leader.
   bool is_budget_binding = false;  // Every heal is limited by the zone's budget.
 
-  // Set by the scenarios in which every server returns before it is replaced.
-  std::optional<std::uint64_t> missed_bytes;
-  std::uint64_t victim_bytes = 0;
-  std::optional<Duration> resume_allowance;  // Added to the targets for resuming I/O.
-  // After the last restarted server started: all have registered, and all chains have changed.
-  std::optional<double> registration_seconds;
-  double rejoin_seconds = 0;
+  std::optional<Outage> outage;
   bool is_filling = false;  // Tenants allocate space, and may get ENOSPC.
 
   bench::Report load;
   bench::Failures failures;   // Of all loads, prefills and read-backs.
   Observations observations;  // It has at least one status.
+  ChainMap initial_chains;    // Only for an outage.
+  ChainMap final_chains;
   std::optional<StoreAudit> audit;
 
   [[nodiscard]] const admin::ClusterStatus& get_final_status() const {

@@ -45,6 +45,7 @@ struct ZoneRecord {
   std::uint64_t victim_bytes = 0;
   std::int64_t origin = 0;  // The Unix time in seconds from which `observations` count.
   admin::ClusterStatus initial_status;
+  ChainMap initial_chains;
   Observations observations;
   // At the end:
   NodeNames removed_servers;

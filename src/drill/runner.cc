@@ -12,6 +12,7 @@
 #include "drill/results.h"
 #include "drill/scenarios.h"
 #include "drill/store_audit.h"
+#include "store/geometry.h"
 
 namespace catena::drill {
 namespace {
@@ -48,7 +49,8 @@ Status run_scenario(const Scenario& scenario, Drill& drill) {
 
 // Stops the config service first, so that stopping the servers changes no chain.
 Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
-  CATENA_ASSIGN_OR_RETURN(const ChainMap chains, list_chains(drill.get_client()));
+  DrillRecord& record = drill.get_record();
+  CATENA_ASSIGN_OR_RETURN(record.final_chains, list_chains(drill.get_client()));
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, drill.get_status());
   std::vector<LocalNode> servers;
   std::vector<LocalNode> other_nodes;
@@ -61,7 +63,6 @@ Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
       servers.push_back(node);
     }
   }
-  DrillRecord& record = drill.get_record();
   for (const auto* nodes : {&other_nodes, &servers}) {
     // A crash explains a timeout, so it replaces the scenario's error.
     if (const Status running = check_nodes_running(*nodes); !running) {
@@ -71,7 +72,7 @@ Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
   }
   CATENA_ASSIGN_OR_RETURN(const auto stores,
                           run_fsck(servers, drill.get_options().directory / "fsck"));
-  record.audit = audit_stores(stores, chains);
+  record.audit = audit_stores(stores, record.final_chains);
   return {};
 }
 
@@ -100,7 +101,9 @@ Status check_directory(const DrillOptions& options) {
   }
   std::error_code error;
   const auto space = std::filesystem::space(absolute(options.directory).parent_path(), error);
-  const std::uint64_t needed_bytes = options.capacity_bytes / 4 * 5 * options.server_count;
+  CATENA_ASSIGN_OR_RETURN(const StoreGeometry geometry,
+                          StoreGeometry::for_capacity(options.capacity_bytes));
+  const std::uint64_t needed_bytes = geometry.get_disk_size() * options.server_count;
   if (error || space.available < needed_bytes) {
     return make_error(ErrorCode::kNoSpace, "the parent of '{}' must have {} free for the stores",
                       options.directory.string(), format_size(needed_bytes));

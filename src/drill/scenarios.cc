@@ -23,30 +23,34 @@ Result<NodeNames> prepare_outage(Drill& drill, double fraction, VictimChoice cho
   return drill.choose_victims(drill.get_share(fraction), choice);
 }
 
-Status finish_outage(Drill& drill, const NodeNames& victims, bool is_restart) {
-  DrillRecord& record = drill.get_record();
-  const double begin_seconds = drill.get_monitor().get_seconds();
-  CATENA_RETURN_IF_ERROR(drill.wait_for_registration(victims));
-  if (is_restart) {
-    record.registration_seconds = drill.record_event("registered") - begin_seconds;
-  }
+// Call it before the baseline, so that listing the chains does not disturb the measurement.
+Result<Outage> describe_outage(Drill& drill, const NodeNames& victims, FaultKind kind) {
+  CATENA_ASSIGN_OR_RETURN(drill.get_record().initial_chains, list_chains(drill.get_client()));
+  return Outage{.kind = kind, .victim_bytes = victims.size() * drill.get_load().get_server_bytes()};
+}
+
+Status finish_outage(Drill& drill, Outage outage) {
+  outage.period = {drill.get_record().baseline.end_seconds, drill.get_monitor().get_seconds()};
+  drill.get_record().outage = outage;
   CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin());
-  record.rejoin_seconds = drill.record_event("rejoined") - begin_seconds;
-  drill.end_outage(victims);
-  return drill.wait_for_heal(begin_seconds);
+  return drill.wait_for_heal(outage.period.end_seconds);
 }
 
 Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
   CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
                           prepare_outage(drill, kPartitionFraction, choice));
-  CATENA_ASSIGN_OR_RETURN(NodeNames nodes, includes_leader ? drill.choose_gateways() : NodeNames());
+  CATENA_ASSIGN_OR_RETURN(
+      const Outage outage,
+      describe_outage(drill, victims,
+                      includes_leader ? FaultKind::kLeaderPartition : FaultKind::kPartition));
+  CATENA_ASSIGN_OR_RETURN(NodeNames nodes,
+                          includes_leader ? drill.get_load().choose_gateways() : NodeNames());
   nodes.insert(nodes.end(), victims.begin(), victims.end());
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, drill.get_status());
   if (includes_leader) {
     nodes.push_back(status.config().leader());
   }
-  drill.get_record().resume_allowance = includes_leader ? 3s : 0s;
   const double request_seconds = drill.get_monitor().get_seconds();
   CATENA_RETURN_IF_ERROR(drill.start_partition(nodes));
   const TimePoint end_time = get_time() + drill.get_options().fault_duration;
@@ -55,17 +59,19 @@ Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
   }
   CATENA_RETURN_IF_ERROR(wait_for_duration(end_time - get_time()));
   CATENA_RETURN_IF_ERROR(drill.end_partition());
-  return finish_outage(drill, victims, false);
+  return finish_outage(drill, outage);
 }
 
 Status run_restart(Drill& drill) {
   CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
                           prepare_outage(drill, kRestartFraction, VictimChoice::kRandom));
+  CATENA_ASSIGN_OR_RETURN(const Outage outage,
+                          describe_outage(drill, victims, FaultKind::kRestart));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
   CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill));
   CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
-  return finish_outage(drill, victims, true);
+  return finish_outage(drill, outage);
 }
 
 // Kills and restarts a source and a destination of the running copies, and deletes volumes.
@@ -89,9 +95,10 @@ Status disturb_copies(Drill& drill) {
   };
   CATENA_RETURN_IF_ERROR(drill.get_monitor().wait_for_status(
       find_active_servers, drill.get_options().heal_timeout, "copies are running"));
-  CATENA_RETURN_IF_ERROR(drill.mark_victims(servers));
+  CATENA_RETURN_IF_ERROR(drill.get_load().mark_victims(servers));
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(servers));
-  CATENA_RETURN_IF_ERROR(drill.delete_idle_volumes());
+  drill.record_event("delete the idle volumes");
+  CATENA_RETURN_IF_ERROR(drill.get_load().delete_extra_volumes());
   return drill.restart_nodes(servers);
 }
 

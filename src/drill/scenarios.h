@@ -7,17 +7,6 @@
 
 namespace catena::drill {
 
-// Selects the targets that apply when an operator injects the fault.
-enum class FaultKind : std::uint8_t {
-  kNone,
-  kPartition,
-  kLeaderPartition,
-  kRestart,
-  kReturn,  // Servers fail, and some or all return during their replacement.
-  kLoss,
-  kFlapping,
-};
-
 struct Scenario {
   std::string_view name;
   std::string_view alias;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <span>
 
 namespace catena::drill {
@@ -54,7 +55,10 @@ double find_last_change(Samples samples) {
 
 void add_heal(DrillRecord& record, double begin_seconds) {
   const Samples samples = drop_before(record.observations.statuses, begin_seconds);
-  const auto healed = std::ranges::find_if(samples, &StatusSample::is_healed);
+  // A returning server may count as a copy for a moment before it is dropped from its chains.
+  const auto healed =
+      std::find_if_not(samples.rbegin(), samples.rend(), std::mem_fn(&StatusSample::is_healed))
+          .base();
   Heal& heal = record.heals.emplace_back(
       Heal{.period = {begin_seconds, record.observations.statuses.back().seconds}});
   if (healed == samples.end()) {
@@ -68,40 +72,15 @@ void add_heal(DrillRecord& record, double begin_seconds) {
       {healed->seconds, heal.blocked_volume_count == 0 ? "three copies" : "blocked on space"});
 }
 
-// Returns the time by which every replica had rejoined its chain.
-double add_rejoin(DrillRecord& record, FaultKind kind, double end_seconds) {
-  const Samples samples = drop_before(record.observations.statuses, end_seconds);
-  const auto get_seconds = [&](Samples::iterator sample) {
-    return sample == samples.end() ? record.observations.statuses.back().seconds : sample->seconds;
-  };
-  const auto registered = std::ranges::find(samples, 0U, &StatusSample::unreachable_victim_count);
-  // The leader requests the rejoins shortly after the servers are up, so the condition must last.
-  const auto rejoined =
-      std::search_n(registered, samples.end(), 2, true,
-                    [](const StatusSample& sample, bool) { return sample.is_idle(); });
-  if (kind == FaultKind::kRestart) {
-    record.registration_seconds = get_seconds(registered) - end_seconds;
-  }
-  record.rejoin_seconds = get_seconds(rejoined) - end_seconds;
-  if (registered != samples.end()) {
-    record.events.push_back({registered->seconds, "all victims reachable"});
-  }
-  if (rejoined != samples.end()) {
-    record.events.push_back({rejoined->seconds, "rejoined"});
-  }
-  return get_seconds(rejoined);
-}
-
-std::optional<Period> add_fault(DrillRecord& record, FaultKind kind, const Period& load_period,
-                                std::optional<double> begin_seconds,
-                                std::optional<double> end_seconds) {
+void add_fault(DrillRecord& record, FaultKind kind, const Period& load_period,
+               std::optional<double> begin_seconds, std::optional<double> end_seconds) {
   const Samples all_samples = record.observations.statuses;
   const auto first = std::ranges::find_if(all_samples, [&](const StatusSample& sample) {
     return sample.unreachable_victim_count > all_samples.front().unreachable_victim_count;
   });
   if (first == all_samples.end()) {
     set_error(record, "no victim became unreachable while the observer ran");
-    return std::nullopt;
+    return;
   }
   const Samples samples(first, all_samples.end());
   const double last_normal_seconds = std::prev(first)->seconds;
@@ -116,37 +95,64 @@ std::optional<Period> add_fault(DrillRecord& record, FaultKind kind, const Perio
     set_error(record, "the fault began before the load had a baseline");
   }
 
-  const bool is_outage = kind == FaultKind::kPartition || kind == FaultKind::kLeaderPartition ||
-                         kind == FaultKind::kRestart;
-  const double end =
-      end_seconds.value_or(is_outage ? find_first_return(samples) : find_last_change(samples));
-  record.events.push_back({end, is_outage ? "end of the fault" : "last change of the servers"});
+  const double end = end_seconds.value_or(is_outage(kind) ? find_first_return(samples)
+                                                          : find_last_change(samples));
+  record.events.push_back(
+      {end, is_outage(kind) ? "end of the fault" : "last change of the servers"});
   add_heal(record, end);
   if (record.heals.back().period.end_seconds > load_period.end_seconds + 1) {
     set_error(record, "the load ended before the zone had healed");
   }
   record.is_budget_binding = kind == FaultKind::kLoss;
-  if (is_outage && kind != FaultKind::kRestart) {
-    record.resume_allowance = kind == FaultKind::kLeaderPartition ? 3s : 0s;
+  if (is_outage(kind)) {
+    record.outage = Outage{kind, {begin, end}};
+    add_rejoin(record);
   }
-  return is_outage ? std::optional(Period{begin, add_rejoin(record, kind, end)}) : std::nullopt;
 }
 
 }  // namespace
 
-std::optional<Period> derive_timeline(DrillRecord& record, FaultKind kind,
-                                      const Period& load_period,
-                                      std::optional<double> begin_seconds,
-                                      std::optional<double> end_seconds) {
+void derive_timeline(DrillRecord& record, FaultKind kind, const Period& load_period,
+                     std::optional<double> begin_seconds, std::optional<double> end_seconds) {
   record.baseline = load_period;
   record.events.push_back({load_period.begin_seconds, "baseline"});
   record.events.push_back({load_period.end_seconds, "end of load"});
   add_elections(record, kind);
-  const std::optional<Period> outage =
-      kind == FaultKind::kNone ? std::nullopt
-                               : add_fault(record, kind, load_period, begin_seconds, end_seconds);
+  if (kind != FaultKind::kNone) {
+    add_fault(record, kind, load_period, begin_seconds, end_seconds);
+  }
   std::ranges::stable_sort(record.events, {}, &Event::seconds);
-  return outage;
+}
+
+void add_rejoin(DrillRecord& record) {
+  if (!record.outage) {
+    return;
+  }
+  const double end_seconds = record.outage->period.end_seconds;
+  const Samples samples = drop_before(record.observations.statuses, end_seconds);
+  const auto add_event = [&](Samples::iterator sample, const char* description) {
+    if (sample == samples.end()) {
+      set_error(record, "the observation ended before every server had rejoined");
+      return record.observations.statuses.back().seconds - end_seconds;
+    }
+    record.events.push_back({sample->seconds, description});
+    return sample->seconds - end_seconds;
+  };
+  const auto registered = std::ranges::find(samples, 0U, &StatusSample::unreachable_victim_count);
+  const auto rejoined = std::ranges::search_n(registered, samples.end(), kIdleSampleCount, true, {},
+                                              &StatusSample::is_idle);
+  record.outage->registration_seconds = add_event(registered, "registered");
+  record.outage->rejoin_seconds = add_event(rejoined.begin(), "rejoined");
+}
+
+void add_missed_bytes(DrillRecord& record, const bench::WrittenBlocks& blocks, Duration offset) {
+  if (record.outage) {
+    Outage& outage = *record.outage;
+    outage.missed_bytes +=
+        kBlockSize * blocks.count_distinct(
+                         from_seconds(outage.period.begin_seconds) - offset,
+                         from_seconds(outage.period.end_seconds + outage.rejoin_seconds) - offset);
+  }
 }
 
 }  // namespace catena::drill

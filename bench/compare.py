@@ -12,6 +12,7 @@ import functools
 import statistics
 import sys
 import tempfile
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -20,7 +21,9 @@ from systems import (DEFAULT_BINARY, VOLUME_NAMES, Measurement, NbdLoad, NbdSyst
 
 ONE_VOLUME = VOLUME_NAMES[:1]
 MIXED = Workload(sizes="512:5,4k:60,8k:10,16k:15,64k:10", read_fraction=0.3, skew=0.99)
-QUIET = Workload(ONE_VOLUME, depth=16, rate=500)
+QUIET = Workload(ONE_VOLUME, depth=16, rate=500, warmup_seconds=1)
+BULK_WRITES = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", trim_fraction=0.1)
+BULK_READS = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", read_fraction=1)
 THROUGHPUT = ("per_second", "p99_us", "server_cpu_us")
 LATENCY = ("p50_us", "p99_us")
 TAIL_LATENCY = ("per_second", "p50_us", "p99_us", "p999_us")
@@ -34,16 +37,20 @@ def measure_at_half_of_peak(system: NbdSystem, workload: Workload, seconds: floa
 
 
 def measure_beside_bulk_load(system: NbdSystem, workload: Workload, seconds: float,
-                             gateways: slice) -> Measurement:
-    """`workload` uses the first gateway, and the bulk load uses `gateways`."""
-    bulk_workload = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", trim_fraction=0.1)
+                             gateways: slice, bulk_workload: Workload = BULK_WRITES) -> Measurement:
+    """`workload` uses the first gateway, and the bulk load uses `gateways`.
+
+    The bandwidth in the result is that of the bulk load.
+    """
     bulk_load = NbdLoad(system.uris[gateways], bulk_workload, 3600)
     try:
-        return system.measure(workload, seconds)
+        measurement = system.measure(workload, seconds)
     finally:
         bulk_load.process.terminate()
-        bulk_load.wait_for_report()
+        bulk = bulk_load.wait_for_report()["total"]["all"]
+    if bulk_workload.trim_fraction:
         system.prefill()  # Later cases must not read trimmed blocks.
+    return dataclasses.replace(measurement, mib_per_second=bulk["mib_per_second"])
 
 
 @dataclasses.dataclass(frozen=True)
@@ -70,9 +77,15 @@ CASES = {
     "open-loop-mixed": Case(MIXED, TAIL_LATENCY, measure_at_half_of_peak),
     "quiet-alone": Case(QUIET, LATENCY, NbdSystem.measure),
     "quiet-beside-bulk": Case(
-        QUIET, LATENCY, functools.partial(measure_beside_bulk_load, gateways=slice(0, 1))),
+        QUIET, LATENCY + BANDWIDTH,
+        functools.partial(measure_beside_bulk_load, gateways=slice(0, 1))),
     "quiet-beside-remote-bulk": Case(
-        QUIET, LATENCY, functools.partial(measure_beside_bulk_load, gateways=slice(1, None))),
+        QUIET, LATENCY + BANDWIDTH,
+        functools.partial(measure_beside_bulk_load, gateways=slice(1, None))),
+    "quiet-beside-bulk-reads": Case(
+        QUIET, LATENCY + BANDWIDTH,
+        functools.partial(measure_beside_bulk_load, gateways=slice(1, None),
+                          bulk_workload=BULK_READS)),
 }
 
 Results = dict[tuple[str, str], list[Measurement]]  # By case and system.
@@ -86,6 +99,8 @@ def run_cases(systems: dict[str, System], case_names: list[str], round_count: in
     for _ in range(round_count):
         for case_name in case_names:
             case = CASES[case_name]
+            if case.workload.sizes == "1m":
+                time.sleep(2)  # Large requests yield for that long after small ones.
             for system_name, system in systems.items():
                 if case.measure_nbd is None:
                     measurement = system.measure(case.workload, seconds)

@@ -30,6 +30,7 @@ class Workload:
     skew: float = 0
     is_sequential: bool = False
     rate: float = 0
+    warmup_seconds: float = 0.5
 
 
 @dataclass(frozen=True)
@@ -64,7 +65,8 @@ class NbdLoad:
         options = {"depth": workload.depth, "sizes": workload.sizes, "rate": workload.rate,
                    "read-fraction": workload.read_fraction, "block-skew": workload.skew,
                    "trim-fraction": workload.trim_fraction, "volume-skew": workload.skew,
-                   "threads": 4, "duration": f"{seconds}s", "warmup": "0.5s"}
+                   "threads": 4, "duration": f"{seconds}s",
+                   "warmup": f"{workload.warmup_seconds}s"}
         self.process = subprocess.Popen(
             [str(DEFAULT_BINARY), "bench", *workload.volumes, "--json", *arguments,
              *(f"--uri={uri}" for uri in uris),

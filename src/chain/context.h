@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "chain/block_client.h"
+#include "chain/contention_monitor.h"
 #include "chain/space_ledger.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
@@ -38,6 +39,7 @@ struct ChainMetrics {
 struct ChainContext {
   NodeId self;
   Duration lease_duration;
+  bool forward_after_sync;
   EventLoop& loop;
   Transport& transport;
   Store& store;
@@ -45,6 +47,7 @@ struct ChainContext {
   TimePoint start_time = loop.get_time();
   SpaceLedger ledger{store};
   BlockClient block_client{loop, transport};
+  ContentionMonitor contention;
   ChainMetrics metrics;
   std::uint64_t status_sequence = 0;
   // Between two retries of one stalled chain. It grows with the number of stalled chains, which

@@ -92,8 +92,13 @@ void Reader::request_leases() {
 
 void Reader::fetch_data(Read read) {
   const Interval range = get_range(read.request);
+  const TimePoint start_time = context_.loop.get_time();
+  replicator_.record_request(read.request.block_count, start_time);
   repairer_.read_repairing(
-      range, lifetime_.guard([this, read = std::move(read)](Result<BlockData> blocks) mutable {
+      range,
+      lifetime_.guard([this, start_time, read = std::move(read)](Result<BlockData> blocks) mutable {
+        const TimePoint now = context_.loop.get_time();
+        read.contention = context_.contention.get_contention(now - start_time, now);
         if (blocks) {
           read.block_count = read.request.block_count;
           read.payload = std::move(*blocks);
@@ -146,7 +151,7 @@ void Reader::answer(const Read& read) {
   ++context_.metrics.read_count;
   context_.metrics.read_bytes += read.payload.data.size();
   send_read_reply(context_.transport, read.gateway, read.request, read.status, read.block_count,
-                  read.payload);
+                  read.payload, read.contention);
 }
 
 }  // namespace catena

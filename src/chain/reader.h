@@ -31,6 +31,7 @@ class Reader {
     ReplyStatus status = ReplyStatus::kOk;
     std::uint64_t block_count = 0;
     BlockData payload;
+    Contention contention = Contention::kNone;
   };
 
   void fetch_data(Read read);

@@ -24,6 +24,8 @@ Replicator::Replicator(ChainContext& context, const ChainPosition& position, Rep
       position_(position),
       log_(log),
       on_progress_(std::move(on_progress)),
+      forwarded_index_(log.get_last_index()),
+      syncing_index_(log.get_last_index()),
       local_durable_index_(log.get_last_index()),
       predecessor_durable_index_(position.is_head() ? std::numeric_limits<LogIndex>::max()
                                                     : log.get_last_index()),
@@ -42,6 +44,7 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
   }
   probe_number_ = std::max(probe_number_, progress.probe_number);
   predecessor_durable_index_ = std::max(predecessor_durable_index_, progress.durable_index);
+  predecessor_contention_ = progress.contention;
 
   if (record && record->index == log_.get_last_index() + 1) {
     append(std::move(*record));
@@ -59,7 +62,7 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
 }
 
 void Replicator::handle_commit(const Commit& commit) {
-  if (commit.commit_index > log_.get_last_index()) {
+  if (commit.commit_index > forwarded_index_) {
     return;
   }
   commit_through(commit.commit_index);
@@ -73,7 +76,7 @@ void Replicator::handle_commit(const Commit& commit) {
     count_probe("chain.records_resent");
     ++resend_count_;
     for (const Record& record : log_.get_records()) {
-      if (record.index >= commit.resend_index) {
+      if (record.index >= commit.resend_index && record.index <= forwarded_index_) {
         forward(record);
       }
     }
@@ -96,16 +99,13 @@ void Replicator::wait_for_commit(LogIndex index, Callback callback) {
 }
 
 void Replicator::append(Record record) {
-  const LogIndex index = record.index;
   ++context_.metrics.appended_record_count;
   context_.metrics.appended_bytes += record.blocks.data.size();
   credit_.consume(record.blocks.get_block_count());
-  forward(record);
+  largest_unsynced_block_count_ =
+      std::max<std::uint64_t>(largest_unsynced_block_count_, record.blocks.get_block_count());
   log_.append(std::move(record));
-  context_.store.sync(lifetime_.guard([this, index] {
-    local_durable_index_ = index;
-    schedule_flush();
-  }));
+  schedule_flush();
 }
 
 bool Replicator::has_credit(std::uint64_t block_count) const {
@@ -147,12 +147,13 @@ bool Replicator::is_space_known(std::uint32_t probe_number) {
 Progress Replicator::make_progress() const {
   return {.volume = position_.volume,
           .epoch = position_.epoch,
-          .last_index = log_.get_last_index(),
+          .last_index = forwarded_index_,
           .durable_index = std::min(local_durable_index_, predecessor_durable_index_),
           .credit_round = credit_round_,
           .credit_demand = credit_demand_,
           .probe_number = probe_number_,
-          .resend_count = resend_count_};
+          .resend_count = resend_count_,
+          .contention = get_contention()};
 }
 
 bool Replicator::is_temporary() const {
@@ -169,10 +170,31 @@ void Replicator::start_credit_round(std::uint32_t round) {
   must_send_commit_ = true;
 }
 
-void Replicator::forward(const Record& record) {
-  if (position_.is_tail()) {
-    return;
+void Replicator::start_sync() {
+  syncing_index_ = log_.get_last_index();
+  const TimePoint start_time = context_.loop.get_time();
+  if (const std::uint64_t block_count = std::exchange(largest_unsynced_block_count_, 0)) {
+    record_request(block_count, start_time);
   }
+  context_.store.sync_volume(
+      position_.volume, lifetime_.guard([this, index = syncing_index_, start_time] {
+        const TimePoint now = context_.loop.get_time();
+        context_.contention.record_sync(now - start_time, now);
+        local_contention_ = context_.contention.get_contention(now - start_time, now);
+        local_durable_index_ = index;
+        schedule_flush();
+      }));
+}
+
+void Replicator::forward_new_records() {
+  const LogIndex last_index =
+      context_.forward_after_sync ? local_durable_index_ : log_.get_last_index();
+  for (; forwarded_index_ < last_index; ++forwarded_index_) {
+    forward(log_.get_records()[forwarded_index_ - log_.get_commit_index()]);
+  }
+}
+
+void Replicator::forward(const Record& record) {
   AppendHeader header{make_progress(), make_record_header(record)};
   header.progress.last_index = record.index;
   sent_durable_index_ = header.progress.durable_index;
@@ -189,8 +211,8 @@ void Replicator::commit_through(LogIndex index) {
       break;
     }
     if (const RecordTag tag = get_tag(record); tag.reply_server == context_.self) {
-      const WriteReply reply =
-          make_write_reply(position_.volume, position_.epoch, tag, ReplyStatus::kOk);
+      WriteReply reply = make_write_reply(position_.volume, position_.epoch, tag, ReplyStatus::kOk);
+      reply.contention = get_contention();
       context_.transport.send(tag.gateway, Lane::kData, MessageType::kWriteReply,
                               get_object_bytes(reply));
     }
@@ -241,10 +263,20 @@ void Replicator::flush() {
   if (std::exchange(must_send_commit_, false) && !position_.is_head()) {
     send_commit();
   }
+  if (syncing_index_ < log_.get_last_index()) {
+    start_sync();
+  }
+  const bool needs_reply = std::exchange(must_probe_successor_, false);
+  if (!position_.is_tail()) {
+    forward_new_records();
+    send_progress(needs_reply);
+  }
+}
+
+void Replicator::send_progress(bool needs_reply) {
   Progress progress = make_progress();
-  progress.needs_reply = std::exchange(must_probe_successor_, false) ? 1 : 0;
-  if (!position_.is_tail() &&
-      (progress.needs_reply != 0 || progress.durable_index > sent_durable_index_)) {
+  progress.needs_reply = needs_reply ? 1 : 0;
+  if (needs_reply || progress.durable_index > sent_durable_index_) {
     sent_durable_index_ = progress.durable_index;
     context_.transport.send(position_.get_successor(), Lane::kData, MessageType::kProgress,
                             get_object_bytes(progress));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -16,7 +17,8 @@ namespace catena {
 //
 // A record is forwarded at once and persisted in parallel. `durable_index` follows it down the
 // chain, the tail commits up to that index, and the commit index and space credit return upwards.
-// Messages other than records are sent once per loop iteration, however many records it handled.
+// Each loop iteration starts one sync and sends one message of each other kind, however many
+// records it handled.
 class Replicator {
  public:
   // `on_progress` runs after the commit index or the credit may have changed.
@@ -31,6 +33,10 @@ class Replicator {
   void wait_for_commit(LogIndex index, Callback callback);
   // Returns whether this member lacks the space for the credit that the head asks for.
   [[nodiscard]] bool is_short_of_space() const { return refill_timer_.is_running(); }
+  // Tells the server's ContentionMonitor of a read or write of this volume.
+  void record_request(std::uint64_t block_count, TimePoint now) {
+    context_.contention.record_request(block_count * kBlockSize, last_large_request_time_, now);
+  }
 
   // The remaining functions are for the head.
 
@@ -52,13 +58,19 @@ class Replicator {
 
  private:
   [[nodiscard]] Progress make_progress() const;
+  [[nodiscard]] Contention get_contention() const {
+    return std::max(local_contention_, predecessor_contention_);
+  }
   [[nodiscard]] bool is_temporary() const;
   void start_credit_round(std::uint32_t round);
+  void start_sync();
+  void forward_new_records();
   void forward(const Record& record);
   void commit_through(LogIndex index);
   void refill_credit();
   void schedule_flush();
   void flush();
+  void send_progress(bool needs_reply);
   void send_commit();
 
   ChainContext& context_;
@@ -66,10 +78,17 @@ class Replicator {
   ReplicaLog& log_;
   Callback on_progress_;
 
+  LogIndex forwarded_index_;
+  LogIndex syncing_index_;  // The last record for which a sync has started.
   LogIndex local_durable_index_;
   LogIndex predecessor_durable_index_;
   LogIndex sent_durable_index_;
   std::multimap<LogIndex, Callback> commit_waiters_;
+
+  std::uint64_t largest_unsynced_block_count_ = 0;
+  TimePoint last_large_request_time_ = TimePoint::min();
+  Contention local_contention_ = Contention::kNone;
+  Contention predecessor_contention_ = Contention::kNone;
 
   std::uint16_t resend_count_ = 0;
   // Set while the predecessor must be told to resend: the resend_count of its last message.

@@ -20,13 +20,15 @@ void send_write_reply(Transport& transport, NodeId receiver, const WriteRequest&
 }
 
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
-                     ReplyStatus status, std::uint64_t block_count, const BlockData& payload) {
+                     ReplyStatus status, std::uint64_t block_count, const BlockData& payload,
+                     Contention contention) {
   const ReadReply reply{.volume = request.volume,
                         .epoch = request.epoch,
                         .request_id = request.request_id,
                         .block_count = block_count,
                         .status = status,
-                        .retry_after_ms = get_retry_after_ms(status)};
+                        .retry_after_ms = get_retry_after_ms(status),
+                        .contention = contention};
   transport.send(gateway, Lane::kData, MessageType::kReadReply, get_object_bytes(reply),
                  payload.checksums, payload.data);
 }

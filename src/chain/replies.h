@@ -12,7 +12,7 @@ void send_write_reply(Transport& transport, NodeId receiver, const WriteRequest&
 // `block_count` is the number of blocks that `payload` describes.
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count = 0,
-                     const BlockData& payload = {});
+                     const BlockData& payload = {}, Contention contention = Contention::kNone);
 
 // Returns the status for an error of BlockRepairer.
 inline ReplyStatus get_failed_read_status(const Error& error) {

@@ -14,6 +14,7 @@ namespace catena::config {
 namespace {
 
 // A leader that has found no rollback in this time refuses a rebuild.
+constexpr Duration kSmallRequestMemory = 400ms;  // More than a heartbeat interval.
 constexpr Duration kRollbackDetectionTime = 3s;
 constexpr Duration kAnnouncementInterval = 1s;
 
@@ -62,6 +63,10 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
       server.liveness != Liveness::kUnreachable) {
     return reply;
   }
+  if (heartbeat.has_small_requests()) {
+    small_request_time_ = zone_.get_time();
+  }
+  reply.set_zone_has_small_requests(small_request_time_ > zone_.get_time() - kSmallRequestMemory);
   google::protobuf::RepeatedPtrField<proto::StalledVolume> stalls;
   stalls.Swap(heartbeat.mutable_stalled_volumes());
   detector_.handle_heartbeat(server, std::move(heartbeat));

@@ -19,12 +19,13 @@ std::size_t run_writes(Duration service_time, Duration delay) {
   for (int index = 0; index < 1000; ++index) {
     if (!writes.empty()) {
       now = writes.front().second;
-      window.remove_write(kWriteSize);
-      window.adjust_limit(kWriteSize, writes.front().first, now);
+      window.remove_transfer(kWriteSize);
+      window.handle_feedback(Contention::kShared, kWriteSize, now - writes.front().first, now);
       writes.pop_front();
     }
-    while (window.has_capacity()) {
-      window.add_write(kWriteSize);
+    // The first write is alone, so that the limit is enforced from its reply on.
+    while (index == 0 ? writes.empty() : window.has_capacity()) {
+      window.add_transfer(kWriteSize);
       idle_time = std::max(idle_time, now) + service_time;
       writes.emplace_back(now, idle_time + delay);
     }
@@ -39,6 +40,22 @@ TEST(CongestionWindowTest, KeepsTheQueueOfASaturatedChainShort) {
 TEST(CongestionWindowTest, FillsALongPathUpToTheMaximum) {
   EXPECT_NEAR(run_writes(1ms, 3ms), 8, 2);
   EXPECT_EQ(run_writes(100us, 10ms), CongestionWindow::kMaxLimit / kWriteSize);
+}
+
+TEST(CongestionWindowTest, PauseIsBoundedAndEndsWithTheCongestion) {
+  CongestionWindow window;
+  const auto report = [&](Contention contention, int count) {
+    for (int index = 0; index < count; ++index) {
+      window.handle_feedback(contention, kWriteSize, 1ms, TimePoint());
+    }
+  };
+  report(Contention::kCongested, 100);
+  EXPECT_EQ(window.get_pause(), 8ms);
+  report(Contention::kShared, 100);
+  EXPECT_EQ(window.get_pause(), 0ms);
+  report(Contention::kCongested, 100);
+  report(Contention::kNone, 1);
+  EXPECT_EQ(window.get_pause(), 0ms);
 }
 
 }  // namespace

@@ -29,8 +29,7 @@ Buffer allocate_zeroes() {
 Gateway::Gateway(EventLoop& loop, Transport& transport, GatewayOptions options)
     : credentials_callback_(std::move(options.credentials_callback)),
       monitor_(loop, transport),
-      context_{loop,         transport,        monitor_, std::move(options.small_requests),
-               options.node, allocate_zeroes()},
+      context_{loop, transport, monitor_, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this),
       progress_timer_(loop),
       eviction_timer_(loop) {

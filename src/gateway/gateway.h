@@ -28,8 +28,6 @@ struct GatewayOptions {
   std::vector<NodeId> config_replicas;
   // If set, receives all valid tenant credentials at the start and after each change.
   std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback;
-  // The shards of one gateway share it.
-  std::shared_ptr<SmallRequestTracker> small_requests = std::make_shared<SmallRequestTracker>();
 };
 
 // Routes guest I/O to the chains of its volumes. Performs no I/O except through the loop and the

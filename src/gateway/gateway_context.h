@@ -1,12 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "gateway/server_monitor.h"
-#include "gateway/small_request_tracker.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 
@@ -23,7 +21,6 @@ struct GatewayContext {
   EventLoop& loop;
   Transport& transport;
   ServerMonitor& monitor;
-  std::shared_ptr<SmallRequestTracker> small_requests;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
   GatewayStatistics statistics;

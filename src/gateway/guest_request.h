@@ -12,6 +12,11 @@ class VolumeAttachment;
 
 enum class RequestKind : std::uint8_t { kRead, kQueryAllocation, kWrite, kZero };
 
+// Returns the bytes of data that a request for `range` or its reply carries.
+constexpr std::uint64_t get_transfer_size(RequestKind kind, Interval range) {
+  return kind == RequestKind::kRead || kind == RequestKind::kWrite ? range.end - range.begin : 0;
+}
+
 // A request of an attachment. It is cut into fragments as the window admits them.
 struct GuestRequest {
   VolumeAttachment* attachment = nullptr;  // Null once the request is abandoned.
@@ -42,9 +47,8 @@ struct Fragment {
   Interval range;     // Bytes.
   BlockData payload;  // Only for kWrite.
 
-  // Returns the bytes of data that the request or its reply carries.
   [[nodiscard]] std::uint64_t get_transfer_size() const {
-    return kind == RequestKind::kRead || kind == RequestKind::kWrite ? range.end - range.begin : 0;
+    return catena::get_transfer_size(kind, range);
   }
 };
 

@@ -18,8 +18,8 @@ Interval get_block_range(const Fragment& fragment) {
 ReadWindow::ReadWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler)
     : RequestWindow(context, volume, handler), next_request_id_(context.loop.get_random() / 2) {}
 
-bool ReadWindow::can_admit(const GuestRequest& /*request*/) const {
-  return entries_.size() < kRequestWindow && has_byte_capacity();
+bool ReadWindow::can_admit(const GuestRequest& request) const {
+  return entries_.size() < kRequestWindow && has_byte_capacity(request);
 }
 
 std::uint32_t ReadWindow::get_readable_members() const {
@@ -73,7 +73,7 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
       (fragment.kind == RequestKind::kRead
            ? store_data(fragment, std::move(payload))
            : store_allocation(fragment, reply.block_count, std::move(payload)))) {
-    finish_entry(position, IoStatus::kOk);
+    finish_entry(position, IoStatus::kOk, reply.contention);
   } else {
     handle_damage(position, sender);
   }

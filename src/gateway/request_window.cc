@@ -34,6 +34,7 @@ RequestWindow::RequestWindow(GatewayContext& context, const proto::Volume& volum
     : context_(context),
       volume_(volume),
       handler_(handler),
+      pause_timer_(context.loop),
       recovery_time_(TimePoint::min()),
       next_probe_time_(TimePoint::min()),
       probe_backoff_(kMinTimeout, 1s),
@@ -46,11 +47,19 @@ TimePoint RequestWindow::get_oldest_start_time() const {
   return is_empty() ? TimePoint::max() : entries_.begin()->second.start_time;
 }
 
-bool RequestWindow::has_byte_capacity() const { return transfer_bytes_ < kMaxTransferBytes; }
+bool RequestWindow::has_byte_capacity(const GuestRequest& request) const {
+  const bool is_large = is_large_transfer(get_transfer_size(request.kind, request.remaining_range));
+  return transfer_bytes_ < kMaxTransferBytes &&
+         (!is_large || (congestion_window_.has_capacity() && !pause_timer_.is_running()));
+}
 
 void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> fragment,
                               TimePoint now) {
-  transfer_bytes_ += fragment ? fragment->get_transfer_size() : 0;
+  const std::uint64_t byte_count = fragment ? fragment->get_transfer_size() : 0;
+  transfer_bytes_ += byte_count;
+  if (is_large_transfer(byte_count)) {
+    congestion_window_.add_transfer(byte_count);
+  }
   transmit_entry(*entries_.emplace_hint(entries_.end(), number, Entry{std::move(fragment), now}),
                  now);
 }
@@ -215,7 +224,22 @@ void RequestWindow::record_answer(const Entry& entry) {
   refusal_backoff_.reset();
 }
 
-void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status) {
+void RequestWindow::finish_large_transfer(std::uint64_t byte_count, TimePoint start_time,
+                                          IoStatus status, Contention contention) {
+  congestion_window_.remove_transfer(byte_count);
+  if (status != IoStatus::kOk) {
+    return;
+  }
+  const TimePoint now = context_.loop.get_time();
+  congestion_window_.handle_feedback(contention, byte_count, now - start_time, now);
+  if (const Duration pause = congestion_window_.get_pause(); pause > 0ns) {
+    count_probe("gateway.large_transfer_paused");
+    pause_timer_.start(pause, [this] { handler_.dispatch_requests(); });
+  }
+}
+
+void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
+                                 Contention contention) {
   const auto node = entries_.extract(position);
   const Entry& entry = node.mapped();
   record_answer(entry);
@@ -223,7 +247,11 @@ void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status) {
     transmit_all(State::kRefused);
   }
   if (entry.fragment) {
-    transfer_bytes_ -= entry.fragment->get_transfer_size();
+    const std::uint64_t byte_count = entry.fragment->get_transfer_size();
+    transfer_bytes_ -= byte_count;
+    if (is_large_transfer(byte_count)) {
+      finish_large_transfer(byte_count, entry.start_time, status, contention);
+    }
     handler_.finish_fragment(*entry.fragment, status);
   }
 }

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/backoff.h"
+#include "gateway/congestion_window.h"
 #include "gateway/gateway_context.h"
 #include "gateway/guest_request.h"
 #include "wire/volume.pb.h"
@@ -21,6 +22,8 @@ class RequestWindow {
     virtual ~Handler() = default;
     // The fragment has left the window.
     virtual void finish_fragment(const Fragment& fragment, IoStatus status) = 0;
+    // Also called when a pause between large transfers has ended.
+    virtual void dispatch_requests() = 0;
   };
 
   RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler);
@@ -65,13 +68,14 @@ class RequestWindow {
   [[nodiscard]] virtual int get_route_count() const = 0;
   virtual void send_entry(std::uint64_t number, const Entry& entry) = 0;
 
-  [[nodiscard]] bool has_byte_capacity() const;
+  [[nodiscard]] bool has_byte_capacity(const GuestRequest& request) const;
   void add_entry(std::uint64_t number, std::optional<Fragment> fragment, TimePoint now);
   // Sends the entry, or queues it if the transport's queue is long.
   void transmit_entry(EntryMap::value_type& item, TimePoint now);
   void refuse_entry(Entry& entry, Duration retry_after);
   // Removes an entry that has its final reply, and passes its fragment to the handler.
-  void finish_entry(EntryMap::iterator position, IoStatus status);
+  void finish_entry(EntryMap::iterator position, IoStatus status,
+                    Contention contention = Contention::kNone);
 
   GatewayContext& context_;
   const proto::Volume& volume_;
@@ -84,9 +88,13 @@ class RequestWindow {
   void transmit_all(State state);
   void retry_refused_entries();
   void record_answer(const Entry& entry);
+  void finish_large_transfer(std::uint64_t byte_count, TimePoint start_time, IoStatus status,
+                             Contention contention);
 
   Handler& handler_;
   std::uint64_t transfer_bytes_ = 0;
+  CongestionWindow congestion_window_;
+  Timer pause_timer_;
 
   int route_index_ = 0;
   TimePoint route_expiry_time_;  // The preferred route is then tried again.

@@ -220,10 +220,6 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
   if (!request->has_remaining_range()) {
     sent_requests_.splice(sent_requests_.end(), waiting, request);
   }
-  if (!CongestionWindow::is_large(fragment.range.end - fragment.range.begin) &&
-      !write_window_.has_large_writes()) {
-    context_.small_requests->record_request(now);
-  }
   window.add_fragment(std::move(fragment), now);
   return true;
 }

@@ -48,7 +48,7 @@ class VolumeClient final : private RequestWindow::Handler {
 
   [[nodiscard]] IoStatus validate_request(const GuestRequest& request) const;
   // Sends as many fragments as the windows and the rate limits allow.
-  void dispatch_requests();
+  void dispatch_requests() override;
   template <typename Window>
   bool dispatch_fragment(GuestRequestList& waiting, Window& window);
   // Fails a request of `waiting` once its fragments that were already sent have finished.

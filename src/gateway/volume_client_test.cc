@@ -163,16 +163,22 @@ TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
   EXPECT_EQ(take_write().request_number, kRequestWindow + 1);
 }
 
-TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileSmallRequestsAreRecent) {
+TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileServersReportContention) {
   const auto attachment = attach_with_session();
-  write_blocks(*attachment, 1);
-  reply_to(take_write());
-  run_for(100ms);
-  attachment->write(0, make_data(8 * kMiB), record_result());
+  attachment->write(0, make_data(16 * kMiB), record_result());
+  const std::vector<SentWrite> first_writes = take_writes();
+  EXPECT_THAT(first_writes, SizeIs(16));
+  run_for(1ms);
+
+  contention_ = Contention::kCongested;
+  for (const SentWrite& write : first_writes) {
+    reply_to(write);
+  }
+  EXPECT_THAT(take_writes(), IsEmpty());
+  run_for(20ms);
   const SentWrite only_write = take_write();
 
-  run_for(3s);
-  take_writes();
+  contention_ = Contention::kNone;
   reply_to(only_write);
   EXPECT_THAT(take_writes(), SizeIs(16));
 }

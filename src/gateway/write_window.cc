@@ -60,25 +60,12 @@ bool WriteWindow::can_admit(const GuestRequest& request) const {
   if (request.is_first_write && request.fragment_count == 0 && !is_empty()) {
     return false;
   }
-  const auto [begin, end] = request.remaining_range;
-  if (request.kind == RequestKind::kWrite && CongestionWindow::is_large(end - begin) &&
-      !congestion_window_.has_capacity() &&
-      context_.small_requests->has_recent_request(context_.loop.get_time())) {
-    return false;
-  }
   if (session_state_ != SessionState::kOpen || is_close_requested_ || is_new_token_requested_) {
     return false;
   }
   const std::uint64_t watermark = get_watermark();
   return watermark >= drain_number_ && last_number_ - watermark < kRequestWindow &&
-         has_byte_capacity();
-}
-
-void WriteWindow::add_fragment(Fragment fragment, TimePoint now) {
-  if (CongestionWindow::is_large(fragment.get_transfer_size())) {
-    congestion_window_.add_write(fragment.get_transfer_size());
-  }
-  add_entry(++last_number_, std::move(fragment), now);
+         has_byte_capacity(request);
 }
 
 // The preferred route enters at the head and returns from the tail. Each other route enters at and
@@ -147,22 +134,7 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     // that rejects it, or it could overwrite them.
     drain_number_ = std::max(drain_number_, reply.request_number);
   }
-  if (CongestionWindow::is_large(entry.fragment->get_transfer_size())) {
-    finish_large_write(entry, *status);
-  }
-  finish_entry(position, *status);
-}
-
-// The congestion window costs throughput, so it applies only while another volume gains from it.
-void WriteWindow::finish_large_write(const Entry& entry, IoStatus status) {
-  const TimePoint now = context_.loop.get_time();
-  const std::uint64_t size = entry.fragment->get_transfer_size();
-  congestion_window_.remove_write(size);
-  if (!context_.small_requests->has_recent_request(now)) {
-    congestion_window_.reset_limit();
-  } else if (status == IoStatus::kOk) {
-    congestion_window_.adjust_limit(size, entry.start_time, now);
-  }
+  finish_entry(position, *status, reply.contention);
 }
 
 void WriteWindow::handle_session_reply(EntryMap::iterator position, const WriteReply& reply) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "gateway/congestion_window.h"
 #include "gateway/request_window.h"
 #include "wire/client_messages.h"
 
@@ -23,8 +22,9 @@ class WriteWindow final : public RequestWindow {
   void drain_current_writes() { drain_number_ = last_number_; }
 
   [[nodiscard]] bool can_admit(const GuestRequest& request) const;
-  [[nodiscard]] bool has_large_writes() const { return !congestion_window_.is_empty(); }
-  void add_fragment(Fragment fragment, TimePoint now);
+  void add_fragment(Fragment fragment, TimePoint now) {
+    add_entry(++last_number_, std::move(fragment), now);
+  }
   void handle_reply(const WriteReply& reply);
 
  private:
@@ -37,7 +37,6 @@ class WriteWindow final : public RequestWindow {
   [[nodiscard]] std::uint64_t get_watermark() const;
   [[nodiscard]] Operation get_operation(const Entry& entry) const;
   void choose_token();
-  void finish_large_write(const Entry& entry, IoStatus status);
   void handle_session_reply(EntryMap::iterator position, const WriteReply& reply);
 
   SessionState session_state_ = SessionState::kClosed;
@@ -48,7 +47,6 @@ class WriteWindow final : public RequestWindow {
   std::uint64_t session_token_ = 0;
   std::uint64_t last_number_ = 0;
   std::uint64_t drain_number_ = 0;
-  CongestionWindow congestion_window_;
 };
 
 }  // namespace catena

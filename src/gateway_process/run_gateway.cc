@@ -57,14 +57,12 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
 class GatewayProcess {
  public:
   Status create_shards(const NodeConfig& config) {
-    const auto small_requests = std::make_shared<SmallRequestTracker>();
     for (std::uint32_t index = 0; index < config.gateway.thread_count; ++index) {
       CATENA_ASSIGN_OR_RETURN(
           shards_.emplace_back(),
-          Shard::create(config, index, small_requests,
-                        [this](const std::string& name) -> nbd::Server& {
-                          return *shards_[compute_crc32c(to_bytes(name)) % shards_.size()]->server;
-                        }));
+          Shard::create(config, index, [this](const std::string& name) -> nbd::Server& {
+            return *shards_[compute_crc32c(to_bytes(name)) % shards_.size()]->server;
+          }));
     }
     return {};
   }

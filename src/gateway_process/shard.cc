@@ -6,7 +6,7 @@
 namespace catena {
 
 Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint32_t index,
-                                             std::shared_ptr<SmallRequestTracker> small_requests,
+
                                              nbd::Server::ServerSelector select_server) {
   auto shard = std::make_unique<Shard>();
   CATENA_ASSIGN_OR_RETURN(shard->loop, UringLoop::create(config.max_poll_duration));
@@ -15,11 +15,9 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
       *shard->loop, *shard->transport,
       GatewayOptions{.node = make_node_id(Role::kGateway, get_number(config.id), index),
                      .config_replicas = get_config_nodes(config),
-                     .credentials_callback =
-                         [self = shard.get()](const auto& credentials) {
-                           self->server->set_credentials(credentials);
-                         },
-                     .small_requests = std::move(small_requests)});
+                     .credentials_callback = [self = shard.get()](const auto& credentials) {
+                       self->server->set_credentials(credentials);
+                     }});
   shard->server =
       std::make_unique<nbd::Server>(*shard->loop, *shard->gateway, std::move(select_server));
   if (!config.gateway.nbd_tls_address.empty()) {

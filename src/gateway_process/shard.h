@@ -15,7 +15,7 @@ namespace catena {
 // What one thread of a gateway owns. Each volume belongs to one shard.
 struct Shard {
   static Result<std::unique_ptr<Shard>> create(const NodeConfig& config, std::uint32_t index,
-                                               std::shared_ptr<SmallRequestTracker> small_requests,
+
                                                nbd::Server::ServerSelector select_server);
 
   // Runs the loop until it is stopped. Once every shard has arrived at `stopped`, so that none

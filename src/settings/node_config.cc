@@ -45,6 +45,7 @@ Schema make_schema(NodeConfig& config) {
                   {"storage.device", bind_path(config.storage.device)},
                   {"storage.buffered_io", bind_boolean(config.storage.buffered_io)},
                   {"storage.sparse_file", bind_boolean(config.storage.sparse_file)},
+                  {"storage.forward_after_sync", bind_boolean(config.storage.forward_after_sync)},
                   {"gateway.nbd_socket", bind_path(gateway.nbd_socket)},
                   {"gateway.nbd_address", bind_address(gateway.nbd_address)},
                   {"gateway.nbd_tls_address", bind_address(gateway.nbd_tls_address)},

@@ -21,7 +21,13 @@ constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / kKiB;
 
 ReplicaTable::ReplicaTable(EventLoop& loop, Transport& transport, Store& store,
                            const StorageOptions& options, ConfigLink& config_link)
-    : context_{options.id, options.lease_duration, loop, transport, store, *this},
+    : context_{options.id,
+               options.lease_duration,
+               options.forward_after_sync,
+               loop,
+               transport,
+               store,
+               *this},
       config_link_(config_link),
       peer_monitor_(transport, options.failure_timeout),
       block_server_(context_, [this](VolumeId volume) { return find_replica(volume); }),
@@ -94,6 +100,7 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
   heartbeat.set_received_recovery_bytes(context_.metrics.received_recovery_bytes);
   heartbeat.set_repaired_block_count(context_.metrics.repaired_block_count);
+  heartbeat.set_has_small_requests(context_.contention.has_small_requests(now));
   heartbeat.set_replica_count(stored_volumes_.size());
   heartbeat.set_inventory_digest(inventory_digest_);
   for (const VolumeId volume : ticking_volumes_) {

@@ -15,6 +15,7 @@ struct StorageOptions {
   std::vector<NodeId> config_nodes;  // The caller has set their addresses on the transport.
   Duration lease_duration = 400ms;
   Duration failure_timeout = 1s;
+  bool forward_after_sync = false;  // See StorageSettings.
 };
 
 }  // namespace catena

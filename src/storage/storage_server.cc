@@ -95,6 +95,9 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
   if (type == MessageType::kHeartbeatReply) {
     if (const auto reply = parse_protobuf<proto::HeartbeatReply>(body)) {
       config_link_.handle_heartbeat_reply(sender, *reply);
+      if (replicas_ && reply->is_leader()) {
+        replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
+      }
     }
   } else if (type == MessageType::kRegistrationReply) {
     if (const auto reply = parse_protobuf<proto::RegistrationReply>(body)) {

@@ -8,6 +8,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "wire/contention.h"
 
 namespace catena {
 
@@ -22,7 +23,8 @@ struct Progress {
   std::uint32_t credit_demand = 0;  // Blocks that the head asks to have in flight.
   std::uint32_t probe_number = 0;   // The head raises it to get a current `may_allocate`.
   std::uint16_t resend_count = 0;   // How often the sender has resent records, modulo 2^16.
-  std::uint16_t needs_reply = 0;    // 1 asks every later member for a Commit.
+  std::uint8_t needs_reply = 0;     // 1 asks every later member for a Commit.
+  Contention contention = Contention::kNone;  // The highest of the sender and its predecessors.
 };
 static_assert(sizeof(Progress) == 48);
 

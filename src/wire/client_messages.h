@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
+#include "wire/contention.h"
 
 namespace catena {
 
@@ -80,7 +81,8 @@ struct WriteReply {
   Operation operation = Operation::kWrite;
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
-  std::uint16_t reserved = 0;
+  Contention contention = Contention::kNone;
+  std::uint8_t reserved = 0;
   std::uint64_t session_version = 0;  // Only for kSessionMismatch.
 };
 static_assert(sizeof(WriteReply) == 56);
@@ -109,7 +111,9 @@ struct ReadReply {
   std::uint64_t request_id = 0;
   std::uint64_t block_count = 0;
   ReplyStatus status = ReplyStatus::kOk;
-  std::uint32_t retry_after_ms = 0;
+  std::uint16_t retry_after_ms = 0;
+  Contention contention = Contention::kNone;
+  std::uint8_t reserved = 0;
 };
 static_assert(sizeof(ReadReply) == 40);
 

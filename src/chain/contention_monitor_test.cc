@@ -1,0 +1,36 @@
+#include "chain/contention_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace catena {
+namespace {
+
+constexpr TimePoint kStart = TimePoint() + 1h;
+
+TEST(ContentionMonitorTest, OnlyVolumesWithoutLargeRequestsCauseContention) {
+  ContentionMonitor monitor;
+  TimePoint bulk_volume = TimePoint::min();
+  TimePoint quiet_volume = TimePoint::min();
+  monitor.record_request(256 * kKiB, bulk_volume, kStart);
+  monitor.record_request(4 * kKiB, bulk_volume, kStart);
+  EXPECT_EQ(monitor.get_contention(1s, kStart), Contention::kNone);
+
+  monitor.record_request(4 * kKiB, quiet_volume, kStart);
+  EXPECT_EQ(monitor.get_contention(0s, kStart), Contention::kShared);
+  EXPECT_EQ(monitor.get_contention(0s, kStart + 2s), Contention::kNone);
+}
+
+TEST(ContentionMonitorTest, TargetLatencyFollowsTheDisk) {
+  ContentionMonitor monitor;
+  monitor.set_zone_shared(true);
+  monitor.record_sync(5ms, kStart);
+  EXPECT_EQ(monitor.get_contention(15ms, kStart), Contention::kShared);
+  EXPECT_EQ(monitor.get_contention(25ms, kStart), Contention::kCongested);
+
+  monitor.record_sync(10us, kStart);
+  EXPECT_EQ(monitor.get_contention(500us, kStart), Contention::kShared);
+  EXPECT_EQ(monitor.get_contention(15ms, kStart), Contention::kCongested);
+}
+
+}  // namespace
+}  // namespace catena

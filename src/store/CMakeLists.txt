@@ -1,4 +1,7 @@
 catena_add_component(store DEPENDS catena_io OpenSSL::Crypto TEST_DEPENDS catena_store_testing)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  target_compile_options(catena_store PRIVATE -mpopcnt)  # The allocator counts bits for every block.
+endif()
 if(CATENA_BUILD_TESTS)
   add_subdirectory(bench)
   add_subdirectory(testing)

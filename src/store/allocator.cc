@@ -11,6 +11,9 @@ constexpr std::size_t kSelectivity = 32;
 // The hot pool's share of the free space is this multiple of its share of the allocations.
 constexpr double kHotSpaceFactor = 0.6;
 constexpr double kAveragedAllocations = 4096;
+// The active regions hold this multiple of the allocated blocks, and at least the minimum.
+constexpr std::uint64_t kActiveFactor = 4;
+constexpr std::uint64_t kMinActiveBlocks = count_blocks(32 * kGiB);
 
 // Returns the free blocks that are in runs of at least 4, or else of at least 2, or else all. A
 // shorter run that is left alone may grow when a neighbour is freed.
@@ -34,15 +37,28 @@ unsigned compute_score(std::uint64_t free_mask) {
 }  // namespace
 
 BlockAllocator::BlockAllocator(std::uint64_t location_count, ReferenceCounts allocated)
-    : allocated_(std::move(allocated)), is_hot_(allocated_.get_words().size()) {
-  if (const std::uint64_t remainder = location_count % kRegionBlocks; remainder != 0) {
-    allocated_.add_word(is_hot_.size() - 1, ~std::uint64_t{0} << remainder);
-  }
+    : location_count_(location_count), allocated_(std::move(allocated)) {
+  const std::size_t region_count = ReferenceCounts::count_words(location_count);
+  is_hot_.reserve(region_count);
   for (Pool& pool : pools_) {
-    pool.section_bounds.resize((is_hot_.size() / kSectionRegions) + 1);
+    pool.section_bounds.resize((region_count / kSectionRegions) + 1);
+  }
+  activate_regions();
+  for (Pool& pool : pools_) {
     pool.cursor = is_hot_.size() - 1;
   }
-  for (std::size_t region = 0; region < is_hot_.size(); ++region) {
+}
+
+void BlockAllocator::activate_regions() {
+  const std::uint64_t active_blocks =
+      std::max({kMinActiveBlocks, kActiveFactor * allocated_.get_total(),
+                allocated_.get_words().size() * kRegionBlocks});
+  const std::size_t end = ReferenceCounts::count_words(std::min(active_blocks, location_count_));
+  for (std::size_t region = is_hot_.size(); region < end; ++region) {
+    if ((region + 1) * kRegionBlocks > location_count_) {
+      allocated_.add_word(region, ~std::uint64_t{0} << (location_count_ % kRegionBlocks));
+    }
+    is_hot_.push_back(false);
     add_to_pool(region);
   }
 }
@@ -86,7 +102,8 @@ bool BlockAllocator::should_take_hot_region(bool is_hot) const {
   if (pools_[0].free_count == 0 || pools_[1].free_count == 0) {
     return pools_[0].free_count == 0;
   }
-  const double target = kHotSpaceFactor * hot_fraction_ * static_cast<double>(get_free_count());
+  const double target =
+      kHotSpaceFactor * hot_fraction_ * static_cast<double>(get_active_free_count());
   return static_cast<double>(pools_[1].free_count) >=
          (is_hot ? target : (target * 1.25) + kRegionBlocks);
 }
@@ -114,6 +131,7 @@ std::size_t BlockAllocator::find_region(bool is_hot, std::size_t start) {
 }
 
 void BlockAllocator::select_region(bool is_hot) {
+  activate_regions();
   Pool& pool = pools_[is_hot];
   pool.cursor = find_region(should_take_hot_region(is_hot), pool.cursor + 1);
   pool.available_mask = select_longest_runs(get_free_mask(pool.cursor));

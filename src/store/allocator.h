@@ -14,12 +14,16 @@ namespace catena {
 // Allocates the locations of one area, in regions of 64 blocks. Each region belongs to the pool of
 // one temperature. A cursor circles over the regions and fills only those with the most contiguous
 // free space, so that consecutive allocations share disk requests.
+//
+// Only a prefix of the regions is active, a fixed multiple of the allocated space, so that the
+// bitmaps of a nearly empty store take little memory.
 class BlockAllocator {
  public:
   BlockAllocator(std::uint64_t location_count, ReferenceCounts allocated);
 
   [[nodiscard]] std::uint64_t get_free_count() const {
-    return pools_[0].free_count + pools_[1].free_count;
+    return get_active_free_count() + location_count_ -
+           std::min(location_count_, is_hot_.size() * kRegionBlocks);
   }
   // Requires a free location.
   Location allocate(Temperature temperature = Temperature::kCold);
@@ -43,16 +47,21 @@ class BlockAllocator {
   };
 
   [[nodiscard]] std::uint64_t get_free_mask(std::size_t region) const {
-    return ~allocated_.get_words()[region];
+    return ~allocated_.get_word(region);
   }
+  [[nodiscard]] std::uint64_t get_active_free_count() const {
+    return pools_[0].free_count + pools_[1].free_count;
+  }
+  void activate_regions();
   [[nodiscard]] bool should_take_hot_region(bool is_hot) const;
   std::size_t find_region(bool is_hot, std::size_t start);
   void select_region(bool is_hot);
   void add_to_pool(std::size_t region);
   void remove_from_pool(std::size_t region);
 
+  std::uint64_t location_count_;
   ReferenceCounts allocated_;
-  std::vector<bool> is_hot_;   // By region.
+  std::vector<bool> is_hot_;   // By active region.
   std::array<Pool, 2> pools_;  // Cold and hot.
   double hot_fraction_ = 0;    // Of the recent allocations.
 };

@@ -35,6 +35,23 @@ TEST(BlockAllocatorTest, FindsEveryFreeLocationInSeveralSections) {
   }
 }
 
+TEST(BlockAllocatorTest, OverwritesOfLittleDataStayInAPrefixOfALargeArea) {
+  constexpr Location kPrefixCount = count_blocks(32 * kGiB);
+  constexpr Location kLocationCount = kPrefixCount + 1003;
+  BlockAllocator allocator(kLocationCount, ReferenceCounts(kLocationCount));
+  for (Location count = 0; count < kLocationCount; ++count) {
+    const Location location = allocator.allocate();
+    ASSERT_LT(location, kPrefixCount);
+    allocator.free(location);
+  }
+  Location highest = 0;
+  for (Location remaining = kLocationCount; remaining != 0; --remaining) {
+    ASSERT_EQ(allocator.get_free_count(), remaining);
+    highest = std::max(highest, allocator.allocate());
+  }
+  EXPECT_EQ(highest, kLocationCount - 1);
+}
+
 TEST(BlockAllocatorTest, PrefersAnEmptyRegionToEarlierHoles) {
   BlockAllocator allocator = make_full_allocator(640);
   allocator.free(3);

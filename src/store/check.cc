@@ -2,6 +2,8 @@
 
 #include <openssl/sha.h>
 
+#include <limits>
+
 #include "store/block_reader.h"
 #include "store/recovery.h"
 
@@ -32,7 +34,7 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
   void check_remaining_maps() {
     for (; map_ != state_->maps.get_maps().end(); ++map_) {
       while (block_ < kMaxVolumeBlockCount) {
-        state_->cache.make_progress(false);
+        state_->cache.make_progress(std::numeric_limits<std::uint64_t>::max());
         if (!check_next_range(*map_->second)) {
           return;
         }

@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kChunkSize = 256 * kKiB;
 // A million records of one block, which take one to two seconds to replay.
 constexpr std::uint64_t kMaxReplayWork = 3U << 20U;
+constexpr std::uint64_t kMaxCheckpointPages = count_blocks(64 * kMiB);
 
 class CheckpointReader {
  public:
@@ -69,7 +70,7 @@ class CheckpointReader {
     ReferenceCounts& references = mapped_.get_references();
     std::uint64_t index = entry.key;
     while (const auto word = entry.payload.take_value<std::uint64_t>()) {
-      if (index >= references.get_words().size() ||
+      if (index >= ReferenceCounts::count_words(geometry_.get_data_blocks()) ||
           (index * ReferenceCounts::kWordBits) + std::bit_width(*word) >
               geometry_.get_data_blocks()) {
         return false;
@@ -130,6 +131,13 @@ void CheckpointWriter::make_progress() {
              journal_.get_settled_position() >= next_superblock_.log_start.position) {
     commit();
   }
+}
+
+std::uint64_t CheckpointWriter::get_dirty_page_limit() const {
+  if (phase_ == Phase::kWritingPages) {
+    return 0;
+  }
+  return kMaxCheckpointPages + ((kMaxReplayWork - std::min(kMaxReplayWork, replay_work_)) / 3);
 }
 
 bool CheckpointWriter::is_due() const {

@@ -17,7 +17,9 @@ class CheckpointWriter {
   // Counts work that recovery would have to repeat: 1 for a map entry, and 2 more for a record.
   void add_replay_work(std::uint64_t work) { replay_work_ += work; }
   void make_progress();
-  [[nodiscard]] bool is_writing_pages() const { return phase_ == Phase::kWritingPages; }
+  // The limit falls as a checkpoint approaches. That keeps the checkpoint short, and with it the
+  // additional log that a crash during the checkpoint leaves to replay.
+  [[nodiscard]] std::uint64_t get_dirty_page_limit() const;
 
  private:
   enum class Phase : std::uint8_t {

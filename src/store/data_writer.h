@@ -26,9 +26,7 @@ class DataWriter {
   // Requires that all staged blocks belong to closed groups, and that there is one.
   void write_staged_blocks(Durability durability, Callback callback);
   void flush(Callback callback);
-  bool release_spare_memory() {
-    return std::ranges::count_if(staged_, &RunBuilder::release_spare_memory) != 0;
-  }
+  void release_spare_memory() { std::ranges::for_each(staged_, &RunBuilder::release_spare_memory); }
 
   // Returns the content of `location` if its write is not yet complete, and else an empty span.
   [[nodiscard]] ByteSpan find_unwritten_block(Location location) const;

@@ -16,7 +16,8 @@ constexpr std::size_t kStateSizePerReplica = 640;
 constexpr VolumeId kInstallQueue = std::numeric_limits<VolumeId>::max();
 
 BlockAllocator make_data_allocator(StoreState& state) {
-  ReferenceCounts allocated = state.maps.get_mapped_blocks().get_references();
+  ReferenceCounts allocated(state.superblock.geometry.get_data_blocks());
+  allocated = state.maps.get_mapped_blocks().get_references();  // Keeps the reserved capacity.
   for (const auto& [volume, replica] : state.replicas.get_replicas()) {
     for (const MapEntry& entry : replica->map->overlay) {
       if (entry.is_data()) {
@@ -344,7 +345,7 @@ void DiskStore::make_progress() {
     state_->maps.make_progress();
     journal_.make_progress(!backlog_.empty());
     checkpoints_.make_progress();
-    state_->cache.make_progress(checkpoints_.is_writing_pages());
+    state_->cache.make_progress(checkpoints_.get_dirty_page_limit());
     if (state_->cache.is_area_full() && state_->maps.is_busy()) {
       state_->io.fail({ErrorCode::kNoSpace, fmt::format("block map area of {} pages is full",
                                                         state_->superblock.geometry.page_blocks)});

@@ -9,13 +9,15 @@ namespace {
 
 constexpr Duration kIdlePeriod = 5s;
 constexpr Duration kWriteBackDelay = 1s;
+constexpr std::uint64_t kMinActivePages = count_blocks(64 * kMiB);
 constexpr std::uint64_t kMinIdlePages = count_blocks(kMiB);
+constexpr std::uint64_t kCacheBytesPerTebibyte = 600 * kMiB;
 
 }  // namespace
 
 void MemoryTrimmer::end_idle_period() {
   is_active_ = true;
-  state_.cache.set_max_page_count(state_.options.map_cache_pages);
+  set_cache_limit(kMinActivePages);
   timer_.start(kIdlePeriod, [this] { handle_timer(); });
 }
 
@@ -24,14 +26,18 @@ void MemoryTrimmer::handle_timer() {
     timer_.start(kIdlePeriod, [this] { handle_timer(); });
     return;
   }
-  const std::uint64_t idle_pages =
-      std::max(kMinIdlePages, get_proportional_cache_pages(state_.maps.get_used_blocks()));
-  const bool has_spare_memory = state_.data.release_spare_memory();
-  if (has_spare_memory || state_.cache.get_page_count() > idle_pages) {
-    state_.cache.set_max_page_count(std::min(idle_pages, state_.options.map_cache_pages));
-    state_.io.request_progress();
-    timer_.start(kWriteBackDelay, [] { malloc_trim(0); });
-  }
+  set_cache_limit(kMinIdlePages);
+  state_.data.release_spare_memory();
+  state_.io.request_progress();
+  timer_.start(kWriteBackDelay, [] { malloc_trim(0); });
+}
+
+void MemoryTrimmer::set_cache_limit(std::uint64_t min_page_count) {
+  const std::uint64_t proportional_count =
+      state_.maps.get_used_blocks() * (kCacheBytesPerTebibyte / kMiB) / (kTiB / kMiB);
+  const std::uint64_t fixed_count = state_.options.map_cache_pages;
+  state_.cache.set_max_page_count(fixed_count != 0 ? fixed_count
+                                                   : std::max(min_page_count, proportional_count));
 }
 
 }  // namespace catena

@@ -4,8 +4,9 @@
 
 namespace catena {
 
-// Returns memory to the system when the store has been idle for a while. A small store may cache
-// its whole block map under load, which is far more than its share of 1 GiB per TB.
+// Sizes the page cache by the data stored, and returns memory to the system when the store has been
+// idle for a while. A small store may cache its whole block map under load, which is far more than
+// its share of 1 GiB per TB.
 class MemoryTrimmer {
  public:
   explicit MemoryTrimmer(StoreState& state) : state_(state), timer_(state.io.get_loop()) {}
@@ -19,6 +20,7 @@ class MemoryTrimmer {
  private:
   void end_idle_period();
   void handle_timer();
+  void set_cache_limit(std::uint64_t min_page_count);
 
   StoreState& state_;
   Timer timer_;

@@ -18,8 +18,8 @@ struct StoreIdentity {
 };
 
 struct StoreOptions {
-  // Block map pages of 4 KiB to keep in memory. 0 selects 600 MiB per TiB, and at least 64 MiB
-  // while the store is not idle.
+  // Block map pages of 4 KiB to keep in memory. 0 selects 600 MiB per TiB stored, and at least
+  // 64 MiB while the store is not idle.
   std::uint64_t map_cache_pages = 0;
   // Entries per block map page, from 8; 0 selects as many as fit. Tests lower it to split and evict
   // pages with little data, and then raise StoreGeometry::page_blocks in proportion.

@@ -14,6 +14,7 @@ using State = CachedPage::State;
 constexpr std::size_t kWriteBatchPages = 64;
 constexpr unsigned kMaxWriteBatches = 2;
 constexpr std::size_t kMaxEvictionSteps = 1024;  // In one iteration of the loop.
+constexpr std::size_t kMaxFreeSteps = 2048;      // The same.
 constexpr std::uint64_t kMaxPagesPerChange = 2;  // A split dirties two pages.
 
 std::optional<std::vector<MapEntry>> decode_page(const Buffer& block, const PageSummary& summary,
@@ -102,8 +103,9 @@ void PageCache::remove_page(PageSummary& summary) {
   }
 }
 
-void PageCache::make_progress(bool writes_all) {
-  const std::uint64_t max_dirty_count = writes_all ? 0 : max_page_count_ * 3 / 4;
+void PageCache::make_progress(std::uint64_t dirty_page_limit) {
+  free_retired_locations(kMaxFreeSteps);
+  const std::uint64_t max_dirty_count = std::min(dirty_page_limit, max_page_count_ * 3 / 4);
   while (dirty_.size() > max_dirty_count && write_count_ < kMaxWriteBatches) {
     write_dirty_pages();
   }
@@ -126,13 +128,29 @@ bool PageCache::is_area_full() const {
 }
 
 void PageCache::advance_generation() {
+  free_retired_locations(retiring_locations_.size());
+  is_checkpoint_durable_ = false;
   ++generation_;
   retiring_locations_ = std::exchange(replaced_locations_, {});
 }
 
 void PageCache::finish_checkpoint() {
-  for (const Location location : std::exchange(retiring_locations_, {})) {
-    allocator_->free(location);
+  is_checkpoint_durable_ = true;
+  free_retired_locations(kMaxFreeSteps);
+}
+
+void PageCache::free_retired_locations(std::size_t max_count) {
+  if (!is_checkpoint_durable_) {
+    return;
+  }
+  for (; max_count != 0 && !retiring_locations_.empty(); --max_count) {
+    allocator_->free(retiring_locations_.back());
+    retiring_locations_.pop_back();
+  }
+  if (retiring_locations_.empty()) {
+    retiring_locations_.shrink_to_fit();
+  } else {
+    io_.request_progress_after_poll();
   }
 }
 

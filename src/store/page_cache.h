@@ -47,8 +47,8 @@ class PageCache {
   // Forgets a page that is not loading, which the caller then erases from its directory.
   void remove_page(PageSummary& summary);
 
-  // Starts writing dirty pages if there are too many, or any if `writes_all`. Evicts clean pages.
-  void make_progress(bool writes_all);
+  // Starts writing dirty pages beyond `dirty_page_limit` or 3/4 of the cache. Evicts clean pages.
+  void make_progress(std::uint64_t dirty_page_limit);
   [[nodiscard]] bool is_clean() const { return dirty_.empty() && write_count_ == 0; }
 
   // Returns whether a checkpoint should run to free the locations of replaced pages.
@@ -71,6 +71,7 @@ class PageCache {
   void finish_load(CachedPage& cached, const Buffer& block, const Status& status);
   void write_dirty_pages();
   void evict_clean_pages();
+  void free_retired_locations(std::size_t max_count);
   [[nodiscard]] std::uint64_t count_available_locations() const;
 
   StoreIo& io_;
@@ -83,6 +84,7 @@ class PageCache {
   std::optional<BlockAllocator> allocator_;
   std::vector<Location> replaced_locations_;  // The newest checkpoint may refer to these.
   std::vector<Location> retiring_locations_;  // Free once the newest checkpoint is durable.
+  bool is_checkpoint_durable_ = false;
   std::uint32_t generation_ = 1;
   RunBuilder runs_;
   unsigned write_count_ = 0;  // Batches in flight.

@@ -130,8 +130,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return true;
     }
     const std::uint64_t log_blocks = get_geometry().log_blocks;
+    const std::uint64_t window_blocks =
+        std::clamp(log_blocks / 64, count_blocks(kReadSize), count_blocks(16 * kReadSize));
     window_position_ = position;
-    end = std::min(std::max(end, position + count_blocks(kReadSize)), get_log_limit());
+    end = std::min(std::max(end, position + window_blocks), get_log_limit());
     read_buffer(get_geometry().get_log_offset(position), (end - position) * kBlockSize, step,
                 (log_blocks - (position % log_blocks)) * kBlockSize);
     return false;

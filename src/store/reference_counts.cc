@@ -18,7 +18,7 @@ std::vector<Location> ReferenceCounts::subtract(const ReferenceCounts& other) co
   std::ranges::set_difference(list_extra_references(), other.list_extra_references(),
                               std::back_inserter(locations));
   for (std::size_t index = 0; index < words_.size(); ++index) {
-    for (std::uint64_t word = words_[index] & ~other.words_[index]; word != 0; word &= word - 1) {
+    for (std::uint64_t word = words_[index] & ~other.get_word(index); word != 0; word &= word - 1) {
       locations.push_back(static_cast<Location>((index * kWordBits) + std::countr_zero(word)));
     }
   }

@@ -14,27 +14,38 @@ namespace catena {
 
 // A reference count per location, in one bit while it is at most 1. It is higher only after
 // recovery, when a checkpointed page still refers to a location that was released and reused.
+// Memory is resident only up to the highest location that has had a reference.
 class ReferenceCounts {
  public:
   static constexpr std::size_t kWordBits = 64;
 
-  explicit ReferenceCounts(std::uint64_t location_count)
-      : words_((location_count + kWordBits - 1) / kWordBits) {}
+  static constexpr std::size_t count_words(std::uint64_t location_count) {
+    return (location_count + kWordBits - 1) / kWordBits;
+  }
+
+  // Reserves address space, so that later growth copies nothing.
+  explicit ReferenceCounts(std::uint64_t location_count) {
+    words_.reserve(count_words(location_count));
+  }
 
   [[nodiscard]] bool contains(Location location) const {
-    return (words_[location / kWordBits] & get_mask(location)) != 0;
+    return (get_word(location / kWordBits) & get_mask(location)) != 0;
   }
   [[nodiscard]] std::uint64_t get_total() const { return total_; }
+  [[nodiscard]] std::uint64_t get_word(std::size_t index) const {
+    return index < words_.size() ? words_[index] : 0;
+  }
+  // The words after these are zero.
   [[nodiscard]] std::span<const std::uint64_t> get_words() const { return words_; }
 
   // Returns whether this is the first reference.
   bool add(Location location) {
-    ++total_;
     if (contains(location)) {
+      ++total_;
       ++extra_counts_[location];
       return false;
     }
-    words_[location / kWordBits] |= get_mask(location);
+    add_word(location / kWordBits, get_mask(location));
     return true;
   }
 
@@ -54,6 +65,9 @@ class ReferenceCounts {
 
   // Gives the locations of the set bits their first reference.
   void add_word(std::size_t index, std::uint64_t word) {
+    if (index >= words_.size()) {
+      words_.resize(index + 1);
+    }
     total_ += std::popcount(word & ~words_[index]);
     words_[index] |= word;
   }

@@ -26,8 +26,8 @@ class RunBuilder {
   // Stages `first` and `second`, padded with zeroes to one block, and returns that block.
   ByteSpan add_block(Location location, ByteSpan first, ByteSpan second = {});
   std::vector<BlockRun> take_runs();
-  // Frees the memory that is kept for reuse. Returns false if there was none.
-  bool release_spare_memory() { return !std::exchange(spare_chunks_, {}).empty(); }
+  // Frees the memory that is kept for reuse.
+  void release_spare_memory() { spare_chunks_.clear(); }
 
   [[nodiscard]] const std::vector<BlockRun>& get_runs() const { return runs_; }
   [[nodiscard]] std::size_t get_block_count() const { return block_count_; }

@@ -6,10 +6,6 @@ namespace catena {
 namespace {
 
 StoreOptions fill_defaults(StoreOptions options, const StoreGeometry& geometry, const Disk& disk) {
-  if (options.map_cache_pages == 0) {
-    options.map_cache_pages =
-        std::max(count_blocks(64 * kMiB), get_proportional_cache_pages(geometry.capacity_blocks));
-  }
   options.max_page_entries =
       options.max_page_entries == 0
           ? kMaxPageEntries
@@ -29,7 +25,7 @@ StoreState::StoreState(EventLoop& loop, Disk& disk, const Superblock& initial,
       options(fill_defaults(requested, initial.geometry, disk)),
       io(loop, disk),
       data(io, initial.geometry.get_data_offset()),
-      cache(io, initial.geometry, options.map_cache_pages),
+      cache(io, initial.geometry, std::max<std::uint64_t>(options.map_cache_pages, 1)),
       maps(io, cache, releases, initial.geometry.get_data_blocks(), options.max_page_entries),
       replicas(maps, releases),
       log_end(initial.log_start) {}

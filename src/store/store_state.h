@@ -11,17 +11,12 @@
 
 namespace catena {
 
-// Returns the cache size of 600 MiB per TiB.
-constexpr std::uint64_t get_proportional_cache_pages(std::uint64_t block_count) {
-  return block_count * 600 / (kTiB / kMiB);
-}
-
 // Everything that recovery rebuilds from the disk.
 struct StoreState {
   StoreState(EventLoop& loop, Disk& disk, const Superblock& initial, const StoreOptions& requested);
 
   Superblock superblock;  // As it is on the disk.
-  StoreOptions options;   // With the defaults filled in.
+  StoreOptions options;   // With the defaults filled in, except map_cache_pages.
   StoreIo io;
   DataWriter data;
   ReleaseQueue releases;

@@ -5,6 +5,7 @@
 
 #include "io/disk.h"
 #include "io/event_loop.h"
+#include "store/bench/synthetic_map.h"
 
 namespace catena::bench {
 
@@ -23,12 +24,20 @@ class MeasuredDisk final : public Disk {
   // Completes writes from `offset` on without performing them. With zeroes as data and a sparse
   // file, a store of any capacity then needs disk space only for its metadata.
   void skip_writes_from(std::uint64_t offset) { skip_offset_ = offset; }
+  void set_synthetic_map(const SyntheticMap* map) { synthetic_map_ = map; }
   Counters take_counters() { return std::exchange(counters_, {}); }
 
   [[nodiscard]] std::uint64_t get_size() const override { return disk_.get_size(); }
 
   void read(std::uint64_t offset, Buffer destination, Completion completion) override {
     ++counters_.read_count;
+    if (synthetic_map_ != nullptr) {
+      completion = [this, offset, destination,
+                    done = std::move(completion)](Status status) mutable {
+        synthetic_map_->supply_page(offset, destination);
+        done(std::move(status));
+      };
+    }
     disk_.read(offset, std::move(destination), std::move(completion));
   }
 
@@ -46,7 +55,8 @@ class MeasuredDisk final : public Disk {
     ++counters_.write_count;
     ++counters_.flush_count;
     counters_.written_bytes += source.size();
-    disk_.write_durably(offset, std::move(source), std::move(completion));
+    offset < skip_offset_ ? disk_.write_durably(offset, std::move(source), std::move(completion))
+                          : disk_.flush(std::move(completion));
   }
 
   [[nodiscard]] bool needs_flush() const override { return disk_.needs_flush(); }
@@ -60,6 +70,7 @@ class MeasuredDisk final : public Disk {
   EventLoop& loop_;
   Disk& disk_;
   std::uint64_t skip_offset_ = std::numeric_limits<std::uint64_t>::max();
+  const SyntheticMap* synthetic_map_ = nullptr;
   Counters counters_;
 };
 

@@ -1,5 +1,6 @@
 // Measures one store on a real disk, without the network. See docs/disk-format.md.
 
+#include <malloc.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -25,6 +26,7 @@ struct Settings {
   std::uint64_t volume_count = 8;
   StoreOptions options;
   bool skips_data = false;
+  bool has_synthetic_map = false;
   std::vector<std::string> phases;
 };
 
@@ -69,16 +71,22 @@ class Benchmark final : public StoreListener {
       disk_.skip_writes_from(geometry_.get_data_offset());
     }
     wait_for<void>([&](auto done) { format_store(*loop_, disk_, {}, geometry_, std::move(done)); });
+    if (settings.has_synthetic_map) {
+      write_synthetic_checkpoint();
+    }
     open();
   }
 
   void run_phase(const std::string& text) {
+    if (text == "restart") {
+      store_.reset();
+      malloc_trim(0);  // Like a new process, the restart must fault its memory in.
+    }
     disk_.take_counters();
     const CpuTimes cpu = get_cpu_times();
     const TimePoint start_time = loop_->get_time();
     PhaseResult result;
     if (text == "restart") {
-      store_.reset();
       open();
     } else if (text == "idle") {
       wait_for<void>([&](auto done) { loop_->start_timer(15s, [done] { done(Status()); }); });
@@ -120,6 +128,16 @@ class Benchmark final : public StoreListener {
     constexpr std::uint64_t kUnit = kMaxTransferBlockCount * kBlockSize;
     const auto size = static_cast<std::uint64_t>(settings_.capacity * settings_.fill_fraction);
     return std::max<std::uint64_t>(size / settings_.volume_count / kUnit, 1) * kUnit;
+  }
+
+  void write_synthetic_checkpoint() {
+    synthetic_map_.emplace(geometry_, settings_.volume_count, get_volume_size() / kBlockSize);
+    disk_.set_synthetic_map(&*synthetic_map_);
+    Superblock superblock{.disk_id = 1, .geometry = geometry_};
+    const Buffer checkpoint = synthetic_map_->encode_checkpoint(superblock);
+    const std::uint64_t offset = geometry_.get_checkpoint_offset(superblock.checkpoint_sequence);
+    wait_for<void>([&](auto done) { disk_.write_durably(offset, checkpoint, done); });
+    wait_for<void>([&](auto done) { disk_.write_durably(0, encode_superblock(superblock), done); });
   }
 
   void open() {
@@ -178,6 +196,7 @@ class Benchmark final : public StoreListener {
   StoreGeometry geometry_;
   std::unique_ptr<UringLoop> loop_;
   std::unique_ptr<FileDisk> file_;
+  std::optional<SyntheticMap> synthetic_map_;
   MeasuredDisk disk_;
   StoreLoad load_;
   std::unique_ptr<Store> store_;
@@ -197,7 +216,11 @@ int main(int argument_count, char** arguments) {
   app.add_option("--volumes", settings.volume_count)->check(CLI::Range(1, 500));
   app.add_option("--cache-pages", settings.options.map_cache_pages);
   app.add_option("--inline-blocks", settings.options.max_inline_blocks);
-  app.add_flag("--skip-data", settings.skips_data, "Write only metadata, to a sparse file");
+  CLI::Option* skip_data =
+      app.add_flag("--skip-data", settings.skips_data, "Write only metadata, to a sparse file");
+  app.add_flag("--synthetic-map", settings.has_synthetic_map,
+               "Start with filled volumes whose map pages are computed until they are rewritten")
+      ->needs(skip_data);
   app.add_option("phases", settings.phases, catena::bench::kPhaseHelp)->required();
   CLI11_PARSE(app, argument_count, arguments);
   try {

@@ -95,6 +95,12 @@ def test_export_of_an_attached_volume_needs_force(cluster, work_directory):
     assert image.read_bytes() == data
 
 
+def check_libvirt_schema(element):
+    run_program("xmllint", "--noout", "--relaxng", "/usr/share/libvirt/schemas/domain.rng", "-",
+                input="<domain type='qemu'><name>vm</name><memory>65536</memory>"
+                      f"<os><type>hvm</type></os>{element}</domain>")
+
+
 def test_qemu_writes_through_the_printed_arguments(make_cluster):
     cluster = make_cluster(name="a,b <it's>")
     cluster.create_volume("data")
@@ -109,3 +115,6 @@ def test_qemu_writes_through_the_printed_arguments(make_cluster):
     assert disk.find("source/host").get("socket") == cluster.get_node("gateway-1")["nbd_socket"]
     assert int(disk.find("source/reconnect").get("delay")) >= 120
     assert [argument.get("value") for argument in commandline][:3] == arguments[:3]
+    check_libvirt_schema(ElementTree.tostring(commandline, encoding="unicode"))
+    disk.find("source").remove(disk.find("source/reconnect"))  # Debian 12's libvirt predates it.
+    check_libvirt_schema(f"<devices>{ElementTree.tostring(disk, encoding='unicode')}</devices>")

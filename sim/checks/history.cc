@@ -30,6 +30,23 @@ void History::finish_write(Tick write, Interval sectors, absl::FunctionRef<bool(
   }
 }
 
+void History::fence_writes(Interval sectors, absl::FunctionRef<bool(Tick)> is_selected) {
+  const Tick now = take_tick();
+  for (std::uint64_t sector = sectors.begin; sector < sectors.end; ++sector) {
+    for (Group& group : sectors_[sector]) {
+      group.fence_end = is_selected(group.write) ? std::min(group.fence_end, now) : group.fence_end;
+    }
+  }
+}
+
+void History::unfence_writes(absl::FunctionRef<bool(Tick)> is_selected) {
+  for (Groups& groups : sectors_) {
+    for (Group& group : groups) {
+      group.fence_end = is_selected(group.write) ? kNever : group.fence_end;
+    }
+  }
+}
+
 void History::remove_overwritten_groups(Groups& groups) const {
   const Tick oldest_read = pending_reads_.empty() ? kNever : *pending_reads_.begin();
   const auto removed = std::ranges::remove_if(
@@ -42,13 +59,13 @@ Tick History::start_read() { return *pending_reads_.insert(take_tick()).first; }
 bool History::can_explain(const Groups& groups, const Group& group, Tick read, Tick now) {
   const Tick latest_start = std::max(group.latest_start, read);
   const Tick earliest_end = std::min(group.earliest_end, now);
-  return read < group.overwrite_end && std::ranges::none_of(
-                                           groups,
-                                           [&](const Group& other) {
-                                             return &other != &group &&
-                                                    earliest_end < other.latest_start &&
-                                                    other.earliest_end < latest_start;
-                                           });
+  return read < std::min(group.overwrite_end, group.fence_end) &&
+         std::ranges::none_of(
+             groups,
+             [&](const Group& other) {
+               return &other != &group && earliest_end < other.latest_start &&
+                      other.earliest_end < latest_start;
+             });
 }
 
 Status History::check_value(Tick read, std::uint64_t sector, Tick value) {

@@ -35,6 +35,10 @@ class History {
   // Records the acknowledgement. The unfinished writes that `is_fenced` selects can no longer take
   // effect after this one.
   void finish_write(Tick write, Interval sectors, absl::FunctionRef<bool(Tick)> is_fenced);
+  // Reads of `sectors` that start from now on may not return the writes that `is_selected` selects,
+  // until unfence_writes selects them.
+  void fence_writes(Interval sectors, absl::FunctionRef<bool(Tick)> is_selected);
+  void unfence_writes(absl::FunctionRef<bool(Tick)> is_selected);
 
   Tick start_read();
   // Fails if no linearization lets `read` return `value` for `sector`.
@@ -53,6 +57,7 @@ class History {
     Tick latest_start = 0;
     Tick earliest_end = kNever;
     Tick overwrite_end = kNever;  // No read that starts later may return this group's value.
+    Tick fence_end = kNever;      // The same, but revocable.
   };
   using Groups = absl::InlinedVector<Group, 4>;
 

@@ -12,7 +12,11 @@ namespace catena::sim {
 
 Tick VolumeChecker::start_write(NodeId gateway, Interval sectors, bool is_zeroing) {
   const Tick write = history_.start_write(sectors, is_zeroing);
-  unacknowledged_writes_[write] = {gateway, sessions_[gateway].is_fenced};
+  const bool is_fenced = sessions_[gateway].is_fenced;
+  unacknowledged_writes_[write] = {gateway, is_fenced};
+  if (is_fenced) {
+    history_.fence_writes(sectors, [write](Tick other_write) { return other_write == write; });
+  }
   return write;
 }
 
@@ -41,8 +45,7 @@ void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) 
           write, name_);
   for (auto& [gateway, session] : sessions_) {
     if (gateway != finished.gateway) {
-      session.is_fenced |=
-          session.first_acknowledgement != 0 && session.first_acknowledgement < write;
+      session.is_fenced |= session.is_fenced_by(write);
     } else if (session.first_acknowledgement == 0 && session.pending_change_count == 0 &&
                session.change_tick < write) {
       session.first_acknowledgement = history_.take_tick();
@@ -53,6 +56,12 @@ void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) 
     // A gateway applies a failed or abandoned write before its later ones, or never.
     return entry != unacknowledged_writes_.end() && entry->second.gateway == finished.gateway &&
            entry->second.abandon_tick != 0 && entry->second.abandon_tick < write;
+  });
+  // The pending writes of an older session took effect before this one, or never.
+  history_.fence_writes(sectors, [&](Tick other_write) {
+    const auto entry = unacknowledged_writes_.find(other_write);
+    return entry != unacknowledged_writes_.end() && entry->second.gateway != finished.gateway &&
+           sessions_[entry->second.gateway].is_fenced_by(write);
   });
 }
 
@@ -121,6 +130,10 @@ void VolumeChecker::start_session_change(NodeId gateway) {
   for (auto& [tick, write] : unacknowledged_writes_) {
     write.must_fail &= write.gateway != gateway;
   }
+  history_.unfence_writes([&](Tick write) {
+    const auto entry = unacknowledged_writes_.find(write);
+    return entry != unacknowledged_writes_.end() && entry->second.gateway == gateway;
+  });
 }
 
 void VolumeChecker::finish_session_change(NodeId gateway) {

@@ -44,6 +44,12 @@ class VolumeChecker {
     Tick change_tick = 0;
     Tick first_acknowledgement = 0;  // Of a write that started after the last change, or 0.
     bool is_fenced = false;
+
+    // Returns whether the success of `write`, by another gateway, proves that gateway's session
+    // newer.
+    [[nodiscard]] bool is_fenced_by(Tick write) const {
+      return first_acknowledgement != 0 && first_acknowledgement < write;
+    }
   };
 
   [[nodiscard]] std::uint64_t make_word(Tick write, std::uint64_t sector) const;

@@ -45,7 +45,8 @@ def measure_images(cluster: CatenaCluster, image: Path) -> None:
             file.write(os.urandom(MIB))
     cluster.run("volume", "create", "thin", "--size", TIB)
     cluster.run("volume", "create", "image", "--size", f"{IMAGE_SIZE_MIB}M")
-    thin, copy = (f"{cluster.get_system().uris[0]}/{name}" for name in ("thin", "image"))
+    thin, copy = (cluster.get_system().uris[0].replace("?", f"/{name}?")
+                  for name in ("thin", "image"))
     size = f"{IMAGE_SIZE_MIB} MiB"
     time_program(f"`qemu-img convert` {size} in",
                  "qemu-img", "convert", "-n", "-O", "raw", image, copy)

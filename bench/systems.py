@@ -173,7 +173,8 @@ class CatenaCluster:
         return [node for node in json.loads(self.run_dev("ps", "--json")) if node["role"] == role]
 
     def get_system(self) -> NbdSystem:
-        return NbdSystem([node["nbd_uri"] for node in self.list_nodes("gateway")],
+        return NbdSystem([f"nbd+unix://?socket={node['nbd_socket']}"
+                          for node in self.list_nodes("gateway")],
                          [node["pid"] for node in self.list_nodes("storage")])
 
 

@@ -44,12 +44,17 @@ std::string describe_safety(const ClusterStatus& status) {
   if (status.config().rolled_back()) {
     return "UNKNOWN: the metadata store is behind the storage servers";
   }
+  std::vector<std::string> dangers;
   if (volumes.unavailable() > 0) {
-    return fmt::format("UNAVAILABLE: {} cannot serve I/O",
-                       format_count(volumes.unavailable(), "volume"));
+    dangers.push_back(fmt::format("UNAVAILABLE: {} cannot serve I/O",
+                                  format_count(volumes.unavailable(), "volume")));
   }
   if (const std::uint64_t count = count_volumes_with(volumes, 1); count > 0) {
-    return fmt::format("AT RISK: {} with one reachable copy", format_count(count, "volume"));
+    dangers.push_back(
+        fmt::format("AT RISK: {} with one reachable copy", format_count(count, "volume")));
+  }
+  if (!dangers.empty()) {
+    return absl::StrJoin(dangers, "; ");
   }
   if (const std::uint64_t count = count_volumes_with(volumes, 2); count > 0) {
     return fmt::format("safe, with less redundancy: {} with two reachable copies",
@@ -125,6 +130,9 @@ void print_status(const ClusterStatus& status) {
     if (!problem.command().empty()) {
       rows.push_back({"", "Run: " + problem.command()});
     }
+  }
+  if (status.problems().empty() && volumes.degraded() + volumes.unavailable() > 0) {
+    rows.push_back({"Details:", "`catena volume list --unhealthy`, `catena volume explain NAME`"});
   }
   print_table(rows);
 }

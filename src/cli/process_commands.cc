@@ -127,6 +127,8 @@ Status start_local_cluster(const std::string& directory, const LocalClusterOptio
         "The store files are sparse: first writes are slower, and the file system may fill.\n");
   }
   CATENA_RETURN_IF_ERROR(cluster.start());
+  CATENA_ASSIGN_OR_RETURN(const ClusterConfig cluster_config,
+                          load_cluster_config(cluster.get_cluster_file()));
   fmt::print("The cluster serves I/O.\n  export CATENA_CLUSTER={}\n",
              quote_for_shell(cluster.get_cluster_file()));
   for (const LocalNode& node : cluster.get_nodes()) {
@@ -134,6 +136,8 @@ Status start_local_cluster(const std::string& directory, const LocalClusterOptio
       fmt::print("  {}: nbd://{}/VOLUME\n", node.id, node.config.gateway.nbd_address);
     }
   }
+  fmt::print("  Dashboard: https://{}/ (any user name; the password is in {})\n",
+             cluster_config.admin_addresses.front(), cluster_config.admin_token_file.string());
   return {};
 }
 

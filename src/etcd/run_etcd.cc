@@ -11,6 +11,7 @@
 #include "base/assign_or_return.h"
 #include "base/file.h"
 #include "etcd/etcd_client.h"
+#include "etcd/leader_key.h"
 #include "etcd/membership.h"
 #include "io/socket.h"
 #include "settings/data_directory.h"
@@ -100,7 +101,7 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
 Status check_replica_not_moved(const NodeConfig& config, EtcdClient& client) {
   const Result<std::string> name = read_file(get_name_file(config));
   // A linearizable read makes the member's list current.
-  if (!name || !client.read_range("leader", "", 0, 1, 500ms)) {
+  if (!name || !client.read_range(kLeaderKey, "", 0, 1, 500ms)) {
     return {};
   }
   for (const EtcdMember& member : client.list_members().value_or(std::vector<EtcdMember>())) {

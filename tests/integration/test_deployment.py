@@ -218,6 +218,14 @@ def test_issued_certificate_opens_the_tenants_volume(cluster, work_directory):
     assert handle.pread(4096, 0) == b"\7" * 4096
 
 
+def test_unknown_inventory_key_is_named_with_its_line(deployment):
+    deployment.add_host("d", "server = 1")
+    error = deployment.run_failing("init", deployment.write_inventory(), "--dir",
+                                   deployment.directory)
+    line_count = len(deployment.inventory.splitlines())
+    assert error.endswith(f"inventory.toml:{line_count}: unknown key 'server'")
+
+
 def test_example_inventory_is_valid(work_directory):
     cluster = Cluster(work_directory / "deployment")
     inventory = REPOSITORY / "packaging/examples/inventory.toml"

@@ -1,7 +1,12 @@
 """The operator's commands against a running cluster."""
 
+import contextlib
+import os
 import re
 import stat
+import time
+
+import nbd
 
 from cluster import GIB, MIB, wait_until
 
@@ -117,6 +122,43 @@ def test_status_and_explain_follow_a_server_loss_with_paused_recovery(cluster):
     cluster.run("recovery", "resume")
     cluster.wait_until_healthy()
     assert victim not in cluster.get_chain("disk")
+
+
+def test_maintenance_suppresses_the_replacement_of_a_stopped_server(make_cluster):
+    cluster = make_cluster(servers=6, settings={"recovery.replace_delay": "200ms"})
+    cluster.create_volume("disk")
+    server = cluster.get_chain("disk")[0]
+    cluster.run("server", "maintenance", server)
+    cluster.kill(server)
+    wait_until(lambda: get_server(cluster, server)["state"] == "unreachable", "the server is down")
+    time.sleep(2)  # Ten times the delay of a replacement.
+    assert cluster.get_status()["recovery"]["new_copies_started"] == 0
+    assert "catena volume explain" in cluster.run("status").stdout
+    assert "maintenance" in cluster.run("volume", "explain", "disk").stdout
+
+    cluster.run("server", "maintenance", server, "off")
+    cluster.wait_until_healthy()
+    assert server not in cluster.get_chain("disk")
+
+
+def test_full_cluster_refuses_new_volumes_and_its_reused_blocks_show_no_old_data(make_cluster):
+    cluster = make_cluster(servers=3)
+    cluster.create_volume("old", "1T")
+    with cluster.connect("old") as handle, contextlib.suppress(nbd.Error):
+        for offset in range(0, 64 * MIB, MIB // 4):
+            handle.pwrite(os.urandom(MIB // 4), offset)
+    wait_until(lambda: cluster.get_status()["space"]["lowest_free_fraction"] < 0.05
+               and all(server["used_bytes"] > 62 * MIB
+                       for server in cluster.run_json("server", "list")), "the servers are full")
+    assert "reserve" in cluster.run_failing("volume", "create", "new", "--size", "1M")
+
+    cluster.run("volume", "delete", "old", "--force")
+    wait_until(lambda: cluster.get_status()["space"]["used_bytes"] == 0, "the space is free")
+    cluster.create_volume("new", "1M")
+    with cluster.connect("new") as handle:
+        for offset in range(0, MIB, 4096):
+            handle.pwrite(b"n" * 512, offset)
+        assert handle.pread(MIB, 0) == (b"n" * 512 + bytes(3584)) * 256
 
 
 def test_drain_waits_until_the_server_is_empty(make_cluster):

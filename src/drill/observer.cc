@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
@@ -58,7 +59,7 @@ void wait_for_end(Monitor& monitor, const ObserveOptions& options) {
     return options.stops_after_heal && unsettled_seconds &&
            sample.seconds > *unsettled_seconds + kTailSeconds;
   };
-  static_cast<void>(monitor.wait_for_sample(has_ended, options.duration, "the zone heals"));
+  std::ignore = monitor.wait_for_sample(has_ended, options.duration, "the zone heals");
 }
 
 Status record_final_state(AdminClient& client, ZoneRecord& record) {

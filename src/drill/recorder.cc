@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <tuple>
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
@@ -155,7 +156,7 @@ Status record_load(const RecordOptions& options, const ClusterConfig& cluster) {
   record.origin = origin.unix_seconds;
   CATENA_RETURN_IF_ERROR(generator->start_load(options.workload, origin.time));
   print_progress("load started");
-  static_cast<void>(wait_for_duration(options.duration));  // A signal is a regular end.
+  std::ignore = wait_for_duration(options.duration);  // A signal is a regular end.
   record.report = generator->stop_load();
   print_progress(summarize_load(record.report));
 

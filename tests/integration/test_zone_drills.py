@@ -1,4 +1,4 @@
-"""Drills on an existing zone: several recorders, an observer and the judge, which share no channel."""
+"""Drills on an existing zone: several recorders, an observer and the judge."""
 
 import contextlib
 import gzip

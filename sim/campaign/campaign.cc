@@ -32,7 +32,7 @@ struct Worker {
 };
 
 // Prints one line with the probe counts for each seed that passes.
-[[noreturn]] void run_batch(const Worker& worker) {
+[[noreturn]] void run_batch(const Worker& worker, const SeedOptions& options) {
   // Otherwise each seed returns its heap to the kernel, and the next one faults it in again.
   mallopt(M_TRIM_THRESHOLD, kGiB);
   mallopt(M_MMAP_THRESHOLD, 16 * kMiB);
@@ -42,7 +42,7 @@ struct Worker {
   dup2(worker.output_descriptor, STDERR_FILENO);
   for (std::uint64_t seed = worker.seeds.begin; seed < worker.seeds.end; ++seed) {
     alarm(kSeedTimeoutSeconds);
-    run_seed(seed);
+    run_seed(seed, options);
     fmt::print("{}", kPassedPrefix);
     for (const auto& [name, count] : std::exchange(get_probe_counts(), {})) {
       fmt::print("{} {} ", name, count);
@@ -87,7 +87,7 @@ class Campaign {
       const pid_t pid = fork();
       CATENA_CHECK(worker.output_descriptor >= 0 && pid >= 0, "errno={}", errno);
       if (pid == 0) {
-        run_batch(worker);
+        run_batch(worker, options_.seed_options);
       }
       workers_.emplace(pid, worker);
     }

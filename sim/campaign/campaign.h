@@ -4,6 +4,8 @@
 #include <map>
 #include <string>
 
+#include "sim/campaign/seed_run.h"
+
 namespace catena::sim {
 
 struct CampaignOptions {
@@ -11,6 +13,7 @@ struct CampaignOptions {
   std::uint64_t seed_count = 1000;
   unsigned job_count = 1;
   std::uint64_t max_failure_count = 20;  // No further seed starts after this many failures.
+  SeedOptions seed_options;
 };
 
 struct CampaignResult {

@@ -9,6 +9,7 @@
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
+#include "sim/cluster/space_oracle.h"
 
 namespace catena::sim {
 namespace {
@@ -16,15 +17,15 @@ namespace {
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
 constexpr Duration kFailoverTimeout = 20s;
-// With less free space than this, a small server cannot take a large write or a modest backfill.
-constexpr double kFullZoneFreeFraction = 0.2;
 
-ClusterOptions draw_cluster_options(Random& random, bool is_tracing) {
-  ClusterOptions options{.is_tracing = is_tracing};
+ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_options) {
+  ClusterOptions options{.is_tracing = seed_options.is_tracing};
   options.server_count = random.draw_choice({3, 4, 4, 5, 5, 6});
   options.rack_count = options.server_count == 6 ? 3 : options.server_count;
   options.config_count = random.draw_choice({1, 2, 3});
-  options.capacity_blocks = random.draw_chance(0.1) ? kSmallCapacityBlocks : kLargeCapacityBlocks;
+  options.capacity_blocks = random.draw_chance(0.1) || seed_options.has_full_disks
+                                ? kSmallCapacityBlocks
+                                : kLargeCapacityBlocks;
   options.log_blocks = random.draw_choice({16, 64, 256});
   options.store = {.map_cache_pages = random.draw_choice({2U, 0U}),
                    .max_page_entries = random.draw_choice({8U, 0U}),
@@ -48,8 +49,8 @@ ClusterOptions draw_cluster_options(Random& random, bool is_tracing) {
 
 class SeedRun {
  public:
-  SeedRun(std::uint64_t seed, bool is_tracing)
-      : world_(seed), cluster_(world_, draw_cluster_options(random_, is_tracing)) {}
+  SeedRun(std::uint64_t seed, const SeedOptions& options)
+      : world_(seed), cluster_(world_, draw_cluster_options(random_, options)) {}
 
   std::uint64_t execute() {
     create_volumes();
@@ -165,12 +166,19 @@ class SeedRun {
   // A chain that has lost copies cannot serve I/O if that would take a server below the space
   // reserve. It must resume once the operator has added servers.
   void wait_for_guests(std::string_view context) {
-    if (is_space_scarce() && !world_.run_until([this] { return workload_.is_idle(); }, 60s) &&
-        get_cluster_status(cluster_).space().lowest_free_fraction() < kFullZoneFreeFraction) {
-      count_probe("sim.servers_added_to_full_zone");
-      cluster_.add_servers(2, kLargeCapacityBlocks);
+    Duration deadline = world_.get_time() + kLivenessTimeout;
+    if (is_space_scarce() && !world_.run_until([this] { return workload_.is_idle(); }, 60s)) {
+      while (!workload_.is_idle() && world_.get_time() < deadline) {
+        if (is_blocked_by_space_reserve(cluster_, workload_)) {
+          count_probe("sim.servers_added_to_full_zone");
+          cluster_.add_servers(2, kLargeCapacityBlocks);
+          deadline = world_.get_time() + kLivenessTimeout;
+          break;
+        }
+        world_.run_for(1s);
+      }
     }
-    workload_.wait_until_idle(context);
+    workload_.wait_until_idle(context, std::max(deadline - world_.get_time(), 0ns));
   }
 
   void complete_operations() {
@@ -255,8 +263,8 @@ class SeedRun {
 
 }  // namespace
 
-std::uint64_t run_seed(std::uint64_t seed, bool is_tracing) {
-  return SeedRun(seed, is_tracing).execute();
+std::uint64_t run_seed(std::uint64_t seed, const SeedOptions& options) {
+  return SeedRun(seed, options).execute();
 }
 
 }  // namespace catena::sim

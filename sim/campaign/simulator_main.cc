@@ -12,7 +12,6 @@ int main(int argument_count, char** arguments) {
   catena::sim::CampaignOptions options{.job_count =
                                            std::max(1U, std::thread::hardware_concurrency())};
   std::optional<std::uint64_t> replayed_seed;
-  bool is_tracing = false;
   bool prints_probes = false;
 
   CLI::App program("Runs Catena's protocol code under simulated faults");
@@ -22,12 +21,17 @@ int main(int argument_count, char** arguments) {
   program.add_option("--jobs", options.job_count, "Parallel processes")->check(CLI::PositiveNumber);
   program.add_option("--max-failures", options.max_failure_count, "Stop after this many failures");
   program.add_flag("--probes", prints_probes, "Print how often each rare path ran");
+  program.add_flag("--full-disks", options.seed_options.has_full_disks,
+                   "Give every seed disks that are too small for its volumes");
   auto* seed = program.add_option("--seed", replayed_seed, "Replay one seed in this process");
-  program.add_flag("--trace", is_tracing, "Print every fault, operation and message")->needs(seed);
+  program
+      .add_flag("--trace", options.seed_options.is_tracing,
+                "Print every fault, operation and message")
+      ->needs(seed);
   CLI11_PARSE(program, argument_count, arguments);
 
   if (replayed_seed) {
-    const std::uint64_t digest = catena::sim::run_seed(*replayed_seed, is_tracing);
+    const std::uint64_t digest = catena::sim::run_seed(*replayed_seed, options.seed_options);
     fmt::print("seed {} passed with digest {:016x}\n", *replayed_seed, digest);
     return 0;
   }

@@ -8,12 +8,11 @@
 
 namespace catena::sim {
 
-std::uint64_t BudgetMonitor::Window::add_bytes(std::pair<Duration, Duration> period,
-                                               std::uint64_t byte_count) {
-  for (; !transfers_.empty() && transfers_.front().first <= period.first; transfers_.pop_front()) {
+std::uint64_t BudgetMonitor::Window::add_bytes(Duration now, std::uint64_t byte_count) {
+  for (; !transfers_.empty() && transfers_.front().first <= now - 1s; transfers_.pop_front()) {
     total_bytes_ -= transfers_.front().second;
   }
-  transfers_.emplace_back(period.second, byte_count);
+  transfers_.emplace_back(now, byte_count);
   return total_bytes_ += byte_count;
 }
 
@@ -53,11 +52,11 @@ void BudgetMonitor::handle_sent_message(const Message& message) {
   require(source.loop->get_time() <= source.grant_expiries[grant_id],
           "I6: {} sent blocks under grant={}, which is unknown or expired", message.sender,
           grant_id);
-  const std::pair period(world_.get_time() - window_, world_.get_time());
-  const std::uint64_t zone_bytes = zone_window_.add_bytes(period, payload.size());
+  const Duration now = world_.get_time();
+  const std::uint64_t zone_bytes = zone_window_.add_bytes(now, message.body.size());
   const std::uint64_t server_bytes =
-      std::max(sender_windows_[message.sender].add_bytes(period, payload.size()),
-               receiver_windows_[message.receiver].add_bytes(period, payload.size()));
+      std::max(sender_windows_[message.sender].add_bytes(now, message.body.size()),
+               receiver_windows_[message.receiver].add_bytes(now, message.body.size()));
   require(zone_bytes <= zone_budget_ && server_bytes <= server_budget_,
           "I6: one second had zone_bytes={} server_bytes={}, expected at most {} and {}",
           zone_bytes, server_bytes, zone_budget_, server_budget_);

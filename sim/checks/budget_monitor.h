@@ -9,17 +9,13 @@
 
 namespace catena::sim {
 
-// Checks invariant I6: background data is sent under an unexpired grant, and in no second exceeds
-// the budget of the zone or of a server. Budgets are in bytes per second.
+// Checks invariant I6: background data is sent under an unexpired grant, and in no second of the
+// world's time exceeds the budget of the zone or of a server. Replies count with their headers.
+// Budgets are in bytes per second.
 class BudgetMonitor {
  public:
-  // A sender measures the second with its own clock, which may be fast by `clock_drift`.
-  BudgetMonitor(World& world, std::uint64_t zone_budget, std::uint64_t server_budget,
-                double clock_drift)
-      : world_(world),
-        window_(from_seconds(1 / (1 + clock_drift))),
-        zone_budget_(zone_budget),
-        server_budget_(server_budget) {}
+  BudgetMonitor(World& world, std::uint64_t zone_budget, std::uint64_t server_budget)
+      : world_(world), zone_budget_(zone_budget), server_budget_(server_budget) {}
 
   // `loop` is the clock of the new process.
   void handle_process_start(NodeId server, const EventLoop& loop);
@@ -29,8 +25,8 @@ class BudgetMonitor {
  private:
   class Window {
    public:
-    // Returns the bytes in `period`, at whose end `byte_count` more are sent.
-    std::uint64_t add_bytes(std::pair<Duration, Duration> period, std::uint64_t byte_count);
+    // Returns the bytes of the last second, including `byte_count`.
+    std::uint64_t add_bytes(Duration now, std::uint64_t byte_count);
 
    private:
     std::deque<std::pair<Duration, std::uint64_t>> transfers_;
@@ -43,7 +39,6 @@ class BudgetMonitor {
   };
 
   World& world_;
-  Duration window_;
   std::uint64_t zone_budget_;
   std::uint64_t server_budget_;
   std::map<NodeId, Source> sources_;

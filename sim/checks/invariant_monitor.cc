@@ -22,13 +22,7 @@ void InvariantMonitor::handle_process_start(NodeId server) { prepared_epochs_.er
 void InvariantMonitor::handle_sent_message(const Message& message) {
   switch (message.type) {
     case MessageType::kWriteRequest:
-      if (const auto request = get_header<WriteRequest>(message);
-          is_guest_write(request.operation)) {
-        requests_.try_emplace({request.session_token, request.request_number},
-                              RequestState{.first_epoch = request.epoch});
-        std::uint64_t& watermark = watermarks_[request.session_token];
-        watermark = std::max(watermark, request.watermark);
-      }
+      record_write_request(get_header<WriteRequest>(message));
       break;
     case MessageType::kWriteReply:
       check_write_reply(message.sender, get_header<WriteReply>(message));
@@ -62,7 +56,27 @@ void InvariantMonitor::handle_delivered_message(const Message& message) {
   }
 }
 
+void InvariantMonitor::record_write_request(const WriteRequest& request) {
+  if (!is_guest_write(request.operation)) {
+    return;
+  }
+  RequestState& state =
+      requests_
+          .try_emplace({request.session_token, request.request_number},
+                       RequestState{.first_epoch = request.epoch, .volume = request.volume})
+          .first->second;
+  state.last_epoch = std::max(state.last_epoch, request.epoch);
+  state.data_block_count =
+      request.operation == Operation::kWrite ? count_blocks(request.length) : 0;
+  std::uint64_t& watermark = watermarks_[request.session_token];
+  watermark = std::max(watermark, request.watermark);
+}
+
 void InvariantMonitor::check_write_reply(NodeId server, const WriteReply& reply) {
+  if (is_guest_write(reply.operation) &&
+      (reply.status == ReplyStatus::kNoSpace || reply.status == ReplyStatus::kFenced)) {
+    requests_.at({reply.session_token, reply.request_number}).is_rejected = true;
+  }
   // The gateway no longer waits for the requests up to its watermark, some of which have failed.
   if (reply.status != ReplyStatus::kOk || !is_guest_write(reply.operation) ||
       reply.request_number <= watermarks_[reply.session_token]) {
@@ -171,25 +185,22 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
           *state.activations.rbegin() == std::pair<const Epoch, ServerSet>(volume.epoch(), members),
       "I1: volume={} committed epoch={} with members={:#b}", volume.spec().id(), volume.epoch(),
       members);
-  for (const proto::DeleteOrder& order : volume.delete_orders()) {
-    if (!std::exchange(state.replicas[NodeId{order.server()}].has_delete_order, true)) {
-      check_delete_order(volume, NodeId{order.server()});
-    }
-  }
+  check_delete_orders(volume);
 }
 
-void InvariantMonitor::check_delete_order(const proto::Volume& volume, NodeId server) {
+// Every committed version of the record is checked, because the leader may send any of its orders.
+void InvariantMonitor::check_delete_orders(const proto::Volume& volume) {
   std::map<NodeId, ReplicaState>& replicas = volumes_[volume.spec().id()].replicas;
-  const Epoch last_member_epoch = replicas[server].last_member_epoch;
-  const auto is_holder = [&](const auto& replica) {
-    return replicas[NodeId{replica.server()}].last_full_epoch > last_member_epoch;
-  };
-  // The order may share its commit with a later activation, which retains one of the holders.
-  const auto holder_count = std::ranges::count_if(volume.members(), is_holder) +
-                            std::ranges::count_if(volume.retained(), is_holder);
-  require(last_member_epoch == 0 || holder_count >= 2,
-          "I5: volume={} on {} is ordered deleted while {} full members hold its coverage",
-          volume.spec().id(), server, holder_count);
+  const auto full_count = std::ranges::count_if(volume.members(), [&](const proto::Member& member) {
+    return member.is_full() && replicas[NodeId{member.server()}].last_full_epoch >= volume.epoch();
+  });
+  for (const proto::DeleteOrder& order : volume.delete_orders()) {
+    ReplicaState& replica = replicas[NodeId{order.server()}];
+    require(full_count >= 2 && replica.last_member_epoch < volume.epoch(),
+            "I5: volume={} on {} is ordered deleted while {} members of epoch={} are full",
+            volume.spec().id(), NodeId{order.server()}, full_count, volume.epoch());
+    replica.has_delete_order = true;
+  }
 }
 
 void InvariantMonitor::handle_replica_removal(NodeId server, VolumeId volume) {
@@ -207,8 +218,11 @@ void InvariantMonitor::handle_durable_record(NodeId server, const RecordSummary&
 
 void InvariantMonitor::handle_committed_record(NodeId server, VolumeId volume,
                                                const RecordSummary& record) {
-  const auto entry =
-      volumes_[volume].committed_checksums.try_emplace(record.index, record.checksum).first;
+  VolumeState& state = volumes_[volume];
+  const auto [entry, is_new] = state.committed_checksums.try_emplace(record.index, record.checksum);
+  if (is_new) {
+    record.has_data ? state.live_blocks.add(record.range) : state.live_blocks.remove(record.range);
+  }
   require(entry->second == record.checksum,
           "log agreement: {} committed a different record at volume={} index={}", server, volume,
           record.index);
@@ -220,6 +234,26 @@ void InvariantMonitor::handle_committed_record(NodeId server, VolumeId volume,
             record.tag.request_number, index, record.index);
     index = record.index;
   }
+}
+
+std::uint64_t InvariantMonitor::count_live_blocks(VolumeId volume) const {
+  std::uint64_t count = 0;
+  for (const Interval interval : volumes_.at(volume).live_blocks.get_intervals()) {
+    count += interval.end - interval.begin;
+  }
+  return count;
+}
+
+std::uint64_t InvariantMonitor::find_largest_waiting_write(VolumeId volume) const {
+  const Epoch epoch = metadata_.find_volume(volume)->volume().epoch();
+  std::uint64_t block_count = 0;
+  for (const auto& [key, request] : requests_) {
+    if (request.volume == volume && request.last_epoch == epoch && request.committed_index == 0 &&
+        !request.is_rejected) {
+      block_count = std::max(block_count, request.data_block_count);
+    }
+  }
+  return block_count;
 }
 
 }  // namespace catena::sim

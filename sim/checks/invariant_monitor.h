@@ -18,6 +18,8 @@ struct RecordSummary {
   LogIndex index = 0;
   RecordTag tag;
   std::uint32_t checksum = 0;  // Of the tag and the data.
+  Interval range;
+  bool has_data = false;
 };
 
 // Checks invariants I1, I3, I4 and I5 and the agreement of the logs, from what crosses the
@@ -35,6 +37,10 @@ class InvariantMonitor {
 
   // Returns the committed state of the config service.
   [[nodiscard]] const MetadataState& get_metadata() const { return metadata_; }
+  // Returns the number of blocks that hold data after every record that has been committed.
+  [[nodiscard]] std::uint64_t count_live_blocks(VolumeId volume) const;
+  // Returns the block count of the largest write that waits in the volume's last epoch, or 0.
+  [[nodiscard]] std::uint64_t find_largest_waiting_write(VolumeId volume) const;
 
  private:
   using ServerSet = std::uint64_t;                             // One bit for each server number.
@@ -44,6 +50,10 @@ class InvariantMonitor {
     Epoch first_epoch = 0;
     ServerSet durable_servers = 0;
     LogIndex committed_index = 0;
+    VolumeId volume = 0;
+    Epoch last_epoch = 0;
+    std::uint64_t data_block_count = 0;
+    bool is_rejected = false;
   };
   struct ReplicaState {
     Epoch last_member_epoch = 0;
@@ -54,15 +64,17 @@ class InvariantMonitor {
     std::map<Epoch, ServerSet> activations;
     std::map<NodeId, ReplicaState> replicas;
     absl::flat_hash_map<LogIndex, std::uint32_t> committed_checksums;
+    IntervalSet live_blocks;
     Epoch last_served_epoch = 0;
     bool is_deleted = false;
     bool is_rolled_back = false;  // Until its record is next committed.
   };
 
+  void record_write_request(const WriteRequest& request);
   void check_write_reply(NodeId server, const WriteReply& reply);
   void check_read_reply(NodeId server, const ReadReply& reply);
   void check_prepared(NodeId server, VolumeId volume, Epoch epoch);
-  void check_delete_order(const proto::Volume& volume, NodeId server);
+  void check_delete_orders(const proto::Volume& volume);
   void record_status(NodeId server, const proto::ReplicaStatus& status);
   void record_reports(const Message& message);
   void record_volume(const proto::Volume& volume);

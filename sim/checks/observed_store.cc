@@ -9,7 +9,7 @@ namespace {
 RecordSummary summarize_record(const Record& record) {
   const std::uint32_t checksum =
       compute_crc32c(record.blocks.checksums.get_bytes(), compute_crc32c(record.tag));
-  return {record.index, get_tag(record), checksum};
+  return {record.index, get_tag(record), checksum, record.get_range(), !record.blocks.data.empty()};
 }
 
 }  // namespace

@@ -37,11 +37,9 @@ Cluster::Cluster(World& world, const ClusterOptions& options)
     : world_(world),
       options_(options),
       trace_log_(world, options.is_tracing),
-
       network_(world, options.network),
       metadata_cluster_(network_),
-      budget_monitor_(world, options.zone_bandwidth, options.server_bandwidth,
-                      options.maximum_clock_drift) {
+      budget_monitor_(world, options.zone_bandwidth, options.server_bandwidth) {
   metadata_cluster_.get_options() = options.metadata;
   metadata_cluster_.set_commit_observer([this](const MetadataBatch& changes) {
     spdlog::trace("metadata commit of {} keys", changes.size());

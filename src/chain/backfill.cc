@@ -24,6 +24,31 @@ void Backfill::run() {
   fetch_next_batch();
 }
 
+void Backfill::handle_reserve_reached() {
+  get_lifetime().reset();
+  apply_tombstones(0);
+}
+
+void Backfill::apply_tombstones(std::uint64_t first_block) {
+  if (first_block == kMaxVolumeBlockCount) {
+    end(proto::GrantReport::OUT_OF_SPACE);
+    return;
+  }
+  fetch({.range = {first_block, kMaxVolumeBlockCount},
+         .versions = get_log().get_gaps(),
+         .include_data = false,
+         .include_data_extents = false},
+        [this](FetchedBlocks fetched) {
+          const auto resume = [this, block = fetched.next_block] { apply_tombstones(block); };
+          if (fetched.batch.extents.empty()) {
+            resume();
+          } else {
+            count_probe("chain.tombstones_applied_at_reserve");
+            install(std::move(fetched.batch), resume);
+          }
+        });
+}
+
 void Backfill::fetch_next_batch() {
   if (is_fetching_ || fetch_cursor_.next_block == kMaxVolumeBlockCount ||
       unsynced_batch_count_ >= kMaxUnsyncedBatchCount) {

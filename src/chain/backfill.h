@@ -10,12 +10,17 @@ namespace catena {
 //
 // One pass scans the whole volume for one set of versions, which may shrink but never grows, and
 // closes exactly those gaps. The cursor is stored after each batch, so a later grant resumes it.
+//
+// At the space reserve it applies the tombstones that the replica lacks and then ends, so that
+// blocks that were trimmed meanwhile do not hold the space that the next grant needs.
 class Backfill final : public GrantedTask {
  public:
   using GrantedTask::GrantedTask;
 
  private:
   void run() override;
+  void handle_reserve_reached() override;
+  void apply_tombstones(std::uint64_t first_block);
   void fetch_next_batch();
   void handle_batch(FetchedBlocks fetched);
   void install_next_batch();

@@ -58,6 +58,7 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
   message.set_end_block(query.range.end);
   *message.mutable_versions() = encode_intervals(query.versions);
   message.set_omit_data(!query.include_data);
+  message.set_omit_data_extents(!query.include_data_extents);
   send_protobuf(transport_, peer, Lane::kBulk, MessageType::kBlockRequest, message);
 
   Request& request = requests_.try_emplace(request_id, loop_).first->second;

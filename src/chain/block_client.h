@@ -17,6 +17,7 @@ struct BlockQuery {
   Interval range;
   IntervalSet versions;
   bool include_data = true;
+  bool include_data_extents = true;  // If both are false, the reply has only tombstones.
 };
 
 struct FetchedBlocks {

@@ -13,6 +13,11 @@ constexpr Duration kEarlyRequestTimeout = 2s;
 // The stated heal time allows 1.25 times the time at the full rate.
 constexpr double kSlowForegroundCostFactor = 1.1;
 
+// Upper bounds on the encoded sizes of the parts of a BlockReply.
+constexpr std::uint64_t kFixedReplyBytes = 32;
+constexpr std::uint64_t kIntervalBytes = 24;
+constexpr std::uint64_t kExtentBytes = 32;
+
 bool is_valid(const proto::BlockRequest& request) {
   return request.first_block() < request.end_block() &&
          request.end_block() <= kMaxVolumeBlockCount &&
@@ -23,7 +28,45 @@ double get_burst_bytes(const proto::Grant& grant) {
   return static_cast<double>(get_grant_burst_bytes(grant.bytes_per_second()));
 }
 
+void keep_first_intervals(IntervalSet& set, std::size_t count) {
+  if (set.get_intervals().size() > count) {
+    set.remove({set.get_intervals()[count].begin, set.get_intervals().back().end});
+  }
+}
+
+void keep_tombstones(BlockBatch& batch) {
+  std::erase_if(batch.extents, [](const Extent& extent) { return extent.is_zero == 0; });
+  batch.blocks = {};
+}
+
+// Requires count > 0.
+void keep_first_extents(ScanResult& result, std::size_t count) {
+  auto& [extents, blocks] = result.batch;
+  if (extents.size() <= count) {
+    return;
+  }
+  count_probe("chain.block_reply_truncated");
+  result.next_block = extents[count].first_block;
+  extents.resize(count);
+  std::uint64_t block_count = 0;
+  for (const Extent& extent : extents) {
+    block_count += extent.is_zero == 0 ? extent.block_count : 0;
+  }
+  blocks.checksums = blocks.checksums.take_prefix(block_count * kChecksumSize);
+  blocks.data = blocks.data.take_prefix(blocks.data.empty() ? 0 : block_count * kBlockSize);
+}
+
 }  // namespace
+
+BlockServer::ReplyLimits::ReplyLimits(std::uint64_t max_bytes)
+    // Half of the bucket per batch lets tokens accrue while a batch is in flight.
+    : block_count(
+          std::clamp<std::uint64_t>(max_bytes / 2 / kBlockSize, 1, kMaxTransferBlockCount)) {
+  const std::uint64_t list_bytes =
+      max_bytes - kFixedReplyBytes - (block_count * (kBlockSize + kChecksumSize));
+  interval_count = list_bytes / 2 / kIntervalBytes;
+  extent_count = list_bytes / 2 / kExtentBytes;
+}
 
 void BlockServer::handle_grant(const proto::Grant& grant) {
   const TimePoint now = context_.loop.get_time();
@@ -39,8 +82,9 @@ void BlockServer::handle_grant(const proto::Grant& grant) {
     return;
   }
   stream.grant = grant;
-  stream.bucket.set_rate(static_cast<double>(grant.bytes_per_second()), get_burst_bytes(grant),
-                         now);
+  // The rate holds in real time even if this clock is fast.
+  stream.bucket.set_rate(static_cast<double>(grant.bytes_per_second()) / (1 + kMaxClockDrift),
+                         get_burst_bytes(grant), now);
   stream.expiry_timer.start(get_expiry(grant) - now,
                             [this, grant_id = grant.id()] { streams_.erase(grant_id); });
   if (auto request = std::exchange(stream.early_request, std::nullopt)) {
@@ -53,7 +97,8 @@ void BlockServer::handle_request(NodeId sender, proto::BlockRequest request) {
     return;
   }
   if (request.grant_id() == 0) {
-    load_reply({sender, std::move(request)}, 1, [this](const Reply& reply) { send(reply); });
+    load_reply({sender, std::move(request)}, ReplyLimits(kMinGrantBurstBytes),
+               [this](const Reply& reply) { send(reply); });
     return;
   }
   Stream& stream = get_stream(request.grant_id());
@@ -81,44 +126,47 @@ void BlockServer::serve(Stream& stream, Request request) {
   }
   stream.request_lifetime.reset();
   stream.send_timer.cancel();
-  // Half of the bucket per batch lets tokens accrue while a batch is in flight.
-  const auto max_block_count = static_cast<std::uint32_t>(
-      std::clamp<double>(get_burst_bytes(grant) / 2 / kBlockSize, 1, kMaxTransferBlockCount));
-  load_reply(std::move(request), max_block_count,
+  load_reply(std::move(request), ReplyLimits(get_grant_burst_bytes(grant.bytes_per_second())),
              stream.request_lifetime.guard(
                  [this, &stream](Reply reply) { send_when_allowed(stream, std::move(reply)); }));
 }
 
-void BlockServer::load_reply(Request request, std::uint32_t max_block_count,
-                             ReplyCallback callback) {
+void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback callback) {
   const VolumeId volume = request.message.volume_id();
   const Replica* replica = find_replica_(volume);
   if (replica == nullptr || replica->find_log() == nullptr) {
-    handle_scan(std::move(request), 0, {}, make_error(ErrorCode::kNotFound, "volume={}", volume),
-                std::move(callback));
+    handle_scan(std::move(request), limits, {},
+                make_error(ErrorCode::kNotFound, "volume={}", volume), std::move(callback));
     return;
   }
   ScanRequest scan{.range = {request.message.first_block(), request.message.end_block()},
                    .versions = decode_intervals(request.message.versions()),
-                   .max_block_count = max_block_count,
+                   .max_block_count = limits.block_count,
                    .include_data = !request.message.omit_data()};
+  if (request.message.omit_data() && request.message.omit_data_extents()) {
+    scan.max_block_count = kMaxBatchExtentCount;
+  }
   IntervalSet covered_versions = scan.versions.intersect(replica->find_log()->get_coverage());
   if (request.message.grant_id() != 0) {
     scan.versions = covered_versions;
+    keep_first_intervals(covered_versions, limits.interval_count);
+    // The blocks of the other versions would be sent again by a later pass.
+    if (scan.include_data) {
+      scan.versions = covered_versions;
+    }
   }
   context_.store.scan(
       volume, std::move(scan),
-      lifetime_.guard([this, request = std::move(request), max_block_count,
+      lifetime_.guard([this, request = std::move(request), limits,
                        covered_versions = std::move(covered_versions),
                        callback = std::move(callback)](Result<ScanResult> result) mutable {
-        handle_scan(std::move(request), max_block_count, std::move(covered_versions),
-                    std::move(result), std::move(callback));
+        handle_scan(std::move(request), limits, std::move(covered_versions), std::move(result),
+                    std::move(callback));
       }));
 }
 
-void BlockServer::handle_scan(Request request, std::uint32_t max_block_count,
-                              IntervalSet covered_versions, Result<ScanResult> result,
-                              ReplyCallback callback) {
+void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet covered_versions,
+                              Result<ScanResult> result, ReplyCallback callback) {
   Reply reply{request.sender};
   reply.message.set_request_id(request.message.request_id());
   reply.message.set_is_failed(true);
@@ -126,6 +174,10 @@ void BlockServer::handle_scan(Request request, std::uint32_t max_block_count,
   const ReplicaLog* log = replica == nullptr ? nullptr : replica->find_log();
   const bool is_scanned = log != nullptr && result;
   if (is_scanned && result->damaged_blocks.empty()) {
+    if (request.message.omit_data_extents()) {
+      keep_tombstones(result->batch);
+    }
+    keep_first_extents(*result, limits.extent_count);
     // Coverage shrinks if the block map was found damaged during the scan.
     *reply.message.mutable_covered_versions() =
         encode_intervals(covered_versions.intersect(log->get_coverage()));
@@ -146,10 +198,10 @@ void BlockServer::handle_scan(Request request, std::uint32_t max_block_count,
     stream->second.bucket.consume(kBlockSize, context_.loop.get_time());
     replica->find_repairer()->repair(
         result->damaged_blocks.front(),
-        lifetime_.guard([this, request = std::move(request), max_block_count, reply,
+        lifetime_.guard([this, request = std::move(request), limits, reply,
                          callback = std::move(callback)](const Status& status) mutable {
           if (status) {
-            load_reply(std::move(request), max_block_count, std::move(callback));
+            load_reply(std::move(request), limits, std::move(callback));
           } else {
             callback(std::move(reply));
           }
@@ -166,7 +218,7 @@ void BlockServer::send_when_allowed(Stream& stream, Reply reply) {
   }
   // A reply without data is charged for the blocks that the scrubbing destination will read.
   auto cost = static_cast<double>((reply.blocks.get_block_count() * (kBlockSize + kChecksumSize)) +
-                                  reply.message.ByteSizeLong());
+                                  sizeof(std::uint32_t) + reply.message.ByteSizeLong());
   if (is_foreground_slow_) {
     cost *= kSlowForegroundCostFactor;
   }

@@ -37,6 +37,15 @@ class BlockServer {
     BlockData blocks;
   };
 
+  // What a reply may contain without exceeding `max_bytes`, at least kMinGrantBurstBytes.
+  struct ReplyLimits {
+    explicit ReplyLimits(std::uint64_t max_bytes);
+
+    std::uint32_t block_count;
+    std::size_t interval_count;
+    std::size_t extent_count;
+  };
+
   // One grant, or a request that arrived before its grant. It serves one request at a time.
   struct Stream {
     Stream(EventLoop& loop, TimePoint now)
@@ -54,8 +63,8 @@ class BlockServer {
 
   Stream& get_stream(std::uint64_t grant_id);
   void serve(Stream& stream, Request request);
-  void load_reply(Request request, std::uint32_t max_block_count, ReplyCallback callback);
-  void handle_scan(Request request, std::uint32_t max_block_count, IntervalSet covered_versions,
+  void load_reply(Request request, ReplyLimits limits, ReplyCallback callback);
+  void handle_scan(Request request, ReplyLimits limits, IntervalSet covered_versions,
                    Result<ScanResult> result, ReplyCallback callback);
   void send_when_allowed(Stream& stream, Reply reply);
   void send(const Reply& reply);

@@ -99,7 +99,7 @@ void GrantedTask::install(BlockBatch batch, Callback callback) {
                              callback();
                            } else if (status.error().code == ErrorCode::kNoSpace) {
                              count_probe("chain.copy_stopped_at_reserve");
-                             end(proto::GrantReport::OUT_OF_SPACE);
+                             handle_reserve_reached();
                            } else {
                              end(proto::GrantReport::FAILED);
                            }

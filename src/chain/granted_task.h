@@ -33,6 +33,8 @@ class GrantedTask {
 
  protected:
   virtual void run() = 0;
+  // Runs instead of the callback of an install that does not fit above the reserve.
+  virtual void handle_reserve_reached() { end(proto::GrantReport::OUT_OF_SPACE); }
 
   // The callbacks of the following run only on success. A failure ends the task.
   void fetch(BlockQuery query, std::move_only_function<void(FetchedBlocks)> callback,

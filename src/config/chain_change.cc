@@ -267,6 +267,9 @@ void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& re
       member.set_is_temporary(change.members[index].is_temporary && !is_full);
     }
   }
+  if (!has_two_full_members(record)) {
+    withdraw_delete_orders(record);
+  }
   cancel_change(zone, volume);
   volume.is_sealed = false;
   volume.activation_time = zone.get_time();

@@ -17,11 +17,6 @@ bool is_removed(Zone& zone, std::uint32_t server) {
   return zone.get_server(NodeId{server}).record.mode() == proto::ServerRecord::REMOVED;
 }
 
-// The condition of I5 under which every other replica is redundant.
-bool has_two_full_members(const proto::Volume& record) {
-  return std::ranges::count_if(record.members(), &proto::Member::is_full) >= 2;
-}
-
 void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
   proto::DeleteOrder& order = *record.add_delete_orders();
   order.set_server(std::to_underlying(server));
@@ -57,11 +52,7 @@ Audience update_member(Zone& zone, const VolumeState& volume, proto::Member& mem
 // Returns whether it changed `record`.
 bool update_other_replicas(Zone& zone, proto::Volume& record) {
   if (!has_two_full_members(record)) {
-    // Their replicas may be needed again. The scheduler finds them in the inventories.
-    return erase_elements(*record.mutable_delete_orders(), [](const proto::DeleteOrder&) {
-      count_probe("config.delete_order_withdrawn");
-      return true;
-    });
+    return withdraw_delete_orders(record);
   }
   const bool has_erased_retained =
       erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {

@@ -306,6 +306,17 @@ bool has_delete_order(const proto::Volume& volume, NodeId server) {
   return find_by_server(volume.delete_orders(), server) != nullptr;
 }
 
+bool has_two_full_members(const proto::Volume& volume) {
+  return std::ranges::count_if(volume.members(), &proto::Member::is_full) >= 2;
+}
+
+bool withdraw_delete_orders(proto::Volume& volume) {
+  return erase_elements(*volume.mutable_delete_orders(), [](const proto::DeleteOrder&) {
+    count_probe("config.delete_order_withdrawn");
+    return true;
+  });
+}
+
 Epoch get_highest_epoch(const Zone& zone, const VolumeState& volume) {
   return std::max(zone.term * kEpochsPerTerm, volume.proposed_epoch);
 }

@@ -123,6 +123,11 @@ const ReplicaState* find_replica(const VolumeState& volume, NodeId server);
 const proto::Member* find_member(const proto::Volume& volume, NodeId server);
 const proto::RetainedReplica* find_retained(const proto::Volume& volume, NodeId server);
 bool has_delete_order(const proto::Volume& volume, NodeId server);
+// The condition of I5 under which every other replica is redundant.
+bool has_two_full_members(const proto::Volume& volume);
+// For a volume whose other replicas may be needed again; the scheduler finds them in the
+// inventories. Returns whether there was an order.
+bool withdraw_delete_orders(proto::Volume& volume);
 
 // Returns an epoch that is at least every one that was proposed for `volume`.
 Epoch get_highest_epoch(const Zone& zone, const VolumeState& volume);

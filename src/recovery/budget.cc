@@ -7,7 +7,10 @@
 namespace catena::recovery {
 namespace {
 
-std::int64_t get_second(TimePoint time) { return time.time_since_epoch() / 1s; }
+// Counts periods that last at least a second of real time.
+std::int64_t get_second(TimePoint time) {
+  return time.time_since_epoch() / from_seconds(1 + kMaxClockDrift);
+}
 
 }  // namespace
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "wire/grant.h"
 
 namespace catena::recovery {
 namespace {
@@ -97,8 +98,10 @@ void ChangeQueue::retry_blocked_volumes() {
   }
   headroom = std::min(headroom, hold_down_.get_copy_allowance());
   for (const auto& [id, bytes] : blocked_volumes_) {
-    const Volume* volume = bytes <= headroom && headroom > 0 ? zone_.find_volume(id) : nullptr;
-    if (volume != nullptr) {
+    const Volume* volume = zone_.find_volume(id);
+    // A volume with fewer than two copies may also fit where one of its replicas lies.
+    if (volume != nullptr &&
+        ((bytes <= headroom && headroom > 0) || volume->copy_count < kMinMemberCount)) {
       new_copies_.insert(
           id, make_priority(zone_, get_urgency(*volume, plan_volume(zone_, *volume)), bytes));
     }
@@ -254,7 +257,10 @@ ServerIndex ChangeQueue::choose_destination(const Volume& volume, const VolumePl
   if (volume.used_bytes > hold_down_.get_copy_allowance()) {
     return kNoServer;
   }
-  const PlacementRequest request = make_new_copy_request(volume, plan);
+  PlacementRequest request = make_new_copy_request(volume, plan);
+  if (volume.is_merge_short_of_space) {
+    return choose_merge_destination(volume, plan, std::move(request));
+  }
   if (volume.move_source != kNoServer && volume.move_destination != kNoServer) {
     const bool is_eligible =
         placement_.is_eligible(zone_.get_server(volume.move_destination), request);
@@ -270,6 +276,22 @@ ServerIndex ChangeQueue::choose_destination(const Volume& volume, const VolumePl
       return member->server;
     }
   }
+  return placement_.choose_server(request);
+}
+
+// The volume is larger than the room of each member. Its recorded size may be too low, or too high
+// after a trim, so a server that has merely more room is tried too.
+ServerIndex ChangeQueue::choose_merge_destination(const Volume& volume, const VolumePlan& plan,
+                                                  PlacementRequest request) {
+  const ServerIndex roomiest = find_roomiest_member(zone_, volume, plan.members).server;
+  const std::uint64_t min_bytes =
+      zone_.get_room(volume, roomiest, kSpaceReservePercent) + kBlockSize;
+  request.floor_percent = kSpaceReservePercent;
+  request.bytes = std::max(volume.used_bytes, min_bytes);
+  if (const ServerIndex server = placement_.choose_server(request); server != kNoServer) {
+    return server;
+  }
+  request.bytes = min_bytes;
   return placement_.choose_server(request);
 }
 

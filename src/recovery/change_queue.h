@@ -67,6 +67,8 @@ class ChangeQueue {
   void admit_new_copies();
   AdmissionResult admit_new_copy(Volume& volume);
   ServerIndex choose_destination(const Volume& volume, const VolumePlan& plan);
+  ServerIndex choose_merge_destination(const Volume& volume, const VolumePlan& plan,
+                                       PlacementRequest request);
   void request_change(Volume& volume, PlannedChain members, ChangeReason reason);
   void set_blocked(VolumeId id, std::optional<std::uint64_t> bytes);
   [[nodiscard]] bool has_capacity() const {

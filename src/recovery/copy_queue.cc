@@ -14,7 +14,8 @@ constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kRaiseInterval = 100ms;
 constexpr Duration kReportTimeout = 10s;
 // A server's clock may run this much slower than the leader's over kGrantDuration.
-constexpr Duration kExpiryMargin = 100ms;
+constexpr Duration kExpiryMargin =
+    from_seconds(to_seconds(kGrantDuration) * 2 * kMaxClockDrift / (1 - kMaxClockDrift));
 // The time for which a grant holds its rate without using it: delivery, report and scheduling.
 constexpr Duration kGrantOverhead = 100ms;
 constexpr Duration kMaxPreferredDuration = 4s;
@@ -195,7 +196,8 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
 
 void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_space) {
   count_probe(is_out_of_space ? "recovery.grant_out_of_space" : "recovery.grant_failed");
-  copy.failure_count = grant.copied_bytes > 0 ? 1 : copy.failure_count + 1;
+  // A grant that ends at the reserve may have copied the same blocks as the one before it.
+  copy.failure_count = grant.copied_bytes > 0 && !is_out_of_space ? 1 : copy.failure_count + 1;
   copy.failed_source = grant.route.source;
   if (is_out_of_space) {
     zone_.get_server(grant.route.destination).refusal_end = zone_.now + kRefusalDuration;
@@ -204,7 +206,15 @@ void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_sp
   // A destination that keeps failing is replaced. Running out of space is the less likely to pass.
   Volume* volume = zone_.find_volume(grant.key.volume_id);
   Replica* replica = volume != nullptr ? volume->find_replica(grant.key.destination) : nullptr;
-  if (replica != nullptr && copy.failure_count >= kMaxFailureCount * (is_out_of_space ? 1 : 2)) {
+  if (replica == nullptr) {
+    return;
+  }
+  // In a merge, each holder may have tombstones that release space.
+  const bool is_merge = volume->copy_count == 0;
+  const std::size_t max_failure_count =
+      (kMaxFailureCount * (is_out_of_space ? 1 : 2)) + (is_merge ? volume->replicas.size() - 2 : 0);
+  if (copy.failure_count >= max_failure_count) {
+    volume->is_merge_short_of_space |= is_merge && is_out_of_space;
     count_probe("recovery.destination_abandoned");
     replica->exclusion_end = zone_.now + kFailedReplicaExclusion;
     zone_.refresh_volume(*volume);
@@ -385,10 +395,14 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   copy.grant_id = next_grant_id_++;
   ledger_.add_grant(*route, rate);
   scrub_rate_ += is_scrub(key.kind) ? rate : 0;
-  const std::uint64_t reserve_bytes =
-      is_scrub(key.kind) ? 0 : volume->get_allocation_bytes(*destination);
-  const std::uint64_t floor_bytes =
-      zone_.get_server(key.destination).get_floor_bytes(volume->get_floor_percent(*destination));
+  const Server& server = zone_.get_server(key.destination);
+  const std::uint64_t floor_percent = volume->get_floor_percent(*destination);
+  std::uint64_t reserve_bytes = is_scrub(key.kind) ? 0 : volume->get_allocation_bytes(*destination);
+  if (volume->copy_count == 0) {
+    // The size is only an estimate, so the merge starts with whatever space there is.
+    reserve_bytes = std::min(reserve_bytes, server.get_headroom(floor_percent));
+  }
+  const std::uint64_t floor_bytes = server.get_floor_bytes(floor_percent);
   Grant& grant =
       grants_[copy.grant_id] = {.key = key,
                                 .route = *route,
@@ -402,10 +416,14 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   return StartResult::kStarted;
 }
 
-// Prefers the source with the most spare bandwidth, and avoids the one that failed last.
+// Prefers the source with the most spare bandwidth, and avoids the one that failed last. The
+// sources of a merge hold different blocks, so after a failure they take turns.
 std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica& destination,
                                              const Key& key, const Copy& copy) {
-  const ReplicaList sources = find_backfill_sources(zone_, volume, destination);
+  ReplicaList sources = find_backfill_sources(zone_, volume, destination);
+  if (volume.copy_count == 0 && copy.failure_count > 0 && !sources.empty()) {
+    sources = {sources[copy.failure_count % sources.size()]};
+  }
   std::optional<Route> best_route;
   std::uint64_t best_rate = 0;
   for (const Replica* source : sources) {

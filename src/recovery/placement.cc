@@ -113,16 +113,14 @@ std::vector<ServerIndex> Placement::sample_candidates(const ServerList& peers) {
 }
 
 bool Placement::is_eligible(const Server& server, const PlacementRequest& request) const {
-  const Replica* replica =
-      request.volume != nullptr ? request.volume->find_replica(server.index) : nullptr;
-  const std::uint64_t bytes =
-      subtract_saturating(request.bytes, replica != nullptr ? replica->used_bytes : 0);
+  const std::uint64_t room =
+      request.is_backfilled ? zone_.get_room(*request.volume, server.index, request.floor_percent)
+                            : server.get_headroom(request.floor_percent);
   const bool is_earmarked_for_other =
       server.earmarked_volume != 0 && request.bytes > 0 &&
       (request.volume == nullptr || request.volume->id != server.earmarked_volume);
-  return server.get_headroom(request.floor_percent) >= std::max<std::uint64_t>(bytes, kBlockSize) &&
-         !is_earmarked_for_other && (request.bytes == 0 || zone_.now >= server.refusal_end) &&
-         is_admissible(server, request);
+  return room >= std::max<std::uint64_t>(request.bytes, kBlockSize) && !is_earmarked_for_other &&
+         (request.bytes == 0 || zone_.now >= server.refusal_end) && is_admissible(server, request);
 }
 
 bool Placement::is_admissible(const Server& server, const PlacementRequest& request) const {

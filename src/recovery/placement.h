@@ -23,6 +23,7 @@ struct PlacementRequest {
   std::span<const NodeId> excluded;
   std::uint64_t bytes = 0;
   std::uint64_t floor_percent = kNewCopyFloorPercent;
+  bool is_backfilled = false;  // It then replaces the blocks of a replica that the server has.
 };
 
 // Chooses servers by, in this order: distinct racks, an idle inbound budget, and the sum of load

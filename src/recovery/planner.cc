@@ -157,7 +157,14 @@ std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan
 
 // Whether the members together hold everything, but the backfills that merge them keep failing.
 bool is_merge_stuck(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
-  if (!plan.targets.empty() || plan.members.empty() || plan.members.size() == kMaxMemberCount) {
+  if (plan.members.empty() || plan.members.size() == kMaxMemberCount) {
+    return false;
+  }
+  const bool has_destination =
+      volume.is_merge_short_of_space
+          ? zone.now >= find_roomiest_member(zone, volume, plan.members).exclusion_end
+          : !plan.targets.empty();
+  if (has_destination) {
     return false;
   }
   IntervalSet uncovered = plan.members.front()->gaps;
@@ -215,7 +222,37 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
   });
 }
 
+// Reads and trims allocate nothing, so any second member restores them. One that is at the reserve
+// is no better than an active member that has reached it.
+void add_member_without_space(const Zone& zone, const Placement& placement,
+                              const PlacementRequest& request, PlannedChain& chain) {
+  const Volume& volume = *request.volume;
+  const ReplicaList active_members = select_replicas(volume, [&](const Replica& replica) {
+    return volume.is_active(replica) && zone.is_present(replica);
+  });
+  if (active_members.size() >= kMinMemberCount) {
+    return;
+  }
+  for (const Server& server : zone.get_servers()) {
+    const Replica* replica = volume.find_replica(server.index);
+    const bool can_return = replica != nullptr && is_joinable(zone, *replica) &&
+                            std::ranges::count(request.excluded, server.view.id) == 0;
+    if (can_return || placement.is_admissible(server, request)) {
+      count_probe("recovery.member_without_space");
+      chain.push_back({server.view.id, true});
+      return;
+    }
+  }
+}
+
 }  // namespace
+
+const Replica& find_roomiest_member(const Zone& zone, const Volume& volume,
+                                    const ReplicaList& members) {
+  return **std::ranges::max_element(members, {}, [&](const Replica* member) {
+    return zone.get_room(volume, member->server, kSpaceReservePercent);
+  });
+}
 
 ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
                                   const Replica& destination) {
@@ -242,10 +279,12 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
   plan.deletions = choose_deletions(zone, volume, plan);
 
   for (const Replica* member : plan.members) {
-    // To regain a full member, a leaving one is filled too, and without any target the head.
+    // To regain a full member, a leaving one is filled too, and if no target succeeds, the one
+    // with the most room.
     const bool is_merge_destination =
-        volume.copy_count == 0 &&
-        (zone.is_leaving(volume, *member) || (plan.targets.empty() && member == plan.members[0]));
+        volume.copy_count == 0 && (zone.is_leaving(volume, *member) ||
+                                   ((plan.targets.empty() || volume.is_merge_short_of_space) &&
+                                    member == &find_roomiest_member(zone, volume, plan.members)));
     const bool is_destination = contains(plan.targets, *member) || is_merge_destination;
     if (is_destination && volume.is_active(*member) && !volume.is_full(*member) &&
         !find_backfill_sources(zone, volume, *member).empty()) {
@@ -256,7 +295,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
 }
 
 PlacementRequest make_new_copy_request(const Volume& volume, const VolumePlan& plan) {
-  PlacementRequest request{.volume = &volume, .bytes = volume.used_bytes};
+  PlacementRequest request{.volume = &volume, .bytes = volume.used_bytes, .is_backfilled = true};
   for (const ReplicaList* list : {&plan.targets, &plan.awaited}) {
     for (const Replica* replica : *list) {
       request.peers.push_back(replica->server);
@@ -329,6 +368,9 @@ Result<PlannedChain> plan_urgent_chain(const Zone& zone, Placement& placement, c
       count_probe("recovery.retained_replica_as_temporary");
       chain.push_back({server.view.id, true});
     }
+  }
+  if (may_add && !is_new_volume && chain.size() < kMinMemberCount) {
+    add_member_without_space(zone, placement, request, chain);
   }
   if (chain.size() < kMinMemberCount) {
     return make_error(ErrorCode::kUnavailable,

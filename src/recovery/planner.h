@@ -26,6 +26,10 @@ struct VolumePlan {
 // Has no side effects. Requires volume.epoch != 0.
 VolumePlan plan_volume(const Zone& zone, const Volume& volume);
 
+// Returns the member whose replica can grow largest above the reserve. Requires a member.
+const Replica& find_roomiest_member(const Zone& zone, const Volume& volume,
+                                    const ReplicaList& members);
+
 // Returns the members that hold some of what `destination` lacks.
 ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
                                   const Replica& destination);

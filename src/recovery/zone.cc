@@ -72,7 +72,7 @@ std::uint64_t Volume::get_remaining_bytes(const Replica& replica) const {
 
 std::uint64_t Volume::get_floor_percent(const Replica& replica) const {
   const bool is_new_copy = get_allocation_bytes(replica) > used_bytes / 2;
-  return is_new_copy ? kNewCopyFloorPercent : kSpaceReservePercent;
+  return is_new_copy && copy_count > 0 ? kNewCopyFloorPercent : kSpaceReservePercent;
 }
 
 Zone::Zone(const RecoverySettings& initial_settings, TimePoint start_time)
@@ -278,6 +278,7 @@ void Zone::derive_volume_state(Volume& volume) const {
   }
   if (volume.copy_count > 0) {
     volume.used_bytes = present_used_bytes;
+    volume.is_merge_short_of_space = false;
   }
   for (Replica& replica : volume.replicas) {
     if (volume.copy_count == 0) {
@@ -387,6 +388,13 @@ bool Zone::is_destroyed(const Replica& replica) const {
   const ServerView& view = servers_[replica.server].view;
   return view.is_lost ||
          (view.disk_id != 0 && replica.disk_id != 0 && view.disk_id != replica.disk_id);
+}
+
+std::uint64_t Zone::get_room(const Volume& volume, ServerIndex server,
+                             std::uint64_t floor_percent) const {
+  const Replica* replica = volume.find_replica(server);
+  const bool has_blocks = replica != nullptr && !is_destroyed(*replica);
+  return servers_[server].get_headroom(floor_percent, has_blocks ? replica->used_bytes : 0);
 }
 
 double Zone::get_member_ratio(const Server& server, int added_member_count) const {

@@ -60,8 +60,9 @@ struct Server {
     return ((view.capacity_bytes * floor_percent) + 99) / 100;
   }
   // Returns the bytes that can be allocated, after inbound_bytes, before the floor is reached.
-  [[nodiscard]] std::uint64_t get_headroom(std::uint64_t floor_percent) const {
-    return subtract_saturating(view.capacity_bytes,
+  [[nodiscard]] std::uint64_t get_headroom(std::uint64_t floor_percent,
+                                           std::uint64_t released_bytes = 0) const {
+    return subtract_saturating(view.capacity_bytes + std::min(released_bytes, view.used_bytes),
                                view.used_bytes + inbound_bytes + get_floor_bytes(floor_percent));
   }
 };
@@ -109,6 +110,9 @@ struct Volume {
 
   std::uint32_t new_copy_count = 0;  // Started since the volume was last healthy.
   TimePoint next_new_copy_time;
+  // A backfill has run out of space since the volume lost its last full member. Its size is unknown
+  // then, so the merge goes to the server with the most room.
+  bool is_merge_short_of_space = false;
 
   // Derived by Zone.
   bool is_healthy = false;
@@ -176,6 +180,9 @@ class Zone {
   [[nodiscard]] bool is_leaving(const Volume& volume, const Replica& replica) const {
     return servers_[replica.server].view.is_draining || volume.move_source == replica.server;
   }
+  // Returns the largest size that the replica of `volume` on `server` can reach above the floor.
+  [[nodiscard]] std::uint64_t get_room(const Volume& volume, ServerIndex server,
+                                       std::uint64_t floor_percent) const;
   // Returns the member count of `server` relative to its share by capacity.
   [[nodiscard]] double get_member_ratio(const Server& server, int added_member_count = 0) const;
   [[nodiscard]] std::uint64_t get_total_headroom() const;

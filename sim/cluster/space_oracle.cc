@@ -1,0 +1,90 @@
+#include "sim/cluster/space_oracle.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "config/zone.h"
+#include "wire/grant.h"
+
+namespace catena::sim {
+namespace {
+
+// The servers that may receive blocks of `volume`: a draining one only if it has a replica.
+std::vector<const Node*> list_usable_servers(Cluster& cluster, const proto::Volume& volume) {
+  std::vector<const Node*> nodes;
+  for (const auto& [id, record] : cluster.get_metadata().get_servers()) {
+    const Node& node = cluster.get_node(id);
+    const auto is_on_node = [&](const auto& replica) {
+      return NodeId{replica.server()} == node.id && replica.disk_id() == node.store->get_disk_id();
+    };
+    if (node.store && !node.is_decommissioned &&
+        (record.mode() != proto::ServerRecord::DRAINING ||
+         std::ranges::any_of(volume.members(), is_on_node) ||
+         std::ranges::any_of(volume.retained(), is_on_node))) {
+      nodes.push_back(&node);
+    }
+  }
+  return nodes;
+}
+
+// Returns the blocks that `node` can allocate for `volume` above the reserve, which may be
+// negative.
+std::int64_t count_free_blocks(Cluster& cluster, const Node& node, VolumeId volume) {
+  const SpaceUsage usage = node.store->get_space_usage();
+  std::uint64_t taken_blocks = usage.used_blocks + usage.uncommitted_blocks;
+  // Each idle temporary member has reserved one block for its next write.
+  for (const auto& [id, record] : cluster.get_metadata().get_volumes()) {
+    const proto::Member* member = config::find_member(record.volume(), node.id);
+    taken_blocks += id != volume && member != nullptr && member->is_temporary() ? 1 : 0;
+  }
+  return static_cast<std::int64_t>((usage.capacity_blocks * (100 - kSpaceReservePercent) / 100) -
+                                   taken_blocks);
+}
+
+bool is_volume_blocked(Cluster& cluster, const proto::Volume& volume) {
+  const VolumeId id = volume.spec().id();
+  std::vector<const Node*> candidates = list_usable_servers(cluster, volume);
+  const Node* full_member = nullptr;
+  for (const proto::Member& member : volume.members()) {
+    const Node& node = cluster.get_node(NodeId{member.server()});
+    if (member.is_full() && std::erase(candidates, &node) > 0) {
+      if (std::exchange(full_member, &node) != nullptr) {
+        return false;
+      }
+    }
+  }
+  // Without a full member, one server must take all live data. Otherwise one must take the write.
+  const std::uint64_t block_count = full_member == nullptr
+                                        ? cluster.get_monitor().count_live_blocks(id)
+                                        : cluster.get_monitor().find_largest_waiting_write(id);
+  spdlog::info("volume={} has_full_member={} needs block_count={}", id, full_member != nullptr,
+               block_count);
+  return std::ranges::none_of(candidates, [&](const Node* node) {
+    const std::uint64_t replaced_blocks =
+        full_member == nullptr ? node->store->get_used_blocks(id) : 0;
+    return block_count == 0 || static_cast<std::int64_t>(block_count - replaced_blocks) <=
+                                   count_free_blocks(cluster, *node, id);
+  });
+}
+
+}  // namespace
+
+bool is_blocked_by_space_reserve(Cluster& cluster, Workload& workload) {
+  const MetadataState& metadata = cluster.get_metadata();
+  bool is_blocked = false;
+  for (Guest& guest : workload.get_guests()) {
+    if (guest.is_idle()) {
+      continue;
+    }
+    const auto name = metadata.get_volume_names().find(guest.get_volume().checker.get_name());
+    if (name == metadata.get_volume_names().end() ||
+        !is_volume_blocked(cluster, metadata.find_volume(name->second)->volume())) {
+      return false;
+    }
+    is_blocked = true;
+  }
+  return is_blocked;
+}
+
+}  // namespace catena::sim

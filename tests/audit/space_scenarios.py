@@ -1,9 +1,11 @@
 """Faults in a cluster that is short of space, and recovery traffic measured on the network."""
 
+import concurrent.futures
 import contextlib
 import os
 import re
 import signal
+import threading
 import time
 from typing import Any, Callable, Iterator
 
@@ -18,6 +20,8 @@ from scenarios import restart_on_disk, wipe_nodes
 from transient_faults import TRANSIENT_FAULTS, install_rules, match_packets, stop_nodes
 
 MEBIBYTE = 1 << 20
+# IPv4, and TCP with timestamps.
+HEADER_BYTES = 52
 # Above this share, guest writes alone could take a server below the reserve of recovery.
 USED_LIMIT = 0.88
 
@@ -99,27 +103,32 @@ def fail_full_servers(run: AuditRun) -> None:
         time.sleep(2)
 
 
-def measure_recovery_traffic(run: AuditRun) -> None:
-    """Wipe two servers with the clients paused, and count the packets between servers."""
-    servers = run.cluster.list_nodes("storage")
-    victims = run.choose_nodes(2, "storage")
-    rules = [f"{match_packets(run, servers, [server])} counter" for server in servers]
-    samples: list[Any] = []
-
-    def sample_counters(table: str) -> None:
+def sample_counters(table: str, servers: list[str], stop_event: threading.Event) -> list[Any]:
+    samples = []
+    while not stop_event.wait(0.05):
         start_time = get_time()
         counters = re.findall(r"packets (\d+) bytes (\d+)", run_nft(f"list table {table}"))
-        # 52 bytes are the IPv4 and TCP headers with timestamps.
-        payloads = [int(size) - 52 * int(count) for count, size in counters]
+        payloads = [int(size) - HEADER_BYTES * int(count) for count, size in counters]
         samples.append([start_time, get_time(), dict(zip(servers, payloads))])
+    return samples
 
+
+def measure_recovery_traffic(run: AuditRun) -> None:
+    """Wipe two servers with the clients paused, and count the bytes between servers."""
+    servers = run.cluster.list_nodes("storage")
+    rules = [f"{match_packets(run, servers, [server])} counter" for server in servers]
+    stop_event = threading.Event()
     run.recorder.send_signal(signal.SIGSTOP)
-    restart_on_disk(run, victims, wipe_nodes)
-    with run.record_event("network sample") as details, install_rules(rules) as table:
-        while len(samples) < 40 or not run.cluster.is_healed():
-            sample_counters(table)
-            time.sleep(0.05)
-            if get_time() - samples[0][0] > HEAL_TIMEOUT_SECONDS:
-                break
-        details["received_bytes"] = samples
-    run.recorder.send_signal(signal.SIGCONT)
+    # The gateways complete the clients' pending writes.
+    time.sleep(1)
+    with (run.record_event("network sample") as details, install_rules(rules) as table,
+          concurrent.futures.ThreadPoolExecutor() as executor):
+        sampler = executor.submit(sample_counters, table, servers, stop_event)
+        try:
+            restart_on_disk(run, run.choose_nodes(2, "storage"), wipe_nodes)
+            time.sleep(2)
+            wait_until(run.cluster.is_healed, HEAL_TIMEOUT_SECONDS, "healing without clients")
+        finally:
+            stop_event.set()
+            run.recorder.send_signal(signal.SIGCONT)
+        details["received_bytes"] = sampler.result()

@@ -55,7 +55,8 @@ class MetadataCluster::Client final : public MetadataStore {
     });
   }
 
-  void resign() override {
+  void resign(Duration campaign_delay) override {
+    first_campaign_time_ = loop_.get_time() + campaign_delay;
     resigned_term_ = std::max(resigned_term_, std::exchange(term_, 0));
     needs_snapshot_ = true;
     schedule_watch();
@@ -65,7 +66,9 @@ class MetadataCluster::Client final : public MetadataStore {
   [[nodiscard]] bool is_connected() const {
     return !cluster_.network_.is_blocked(node_, kMetadataNode) && !loop_.is_paused();
   }
-  [[nodiscard]] bool is_candidate() const { return term_ == 0 && is_connected(); }
+  [[nodiscard]] bool is_candidate() const {
+    return term_ == 0 && is_connected() && loop_.get_time() >= first_campaign_time_;
+  }
 
   void schedule_watch(Duration minimum_delay = kMinimumLatency) {
     if (!watch_timer_.is_running()) {
@@ -120,6 +123,7 @@ class MetadataCluster::Client final : public MetadataStore {
   std::size_t commit_count_ = 0;  // Delivered to the observer.
   std::uint64_t term_ = 0;        // Nonzero while the observer believes that it leads.
   std::uint64_t resigned_term_ = 0;
+  TimePoint first_campaign_time_ = TimePoint::min();
   NodeId known_leader_ = NodeId::kNone;
 };
 

@@ -163,8 +163,27 @@ void request_statuses(Zone& zone, VolumeState& volume, const ServerList& servers
   }
 }
 
+// The servers of one fault return within a connection attempt of each other. Serving the first of
+// them at once would take a temporary member, and leave the volume with one copy.
+bool awaits_returning_members(Zone& zone, VolumeState& volume, const ChainSurvey& survey) {
+  if (survey.survivors.size() != 1 || survey.unreachable.empty()) {
+    return false;
+  }
+  const ServerState& survivor = zone.get_server(survey.survivors.front());
+  const TimePoint end_time = survivor.liveness_time + zone.options.failure_timeout;
+  if (survivor.recent_failure_count == 0 || zone.get_time() >= end_time) {
+    return false;
+  }
+  count_probe("config.returning_members_awaited");
+  zone.queue.push_at(volume, end_time);
+  return true;
+}
+
 std::optional<PlannedChain> plan_stalled_chain(Zone& zone, FailureDetector& detector,
                                                VolumeState& volume, ChainSurvey survey) {
+  if (awaits_returning_members(zone, volume, survey)) {
+    return std::nullopt;
+  }
   const bool has_faulty_member = drop_faulty_members(zone, detector, volume, survey.survivors);
   if (has_faulty_member || survey.is_broken ||
       is_stalled_by_unreachable_member(zone, volume, survey)) {

@@ -3,14 +3,25 @@
 #include "config/metadata_state.h"
 
 namespace catena::config {
+namespace {
+
+// A commit costs etcd about as much as a hundred records (journal/storm-latency.md).
+constexpr double kCommitsPerSecond = 50;
+constexpr double kMaxCommitBurst = 16;
+
+}  // namespace
 
 Committer::Committer(EventLoop& loop, MetadataStore& store, proto::ClusterRecord cluster,
                      Listener listener)
-    : store_(store),
+    : loop_(loop),
+      store_(store),
       cluster_(std::move(cluster)),
       listener_(std::move(listener)),
+      commit_tokens_(kCommitsPerSecond, kMaxCommitBurst, loop.get_time()),
+      pacing_timer_(loop),
       commit_task_(loop, [this] { commit_batch(); }) {
   cluster_.set_format_version(kMetadataFormatVersion);
+  commit_tokens_.consume(-kMaxCommitBurst, loop.get_time());
 }
 
 void Committer::start() {
@@ -44,6 +55,7 @@ void Committer::call_after_commit(Callback callback) {
     write_cluster();
   }
   barriers_.push_back({dequeued_count_ + queue_.size(), std::move(callback)});
+  commit_task_.schedule();
 }
 
 void Committer::enqueue(MetadataChange change) {
@@ -57,8 +69,21 @@ void Committer::enqueue(MetadataChange change) {
   }
 }
 
+// A full batch, or one for which a caller waits, is not delayed.
+bool Committer::try_admit_commit() {
+  const TimePoint now = loop_.get_time();
+  if (commit_tokens_.try_consume(1, now) || !barriers_.empty() ||
+      queue_.size() >= kMaxCommitChangeCount) {
+    return true;
+  }
+  if (!pacing_timer_.is_running()) {
+    pacing_timer_.start(commit_tokens_.get_delay(1, now), [this] { commit_task_.schedule(); });
+  }
+  return false;
+}
+
 void Committer::commit_batch() {
-  if (!may_commit_ || queue_.empty()) {
+  if (!may_commit_ || queue_.empty() || !try_admit_commit()) {
     return;
   }
   allocate_revision();

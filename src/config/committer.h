@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/lifetime.h"
+#include "base/token_bucket.h"
 #include "config/metadata_store.h"
 #include "config/records.pb.h"
 #include "config/task.h"
@@ -49,9 +50,11 @@ class Committer {
   };
 
   void enqueue(MetadataChange change);
+  bool try_admit_commit();
   void commit_batch();
   void finish_commit(MetadataBatch batch, std::uint64_t change_count);
 
+  EventLoop& loop_;
   MetadataStore& store_;
   proto::ClusterRecord cluster_;
   Listener listener_;
@@ -61,6 +64,8 @@ class Committer {
   std::uint64_t dequeued_count_ = 0;
   bool may_commit_ = false;  // Started, with no commit in flight and none failed.
   bool is_started_ = false;
+  TokenBucket commit_tokens_;
+  Timer pacing_timer_;
   Task commit_task_;
   Lifetime lifetime_;
 };

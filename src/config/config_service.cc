@@ -1,10 +1,13 @@
 #include "config/config_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
 #include "config/gateway_directory.h"
 #include "config/leader.h"
+#include "config/reachability_monitor.h"
 #include "config/request_lane.h"
 #include "wire/codec.h"
 
@@ -13,7 +16,8 @@ namespace {
 
 using namespace config;  // NOLINT(google-build-using-namespace)
 
-constexpr Duration kPeerStatusInterval = 500ms;
+// A replica that has yielded waits for this long, in which each of the others can be tried.
+constexpr Duration kYieldDuration = 5s;
 
 // Records per lane and iteration of the event loop; each takes a few microseconds.
 constexpr std::size_t kReportWorkLimit = 16384;
@@ -44,7 +48,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         gateways_(loop, transport, committed_),
         lane_task_(loop, [this] { serve_lanes(); }),
         resignation_timer_(loop),
-        peer_task_(loop, kPeerStatusInterval, [this] { send_peer_status(status_); }) {
+        peer_task_(loop, ReachabilityMonitor::kCheckInterval, [this] { check_peers(); }) {
     transport_.set_handler(this);
     store_.start(this);
   }
@@ -82,12 +86,13 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     leader_ = std::make_unique<Leader>(
         ReplicaContext{loop_, transport_, store_, options_, committed_, gateways_, counters_},
         static_cast<Leader::Host&>(*this));
+    reachability_.start_leadership();
     set_leader(options_.self);
     leader_->handle_peer_status(status_);
   }
 
   void handle_leader_changed(NodeId leader) override {
-    resign();
+    resign(0ns);
     set_leader(leader);
   }
 
@@ -100,7 +105,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
 
   void request_resignation() override {
     resignation_timer_.start(0ns, [this] {
-      resign();
+      resign(0ns);
       set_leader(NodeId::kNone);
     });
   }
@@ -130,6 +135,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       handle_gateway_request(sender, body);
     } else if (role == Role::kConfig && type == MessageType::kConfigPeer && leader_) {
       if (const auto status = parse_protobuf<proto::PeerStatus>(body)) {
+        reachability_.record_peer_status(sender, status->heard_server_count(), loop_.get_time());
         leader_->handle_peer_status(*status);
       }
     }
@@ -150,6 +156,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     if (!heartbeat || heartbeat->incarnation() == 0) {
       return;
     }
+    reachability_.record_heartbeat(sender, loop_.get_time());
     proto::HeartbeatReply reply;
     if (leader_) {
       reply = leader_->handle_heartbeat(sender, std::move(*heartbeat));
@@ -243,12 +250,26 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     gateways_.publish_leader(leader);
   }
 
-  void resign() {
+  void resign(Duration campaign_delay) {
     resignation_timer_.cancel();
     // Moved first, so that the callbacks of aborted requests find no leader.
     if (std::unique_ptr<Leader> leader = std::move(leader_)) {
       leader.reset();
-      store_.resign();
+      store_.resign(campaign_delay);
+    }
+  }
+
+  void check_peers() {
+    const TimePoint now = loop_.get_time();
+    status_.set_heard_server_count(reachability_.count_heard_servers(now));
+    send_peer_status(status_);
+    const bool expects_peers = !options_.peers.empty() && !committed_.get_servers().empty();
+    if (leader_ && reachability_.should_yield(expects_peers, now)) {
+      count_probe("config.leadership_yielded");
+      spdlog::warn("{} yields the leadership: it hears only server_count={}", options_.self,
+                   status_.heard_server_count());
+      resign(kYieldDuration);
+      set_leader(NodeId::kNone);
     }
   }
 
@@ -268,6 +289,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   GatewayDirectory gateways_;
   ServiceCounters counters_;
   proto::PeerStatus status_;
+  ReachabilityMonitor reachability_;
   NodeId leader_id_ = NodeId::kNone;
 
   RequestLane<Buffer> reports_{kMaxServerLaneBytes, kMaxBytesPerServer};

@@ -144,6 +144,48 @@ TEST_F(ConfigServiceTest, LeaderThatWasPausedDeclaresNoServerUnreachable) {
   EXPECT_EQ(status.servers().unreachable(), 0);
 }
 
+class CutOffLeaderTest : public ConfigServiceTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(CutOffLeaderTest, LeaderThatCanCommitButHearsNoServerYields) {
+  const NodeId leader = get_leader();
+  for (const NodeId server : cluster_.list_nodes(Role::kStorage)) {
+    get_network().partition(leader, server);
+  }
+  for (const NodeId replica : cluster_.list_nodes(Role::kConfig)) {
+    if (GetParam() && replica != leader) {
+      get_network().partition(leader, replica);
+    }
+  }
+  cluster_.stop_node(chain_[0], StopMode::kCrash);
+  EXPECT_LT(run_load(60s), 6s);
+  EXPECT_NE(get_leader(), leader);
+  EXPECT_EQ(get_cluster_status(cluster_).config().term(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(AlsoFromItsPeers, CutOffLeaderTest, ::testing::Bool());
+
+TEST_F(ConfigServiceTest, LeaderStaysWhenEveryServerIsDown) {
+  for (const NodeId server : cluster_.list_nodes(Role::kStorage)) {
+    cluster_.stop_node(server, StopMode::kPowerLoss);
+  }
+  world_.run_for(60s);
+  EXPECT_EQ(get_cluster_status(cluster_).config().term(), 1);
+}
+
+TEST_F(ConfigServiceTest, MembersThatReturnTogetherNeedNoTemporaryMember) {
+  for (std::size_t index = 0; index < chain_.size(); ++index) {
+    cluster_.get_node(chain_[index]).process->get_loop().pause(5s + (index * 400ms));
+  }
+  bool has_temporary_member = false;
+  cluster_.set_message_observer([&](const Message& /*message*/) {
+    has_temporary_member |=
+        std::ranges::any_of(get_volume().members(), &proto::Member::is_temporary);
+  });
+  EXPECT_LT(run_load(1s), 6s);
+  cluster_.set_message_observer(nullptr);
+  EXPECT_FALSE(has_temporary_member);
+}
+
 TEST_F(ConfigServiceTest, FlappingServerIsHeldDown) {
   for (int round = 0; round < 6; ++round) {
     cluster_.stop_node(chain_[0], StopMode::kCrash);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/block.h"
+#include "base/clock.h"
 #include "base/error.h"
 #include "base/ids.h"
 
@@ -66,7 +67,8 @@ class MetadataStore {
   // Ends the leadership, fences its commits and campaigns again. The observer then gets a new
   // handle_snapshot before any handle_changes or handle_elected, because it has discarded its copy.
   // The observer also calls this when handle_leader_changed has ended its leadership.
-  virtual void resign() = 0;
+  // It does not campaign for `campaign_delay`, so that another replica wins.
+  virtual void resign(Duration campaign_delay) = 0;
 
   // Hints that the connection to `leader` was closed or refused, so that the store may start an
   // election without waiting for a timeout.

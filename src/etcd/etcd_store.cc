@@ -72,7 +72,7 @@ class EtcdStore::Implementation {
 
   void start(MetadataObserver* observer) {
     observer_ = observer;
-    resign();
+    resign(0ns);
     reader_thread_ = start_background_thread([this] { run_reader(); });
     writer_thread_ = start_background_thread([this] { run_writer(); });
   }
@@ -83,10 +83,11 @@ class EtcdStore::Implementation {
     changed_.notify_all();
   }
 
-  void resign() {
+  void resign(Duration campaign_delay) {
     const std::lock_guard lock(mutex_);
     end_attempt();
     attempt_ = std::make_shared<Attempt>();
+    attempt_->first_campaign_time = Clock::now() + campaign_delay;
     attempt_->token = fmt::format("{} {:x}", self_, absl::Uniform<std::uint64_t>(absl::BitGen()));
   }
 
@@ -118,6 +119,7 @@ class EtcdStore::Implementation {
     EtcdEntry leader;
     Clock::time_point leader_change_time;
     Clock::time_point last_write_time;
+    Clock::time_point first_campaign_time;
     Clock::time_point lease_expiry;
     bool is_leader_suspected = false;
     std::optional<NodeId> announced_leader;
@@ -300,8 +302,8 @@ class EtcdStore::Implementation {
     if (leader == NodeId::kNone || leader == self_) {
       timeout = 0s;
     }
-    return std::max(attempt.leader_change_time + timeout + stagger_,
-                    attempt.last_write_time + kCampaignRetryDelay);
+    return std::max({attempt.leader_change_time + timeout + stagger_,
+                     attempt.last_write_time + kCampaignRetryDelay, attempt.first_campaign_time});
   }
 
   void run_writer() {
@@ -429,7 +431,7 @@ void EtcdStore::commit(MetadataBatch changes, CommitCallback callback) {
   implementation_->commit(std::move(changes), std::move(callback));
 }
 bool EtcdStore::has_led_until(TimePoint time) const { return implementation_->has_led_until(time); }
-void EtcdStore::resign() { implementation_->resign(); }
+void EtcdStore::resign(Duration campaign_delay) { implementation_->resign(campaign_delay); }
 void EtcdStore::suspect_leader(NodeId leader) { implementation_->suspect_leader(leader); }
 
 }  // namespace catena

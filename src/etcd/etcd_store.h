@@ -25,7 +25,7 @@ class EtcdStore final : public MetadataStore {
 
   void start(MetadataObserver* observer) override;
   void commit(MetadataBatch changes, CommitCallback callback) override;
-  void resign() override;
+  void resign(Duration campaign_delay) override;
   void suspect_leader(NodeId leader) override;
 
   // Returns true only if this replica leads and no successor had been elected by `time`, a reading

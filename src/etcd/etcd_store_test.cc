@@ -131,7 +131,7 @@ TEST_F(EtcdStoreTest, AcceptsTheLargestCommitAndLoadsManyPages) {
     ASSERT_TRUE(commit(first_, std::move(changes)));
   }
   first_.is_leader = false;
-  first_.store->resign();
+  first_.store->resign(0ns);
   ASSERT_TRUE(wait_until_leader(first_));
   EXPECT_EQ(first_.content.size(), kCommitCount * kMaxCommitChangeCount);
 }
@@ -152,6 +152,16 @@ TEST_F(EtcdStoreTest, FollowerLoadsASnapshotOnlyIfItsWatchLacksAChange) {
   EXPECT_EQ(second_.snapshot_count, 2);
 }
 
+TEST_F(EtcdStoreTest, LeaderThatResignsWithADelayIsSucceededByAnotherReplica) {
+  start_replica(first_, 1);
+  ASSERT_TRUE(wait_until_leader(first_));
+  start_replica(second_, 2);
+  first_.is_leader = false;
+  first_.store->resign(1h);
+  ASSERT_TRUE(wait_until_leader(second_));
+  EXPECT_FALSE(first_.is_leader);
+}
+
 TEST_F(EtcdStoreTest, CommitOfADeposedLeaderHasNoEffect) {
   start_replica(first_, 1);
   ASSERT_TRUE(wait_until_leader(first_));
@@ -163,7 +173,7 @@ TEST_F(EtcdStoreTest, CommitOfADeposedLeaderHasNoEffect) {
 
   ASSERT_TRUE(commit(second_, {{"current", "1"}}));
   second_.store.reset();
-  first_.store->resign();
+  first_.store->resign(0ns);
   ASSERT_TRUE(wait_until_leader(first_));
   EXPECT_EQ(first_.content, (decltype(first_.content){{"current", "1"}}));
 }

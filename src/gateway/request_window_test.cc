@@ -107,6 +107,19 @@ TEST_F(RequestWindowTest, ClosedConnectionResendsAndReportsAtOnce) {
   EXPECT_THAT(reports[0].unreachable_servers(), ElementsAre(std::to_underlying(kHead)));
 }
 
+TEST_F(RequestWindowTest, ClosedServerOfAnIdleVolumeIsPingedOnceAndReportedWithTheNextWrite) {
+  transport_.handler->handle_connection_closed(kHead, Lane::kData);
+  run_for(5s);
+  EXPECT_THAT(transport_.take_messages(MessageType::kPing), SizeIs(1));
+  EXPECT_THAT(take_stall_reports(), IsEmpty());
+
+  write_blocks(*attachment_, 1);
+  run_for(1ms);
+  const auto reports = take_stall_reports();
+  ASSERT_THAT(reports, SizeIs(1));
+  EXPECT_THAT(reports[0].unreachable_servers(), ElementsAre(std::to_underlying(kHead)));
+}
+
 TEST_F(RequestWindowTest, ReportsOnlyTheMemberThatAnswersNoPing) {
   write_blocks(*attachment_, 1);
   const auto answer_pings_for = [this](Duration duration) {

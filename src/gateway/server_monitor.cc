@@ -48,9 +48,11 @@ void ServerMonitor::send_pings() {
            (has_answered ? kAnsweringExpiryCount : kSilentExpiryCount);
   });
   for (auto& [server, suspect] : suspects_) {
-    ++suspect.intervals_since_query;
-    if (suspect.silent_interval_count++ % kIntervalsPerTimeout == kPingIntervalIndex ||
-        suspect.is_closed) {
+    // Each ping of a closed server is a connection attempt, which only a waiting volume justifies.
+    const bool is_needed =
+        suspect.intervals_since_query++ < kIntervalsPerTimeout || !suspect.is_closed;
+    const int ping_index = suspect.is_closed ? 0 : kPingIntervalIndex;
+    if (suspect.silent_interval_count++ % kIntervalsPerTimeout == ping_index && is_needed) {
       // The data connection exists already. Opening another to every server of a large fault would
       // occupy this thread with handshakes.
       transport_.send(server, Lane::kData, MessageType::kPing, {});

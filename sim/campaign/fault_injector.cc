@@ -18,7 +18,6 @@ constexpr std::size_t kMaxGuestCount = 8;
 constexpr std::size_t kMaxServerCount = 7;
 // A clock that jumps ahead would end the leases and grants that its process relies on too early, so
 // the process also pauses until they have expired, as it does when its host is suspended.
-
 constexpr Duration kConfigJumpPause = 5s;
 
 }  // namespace
@@ -38,6 +37,7 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
           {"fault.reset_connections", &Self::reset_connections, Role::kNone, 4},
           {"fault.depose_leader", &Self::depose_leader, Role::kNone, 3},
           {"fault.stop_metadata_cluster", &Self::stop_metadata_cluster, Role::kNone, 1},
+          {"fault.overload_zone", &Self::overload_zone, Role::kNone, 2},
           {"fault.slow_disk", &Self::slow_disk, Role::kStorage, 2},
           {"fault.erase_disk", &Self::erase_disk, Role::kNone, 2},
           {"fault.roll_back_disk", &Self::roll_back_disk, Role::kNone, 3},
@@ -86,12 +86,46 @@ void FaultInjector::inject_lasting_fault() {
   (this->*inject)(lasting_fault_server_);
 }
 
+// Each single delay stays below half of the failure timeout. Beyond that, silence is a failure.
+void FaultInjector::inject_lasting_overload() {
+  const Duration scheduling_delay = random_.draw_choice<Duration>({5ms, 50ms, 200ms});
+  const double share = random_.draw_choice({0.3, 1.0});
+  const Duration disk_latency = random_.draw_choice<Duration>({1ms, 50ms, 400ms});
+  spdlog::info("fault: overload with scheduling_delay={}ms disk_latency={}ms",
+               scheduling_delay / 1ms, disk_latency / 1ms);
+  for (const NodeId id : cluster_.list_nodes()) {
+    Node& node = cluster_.get_node(id);
+    if (node.process && random_.draw_chance(share)) {
+      spdlog::info("fault: {} is overloaded", id);
+      node.process->get_loop().set_scheduling_delay(scheduling_delay);
+    }
+    if (node.disk) {
+      node.disk->get_faults().max_latency = disk_latency;
+    }
+  }
+  NetworkOptions& network = cluster_.get_network().get_options();
+  network.maximum_latency = random_.draw_choice<Duration>({1ms, 20ms, 100ms});
+  network.maximum_handshake_delay = random_.draw_choice<Duration>({0ms, 100ms, 400ms});
+}
+
+void FaultInjector::end_overload() {
+  for (const NodeId id : cluster_.list_nodes()) {
+    Node& node = cluster_.get_node(id);
+    if (node.process) {
+      node.process->get_loop().set_scheduling_delay(0ns);
+    }
+    set_disk_faults(id, node.disk_faults);
+  }
+  cluster_.get_network().get_options() = cluster_.get_options().network;
+}
+
 void FaultInjector::stop() {
   spdlog::info("fault: all faults end");
   timer_.cancel();
   trigger_.reset();
   lifetime_.reset();
   cluster_.get_network().heal();
+  end_overload();
   cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability = 0;
   Node& victim = cluster_.get_node(victim_);
   if (victim.may_be_damaged || victim.is_decommissioned) {
@@ -344,6 +378,11 @@ void FaultInjector::stop_metadata_cluster(NodeId /*node*/) {
     links.emplace_back(node, kMetadataNode);
   }
   block_links(links);
+}
+
+void FaultInjector::overload_zone(NodeId /*node*/) {
+  inject_lasting_overload();
+  run_later(draw_fault_duration(), [this] { end_overload(); });
 }
 
 void FaultInjector::slow_disk(NodeId server) {

@@ -25,6 +25,8 @@ class FaultInjector {
   void start(Duration mean_interval);
   // Stops, pauses or partitions one server until the call of stop.
   void inject_lasting_fault();
+  // Slows hosts, disks, links and connection set-up until the call of stop.
+  void inject_lasting_overload();
   // Ends every fault, restarts the stopped nodes and replaces an unreadable disk.
   void stop();
 
@@ -52,6 +54,7 @@ class FaultInjector {
   void block_links(const std::vector<std::pair<NodeId, NodeId>>& links);
   void set_disk_faults(NodeId server, const MemoryDiskFaults& faults);
   [[nodiscard]] MemoryDiskFaults get_normal_disk_faults() const;
+  void end_overload();
   void submit_request(const std::string& text);
   Guest& draw_guest();
 
@@ -66,6 +69,7 @@ class FaultInjector {
   void reset_connections(NodeId node);
   void depose_leader(NodeId node);
   void stop_metadata_cluster(NodeId node);
+  void overload_zone(NodeId node);
   void slow_disk(NodeId server);
   void erase_disk(NodeId node);
   void roll_back_disk(NodeId node);

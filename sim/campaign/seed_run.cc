@@ -32,6 +32,7 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
                    .max_inline_blocks = random.draw_choice({0U, 2U, 8U})};
   options.lease_duration =
       random.draw_choice<Duration>({options.lease_duration, options.lease_duration, 2s});
+  options.forward_after_sync_share = random.draw_choice({0.0, 0.0, 0.5, 1.0, 1.0});
   options.maximum_disk_latency = random.draw_choice<Duration>({50us, 300us, 3ms});
   options.maximum_clock_drift = random.draw_choice({0.0, 0.001, 0.05});
   options.network = {.maximum_latency = random.draw_choice<Duration>({50us, 500us}),
@@ -59,6 +60,9 @@ class SeedRun {
     }
     if (!is_space_scarce() && random_.draw_chance(0.1)) {
       check_lasting_fault();
+    }
+    if (!is_space_scarce() && random_.draw_chance(0.1)) {
+      check_overload();
     }
     const MetadataBatch backup = cluster_.get_metadata_cluster().make_snapshot();
     run_faults();
@@ -130,6 +134,25 @@ class SeedRun {
     wait_until_healthy(cluster_);
     injector_.inject_lasting_fault();
     check_progress("liveness during a lasting fault");
+    injector_.stop();
+  }
+
+  // Invariant I9: no chain loses a member while hosts, disks and links are merely slow.
+  void check_overload() {
+    count_probe("sim.overload_checked");
+    wait_until_healthy(cluster_);
+    injector_.inject_lasting_overload();
+    const auto is_degraded = [](const auto& entry) {
+      return std::ranges::count_if(entry.second.volume().members(), &proto::Member::is_full) < 3;
+    };
+    const auto has_degraded_volume = [&] {
+      return std::ranges::any_of(cluster_.get_metadata().get_volumes(), is_degraded);
+    };
+    for (int round = 0; round < 30; ++round) {
+      queue_burst();
+      require(!world_.run_until(has_degraded_volume, random_.draw_duration(0s, 1s)),
+              "I9: a chain lost a member under overload");
+    }
     injector_.stop();
   }
 

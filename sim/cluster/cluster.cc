@@ -176,7 +176,9 @@ void Cluster::start_server(Node& node, Result<std::unique_ptr<Store>> store) {
                      .address = node.address,
                      .rack = fmt::format("rack-{}", get_number(node.id) % options_.rack_count),
                      .config_nodes = list_nodes(Role::kConfig),
-                     .lease_duration = options_.lease_duration});
+                     .lease_duration = options_.lease_duration,
+                     .forward_after_sync =
+                         world_.get_random().draw_chance(options_.forward_after_sync_share)});
 }
 
 void Cluster::start_config_replica(Node& node) {

@@ -28,6 +28,7 @@ struct ClusterOptions {
   std::uint64_t log_blocks = 64;
   StoreOptions store;
   Duration lease_duration = StorageOptions().lease_duration;
+  double forward_after_sync_share = 0;  // Of the storage processes.
   Duration maximum_disk_latency = 200us;
   double maximum_clock_drift = 0;  // Each process runs up to this share fast or slow.
   NetworkOptions network;

@@ -297,6 +297,24 @@ TEST_F(ScenarioTest, OnlyFullMemberRepairsDamagedBlocksFromRetainedReplicas) {
   EXPECT_EQ(survivor.server->get_metrics().repaired_block_count, 10);
 }
 
+TEST_F(ScenarioTest, ActivationWithOneFullMemberWithdrawsAPendingDeleteOrder) {
+  const NodeId absent_server =
+      start_with_volume({.server_count = 5, .rack_count = 5, .replace_delay = 1s})[0];
+  cluster_->get_network().isolate(absent_server);
+  const auto get_order_count = [this] {
+    return cluster_->get_metadata().find_volume(1)->volume().delete_orders_size();
+  };
+  ASSERT_TRUE(world_.run_until([&] { return get_order_count() == 1; }, 60s));
+  const std::vector<NodeId> chain = get_chain();
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write(kFirstBlock);
+  EXPECT_EQ(get_order_count(), 0);
+  cluster_->get_network().heal();
+  start_servers();
+  check_healing();
+}
+
 TEST_F(ScenarioTest, HealthyVolumeServesThroughFiveMinutesWithoutConfigService) {
   start_with_volume();
   for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {

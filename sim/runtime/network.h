@@ -20,6 +20,7 @@ struct NetworkOptions {
   // A delayed message also delays the later ones on its connection, but no other connection.
   double delay_probability = 0;
   Duration maximum_delay = 50ms;
+  Duration maximum_handshake_delay{0};  // Added to the set-up of each connection.
   // Time after which an end closes a connection that carries nothing, or abandons an attempt.
   Duration connection_timeout = 3s;
 };

@@ -133,8 +133,11 @@ const SimulatedTransport::SocketPointer* SimulatedTransport::open_socket(NodeId 
     if (is_stopped_ || peers_[peer].address.empty()) {
       return nullptr;
     }
-    const Duration time =
+    Duration time =
         std::max(world_.get_time(), channel.next_attempt_time) + network_.draw_latency();
+    if (const Duration delay = network_.options_.maximum_handshake_delay; delay > 0ns) {
+      time += world_.get_random().draw_duration(0ns, delay);
+    }
     channel.next_attempt_time = time + channel.backoff.take_delay(loop_.get_random());
     const Duration deadline = time + network_.options_.connection_timeout;
     loop_.post(time, [this, socket = add_socket(peer, lane, false), deadline] {

@@ -119,7 +119,8 @@ void SimulatedLoop::request_wakeup() {
     return;
   }
   const Duration event_time = deferred_callbacks_.empty() ? events_.front().world_time : 0ns;
-  const Duration time = std::max({event_time, world_.get_time(), pause_end_time_});
+  const Duration time =
+      std::max({event_time, world_.get_time(), pause_end_time_, next_iteration_time_});
   if (time < wakeup_time_) {
     wakeup_time_ = time;
     world_.wakeups_.push({time, index_});
@@ -142,6 +143,10 @@ void SimulatedLoop::run_ready_events() {
   deferred_callbacks_.clear();
   while (!events_.empty() && slots_[get_slot_index(events_.front().id)].id != events_.front().id) {
     pop_event();
+  }
+  if (scheduling_delay_ > 0ns) {
+    next_iteration_time_ =
+        world_.get_time() + world_.get_random().draw_duration(0ns, scheduling_delay_);
   }
   wakeup_time_ = Duration::max();
   request_wakeup();

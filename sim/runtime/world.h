@@ -34,6 +34,9 @@ class SimulatedLoop final : public EventLoop {
   // Runs nothing for `duration`, like SIGSTOP. Replaces an earlier pause; 0 resumes the loop.
   void pause(Duration duration);
   [[nodiscard]] bool is_paused() const;
+  // Makes the loop wait for a random time up to `delay` after each iteration, like a process that
+  // competes for its CPU.
+  void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
   // Advances the clock at once, so that timers expire early in the world's time.
   void advance_clock(Duration amount);
   // Destroys the pending callbacks and ignores later ones.
@@ -69,6 +72,8 @@ class SimulatedLoop final : public EventLoop {
   double clock_rate_;
   Duration clock_offset_;
   Duration pause_end_time_{0};
+  Duration scheduling_delay_{0};
+  Duration next_iteration_time_{0};
   Duration wakeup_time_ = Duration::max();
   bool is_stopped_ = false;
   std::uint64_t event_count_ = 0;

@@ -20,6 +20,18 @@ PlannedMember make_member(std::uint32_t number, bool is_temporary = false) {
   return {get_node(number), is_temporary};
 }
 
+bool has_chain_request(const RecoveryDecisions& decisions) {
+  return !decisions.chain_requests.empty();
+}
+
+std::vector<NodeId> list_destinations(const RecoveryDecisions& decisions) {
+  std::vector<NodeId> destinations;
+  for (const proto::Grant& grant : decisions.grants) {
+    destinations.push_back(NodeId{grant.destination()});
+  }
+  return destinations;
+}
+
 // One volume in a zone of five servers.
 class PlannerTest : public ::testing::Test {
  protected:
@@ -31,12 +43,14 @@ class PlannerTest : public ::testing::Test {
     }
   }
 
-  void set_server(std::uint32_t number, bool is_reachable = true, std::uint64_t used_bytes = 0) {
+  void set_server(std::uint32_t number, bool is_reachable = true, std::uint64_t used_bytes = 0,
+                  bool is_draining = false) {
     scheduler_.update_server({.id = get_node(number),
                               .rack = std::to_string(number),
                               .capacity_bytes = kGiB,
                               .used_bytes = used_bytes,
-                              .is_reachable = is_reachable},
+                              .is_reachable = is_reachable,
+                              .is_draining = is_draining},
                              now_);
   }
 
@@ -61,12 +75,34 @@ class PlannerTest : public ::testing::Test {
     scheduler_.update_replica(get_node(number), make_status(kEpoch, gap));
   }
 
-  void add_retained(std::uint32_t number) {
+  void add_retained(std::uint32_t number, bool was_temporary = false) {
     proto::RetainedReplica& retained = *record_.add_retained();
     retained.set_server(std::to_underlying(get_node(number)));
-    retained.set_was_full(true);
+    retained.set_was_full(!was_temporary);
+    retained.set_was_temporary(was_temporary);
     scheduler_.update_volume(record_);
     scheduler_.update_replica(get_node(number), make_status(0));
+  }
+
+  // Ends each grant with OUT_OF_SPACE after one block, until `is_done` holds for the decisions.
+  template <typename Predicate>
+  RecoveryDecisions fail_grants_until(Predicate is_done) {
+    for (int round = 0; round < 120; ++round) {
+      RecoveryDecisions decisions = schedule();
+      std::erase_if(decisions.grants,
+                    [](const proto::Grant& grant) { return grant.bytes_per_second() == 0; });
+      if (is_done(decisions)) {
+        return decisions;
+      }
+      for (const proto::Grant& grant : decisions.grants) {
+        proto::GrantReport report;
+        report.set_id(grant.id());
+        report.set_state(proto::GrantReport::OUT_OF_SPACE);
+        report.set_copied_bytes(kBlockSize);
+        scheduler_.handle_grant_report(NodeId{grant.destination()}, report, now_);
+      }
+    }
+    return {};
   }
 
   RecoveryDecisions schedule() { return scheduler_.schedule(now_ += 1s); }
@@ -119,22 +155,74 @@ TEST_F(PlannerTest, MergesAReturningReplicaWithTheTemporaryMemberAfterTheSurvivo
 TEST_F(PlannerTest, MergesOnAnotherServerWhenTheHoldersHaveNoSpace) {
   add_member(3, {9, 20});
   add_member(2, {1, 9}, true);
-  std::vector<ChainRequest> requests;
-  for (int round = 0; round < 60 && requests.empty(); ++round) {
-    RecoveryDecisions decisions = schedule();
-    requests = std::move(decisions.chain_requests);
-    for (const proto::Grant& grant : decisions.grants) {
-      proto::GrantReport report;
-      report.set_id(grant.id());
-      report.set_state(proto::GrantReport::OUT_OF_SPACE);
-      set_server(get_number(NodeId{grant.destination()}), true, kGiB);
-      set_server(get_number(NodeId{grant.source()}), true, kGiB);
-      scheduler_.handle_grant_report(NodeId{grant.destination()}, report, now_);
-    }
-  }
+  set_server(2, true, kGiB);
+  set_server(3, true, kGiB);
+  const std::vector<ChainRequest> requests = fail_grants_until(has_chain_request).chain_requests;
   ASSERT_EQ(requests.size(), 1);
   EXPECT_THAT(requests[0].members,
               ElementsAre(make_member(3), make_member(2, true), make_member(1)));
+}
+
+TEST_F(PlannerTest, MergesOnADrainingHolderToo) {
+  add_member(1, {9, 20});
+  add_member(2, {1, 9});
+  set_server(2, true, 0, true);
+  EXPECT_THAT(list_destinations(schedule()), UnorderedElementsAre(get_node(1), get_node(2)));
+}
+
+TEST_F(PlannerTest, MergesOnTheTemporaryMemberWithTheMostRoomWhenTheTargetHasNone) {
+  add_member(1, {9, 20});
+  add_member(2, {1, 9}, true);
+  add_member(3, {1, 20}, true);
+  for (const std::uint32_t number : {1, 2, 4, 5}) {
+    set_server(number, true, kGiB);
+  }
+  const RecoveryDecisions decisions = fail_grants_until([](const RecoveryDecisions& candidate) {
+    return std::ranges::count(list_destinations(candidate), get_node(3)) > 0;
+  });
+  EXPECT_THAT(list_destinations(decisions), ElementsAre(get_node(3)));
+}
+
+// The holder with the most data may have missed a trim.
+TEST_F(PlannerTest, MergeStartsAlthoughTheLastKnownSizeDoesNotFit) {
+  add_member(1, {9, 20});
+  add_member(2, {1, 9}, true);
+  proto::ReplicaStatus status = make_status(kEpoch, {1, 9});
+  status.set_used_bytes(kGiB);
+  scheduler_.update_replica(get_node(2), status);
+  status = make_status(kEpoch, {9, 20});
+  status.set_missing_bytes(kGiB);
+  scheduler_.update_replica(get_node(1), status);
+  const std::vector<proto::Grant> grants = schedule().grants;
+  ASSERT_FALSE(grants.empty());
+  EXPECT_LE(grants[0].reserve_bytes() + grants[0].reserve_floor_bytes(), kGiB);
+}
+
+TEST_F(PlannerTest, SecondCopyReplacesTheOutdatedBlocksThatFillAServer) {
+  add_member(1);
+  add_member(2, {1, 9}, true);
+  add_retained(3, true);
+  proto::ReplicaStatus status = make_status(0, {1, 9});
+  status.set_used_bytes(kGiB / 100 * 95);
+  scheduler_.update_replica(get_node(3), status);
+  set_server(3, true, status.used_bytes());
+  for (const std::uint32_t number : {2, 4, 5}) {
+    set_server(number, true, 0, true);
+  }
+  const std::vector<ChainRequest> requests = fail_grants_until(has_chain_request).chain_requests;
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_THAT(requests[0].members, ElementsAre(make_member(1), make_member(3)));
+}
+
+TEST_F(PlannerTest, FormsAChainForReadsWhenEveryOtherServerIsFull) {
+  add_member(1);
+  add_member(2);
+  set_server(2, false);
+  for (const std::uint32_t number : {3, 4, 5}) {
+    set_server(number, true, kGiB);
+  }
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}).value(),
+              ElementsAre(make_member(1), make_member(3, true)));
 }
 
 TEST_F(PlannerTest, GrantsNothingWhileNoHolderCoversAGap) {

@@ -196,6 +196,59 @@ TEST_F(StorageServerTest, CopyStopsAtTheSpaceReserve) {
             kCapacityBlocks * (100 - kSpaceReservePercent) / 100);
 }
 
+TEST_F(StorageServerTest, CopyAtTheSpaceReserveAppliesTheTrimsThatMakeRoomForIt) {
+  constexpr std::uint64_t kBlockCount = kCapacityBlocks * 90 / 100;
+  write_blocks(kBlockCount, kBlockCount, 'a');
+  change_chain({0, 1});
+  ASSERT_EQ(send_write(make_request(Operation::kZero, 0, kTiB), 0, 0), ReplyStatus::kOk);
+  get_world().run_for(2s);
+  write_blocks(0, kBlockCount, 'b');
+  change_chain({0, 1, 2});
+
+  EXPECT_EQ(run_grant(0, 2, kFastRate, 5s).state(), proto::GrantReport::OUT_OF_SPACE);
+  get_world().run_for(2s);
+  EXPECT_EQ(run_grant(0, 2, kFastRate, 5s).state(), proto::GrantReport::FINISHED);
+  expect_block(2, kBlockCount - 1, make_block('b'));
+}
+
+TEST_F(StorageServerTest, NoReplyExceedsTheBurstAndTheRateLeavesAMarginForClockDrift) {
+  constexpr std::uint64_t kRate = 10 * kBlockSize;
+  write_blocks(0, 900, 'a');
+  change_chain({0, 1});
+  for (std::uint64_t block = 0; block < 800; block += 2) {
+    ASSERT_EQ(send_write(make_request(Operation::kZero, block * kBlockSize, kBlockSize), 0, 0),
+              ReplyStatus::kOk);
+  }
+  write_blocks(800, 100, 'b');
+  change_chain({0, 1, 2});
+  std::uint64_t sent_bytes = 0;
+  get_network().set_send_observer([&](const sim::Message& message) {
+    if (message.type == MessageType::kBlockReply) {
+      EXPECT_LE(message.body.size(), get_grant_burst_bytes(kRate));
+      sent_bytes += message.body.size();
+    }
+  });
+
+  EXPECT_GT(run_grant(0, 2, kRate, 4s).copied_bytes(), 30 * kBlockSize);
+  get_network().set_send_observer(nullptr);
+  EXPECT_LE(sent_bytes * (1 + kMaxClockDrift), 4 * kRate);
+}
+
+TEST_F(StorageServerTest, RefusedOpenRevealsTheSessionVersionOnlyOnceItIsCommitted) {
+  WriteRequest request = make_request(Operation::kOpenSession, 0, 0);
+  request.session_token += 1;
+  request.session_version = 1;
+  get_disk(2).get_faults() = {.min_latency = 10s, .max_latency = 11s};
+  ASSERT_EQ(send_write(request, 0, 0), std::nullopt);
+  ASSERT_EQ(get_status(0).last_index(), 2);
+
+  request.session_token += 1;
+  EXPECT_EQ(send_write(request, 0, 0), std::nullopt);
+  get_disk(2).get_faults() = {};
+  get_world().run_for(30s);
+  EXPECT_EQ(send_write(request, 0, 0), ReplyStatus::kSessionMismatch);
+}
+
 TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
   write_blocks(0, 1, 'a');
   write_blocks(1, 1, 'b');

@@ -13,11 +13,6 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kAnswerTimeout = 120s;
 
-bool is_retryable(const Result<admin::Response>& response) {
-  return !response && (response.error().code == ErrorCode::kUnavailable ||
-                       response.error().code == ErrorCode::kTimeout);
-}
-
 // One attempt. If it is destroyed without a final answer, for example with its process, the request
 // is submitted again.
 class Attempt {

@@ -23,11 +23,6 @@ constexpr Duration kUnreachableTimeout = 5s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 
-bool is_retryable(const Result<admin::Response>& result) {
-  return !result && (result.error().code == ErrorCode::kUnavailable ||
-                     result.error().code == ErrorCode::kTimeout);
-}
-
 std::uint64_t get_random() { return absl::Uniform<std::uint64_t>(absl::BitGen()); }
 
 }  // namespace

@@ -20,19 +20,6 @@ Result<std::uint64_t> parse_count(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not a non-negative integer", text);
 }
 
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
-                               Result<std::uint64_t> (*parse)(std::string_view),
-                               AdminCommand::Setter set_value, const std::string& description) {
-  const auto handle_text = [=](const std::string& text) {
-    const Result<std::uint64_t> value = parse(text);
-    if (!value) {
-      throw CLI::ValidationError(name, value.error().message);
-    }
-    set_value(*value);
-  };
-  return command.add_option_function<std::string>(name, handle_text, description);
-}
-
 }  // namespace
 
 void CommandContext::report(const admin::Response& response, const std::string& text) const {

@@ -23,4 +23,9 @@ constexpr std::uint64_t count_blocks(std::uint64_t byte_count) {
   return (byte_count + kBlockSize - 1) / kBlockSize;
 }
 
+// Returns whether `block_count` blocks from `first_block` are inside the largest volume.
+constexpr bool is_valid_block_range(std::uint64_t first_block, std::uint64_t block_count) {
+  return first_block <= kMaxVolumeBlockCount && block_count <= kMaxVolumeBlockCount - first_block;
+}
+
 }  // namespace catena

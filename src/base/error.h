@@ -34,6 +34,13 @@ template <typename Value>
 using Result = std::expected<Value, Error>;
 using Status = Result<void>;
 
+// Returns whether a repetition of the request that had `result` may succeed.
+template <typename Value>
+bool is_retryable(const Result<Value>& result) {
+  return !result && (result.error().code == ErrorCode::kUnavailable ||
+                     result.error().code == ErrorCode::kTimeout);
+}
+
 template <typename... Arguments>
 [[nodiscard]] std::unexpected<Error> make_error(ErrorCode code,
                                                 fmt::format_string<Arguments...> format,

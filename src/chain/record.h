@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/block.h"
 #include "store/store.h"
 #include "wire/chain_messages.h"
 #include "wire/client_messages.h"
@@ -28,11 +29,6 @@ inline void set_tag(Record& record, const RecordTag& tag) {
 
 RecordTag make_tag(const WriteRequest& request);
 WriteReply make_write_reply(VolumeId volume, Epoch epoch, const RecordTag& tag, ReplyStatus status);
-
-// Returns whether the range lies within the largest volume.
-constexpr bool is_valid_block_range(std::uint64_t first_block, std::uint64_t block_count) {
-  return first_block <= kMaxVolumeBlockCount && block_count <= kMaxVolumeBlockCount - first_block;
-}
 
 RecordHeader make_record_header(const Record& record);
 // Removes a RecordHeader and its blocks from the start of `body`. Returns nullopt if they are

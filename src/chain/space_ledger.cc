@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
 #include "wire/grant.h"
 
 namespace catena {
@@ -12,10 +13,6 @@ constexpr std::uint64_t kStandingCreditDivisor = 512;
 // One volume pins at most this fraction of the available space, even if its chain stalls.
 constexpr std::uint64_t kWindowDivisor = 8;
 constexpr std::uint64_t kMaxWindowBlocks = 16 * kMiB / kBlockSize;
-
-std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) {
-  return left - std::min(left, right);
-}
 
 std::uint64_t get_limit_blocks(const SpaceUsage& usage, SpaceLimit limit) {
   switch (limit) {

@@ -1,18 +1,15 @@
 #include "cli/volume_access.h"
 
-#include <absl/strings/strip.h>
-
 #include <algorithm>
 
 #include "base/assign_or_return.h"
+#include "base/host_and_port.h"
 
 namespace catena {
 
-NbdServer NbdServer::from_address(const std::string& address) {
-  const std::size_t colon = address.rfind(':');
-  return {
-      .host = std::string(absl::StripSuffix(absl::StripPrefix(address.substr(0, colon), "["), "]")),
-      .port = address.substr(colon + 1)};
+Result<NbdServer> NbdServer::from_address(const std::string& address) {
+  CATENA_ASSIGN_OR_RETURN(const HostAndPort server, parse_host_and_port(address));
+  return NbdServer{.host = server.host, .port = std::to_string(server.port)};
 }
 
 Result<GatewayEndpoint> find_gateway(const ClusterConfig& cluster, const std::string& id) {

@@ -18,7 +18,7 @@ struct NbdServer {
   std::string host;
   std::string port;
 
-  static NbdServer from_address(const std::string& address);
+  static Result<NbdServer> from_address(const std::string& address);
 };
 
 // Returns the gateway `id`. If `id` is empty, returns the first one on this host, or else the only

@@ -12,20 +12,6 @@
 namespace catena {
 namespace {
 
-template <typename Value>
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& value,
-                               Result<Value> (*parse)(std::string_view),
-                               const std::string& description) {
-  const auto assign = [&value, parse, name](const std::string& text) {
-    const Result<Value> parsed = parse(text);
-    if (!parsed) {
-      throw CLI::ValidationError(name, parsed.error().message);
-    }
-    value = *parsed;
-  };
-  return command.add_option_function<std::string>(name, assign, description);
-}
-
 Result<std::filesystem::path> find_cluster_file(const CLI::App& command) {
   for (const CLI::App* level = &command; level != nullptr; level = level->get_parent()) {
     const CLI::Option* option = level->get_option_no_throw("--cluster");
@@ -69,14 +55,17 @@ void set_cluster_action(CLI::App& command, std::function<Status(const ClusterCon
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
                              const std::string& description) {
-  return add_parsed_option(command, name, value, parse_size, description)
+  return add_parsed_option(
+             command, name, parse_size, [&value](std::uint64_t size) { value = size; }, description)
       ->type_name("SIZE")
       ->default_str(value == 0 ? "" : format_exact_size(value));
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
                                  const std::string& description) {
-  return add_parsed_option(command, name, value, parse_duration, description)
+  return add_parsed_option(
+             command, name, parse_duration, [&value](Duration duration) { value = duration; },
+             description)
       ->type_name("DURATION")
       ->default_str(value == Duration{} ? "" : format_duration(value));
 }

@@ -29,6 +29,21 @@ void set_action(CLI::App& command, std::function<Status()> action);
 // Like set_action, with the file that --cluster or else $CATENA_CLUSTER names.
 void set_cluster_action(CLI::App& command, std::function<Status(const ClusterConfig&)> action);
 
+// Adds an option that passes what `parse` returns to `set_value`, or else fails with its error.
+template <typename Value, typename Setter>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
+                               Result<Value> (*parse)(std::string_view), Setter set_value,
+                               const std::string& description) {
+  const auto handle_text = [=](const std::string& text) {
+    const Result<Value> value = parse(text);
+    if (!value) {
+      throw CLI::ValidationError(name, value.error().message);
+    }
+    set_value(*value);
+  };
+  return command.add_option_function<std::string>(name, handle_text, description);
+}
+
 // Adds options that accept every spelling of base/units.h. `value` holds the default, and must
 // outlive the parsing, for example as part of a shared_ptr that the action captures.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/host_and_port.h"
 #include "http/message.h"
 
 // What the HTTP client and server share. Not for use outside this directory.
@@ -17,23 +18,15 @@ namespace catena {
 
 // Blocks while a name is looked up.
 inline Result<boost::asio::ip::tcp::endpoint> resolve_endpoint(boost::asio::io_context& context,
-                                                               const std::string& host,
-                                                               const std::string& port) {
+                                                               const HostAndPort& address) {
   boost::system::error_code error;
-  const auto results = boost::asio::ip::tcp::resolver(context).resolve(host, port, error);
+  const auto results = boost::asio::ip::tcp::resolver(context).resolve(
+      address.host, std::to_string(address.port), error);
   if (error) {
-    return make_error(ErrorCode::kUnavailable, "cannot resolve {}:{}: {}", host, port,
-                      error.message());
+    return make_error(ErrorCode::kUnavailable, "cannot resolve {}:{}: {}", address.host,
+                      address.port, error.message());
   }
   return results.begin()->endpoint();
-}
-
-// Splits "host:port" or "[IPv6]:port".
-inline std::pair<std::string, std::string> split_host_and_port(const std::string& address) {
-  const std::size_t colon = address.rfind(':');
-  std::string host = address.substr(0, colon);
-  std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
-  return {host, colon == std::string::npos ? "" : address.substr(colon + 1)};
 }
 
 inline Status load_tls_files(boost::asio::ssl::context& context, const TlsFiles& files) {

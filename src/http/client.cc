@@ -37,7 +37,7 @@ class HttpClient::Implementation {
 
   Status configure(const TlsFiles& tls, const std::string& source_host) {
     if (!source_host.empty()) {
-      CATENA_ASSIGN_OR_RETURN(source_, resolve_endpoint(context_, source_host, "0"));
+      CATENA_ASSIGN_OR_RETURN(source_, resolve_endpoint(context_, {source_host, 0}));
     }
     return load_tls_files(tls_context_, tls);
   }
@@ -95,11 +95,11 @@ class HttpClient::Implementation {
 
   Status connect(const std::string& address, Duration timeout) {
     address_ = address;
-    const auto [host, port] = split_host_and_port(address);
-    CATENA_ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(context_, host, port));
+    CATENA_ASSIGN_OR_RETURN(const HostAndPort server, parse_host_and_port(address));
+    CATENA_ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(context_, server));
     buffer_.clear();
     stream_ = std::make_unique<TlsStream>(context_, tls_context_);
-    stream_->set_verify_callback(asio::ssl::host_name_verification(host));
+    stream_->set_verify_callback(asio::ssl::host_name_verification(server.host));
     CATENA_RETURN_IF_ERROR(bind_source());
     CATENA_RETURN_IF_ERROR(run_operation(timeout, ErrorCode::kUnavailable, [&](auto completion) {
       stream_->next_layer().async_connect(endpoint, completion);

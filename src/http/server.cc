@@ -201,8 +201,8 @@ Result<std::unique_ptr<HttpServer>> HttpServer::start(const std::string& address
     CATENA_RETURN_IF_ERROR(
         load_tls_files(state->tls_context.emplace(asio::ssl::context::tlsv13_server), *tls));
   }
-  const auto [host, port] = split_host_and_port(address);
-  CATENA_ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(state->context, host, port));
+  CATENA_ASSIGN_OR_RETURN(const HostAndPort local, parse_host_and_port(address));
+  CATENA_ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(state->context, local));
   try {
     state->acceptor = tcp::acceptor(state->context, endpoint, /*reuse_addr=*/true);
     state->endpoint = state->acceptor.local_endpoint();

@@ -1,6 +1,5 @@
 #include "io/socket.h"
 
-#include <absl/strings/numbers.h>
 #include <arpa/inet.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
@@ -12,6 +11,8 @@
 #include <cstring>
 #include <limits>
 
+#include "base/assign_or_return.h"
+#include "base/host_and_port.h"
 #include "io/release_wait.h"
 
 namespace catena {
@@ -60,22 +61,10 @@ void remove_stale_socket_file(const SocketAddress& address) {
 }  // namespace
 
 Result<SocketAddress> SocketAddress::parse_tcp(std::string_view host_and_port) {
-  const std::size_t colon = host_and_port.rfind(':');
-  std::uint32_t port = 0;
-  if (colon == std::string_view::npos ||
-      !absl::SimpleAtoi(std::string(host_and_port.substr(colon + 1)), &port) ||
-      port > std::numeric_limits<std::uint16_t>::max()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "invalid address '{}': expected HOST:PORT with a port up to 65535",
-                      host_and_port);
-  }
-  std::string host(host_and_port.substr(0, colon));
-  if (host.starts_with('[') && host.ends_with(']')) {
-    host = host.substr(1, host.size() - 2);
-  }
+  CATENA_ASSIGN_OR_RETURN(const HostAndPort parts, parse_host_and_port(host_and_port));
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
-  if (const int error = ::getaddrinfo(host.c_str(), nullptr, &hints, &results); error != 0) {
+  if (const int error = ::getaddrinfo(parts.host.c_str(), nullptr, &hints, &results); error != 0) {
     return make_error(ErrorCode::kInvalidArgument, "cannot resolve address '{}': {}", host_and_port,
                       ::gai_strerror(error));
   }
@@ -83,7 +72,7 @@ Result<SocketAddress> SocketAddress::parse_tcp(std::string_view host_and_port) {
   std::memcpy(&address.storage_, results->ai_addr, results->ai_addrlen);
   address.size_ = results->ai_addrlen;
   ::freeaddrinfo(results);
-  return address.replace_port(port);
+  return address.replace_port(parts.port);
 }
 
 Result<SocketAddress> SocketAddress::from_unix_path(std::string_view path) {

@@ -173,7 +173,6 @@ inline constexpr std::uint16_t kChunkDone = 1U << 0U;  // Bit of ChunkHeader::fl
 enum class ChunkType : std::uint16_t {
   kNone = 0,
   kOffsetData = 1,
-  kOffsetHole = 2,
   kBlockStatus = 5,
   kError = 32769,
 };

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/arithmetic.h"
 #include "base/interval_set.h"
 #include "recovery/settings.h"
 #include "recovery/types.h"
@@ -25,10 +26,6 @@ inline constexpr ServerIndex kNoServer = std::numeric_limits<ServerIndex>::max()
 
 // A new copy leaves at least this share of its server's capacity free.
 inline constexpr std::uint64_t kNewCopyFloorPercent = 8;
-
-constexpr std::uint64_t subtract_saturating(std::uint64_t left, std::uint64_t right) {
-  return left > right ? left - right : 0;
-}
 
 struct Server {
   ServerView view;

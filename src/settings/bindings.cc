@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
+#include "base/host_and_port.h"
 #include "base/units.h"
 #include "settings/schema.h"
 
@@ -34,17 +35,12 @@ bool is_valid_host(const std::string& text) {
 }
 
 bool is_valid_address(const std::string& text) {
-  const std::size_t colon = text.rfind(':');
-  std::uint32_t port = 0;
-  if (colon == std::string::npos || !absl::SimpleAtoi(text.substr(colon + 1), &port) || port == 0 ||
-      port > UINT16_MAX) {
+  const Result<HostAndPort> address = parse_host_and_port(text);
+  if (!address || address->port == 0) {
     return false;
   }
-  const std::string host = text.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) {
-    return is_ipv6_address(host.substr(1, host.size() - 2));
-  }
-  return !host.contains(':') && is_valid_host(host);
+  return text.starts_with('[') ? is_ipv6_address(address->host)
+                               : !address->host.contains(':') && is_valid_host(address->host);
 }
 
 Status make_value_error(const std::string& text, std::string_view expected) {

@@ -82,9 +82,4 @@ static_assert(kMaxVolumeBlockCount <= std::uint64_t{1} << 32U);
 
 inline constexpr std::size_t kMaxPageEntries = kBlockSize / sizeof(MapEntry);
 
-// Returns whether `block_count` blocks from `first_block` are inside the largest volume.
-constexpr bool is_valid_block_range(std::uint64_t first_block, std::uint64_t block_count) {
-  return first_block <= kMaxVolumeBlockCount && block_count <= kMaxVolumeBlockCount - first_block;
-}
-
 }  // namespace catena

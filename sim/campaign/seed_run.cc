@@ -55,14 +55,15 @@ class SeedRun {
 
   std::uint64_t execute() {
     create_volumes();
+    // It comes first, because a connection may close seconds after an earlier fault has ended.
+    if (!is_space_scarce() && random_.draw_chance(0.1)) {
+      check_overload();
+    }
     if (random_.draw_chance(0.05)) {
       check_config_outage();
     }
     if (!is_space_scarce() && random_.draw_chance(0.1)) {
       check_lasting_fault();
-    }
-    if (!is_space_scarce() && random_.draw_chance(0.1)) {
-      check_overload();
     }
     const MetadataBatch backup = cluster_.get_metadata_cluster().make_snapshot();
     run_faults();

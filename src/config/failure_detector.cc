@@ -17,7 +17,9 @@ constexpr int kRegistrationTimeoutFactor = 3;
 constexpr Duration kSlowSyncDelay = 200ms;
 constexpr double kSlowDiskFraction = 0.2;
 constexpr double kHeartbeatWeight = 1.0 / 28;
-constexpr double kSlowDiskOutlierRatio = 8;
+constexpr int kSlowDiskOutlierRatio = 8;
+// A sync needs several iterations of the server's event loop, each of which may be late.
+constexpr int kIterationsPerSync = 8;
 
 // A hold-down lasts 2^exponent seconds. Readmitting an evicted server may stall I/O again.
 constexpr int kMaxFlappingExponent = 4;
@@ -36,6 +38,18 @@ constexpr double kEvictionBurst = 2;
 constexpr double kFreeDisturbanceCount = 4;
 constexpr double kMaxDisturbanceCount = 12;
 constexpr double kDisturbanceExpiriesPerSecond = 0.5;
+
+void update_peak(Duration& peak, std::uint64_t sample_ns) {
+  peak = std::max(Duration(sample_ns), from_seconds(to_seconds(peak) * (1 - kHeartbeatWeight)));
+}
+
+void record_disk_delay(ServerState& server, const proto::Heartbeat& heartbeat) {
+  update_peak(server.peak_disk_delay, heartbeat.disk_delay_ns());
+  update_peak(server.peak_scheduling_delay, heartbeat.scheduling_delay_ns());
+  const bool is_slow = Duration(heartbeat.disk_delay_ns()) >
+                       kSlowSyncDelay + (kIterationsPerSync * server.peak_scheduling_delay);
+  server.slow_sync_fraction += kHeartbeatWeight * ((is_slow ? 1 : 0) - server.slow_sync_fraction);
+}
 
 bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
   return now - link.confirmation_time < age;
@@ -116,8 +130,7 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
     server.is_registered = false;
     server.commands.clear();
   }
-  const double is_sync_slow = Duration(heartbeat.disk_delay_ns()) > kSlowSyncDelay ? 1 : 0;
-  server.slow_sync_fraction += kHeartbeatWeight * (is_sync_slow - server.slow_sync_fraction);
+  record_disk_delay(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
   if (!server.is_registered) {
@@ -214,8 +227,8 @@ bool FailureDetector::evict_if_slow(ServerState& server, std::span<const NodeId>
   const bool is_outlier =
       server.slow_sync_fraction >= kSlowDiskFraction &&
       std::ranges::all_of(members, [&](NodeId member) {
-        return member == server.id || zone_.get_server(member).slow_sync_fraction <
-                                          server.slow_sync_fraction / kSlowDiskOutlierRatio;
+        return member == server.id || zone_.get_server(member).peak_disk_delay <
+                                          server.peak_disk_delay / kSlowDiskOutlierRatio;
       });
   if (!is_outlier || (!server.is_held_down && !eviction_tokens_.try_consume(1, zone_.get_time()))) {
     return false;

@@ -59,6 +59,9 @@ struct ServerState {
   int recent_failure_count = 0;
   int recent_eviction_count = 0;
   double slow_sync_fraction = 0;  // Moving average over heartbeats.
+  // Maxima over recent heartbeats, which decay.
+  Duration peak_disk_delay{0};
+  Duration peak_scheduling_delay{0};
   TimePoint failure_time = kDistantPast;
   std::map<NodeId, LinkFailure> link_failures;
 

@@ -94,7 +94,7 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
 
 void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   const TimePoint now = context_.loop.get_time();
-  const Duration disk_delay = disk_probe_time_ ? now - *disk_probe_time_ : 0ns;
+  const Duration disk_delay = disk_probe_time_ ? now - *disk_probe_time_ : disk_probe_duration_;
   *heartbeat.mutable_space() = make_space_status();
   heartbeat.set_disk_delay_ns(disk_delay.count());
   heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
@@ -255,8 +255,9 @@ void ReplicaTable::measure_disk_delay() {
   }
   disk_probe_time_ = context_.loop.get_time();
   context_.store.sync(lifetime_.guard([this] {
-    const TimePoint start_time = *std::exchange(disk_probe_time_, std::nullopt);
-    block_server_.set_foreground_slow(context_.loop.get_time() - start_time > kSlowDiskDelay);
+    disk_probe_duration_ =
+        context_.loop.get_time() - *std::exchange(disk_probe_time_, std::nullopt);
+    block_server_.set_foreground_slow(disk_probe_duration_ > kSlowDiskDelay);
   }));
 }
 

@@ -40,4 +40,6 @@ data as wrong.
 Making each verdict fail in a unit test showed four that passed without evidence: the latency ratio with
 no untouched request, the resume time with no touched volume, the copy ratio with no missed block, and
 the deadline when none was published. All four now fail. The leak check also passed, with a remark, when
-no store had been checked; it is now absent in that case, and fails if only some were.
+no store had been checked; it is now listed as not checked, and fails if only some were. It also compared
+digests only at equal commit indexes, so a replica that was behind passed. The servers now stop gracefully
+before `fsck`, and all digests of a volume must be equal.

@@ -225,6 +225,10 @@ std::string format_html_report(const DrillRecord& record, const std::vector<Chec
                         check.is_passed ? "pass" : "fail", escape_html(check.promise),
                         escape_html(check.measured));
   }
+  if (!record.audit) {
+    page += fmt::format("<tr><td>not checked</td><td colspan=\"2\">{}</td></tr>\n",
+                        kMissingAuditMessage);
+  }
   page += fmt::format("</table>\n<pre>{}</pre>\n<p>", escape_html(format_latencies(record)));
   for (std::size_t index = 0; index < record.events.size(); ++index) {
     page += format_event(record, index) + " &ensp;";

@@ -22,6 +22,8 @@ std::string format_json_report(const DrillRecord& record, const std::vector<Chec
     result["checks"][check.key] = {
         {"promise", check.promise}, {"measured", check.measured}, {"passed", check.is_passed}};
   }
+  result["not_checked"] =
+      record.audit ? std::vector<std::string>() : std::vector<std::string>{"leaks"};
   result["latency"] = describe_latencies(record);
   for (const Event& event : record.events) {
     result["events"].push_back({{"seconds", event.seconds}, {"description", event.description}});
@@ -45,7 +47,7 @@ Status publish_results(const DrillRecord& record, const ReportFiles& files) {
     }
   }
   if (!record.audit) {
-    fmt::print("not checked: leaks, because there is no output of `catena fsck --json`\n");
+    fmt::print("not checked  {}\n", kMissingAuditMessage);
   }
   CATENA_RETURN_IF_ERROR(
       write_file(files.html_file, format_html_report(record, checks), kPublicFileMode));

@@ -19,6 +19,7 @@ namespace {
 
 constexpr std::uint64_t kVolumesPerGateway = 7500;
 constexpr std::uint32_t kMinGatewayCount = 4;
+constexpr Duration kServerStopTimeout = 30s;
 
 Result<Scenario> resolve_options(DrillOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const Scenario scenario, find_scenario(options.scenario));
@@ -68,7 +69,8 @@ Status audit_cluster(const LocalCluster& cluster, Drill& drill) {
     if (const Status running = check_nodes_running(*nodes); !running) {
       record.error = running.error();
     }
-    CATENA_RETURN_IF_ERROR(stop_nodes(*nodes, 0s));
+    // A server that is killed may not have persisted its last commit indexes.
+    CATENA_RETURN_IF_ERROR(stop_nodes(*nodes, nodes == &servers ? kServerStopTimeout : 0s));
   }
   CATENA_ASSIGN_OR_RETURN(const auto stores,
                           run_fsck(servers, drill.get_options().directory / "fsck"));

@@ -75,7 +75,7 @@ Status run_restart(Drill& drill) {
 }
 
 // Kills and restarts a source and a destination of the running copies, and deletes volumes.
-Status disturb_copies(Drill& drill) {
+Status interrupt_copies(Drill& drill) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus before, drill.get_status());
   NodeNames servers;
   const auto find_active_servers = [&](const admin::ClusterStatus& status) {
@@ -102,7 +102,8 @@ Status disturb_copies(Drill& drill) {
   return drill.restart_nodes(servers);
 }
 
-Status replace_until(Drill& drill, std::size_t victim_count, double fraction, bool is_disturbed) {
+Status replace_until(Drill& drill, std::size_t victim_count, double fraction,
+                     bool interrupts_copies) {
   CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
                           drill.choose_victims(victim_count, VictimChoice::kKeepOneCopy));
   CATENA_ASSIGN_OR_RETURN(const std::uint64_t victim_bytes, drill.sum_used_bytes(victims));
@@ -118,9 +119,9 @@ Status replace_until(Drill& drill, std::size_t victim_count, double fraction, bo
         drill.get_options().heal_timeout, "the replacement has progressed");
   };
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
-  if (is_disturbed) {
+  if (interrupts_copies) {
     CATENA_RETURN_IF_ERROR(wait_for_progress(fraction / 2));
-    CATENA_RETURN_IF_ERROR(disturb_copies(drill));
+    CATENA_RETURN_IF_ERROR(interrupt_copies(drill));
   }
   CATENA_RETURN_IF_ERROR(wait_for_progress(fraction));
   CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
@@ -213,7 +214,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"restart", "B", FaultKind::kRestart, "Kills and restarts four of every nine servers", 20s,
      ExtraVolumes::kNone, run_restart},
     {"return", "C", FaultKind::kReturn,
-     "Servers return at 1%, 50% and 99% of their replacement; copies are disturbed", 4s,
+     "Servers return at 1%, 50% and 99% of their replacement; copies are interrupted", 4s,
      ExtraVolumes::kIdle, run_return},
     {"loss", "D", FaultKind::kLoss,
      "Loses one server, 5%, and 5% more, then adds servers, while tenants fill volumes", 4s,

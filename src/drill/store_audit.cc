@@ -58,8 +58,7 @@ StoreAudit audit_stores(const std::vector<json>& stores, const ChainMap& chains)
   for (const auto& [id, chain] : chains) {
     audit.missing_replica_count += chain.size();
   }
-  // Replicas persist their commit index lazily, so only those with the same one are comparable.
-  std::map<std::pair<VolumeId, LogIndex>, std::string> digests;
+  std::map<VolumeId, std::string> digests;
   std::set<VolumeId> diverged_volumes;
   for (const json& store : stores) {
     const auto get_count = [&](const char* key) { return store.at(key).get<std::uint64_t>(); };
@@ -78,8 +77,7 @@ StoreAudit audit_stores(const std::vector<json>& stores, const ChainMap& chains)
       }
       --audit.missing_replica_count;
       const std::string digest = replica.at("digest");
-      if (digests.try_emplace({id, replica.at("commit_index").get<LogIndex>()}, digest)
-              .first->second != digest) {
+      if (digests.try_emplace(id, digest).first->second != digest) {
         diverged_volumes.insert(id);
       }
     }

@@ -8,14 +8,10 @@ namespace catena::drill {
 namespace {
 
 nlohmann::json make_store(const std::string& server, VolumeId volume, const std::string& digest) {
-  return {{"server", server},
-          {"capacity_blocks", 8},
-          {"used_blocks", 6},
-          {"leaked_blocks", 1},
-          {"misallocated_blocks", 0},
-          {"damaged_blocks", 0},
-          {"damaged_pages", 0},
-          {"replicas", {{{"volume_id", volume}, {"commit_index", 9}, {"digest", digest}}}}};
+  return {{"server", server},         {"capacity_blocks", 8},
+          {"used_blocks", 6},         {"leaked_blocks", 1},
+          {"misallocated_blocks", 0}, {"damaged_blocks", 0},
+          {"damaged_pages", 0},       {"replicas", {{{"volume_id", volume}, {"digest", digest}}}}};
 }
 
 TEST(StoreAuditTest, FindsLeakedMissingAndDivergedReplicas) {

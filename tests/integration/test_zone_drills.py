@@ -96,7 +96,7 @@ def test_consecutive_runs_reuse_the_volumes(zone: Zone) -> None:
     report = zone.judge_run(*zone.records)
     assert list_failed_checks(report, ("completed", "correctness", "settled")) == []
     assert 400 < report["latency"]["baseline"]["all"]["writes"]["per_second"] < 560
-    assert "leaks" not in report["checks"]
+    assert report["not_checked"] == ["leaks"]
     assert not zone.judge_run(*zone.records[:-1])["checks"]["completed"]["passed"]
 
     servers = zone.cluster.run_json("server", "list")

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/ids.h"
 #include "chain/block_client.h"
 #include "chain/contention_monitor.h"
@@ -49,6 +51,7 @@ struct ChainContext {
   BlockClient block_client{loop, transport};
   ContentionMonitor contention;
   ChainMetrics metrics;
+  std::optional<Duration> longest_sync_duration;  // Of records, since the last heartbeat.
   std::uint64_t status_sequence = 0;
   // Between two retries of one stalled chain. It grows with the number of stalled chains, which
   // bounds the server's retry rate (I8).

@@ -181,6 +181,8 @@ void Replicator::start_sync() {
         const TimePoint now = context_.loop.get_time();
         context_.contention.record_sync(now - start_time, now);
         local_contention_ = context_.contention.get_contention(now - start_time, now);
+        context_.longest_sync_duration =
+            std::max(context_.longest_sync_duration, std::optional(now - start_time));
         local_durable_index_ = index;
         schedule_flush();
       }));

@@ -114,6 +114,14 @@ TEST_P(MemberFaultTest, SlowDiskIsEvictedAndReadmittedEverMoreRarely) {
   EXPECT_EQ(status.problems(0).command(), fmt::format("catena server drain {}", member));
 }
 
+TEST_P(MemberFaultTest, HungDiskIsEvictedFromAChainThatWasIdle) {
+  const NodeId member = chain_[GetParam()];
+  world_.run_for(60s);
+  set_disk_latency(member, 1h);
+  EXPECT_LT(run_load(8s), 4s);
+  EXPECT_THAT(get_chain(), Not(Contains(member)));
+}
+
 INSTANTIATE_TEST_SUITE_P(EachPosition, MemberFaultTest, ::testing::Range(0, 3));
 
 TEST_F(ConfigServiceTest, SlownessOfEveryMemberEvictsNone) {

@@ -18,6 +18,9 @@ constexpr Duration kSlowSyncDelay = 200ms;
 constexpr double kSlowDiskFraction = 0.2;
 constexpr double kHeartbeatWeight = 1.0 / 28;
 constexpr int kSlowDiskOutlierRatio = 8;
+// An idle disk is no evidence of speed, so only a hung disk is an outlier beside it.
+constexpr double kActiveDiskFraction = 0.1;
+constexpr Duration kHungDiskDelay = 2s;
 // A sync needs several iterations of the server's event loop, each of which may be late.
 constexpr int kIterationsPerSync = 8;
 
@@ -49,6 +52,8 @@ void record_disk_delay(ServerState& server, const proto::Heartbeat& heartbeat) {
   const bool is_slow = Duration(heartbeat.disk_delay_ns()) >
                        kSlowSyncDelay + (kIterationsPerSync * server.peak_scheduling_delay);
   server.slow_sync_fraction += kHeartbeatWeight * ((is_slow ? 1 : 0) - server.slow_sync_fraction);
+  server.sync_fraction +=
+      kHeartbeatWeight * ((heartbeat.has_synced_records() ? 1 : 0) - server.sync_fraction);
 }
 
 bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
@@ -224,11 +229,15 @@ void FailureDetector::evict_server(ServerState& server, std::string_view reason)
 
 bool FailureDetector::evict_if_slow(ServerState& server, std::span<const NodeId> members) {
   // The members persist the same records, so load delays all of them (I9).
+  const bool is_hung =
+      server.peak_disk_delay > kHungDiskDelay + (kIterationsPerSync * server.peak_scheduling_delay);
   const bool is_outlier =
       server.slow_sync_fraction >= kSlowDiskFraction &&
       std::ranges::all_of(members, [&](NodeId member) {
-        return member == server.id || zone_.get_server(member).peak_disk_delay <
-                                          server.peak_disk_delay / kSlowDiskOutlierRatio;
+        const ServerState& peer = zone_.get_server(member);
+        return member == server.id ||
+               (peer.peak_disk_delay < server.peak_disk_delay / kSlowDiskOutlierRatio &&
+                (peer.sync_fraction >= kActiveDiskFraction || is_hung));
       });
   if (!is_outlier || (!server.is_held_down && !eviction_tokens_.try_consume(1, zone_.get_time()))) {
     return false;

@@ -58,7 +58,9 @@ struct ServerState {
   std::string_view hold_down_reason;
   int recent_failure_count = 0;
   int recent_eviction_count = 0;
-  double slow_sync_fraction = 0;  // Moving average over heartbeats.
+  // Moving averages over heartbeats: of those with a slow sync, and those with any sync.
+  double slow_sync_fraction = 0;
+  double sync_fraction = 0;
   // Maxima over recent heartbeats, which decay.
   Duration peak_disk_delay{0};
   Duration peak_scheduling_delay{0};

@@ -94,9 +94,11 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
 
 void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   const TimePoint now = context_.loop.get_time();
-  const Duration disk_delay = disk_probe_time_ ? now - *disk_probe_time_ : disk_probe_duration_;
+  const Duration disk_delay = disk_probe_time_ ? now - *disk_probe_time_ : 0ns;
   *heartbeat.mutable_space() = make_space_status();
-  heartbeat.set_disk_delay_ns(disk_delay.count());
+  const auto longest_sync = std::exchange(context_.longest_sync_duration, std::nullopt);
+  heartbeat.set_disk_delay_ns(std::max(disk_delay, longest_sync.value_or(0ns)).count());
+  heartbeat.set_has_synced_records(longest_sync.has_value());
   heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
   heartbeat.set_received_recovery_bytes(context_.metrics.received_recovery_bytes);
   heartbeat.set_repaired_block_count(context_.metrics.repaired_block_count);
@@ -255,9 +257,8 @@ void ReplicaTable::measure_disk_delay() {
   }
   disk_probe_time_ = context_.loop.get_time();
   context_.store.sync(lifetime_.guard([this] {
-    disk_probe_duration_ =
-        context_.loop.get_time() - *std::exchange(disk_probe_time_, std::nullopt);
-    block_server_.set_foreground_slow(disk_probe_duration_ > kSlowDiskDelay);
+    const TimePoint start_time = *std::exchange(disk_probe_time_, std::nullopt);
+    block_server_.set_foreground_slow(context_.loop.get_time() - start_time > kSlowDiskDelay);
   }));
 }
 

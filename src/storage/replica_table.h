@@ -74,7 +74,6 @@ class ReplicaTable final : public ReplicaHost {
   Timer tick_timer_;
   Timer maintenance_timer_;
   std::optional<TimePoint> disk_probe_time_;  // Set while the probing sync is unfinished.
-  Duration disk_probe_duration_{0};           // Of the last finished one.
   Lifetime lifetime_;
 };
 

@@ -8,7 +8,7 @@ LINT_PACKAGES := git clang-format-19 clang-tidy-19 flake8 mypy shellcheck
 TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist python3-libnbd \
 	libnbd-bin fio qemu-system-x86 busybox-static e2fsprogs nftables iproute2 spin nbdkit \
 	chromium chromium-sandbox chromium-driver python3-selenium python3-jsonschema prometheus \
-	libvirt0 libxml2-utils
+	libvirt0 libxml2-utils netbase
 DEB_PACKAGES := dpkg-dev file
 
 INSTALL_PACKAGES := @scripts/install-packages.sh
@@ -33,6 +33,7 @@ run: build
 stop:
 	build/catena dev down --dir run
 
+# Needs io_uring and, unless run as root, user namespaces, which the kernel denies inside a chroot.
 test: lint unit-test integration-test
 
 unit-test: build-all

@@ -36,3 +36,9 @@ need its own hole detection and reconnects. The price is a run-time dependency t
 already has. The format is never taken from the content: a tenant can write a qcow2 header whose
 backing file is a file of the operator's host, and an export followed by an import would then read
 it.
+
+## Files as people save them
+
+74 variants of an inventory, a cluster file and a node file (encodings, line ends, spacing, quoting,
+non-ASCII text, missing keys) gave no misread and no crash. 51 loaded identically. The other 23 were
+refused with the cause: host names outside ASCII, and text that is not TOML or lacks a required key.

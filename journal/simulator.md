@@ -69,17 +69,15 @@ or leaks. Shares are of the seeds that were run when the bug was found.
 ## Mistakes in the simulator
 
 - The history checker let a newer session's write supersede a pending write of an older one. An attach can
-  make that pending write valid again, so the rule reported a false violation and was removed. Fencing is
-  checked on writes that start after the newer session's write.
+  make that pending write valid again, so the rule reported a false violation. Removing it also removed the
+  main case, a paused gateway's write that lands after its successor's. The rule is back: only a session
+  change of that gateway lifts it, and a refused write must stay invisible.
 - I1 was reported for a duplicate of a write that had failed with ENOSPC. Its number was below the watermark,
   so the head answered OK, which the gateway ignores.
-- I5 was reported when a delete order and the next activation shared one commit. The check now also counts
-  retained holders.
-- The budget window was measured in true time, and a sender whose clock ran 5% fast exceeded it by 0.1%.
-- Liveness on full disks first required servers to be added only below 8% free. Servers of 100 blocks also
-  cannot take a 64-block write, or a 10-block merge at 90% full, so the threshold is now 20%.
 - I1 was reported when the config store was lost between an activation's commit and its delivery, so that the
   rebuild adopted the epoch before it. No member had served in the lost epoch, which the check now requires.
+- The overload phase first ran after the lasting fault. A connection that the partition had broken closed
+  seconds later, which is a failure and not load. The phase now runs first.
 - The Spin model's first counterexample was a race between the initialization of its processes. It found none
   in the protocol.
 
@@ -89,14 +87,45 @@ A seed took 45 ms of CPU at first. Keeping the heap between seeds (`M_TRIM_THRES
 of system time. tcmalloc and mimalloc gained 6% and 3%, within the noise of the shared machine, and were not
 adopted. The rest of the profile is flat.
 
+## Three checks that had been loosened
+
+Each had been changed to accept a failing seed. Each failure was the system's.
+
+| Check | Loosened to | Now | What failed, and the fix |
+|---|---|---|---|
+| I5 | Retained holders counted, because an order and a later activation can share a commit | Every committed record with an order has two members that reported being full in its epoch | 14 of 6,000 seeds. An activation left orders in force with one full member until the next evaluation. It now withdraws them in the same commit |
+| Budget | The window was shortened by the clock drift, and headers were not counted | Whole replies, in each second of true time | A sender with a fast clock. It now paces at the rate divided by 1.05, which costs 5% of the recovery bandwidth. The leader's expiry margin rose from 100 to 316 ms, the most that two clocks can diverge over a grant |
+| Liveness on full disks | Servers were added whenever one had under 20% free | Only if the blocked allocation fits on no server | 4 of 12,000 seeds with full disks. In three, the idle space credit of other volumes counted against the reserve. The fourth was a merge, as below |
+
+The first version of the space oracle took the waiting writes from the gateway's resends, which a gateway
+need not send. It now tracks every write that was sent in the last epoch and is neither committed nor refused.
+
 ## The first million seeds on one commit
 
-At `2aaf3ef`, seven of 1,000,000 seeds fail; `docs/testing.md` lists them. The 30,000 seeds that had
-been run on that commit before showed none, so a clean short campaign says little about faults this
-rare. An unverified guess for the budget excess (64 replies of 4,100 bytes against 262,144): the smallest
-bucket holds 4,096 bytes, but a one-block reply also costs its checksum and header, so a grant can
-overdraw the burst that the scheduler accounts for.
+At `2aaf3ef`, seven of 1,000,000 seeds failed. The 30,000 seeds that had been run on that commit before
+showed none, so a clean short campaign says little about faults this rare.
 
-A second reading of the changed checks found three that are weaker than before: the full-disk rule, the
-I5 check and the budget window. They are still in place. A fourth, the slow-disk test of the config service,
-had been relaxed to accept a momentary eviction; its original assertion is restored and passes.
+| Seeds | Cause | Fix |
+|---|---|---|
+| 559621 | Without a full member the volume's size is unknown. The scheduler used the last known size, 102 blocks, although trims had left 47, and the destination refused to reserve it | A merge reserves what there is and starts. After it runs out of space it moves to the member with the most room, then to a server with more |
+| 501416, 940245 | A merge at the reserve alternated between two partial sources, which discards the cursor. Each grant copied a block again before it failed, which reset the failure count, so no other server was ever tried | Running out of space always counts as a failure |
+| 347495 | The only servers that were not draining were filled by outdated temporary replicas of the same volume. Those may not be deleted with one full member, and left no room for a copy of 0 bytes | The blocks of a server's own replica count as room for its copy. At the reserve a backfill first applies the tombstones that it lacks |
+| 360942, 930423 | A write of 63 blocks, and a merge of 118, fitted above the reserve on no server, although each had over 20% free. No server was added | None: these stalls are intended, and the 20% rule was wrong in this direction too |
+| 692319 | A one-block reply costs 4,100 bytes and a header, but the smallest burst was 4,096. A reply with many tombstones could exceed it by far more | The smallest burst is 4,608 bytes, and a reply is cut to its burst |
+
+The strict oracle also requires reads and trims to work when every other server is at the reserve, because
+they allocate nothing. Such a server may now be the second member.
+
+An exact size for a merge would need a pass over the block maps of all holders. It was not built: a failed
+attempt costs budgeted bandwidth, and only for a volume without a full member in a nearly full zone.
+
+## Overload
+
+The overload phase found two ways in which load evicted a server as a slow disk (6 of 5,000 seeds), and a
+third in 1 of 20,000 after the first two were fixed. It found no eviction for a failed link.
+
+| Cause | Fix |
+|---|---|
+| A starved CPU delays a sync by several loop iterations | The threshold grows with the server's scheduling delay |
+| The probing sync finishes at once if nothing is pending, so among equally slow disks one could seem an outlier | Heartbeats carry the longest sync of records, and members are compared by their peaks |
+| The other members were idle, and seemed fast | A member counts as evidence only if it has synced recently, unless the disk has hung for 2 s |

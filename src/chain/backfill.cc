@@ -5,7 +5,9 @@
 namespace catena {
 namespace {
 
-constexpr std::size_t kMaxUnsyncedBatchCount = 4;
+// One round trip per request would limit a copy to one batch in that time.
+constexpr std::uint32_t kBatchesPerRequest = 16;
+constexpr std::size_t kMaxUnsyncedBatchCount = 8;  // When a request is sent.
 
 }  // namespace
 
@@ -56,12 +58,13 @@ void Backfill::fetch_next_batch() {
   }
   is_fetching_ = true;
   fetch({.range = {fetch_cursor_.next_block, kMaxVolumeBlockCount},
-         .versions = fetch_cursor_.versions},
+         .versions = fetch_cursor_.versions,
+         .max_continuation_count = kBatchesPerRequest - 1},
         [this](FetchedBlocks fetched) { handle_batch(std::move(fetched)); });
 }
 
 void Backfill::handle_batch(FetchedBlocks fetched) {
-  is_fetching_ = false;
+  is_fetching_ = fetched.has_continuation;
   if (fetched.covered_versions != fetch_cursor_.versions) {
     count_probe("chain.backfill_from_partial_holder");
   }
@@ -97,7 +100,7 @@ void Backfill::handle_installed(std::uint64_t copied_bytes) {
                               fetched_batches_.front().next_block};
   fetched_batches_.pop_front();
   get_log().advance_cursor(cursor, copied_bytes);
-  get_context().store.sync(get_lifetime().guard([this] {
+  get_context().store.sync_volume(get_log().get_volume(), get_lifetime().guard([this] {
     --unsynced_batch_count_;
     fetch_next_batch();
   }));

@@ -43,10 +43,17 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
   } else {
     return make_failure();
   }
+  fetched.has_continuation = reply.has_continuation() && query.max_continuation_count != 0;
   return fetched;
 }
 
 }  // namespace
+
+void continue_query(BlockQuery& query, const FetchedBlocks& fetched) {
+  query.range.begin = fetched.next_block;
+  query.versions = fetched.covered_versions;
+  --query.max_continuation_count;
+}
 
 void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Completion completion) {
   const std::uint64_t request_id = next_request_id_++;
@@ -59,13 +66,19 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
   *message.mutable_versions() = encode_intervals(query.versions);
   message.set_omit_data(!query.include_data);
   message.set_omit_data_extents(!query.include_data_extents);
+  message.set_max_continuation_count(query.max_continuation_count);
   send_protobuf(transport_, peer, Lane::kBulk, MessageType::kBlockRequest, message);
 
   Request& request = requests_.try_emplace(request_id, loop_).first->second;
   request.peer = peer;
   request.query = std::move(query);
   request.completion = std::move(completion);
-  request.timer.start(timeout, [this, request_id, peer] {
+  request.timeout = timeout;
+  start_timer(request_id, request);
+}
+
+void BlockClient::start_timer(std::uint64_t request_id, Request& request) {
+  request.timer.start(request.timeout, [this, request_id, peer = request.peer] {
     complete(request_id, make_error(ErrorCode::kTimeout, "no blocks received from {}", peer));
   });
 }
@@ -80,9 +93,21 @@ void BlockClient::handle_reply(NodeId sender, Buffer body) {
     return;
   }
   const auto entry = requests_.find(reply->request_id());
-  if (entry != requests_.end() && entry->second.peer == sender) {
-    complete(entry->first, decode_blocks(entry->second.query, *reply, std::move(body)));
+  // After a lost or repeated reply, the next one would skip blocks.
+  if (entry == requests_.end() || entry->second.peer != sender ||
+      entry->second.continued_block != reply->continued_block()) {
+    return;
   }
+  Request& request = entry->second;
+  Result<FetchedBlocks> fetched = decode_blocks(request.query, *reply, std::move(body));
+  if (!fetched || !fetched->has_continuation) {
+    complete(entry->first, std::move(fetched));
+    return;
+  }
+  continue_query(request.query, *fetched);
+  request.continued_block = fetched->next_block;
+  start_timer(entry->first, request);
+  request.completion(std::move(fetched));
 }
 
 void BlockClient::complete(std::uint64_t request_id, Result<FetchedBlocks> result) {

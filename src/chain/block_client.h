@@ -17,14 +17,19 @@ struct BlockQuery {
   Interval range;
   IntervalSet versions;
   bool include_data = true;
-  bool include_data_extents = true;  // If both are false, the reply has only tombstones.
+  bool include_data_extents = true;          // If both are false, the reply has only tombstones.
+  std::uint32_t max_continuation_count = 0;  // Further batches that the source may send unasked.
 };
 
 struct FetchedBlocks {
   IntervalSet covered_versions;
   std::uint64_t next_block = 0;
   BlockBatch batch;
+  bool has_continuation = false;  // The completion runs again, for the following batch.
 };
+
+// Turns `query` into that for the batch after `fetched`.
+void continue_query(BlockQuery& query, const FetchedBlocks& fetched);
 
 // Fetches committed blocks from other servers and validates the replies against the query.
 class BlockClient {
@@ -45,9 +50,12 @@ class BlockClient {
     NodeId peer = NodeId::kNone;
     BlockQuery query;
     Completion completion;
+    Duration timeout{};  // For each reply.
     Timer timer;
+    std::uint64_t continued_block = 0;  // Expected in the next reply.
   };
 
+  void start_timer(std::uint64_t request_id, Request& request);
   void complete(std::uint64_t request_id, Result<FetchedBlocks> result);
 
   EventLoop& loop_;

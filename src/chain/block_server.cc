@@ -170,6 +170,7 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
   Reply reply{request.sender};
   reply.message.set_request_id(request.message.request_id());
   reply.message.set_is_failed(true);
+  reply.message.set_continued_block(request.is_continuation ? request.message.first_block() : 0);
   Replica* replica = find_replica_(request.message.volume_id());
   const ReplicaLog* log = replica == nullptr ? nullptr : replica->find_log();
   const bool is_scanned = log != nullptr && result;
@@ -191,6 +192,7 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
       encoded.set_is_zero(extent.is_zero);
     }
     reply.blocks = std::move(result->batch.blocks);
+    add_continuation(reply, std::move(request));
     callback(std::move(reply));
   } else if (const auto stream = streams_.find(request.message.grant_id());
              is_scanned && stream != streams_.end()) {
@@ -209,6 +211,20 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
   } else {
     callback(std::move(reply));
   }
+}
+
+void BlockServer::add_continuation(Reply& reply, Request request) {
+  proto::BlockRequest& message = request.message;
+  if (message.max_continuation_count() == 0 || reply.message.next_block() >= message.end_block() ||
+      reply.message.covered_versions().empty()) {
+    return;
+  }
+  message.set_max_continuation_count(message.max_continuation_count() - 1);
+  message.set_first_block(reply.message.next_block());
+  *message.mutable_versions() = reply.message.covered_versions();
+  request.is_continuation = true;
+  reply.message.set_has_continuation(true);
+  reply.continuation = std::move(request);
 }
 
 void BlockServer::send_when_allowed(Stream& stream, Reply reply) {
@@ -233,6 +249,10 @@ void BlockServer::send_when_allowed(Stream& stream, Reply reply) {
   stream.bucket.consume(cost, now);
   context_.metrics.sent_recovery_bytes += reply.blocks.data.size();
   send(reply);
+  if (reply.continuation) {
+    count_probe("chain.block_reply_continued");
+    serve(stream, std::move(*reply.continuation));
+  }
 }
 
 void BlockServer::send(const Reply& reply) {

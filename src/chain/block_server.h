@@ -29,12 +29,14 @@ class BlockServer {
   struct Request {
     NodeId sender = NodeId::kNone;
     proto::BlockRequest message;
+    bool is_continuation = false;
   };
 
   struct Reply {
     NodeId receiver = NodeId::kNone;
     proto::BlockReply message;
     BlockData blocks;
+    std::optional<Request> continuation;  // To serve when this reply is sent.
   };
 
   // What a reply may contain without exceeding `max_bytes`, at least kMinGrantBurstBytes.
@@ -66,6 +68,7 @@ class BlockServer {
   void load_reply(Request request, ReplyLimits limits, ReplyCallback callback);
   void handle_scan(Request request, ReplyLimits limits, IntervalSet covered_versions,
                    Result<ScanResult> result, ReplyCallback callback);
+  static void add_continuation(Reply& reply, Request request);
   void send_when_allowed(Stream& stream, Reply reply);
   void send(const Reply& reply);
 

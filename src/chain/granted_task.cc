@@ -70,6 +70,10 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
                         callback = std::move(callback)](Result<FetchedBlocks> fetched) mutable {
     if (fetched) {
       context_.metrics.received_recovery_bytes += fetched->batch.blocks.data.size();
+      if (fetched->has_continuation) {
+        continue_query(query, *fetched);
+        attempt_count = 1;
+      }
       callback(std::move(*fetched));
     } else if (fetched.error().code == ErrorCode::kTimeout &&
                attempt_count < kMaxFetchAttemptCount) {

@@ -36,7 +36,8 @@ class GrantedTask {
   // Runs instead of the callback of an install that does not fit above the reserve.
   virtual void handle_reserve_reached() { end(proto::GrantReport::OUT_OF_SPACE); }
 
-  // The callbacks of the following run only on success. A failure ends the task.
+  // The callbacks of the following run only on success, that of `fetch` once for each batch. A
+  // failure ends the task.
   void fetch(BlockQuery query, std::move_only_function<void(FetchedBlocks)> callback,
              int attempt_count = 1);
   // Never takes free space below the reserve. A batch that only replaces blocks needs none.

@@ -115,9 +115,11 @@ class StoreListener {
 // The replicas of one server on one disk. Not thread-safe.
 //
 // Mutations take effect at once for later calls, and those of one volume become durable in call
-// order: a crash keeps a prefix of them, which includes all that precede a completed sync. Other
-// volumes may overtake a large append. Mutations without a sync are made durable with the next
-// group commit, or within about a second.
+// order: a crash keeps a prefix of them, which includes all that precede a completed sync. Only a
+// large append, with the later mutations of its volume, may be overtaken by those of other volumes.
+// So the mutations of a volume without appends, such as volume 0, are durable no later than any
+// that follow. Mutations without a sync are made durable with the next group commit, or within
+// about a second.
 //
 // The caller keeps used_blocks + uncommitted_blocks within capacity_blocks + withheld_blocks. The
 // store then never fails or blocks indefinitely for lack of space.

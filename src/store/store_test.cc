@@ -291,6 +291,30 @@ TEST(StoreTest, SmallWriteOvertakesTheBulkWritesOfAnotherVolume) {
   EXPECT_EQ(durable_count, kBulkRecordCount);
 }
 
+TEST(StoreTest, MetadataOfAVolumeWithoutAppendsIsNeverOvertaken) {
+  constexpr VolumeId kOtherVolume = 2;
+  for (Duration crash_delay = 0us; crash_delay < 3ms; crash_delay += 100us) {
+    TestStore test(StoreGeometry::for_capacity(64 * kMiB).value());
+    for (char revision = 'a'; revision <= 'h'; ++revision) {
+      test.append(kVolume, {0, kMaxTransferBlockCount}, true);
+      for (const VolumeId volume : {VolumeId{0}, kVolume, kOtherVolume}) {
+        test.store->set_metadata(volume, std::string(1, revision));
+      }
+      test.write({0, 1}, kOtherVolume);
+      test.store->sync_volume(kOtherVolume, [] {});
+      test.world.run_for(20us);
+    }
+    test.world.run_for(crash_delay);
+    test.lose_power();
+    ASSERT_TRUE(test.open());
+    std::map<VolumeId, std::string> revisions;
+    for (const RecoveredReplica& replica : test.store->take_recovered_replicas()) {
+      revisions[replica.volume] = replica.metadata;
+    }
+    EXPECT_GE(revisions[0], std::max(revisions[kVolume], revisions[kOtherVolume]));
+  }
+}
+
 TEST(StoreTest, AllocationOfDensePagesNeedsNoRead) {
   TestStore test;
   for (std::uint64_t block = 0; block < 1500; block += 50) {

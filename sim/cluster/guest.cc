@@ -92,7 +92,7 @@ void Guest::submit_queued_operations() {
       zero(sectors);
     } else if (random.draw_chance(kAllocationQueryShare)) {
       attachment_->query_allocation(sectors.begin * kSectorSize, get_length(sectors),
-                                    start_read(sectors));
+                                    sectors.begin % 3, start_read(sectors));
     } else {
       read(sectors);
     }

@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "chain/range_map.h"
 #include "chain/replies.h"
 
 namespace catena {
 namespace {
 
 constexpr std::size_t kMaxUnansweredCount = 1024;
-constexpr std::uint32_t kAllocationScanBlockCount = 1U << 16U;
+constexpr std::uint32_t kMaxIntervalCount = 1U << 14U;
 // The reader uses this share of a lease, so every clock may be 5% fast or slow.
 constexpr int kUsableLeasePercent = 90;
 
@@ -110,16 +109,16 @@ void Reader::fetch_data(Read read) {
 }
 
 void Reader::fetch_allocation(Read read) {
-  ScanRequest scan = make_full_scan(get_range(read.request), false);
-  scan.max_block_count = kAllocationScanBlockCount;
-  context_.store.scan(
-      position_.volume, std::move(scan),
-      lifetime_.guard([this, read = std::move(read)](Result<ScanResult> result) mutable {
+  const Interval range = get_range(read.request);
+  const std::uint32_t requested_count = read.request.max_interval_count;
+  context_.store.find_allocated(
+      position_.volume, range,
+      requested_count == 0 ? kMaxIntervalCount : std::min(requested_count, kMaxIntervalCount),
+      lifetime_.guard([this, read = std::move(read)](Result<AllocatedBlocks> result) mutable {
         if (result) {
-          const IntervalSet blocks =
-              RangeMap{std::move(result->batch.extents)}.get_allocated_blocks();
           read.block_count = result->next_block - read.request.first_block;
-          read.payload.data = Buffer::copy_from(std::as_bytes(std::span(blocks.get_intervals())));
+          read.payload.data =
+              Buffer::copy_from(std::as_bytes(std::span(result->blocks.get_intervals())));
         } else {
           read.status = ReplyStatus::kRetryLater;
         }

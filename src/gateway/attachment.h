@@ -61,8 +61,9 @@ class Attachment {
   virtual void zero(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
   // Like a write of `length` zero bytes: the blocks are allocated.
   virtual void write_zeroes(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
+  // A `max_range_count` other than 0 ends the query after that many allocated ranges.
   virtual void query_allocation(std::uint64_t offset, std::uint64_t length,
-                                Completion completion) = 0;
+                                std::uint32_t max_range_count, Completion completion) = 0;
 
   // Disconnects cleanly; no request may follow. `callback` runs once every request has completed,
   // and may destroy the attachment. If this was the volume's last attachment, the session ends.

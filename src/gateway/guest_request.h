@@ -21,9 +21,10 @@ constexpr std::uint64_t get_transfer_size(RequestKind kind, Interval range) {
 struct GuestRequest {
   VolumeAttachment* attachment = nullptr;  // Null once the request is abandoned.
   RequestKind kind = RequestKind::kRead;
-  Interval remaining_range;     // The bytes that are in no fragment yet.
-  Buffer remaining_data;        // Only for kWrite; empty if it writes zeroes.
-  bool is_first_write = false;  // Of its attachment.
+  Interval remaining_range;           // The bytes that are in no fragment yet.
+  Buffer remaining_data;              // Only for kWrite; empty if it writes zeroes.
+  std::uint32_t max_range_count = 0;  // Only for kQueryAllocation.
+  bool is_first_write = false;        // Of its attachment.
   std::uint32_t fragment_count = 0;
   std::uint32_t finished_fragment_count = 0;
   IoResult result;

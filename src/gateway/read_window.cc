@@ -49,7 +49,8 @@ void ReadWindow::send_entry(std::uint64_t number, const Entry& entry) {
       .request_id = number,
       .first_block = blocks.begin,
       .block_count = blocks.end - blocks.begin,
-      .kind = fragment.kind == RequestKind::kRead ? ReadKind::kData : ReadKind::kAllocation};
+      .kind = fragment.kind == RequestKind::kRead ? ReadKind::kData : ReadKind::kAllocation,
+      .max_interval_count = fragment.request->max_range_count};
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kReadRequest,
                           get_object_bytes(request));
 }

@@ -36,17 +36,20 @@ void VolumeAttachment::write_zeroes(std::uint64_t offset, std::uint64_t length,
 }
 
 void VolumeAttachment::query_allocation(std::uint64_t offset, std::uint64_t length,
-                                        Completion completion) {
-  submit_request(RequestKind::kQueryAllocation, offset, length, {}, std::move(completion));
+                                        std::uint32_t max_range_count, Completion completion) {
+  submit_request(RequestKind::kQueryAllocation, offset, length, {}, std::move(completion),
+                 max_range_count);
 }
 
 void VolumeAttachment::submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length,
-                                      Buffer data, Completion completion) {
+                                      Buffer data, Completion completion,
+                                      std::uint32_t max_range_count) {
   ++request_count_;
   GuestRequest request{.attachment = this,
                        .kind = kind,
                        .remaining_range = {offset, offset + length},
                        .remaining_data = std::move(data),
+                       .max_range_count = max_range_count,
                        .completion = std::move(completion)};
   request.is_first_write = request.is_write() && !std::exchange(has_written_, true);
   volume_.submit_request(std::move(request));

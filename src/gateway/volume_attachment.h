@@ -21,7 +21,8 @@ class VolumeAttachment final : public Attachment {
   void write(std::uint64_t offset, Buffer data, Completion completion) override;
   void zero(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void write_zeroes(std::uint64_t offset, std::uint64_t length, Completion completion) override;
-  void query_allocation(std::uint64_t offset, std::uint64_t length, Completion completion) override;
+  void query_allocation(std::uint64_t offset, std::uint64_t length, std::uint32_t max_range_count,
+                        Completion completion) override;
   void close(Callback callback) override;
 
   // For the VolumeClient. It calls handle_request_finished before the request's completion.
@@ -30,7 +31,7 @@ class VolumeAttachment final : public Attachment {
 
  private:
   void submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length, Buffer data,
-                      Completion completion);
+                      Completion completion, std::uint32_t max_range_count = 0);
   void finish_close_if_drained();
 
   VolumeClient& volume_;

@@ -256,7 +256,9 @@ void Connection::execute_request(const Request& request, Buffer payload) {
       execute_write_zeroes(request);
       break;
     case Command::kBlockStatus:
-      attachment_->query_allocation(offset, length, make_completion(request));
+      attachment_->query_allocation(offset, length,
+                                    (request.flags.get() & kCommandRequestOne) != 0 ? 1 : 0,
+                                    make_completion(request));
       break;
     case Command::kCache:
       if (offset > volume_size || length > volume_size - offset) {

@@ -87,7 +87,7 @@ struct WriteReply {
 };
 static_assert(sizeof(WriteReply) == 56);
 
-enum class ReadKind : std::uint64_t {
+enum class ReadKind : std::uint32_t {
   kData = 0,        // At most kMaxTransferBlockCount blocks.
   kAllocation = 1,  // Any number of blocks.
 };
@@ -100,6 +100,7 @@ struct ReadRequest {
   std::uint64_t first_block = 0;
   std::uint64_t block_count = 0;
   ReadKind kind = ReadKind::kData;
+  std::uint32_t max_interval_count = 0;  // For kAllocation. 0 leaves the limit to the server.
 };
 static_assert(sizeof(ReadRequest) == 48);
 

@@ -37,7 +37,7 @@ class NullAttachment final : public Attachment {
     zero(offset, length, std::move(completion));
   }
   void query_allocation(std::uint64_t offset, std::uint64_t length,
-                        Completion completion) override {
+                        std::uint32_t /*max_range_count*/, Completion completion) override {
     complete(offset, length,
              {.allocated = {{offset + (length / 2), offset + length}}, .examined_length = length},
              std::move(completion));

@@ -1,9 +1,12 @@
-// Failure detection in a zone whose network is overloaded. All times are virtual.
+// Failure detection and retries in a zone whose network is overloaded. All times are virtual.
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "base/probe.h"
 #include "sim/cluster/workload.h"
+#include "wire/message_type.h"
 
 namespace catena::sim {
 namespace {
@@ -68,6 +71,28 @@ TEST_F(LargeFaultTest, CongestionOfEveryLinkEvictsFewServers) {
   run_load(10s);
   EXPECT_LE(get_eviction_count() - initial_count, 8);
   workload_.wait_until_idle("writes after the congestion", 1s);
+}
+
+TEST_F(LargeFaultTest, RetryRateDoesNotGrowWithTheStalledVolumes) {
+  for (int index = kVolumeCount; index < 8 * kVolumeCount; ++index) {
+    workload_.create_volume(16, {make_node_id(Role::kGateway, 0)}, {});
+  }
+  workload_.wait_until_idle("volume creation");
+  run_load(2s);
+  for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
+    cluster_.stop_node(node, StopMode::kCrash);
+  }
+  block_server_links();
+  run_load(500ms);
+  std::map<MessageType, std::size_t> gateway_message_counts;
+  cluster_.set_message_observer([&](const Message& message) {
+    gateway_message_counts[message.type] += get_role(message.sender) == Role::kGateway ? 1 : 0;
+  });
+  world_.run_for(10s);
+  cluster_.set_message_observer(nullptr);
+  EXPECT_GT(gateway_message_counts[MessageType::kWriteRequest], 0);
+  EXPECT_LE(gateway_message_counts[MessageType::kWriteRequest], 10 * 100);
+  EXPECT_LE(gateway_message_counts[MessageType::kPing], 15 * servers_.size());
 }
 
 }  // namespace

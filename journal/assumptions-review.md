@@ -13,6 +13,7 @@ behavior of Linux and OpenSSL. It also read the write path, the chain change and
 | `close` delivers what was sent | With unread input, TCP resets the connection and drops it | Read, not observed | A closing stream discards input until the peer closes, for at most 2 s |
 | Keepalive tolerates a lost packet | With `TCP_USER_TIMEOUT`, one unanswered probe ends the connection at the next check, and the interval equalled the timeout | A link that was down for 0.9 s ended an idle connection with a timeout of 12 s. With an interval of 1 s it survived. | Probes repeat every 5 s at most |
 | An etcd watch has no gaps unless it says so | 3.4.23 can omit events around a compaction and repeat others. The fixes are in 3.4.24 to 3.4.36, which Debian 12 lacks. | After `etcdctl compact 3`, a watch from revision 3 showed that transaction's put and not its delete | Followers verify each commit; see below |
+| `catena status` shows etcd's quota alarm | The alarm refuses every write, so no replica leads and nothing answers | With the alarm raised, commands said only "knows no config leader" | That error lists the members' states, and a failed campaign is logged |
 | Every message fits in 8 MiB | A registration for a rebuild takes up to 430 bytes per replica, and a store allowed 65,536 | With 21,000 volumes on three servers, `catena config rebuild` aborted all three | 8,192 replicas per server |
 | The same | Gateways get all credentials in one message, and 8,000 tenants may have 512,000 | Computed: 33 MB, which would abort each config replica that a gateway asks | 4 MiB of credentials per zone |
 | What a restarted process reads is on the disk or will be flushed | After a failed flush, Linux keeps the pages and marks them clean | Read, not observed. Needs `storage.buffered_io`. | Opening a store drops its cached pages |
@@ -44,7 +45,7 @@ created and deleted within one commit.
 | io_uring | Short transfers continue. A completion owns its buffer and descriptor, and the loop waits for all of them before it ends, so nothing is cancelled. An overflow of the completion queue re-arms the poll. The lock of a killed process lasts until its last write has completed. |
 | Flushes | A failed write or flush is final for the process. `RWF_DSYNC` is trusted only for its own write. Recovery flushes what it read before it confirms it. A store file is zero-filled, so no write converts an extent, and it is named only when complete. |
 | OpenSSL | No resumption or renegotiation; a pre-shared key counts only if the handshake used it |
-| etcd | The largest commit against the limits on operations and bytes; the gateway's receive limit (2 GiB); a timed-out commit is repeated under the same comparison; pages of a snapshot share one revision; a compacted or cancelled watch; the quota alarm is reported. Leases are not used, and freed pages are reused, so defragmentation is needed only after an alarm. A stale linearizable read (fixed in 3.4.42) only delays a follower, because elections compare revisions. |
+| etcd | The largest commit against the limits on operations and bytes; the gateway's receive limit (2 GiB); a timed-out commit is repeated under the same comparison; pages of a snapshot share one revision; a compacted or cancelled watch, also after a pause of 135 s. Leases are not used, and freed pages are reused, so defragmentation is needed only after an alarm. A stale linearizable read (fixed in 3.4.42) only delays a follower, because elections compare revisions. |
 
 No fault was found in the write path, the chain change or store recovery.
 

@@ -91,4 +91,14 @@ void ReplicaMonitor::extend_status(admin::ClusterStatus& status) const {
   }
 }
 
+std::string ReplicaMonitor::describe_problems() const {
+  admin::ClusterStatus status;
+  extend_status(status);
+  std::string text;
+  for (const auto& problem : status.problems()) {
+    text += "; " + problem.reason();
+  }
+  return text;
+}
+
 }  // namespace catena

@@ -25,6 +25,8 @@ class ReplicaMonitor {
 
   // Adds the state of the replicas to `status`, and a problem for each that is not healthy.
   void extend_status(admin::ClusterStatus& status) const;
+  // Returns those problems, each after a semicolon.
+  [[nodiscard]] std::string describe_problems() const;
 
  private:
   struct Target {

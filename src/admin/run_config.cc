@@ -61,6 +61,9 @@ struct AdminBackend {
         request, [this, callback = std::move(callback)](Result<admin::Response> result) mutable {
           if (result && result->has_status()) {
             monitor.extend_status(*result->mutable_status());
+          } else if (!result && service.get_leader() == NodeId::kNone) {
+            // They are the usual cause, and `catena status` cannot list them without a leader.
+            result.error().message += monitor.describe_problems();
           }
           callback({std::move(result), get_leader_address(config, service.get_leader())});
         });

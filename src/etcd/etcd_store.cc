@@ -324,12 +324,16 @@ class EtcdStore::Implementation {
     }
   }
 
-  // The result is ignored: the reader thread sees a success after every earlier commit.
+  // A success counts only when the reader thread sees it, after every earlier commit.
   void campaign(Attempt& attempt, std::unique_lock<std::mutex>& lock) {
     const EtcdCondition condition{kLeaderKey, std::nullopt, attempt.leader.mod_revision};
     lock.unlock();
-    std::ignore = writer_.transact(condition, {{kLeaderKey, attempt.get_campaign_value()}},
-                                   kCommitTimeouts.front());
+    const Result<std::string> result = writer_.transact(
+        condition, {{kLeaderKey, attempt.get_campaign_value()}}, kCommitTimeouts.front());
+    if (!result && Clock::now() >= next_campaign_log_time_) {
+      next_campaign_log_time_ = Clock::now() + kLogInterval;
+      spdlog::warn("cannot campaign for the leadership: {}", result.error().message);
+    }
     lock.lock();
     attempt.last_write_time = Clock::now();
   }
@@ -404,6 +408,7 @@ class EtcdStore::Implementation {
   EtcdEntry leader_;
 
   EtcdClient writer_;
+  Clock::time_point next_campaign_log_time_;  // Only the writer thread uses it.
 
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -1,6 +1,10 @@
 """Faults of config replicas and their etcd members."""
 
+import json
+import re
 import shutil
+import ssl
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -104,6 +108,30 @@ def test_empty_members_form_no_cluster_while_one_with_data_is_down(cluster):
         log_file = cluster.directory / "logs" / f"{member}.log"
         wait_until(lambda: "waits for the others" in log_file.read_text(), f"{member} waits")
         assert not (get_data_directory(cluster, member) / "store").exists()
+
+
+def call_etcd(cluster, path, request):
+    config_file = Path(cluster.get_node("config-1")["config_file"])
+    address = re.search(r'etcd_client_address = "(.*)"', config_file.read_text())[1]
+    context = ssl.create_default_context(cafile=config_file.with_name("ca.pem"))
+    context.load_cert_chain(config_file.with_name("certificate.pem"),
+                            config_file.with_name("private-key.pem"))
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
+                                         urllib.request.HTTPSHandler(context=context))
+    with opener.open(f"https://{address}/v3/{path}", json.dumps(request).encode()) as response:
+        return json.load(response)
+
+
+def test_quota_alarm_is_named_although_it_leaves_no_leader(cluster):
+    member_id = call_etcd(cluster, "maintenance/status", {})["header"]["member_id"]
+    alarm = {"memberID": member_id, "alarm": "NOSPACE"}
+    call_etcd(cluster, "maintenance/alarm", {"action": "ACTIVATE", **alarm})
+    wait_until(lambda: any("database space exceeded" in line and "cannot campaign" in line
+                           for line in cluster.read_logs().splitlines()), "the cause is logged")
+    assert 'etcd-1 is in the state "alarm"' in cluster.run_failing("volume", "list")
+
+    call_etcd(cluster, "maintenance/alarm", {"action": "DEACTIVATE", **alarm})
+    cluster.create_volume("disk")
 
 
 def erase_metadata_store(cluster):

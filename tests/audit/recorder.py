@@ -3,8 +3,9 @@
 
 Each volume has one writer and a reader on every gateway. All clients of a volume run in this
 process, so one clock orders its history. SIGUSR1 moves the writers to the next gateway and leaves
-their pending requests at the previous one. progress.json holds a time since which every client
-has started and completed a request; it first appears when the volumes are filled.
+their pending requests at the previous one. SIGUSR2 makes every client reconnect. progress.json holds
+a time since which every client has started and completed a request; it first appears when the
+volumes are filled.
 """
 
 import argparse
@@ -49,6 +50,7 @@ class VolumeClients:
         self.versions = itertools.count(1)
         self.writer_gateway = 0
         self.is_stopping = False
+        self.reconnect_time = 0.0
         self.sweep_sector = 0
         self.recent_writes: collections.deque[range] = collections.deque(maxlen=32)
         # The current writer connection never has two pending writes to one sector.
@@ -78,8 +80,7 @@ class VolumeClients:
         busy_sectors.update(sectors)
         version = next(self.versions)
         if command == "write":
-            payload = bytearray(self.codec.encode_range(sectors, version))
-            arguments = ("aio_pwrite", nbd.Buffer.from_bytearray(payload))
+            arguments = ("aio_pwrite", self.codec.encode_range(sectors, version))
         else:
             arguments = (f"aio_{command}", len(sectors) * SECTOR_BYTES)
         start_time = get_time()
@@ -93,13 +94,14 @@ class VolumeClients:
             self.success_times["writer"] = start_time
 
     async def read_range(self, connection: NbdConnection, uri: str, sectors: range) -> None:
-        buffer = nbd.Buffer(len(sectors) * SECTOR_BYTES)
+        # libnbd 1.14 leaks the memory of every nbd.Buffer that a request uses.
+        buffer = bytearray(len(sectors) * SECTOR_BYTES)
         start_time = get_time()
         outcome = await connection.send_request("aio_pread", buffer, sectors.start * SECTOR_BYTES)
         end_time = get_time()
         versions = []
         if outcome == SUCCESS:
-            versions = self.codec.decode_range(sectors, bytes(buffer.to_bytearray()))
+            versions = self.codec.decode_range(sectors, bytes(buffer))
             self.success_times[uri] = start_time
         self.record_operation("read", connection.index, sectors.start, len(sectors), versions,
                               start_time, end_time, outcome)
@@ -143,14 +145,15 @@ class VolumeClients:
                             create_request: Callable[[], Request],
                             is_current: Callable[[], bool]) -> None:
         """Send bursts at random times, until the connection's lifetime or `is_current` ends."""
-        deadline = get_time() + self.random.uniform(*CONNECTION_LIFETIME_SECONDS)
+        start_time = get_time()
+        deadline = start_time + self.random.uniform(*CONNECTION_LIFETIME_SECONDS)
         while connection.is_open and is_current() and not self.is_stopping:
             burst_size = min(self.random.randint(1, 3),
                              QUEUE_DEPTH - len(connection.pending_replies))
             for _ in range(burst_size):
                 tasks.create_task(create_request())
             await asyncio.sleep(0)
-            if get_time() > deadline:
+            if get_time() > deadline or self.reconnect_time > start_time:
                 connection.close()
                 return
             await asyncio.sleep(self.random.expovariate(self.client_rate / 2))
@@ -215,11 +218,16 @@ async def record_volumes(options: argparse.Namespace) -> None:
         for volume in volumes:
             volume.writer_gateway = (volume.writer_gateway + 1) % len(options.uri)
 
+    def reconnect_clients() -> None:
+        for volume in volumes:
+            volume.reconnect_time = get_time()
+
     loop = asyncio.get_running_loop()
     client_count = len(volumes) * (len(options.uri) + 1)
     loop.set_default_executor(concurrent.futures.ThreadPoolExecutor(client_count))
     loop.add_signal_handler(signal.SIGTERM, stop_clients)
     loop.add_signal_handler(signal.SIGUSR1, move_writers)
+    loop.add_signal_handler(signal.SIGUSR2, reconnect_clients)
     publisher = asyncio.create_task(publish_progress(volumes, options.record_directory))
     try:
         await asyncio.gather(*(volume.run_clients() for volume in volumes))

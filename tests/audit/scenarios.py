@@ -223,6 +223,15 @@ def replace_etcd_disk(run: AuditRun) -> None:
     change_chains(run)
 
 
+def serve_without_config(run: AuditRun) -> None:
+    """Require service for every volume, also on a connection that replaces all earlier ones."""
+    with run.record_event("config outage", untouched_volumes=run.volumes):
+        time.sleep(run.outage_seconds / 2)
+        run.recorder.send_signal(signal.SIGUSR2)
+        time.sleep(run.outage_seconds / 2)
+        run.wait_for_clients()
+
+
 def lose_config_store(run: AuditRun) -> None:
     """Return every etcd member on an old or empty disk, and follow the runbook."""
     cluster = run.cluster
@@ -244,15 +253,13 @@ def lose_config_store(run: AuditRun) -> None:
             return bool(status and not status["config"]["rolled_back"])
 
         wait_until(is_rollback_reported, HEAL_TIMEOUT_SECONDS, "the report of the rollback")
-        run.wait_for_clients()
+        serve_without_config(run)
         wait_until(rebuild_config, HEAL_TIMEOUT_SECONDS, "catena config rebuild")
 
 
 def stop_config_service(run: AuditRun) -> None:
     with stop_nodes(run, run.cluster.list_nodes("config", "etcd")):
-        with run.record_event("config outage", untouched_volumes=run.volumes):
-            time.sleep(run.outage_seconds)
-            run.wait_for_clients()
+        serve_without_config(run)
 
 
 def fence_gateway(run: AuditRun) -> None:

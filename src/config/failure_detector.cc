@@ -33,6 +33,7 @@ constexpr Duration kFailureMemory = 40s;      // Without a failure for this long
 constexpr Duration kLinkFailureMemory = 10s;  // Affects the choice of servers for this long.
 constexpr Duration kAvoidanceDuration = 3s;
 constexpr Duration kStallEvaluationInterval = 200ms;
+constexpr double kRepeatedEvaluationsPerSecond = 5000;
 constexpr double kEvictionsPerSecond = 0.1;
 constexpr double kEvictionBurst = 2;
 
@@ -56,6 +57,18 @@ void record_disk_delay(ServerState& server, const proto::Heartbeat& heartbeat) {
       kHeartbeatWeight * ((heartbeat.has_synced_records() ? 1 : 0) - server.sync_fraction);
 }
 
+// Returns whether `volume` waits in the queue of stalls, where a further report changes nothing.
+// Tens of thousands do after a large fault, and their reports would otherwise occupy the leader.
+bool extend_queued_stall(VolumeState& volume, const proto::StalledVolume& report, TimePoint now) {
+  if (volume.queued_priority != VolumePriority::kStalled ||
+      report.epoch() != volume.committed_epoch || !is_stalled(volume, now) ||
+      volume.stall.report_time - volume.stall.start_time < 2 * kStallEvaluationInterval) {
+    return false;
+  }
+  volume.stall.report_time = now;
+  return true;
+}
+
 bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
   return now - link.confirmation_time < age;
 }
@@ -64,6 +77,8 @@ bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
 
 FailureDetector::FailureDetector(Zone& zone)
     : zone_(zone),
+      evaluation_tokens_(kRepeatedEvaluationsPerSecond, kRepeatedEvaluationsPerSecond / 4,
+                         zone.get_time()),
       eviction_tokens_(kEvictionsPerSecond, kEvictionBurst, zone.get_time()),
       stability_tokens_(kDisturbanceExpiriesPerSecond, kMaxDisturbanceCount, zone.get_time()) {
   stability_tokens_.consume(-kMaxDisturbanceCount, zone.get_time());
@@ -248,7 +263,9 @@ bool FailureDetector::evict_if_slow(ServerState& server, std::span<const NodeId>
 
 void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledVolume& report) {
   VolumeState* volume = zone_.find_volume(report.volume_id());
-  if (volume == nullptr || volume->record.volume().is_deleted()) {
+  const TimePoint now = zone_.get_time();
+  if (volume == nullptr || extend_queued_stall(*volume, report, now) ||
+      volume->record.volume().is_deleted()) {
     return;
   }
   const proto::Volume& record = volume->record.volume();
@@ -265,7 +282,6 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
     }
     return;
   }
-  const TimePoint now = zone_.get_time();
   Stall& stall = volume->stall;
   if (!is_stalled(*volume, now)) {
     stall = {};
@@ -273,6 +289,8 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
   const Duration duration(std::min<std::uint64_t>(report.stalled_ns(), Duration(24h).count()));
   stall.start_time = std::max(now - duration, volume->activation_time);
   stall.report_time = now;
+  stall.waiting_request_count =
+      std::max(stall.waiting_request_count, report.waiting_request_count());
   stall.is_reported_by_member |= is_from_member;
   for (const std::uint32_t number : report.unreachable_servers()) {
     const NodeId suspect{number};
@@ -291,10 +309,21 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
     count_probe("config.member_out_of_space");
     avoid_server(zone_, *volume, reporter);
   }
-  if (!volume->change && now >= stall.evaluation_time) {
+  if (!volume->change && now >= stall.evaluation_time && admit_evaluation(*volume, now)) {
     stall.evaluation_time = now + kStallEvaluationInterval;
     zone_.queue.push(*volume);
   }
+}
+
+// While a large fault is being detected, its stalls have nothing to decide. Evaluating each of them
+// repeatedly would delay the leader, and with it the verdict.
+bool FailureDetector::admit_evaluation(const VolumeState& volume, TimePoint now) {
+  return volume.stall.evaluation_time == kDistantPast ||
+         std::ranges::any_of(volume.record.volume().members(),
+                             [&](const proto::Member& member) {
+                               return !is_commandable(zone_.get_server(NodeId{member.server()}));
+                             }) ||
+         evaluation_tokens_.try_consume(1, now);
 }
 
 void FailureDetector::update_links(NodeId reporter, const VolumeState& volume,

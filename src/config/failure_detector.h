@@ -46,6 +46,7 @@ class FailureDetector {
   [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
   // The server's heartbeat timeout ends `advance` earlier than usual.
   void check_server(ServerState& server, TimePoint now, Duration advance);
+  bool admit_evaluation(const VolumeState& volume, TimePoint now);
   void update_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
   void count_disturbance();
   void count_failure(ServerState& server);
@@ -53,6 +54,7 @@ class FailureDetector {
 
   Zone& zone_;
   Duration recent_delay_{};
+  TokenBucket evaluation_tokens_;
   TokenBucket eviction_tokens_;
   TokenBucket stability_tokens_;  // Lacks one token for each recent disturbance.
 };

@@ -1,5 +1,7 @@
 #include "config/volume_queue.h"
 
+#include <bit>
+
 namespace catena::config {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr std::size_t kMaxBackgroundCount = 1024;
 // Of the stalled volumes. A higher limit puts more commands in each message, but delays the busy
 // volumes' changes behind those of the others (journal/storm-latency.md).
 constexpr std::size_t kMaxStartedChangeCount = 768;
+// A stall with twice as many waiting requests counts as this much older.
+constexpr Duration kAdvancePerDoubling = 250ms;
 constexpr Duration kStallReportLifetime = 1500ms;
 
 }  // namespace
@@ -42,7 +46,8 @@ void VolumeQueue::push(VolumeState& volume) {
   }
   volume.queued_priority = priority;
   if (priority == VolumePriority::kStalled) {
-    stalled_.emplace(volume.stall.start_time, volume.id);
+    const int doubling_count = std::bit_width(volume.stall.waiting_request_count);
+    stalled_.emplace(volume.stall.start_time - (doubling_count * kAdvancePerDoubling), volume.id);
   } else {
     (priority == VolumePriority::kChanging ? changing_ : background_).push_back(volume.id);
   }

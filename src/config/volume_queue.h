@@ -11,8 +11,8 @@
 namespace catena::config {
 
 // The volumes that the leader must evaluate, now or at a later time. Volumes in the middle of a
-// change go first. Those with waiting I/O are next, in the order in which their stalls began, which
-// puts busy volumes first. Each loop iteration does a bounded amount of work.
+// change go first. Those with waiting I/O are next, the older and the busier stalls first.
+// Each loop iteration does a bounded amount of work.
 class VolumeQueue {
  public:
   using Lookup = std::move_only_function<VolumeState*(VolumeId)>;
@@ -44,7 +44,7 @@ class VolumeQueue {
   Handler handler_;
   bool is_started_ = false;
   std::deque<VolumeId> changing_;
-  absl::btree_set<std::pair<TimePoint, VolumeId>> stalled_;  // By Stall::start_time.
+  absl::btree_set<std::pair<TimePoint, VolumeId>> stalled_;
   std::deque<VolumeId> background_;
   absl::btree_set<std::pair<TimePoint, VolumeId>> wakeups_;
   Task evaluation_task_;

@@ -113,6 +113,7 @@ struct Stall {
   TimePoint start_time = kNever;
   TimePoint report_time = kDistantPast;
   TimePoint evaluation_time = kDistantPast;  // Reports with nothing new cause none earlier.
+  std::uint32_t waiting_request_count = 0;   // The highest that was reported.
   bool is_reported_by_member = false;
   std::vector<NodeId> suspects;  // Named as unreachable by a reporter.
 };
@@ -125,17 +126,21 @@ struct AvoidedServer {
 enum class VolumePriority : std::uint8_t { kChanging, kStalled, kBackground, kNotQueued };
 
 struct VolumeState {
+  // A repeated stall report reads only these, which therefore share a cache line.
   VolumeId id = 0;
+  Epoch committed_epoch = 0;
+  std::unique_ptr<ChainChange> change;
+  VolumePriority queued_priority = VolumePriority::kNotQueued;
+  Stall stall;
+
   proto::VolumeRecord record;            // Includes the changes that are not committed yet.
   std::uint64_t committed_revision = 0;  // Of the last record that was committed.
-  Epoch committed_epoch = 0;
   absl::InlinedVector<ReplicaState, 3> replicas;
   ServerList indexed_servers;   // Those whose `volumes` contains this one.
   ServerList inactive_members;  // Those whose inactive_chain_count includes this volume.
   int indexed_retained_count = 0;
   int indexed_delete_order_count = 0;
 
-  std::unique_ptr<ChainChange> change;
   Epoch proposed_epoch = 0;  // The highest of this leadership.
   bool is_sealed = false;    // A change of the last active epoch was started.
   TimePoint activation_time = kDistantPast;
@@ -143,13 +148,11 @@ struct VolumeState {
   Backoff retry_backoff{50ms, 2s};
   std::vector<AvoidedServer> avoided_servers;  // They made a change or the chain fail.
   NodeId confirmed_witness = NodeId::kNone;    // For the last active epoch.
-  Stall stall;
   TimePoint status_request_time = kDistantPast;
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};
   TimePoint wakeup_time = kNever;
-  VolumePriority queued_priority = VolumePriority::kNotQueued;
   bool is_changing_for_scheduler = false;
 };
 

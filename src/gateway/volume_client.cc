@@ -340,6 +340,8 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
   report.set_volume_id(get_spec().id());
   report.set_epoch(record_.epoch());
   report.set_stalled_ns(age.count());
+  report.set_waiting_request_count(waiting_reads_.size() + waiting_writes_.size() +
+                                   sent_requests_.size());
   config_.report_stall(std::move(report));
 }
 

@@ -1,6 +1,7 @@
 #include "storage/replica_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 #include "wire/codec.h"
@@ -13,7 +14,9 @@ constexpr Duration kTickInterval = 50ms;
 constexpr int kMaxRetriesPerSecond = 50;
 constexpr Duration kMaintenanceInterval = 5s;
 constexpr Duration kSlowDiskDelay = 20ms;
-constexpr int kMaxReportedStallCount = 4096;
+// The leader forgets a stall that is not reported for six heartbeats.
+constexpr std::size_t kHeartbeatsPerStallReport = 4;
+constexpr std::size_t kMinStallShare = 8;
 // A registration describes every replica in one message, in 430 bytes with the longest names.
 constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / kKiB;
 
@@ -105,20 +108,33 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_has_small_requests(context_.contention.has_small_requests(now));
   heartbeat.set_replica_count(stored_volumes_.size());
   heartbeat.set_inventory_digest(inventory_digest_);
+  add_stall_reports(heartbeat, now);
+  measure_disk_delay();
+}
+
+// With many stalls, each heartbeat reports the next share of them.
+void ReplicaTable::add_stall_reports(proto::Heartbeat& heartbeat, TimePoint now) {
+  std::vector<proto::StalledVolume> stalls;
   for (const VolumeId volume : ticking_volumes_) {
-    const Replica& replica = *find_replica(volume);
-    auto stall = replica.find_stall(now);
-    if (!stall || heartbeat.stalled_volumes_size() == kMaxReportedStallCount) {
-      continue;
+    if (auto stall = find_replica(volume)->find_stall(now)) {
+      stalls.push_back(std::move(*stall));
     }
-    for (const proto::Member& member : replica.find_log()->get_activation().members()) {
+  }
+  heartbeat.set_stalled_volume_count(stalls.size());
+  const std::size_t share =
+      (stalls.size() + kHeartbeatsPerStallReport - 1) / kHeartbeatsPerStallReport;
+  std::ranges::rotate(stalls, std::ranges::upper_bound(stalls, last_reported_stall_, {},
+                                                       &proto::StalledVolume::volume_id));
+  for (proto::StalledVolume& stall : stalls | std::views::take(std::max(share, kMinStallShare))) {
+    last_reported_stall_ = stall.volume_id();
+    for (const proto::Member& member :
+         find_replica(stall.volume_id())->find_log()->get_activation().members()) {
       if (peer_monitor_.is_unreachable(NodeId{member.server()})) {
-        stall->add_unreachable_servers(member.server());
+        stall.add_unreachable_servers(member.server());
       }
     }
-    *heartbeat.add_stalled_volumes() = std::move(*stall);
+    *heartbeat.add_stalled_volumes() = std::move(stall);
   }
-  measure_disk_delay();
 }
 
 void ReplicaTable::send_registration(proto::Registration registration, bool include_activations) {

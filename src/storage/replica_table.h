@@ -48,6 +48,7 @@ class ReplicaTable final : public ReplicaHost {
   void add_replica(VolumeId volume, std::optional<ReplicaLog> log);
   void update_inventory(VolumeId volume);
   void handle_grant(const proto::Grant& grant);
+  void add_stall_reports(proto::Heartbeat& heartbeat, TimePoint now);
   void send_reports();
   void handle_tick();
   void store_metadata();
@@ -71,6 +72,7 @@ class ReplicaTable final : public ReplicaHost {
 
   std::set<VolumeId> ticking_volumes_;
   bool has_stalls_ = false;
+  VolumeId last_reported_stall_ = 0;
   Timer tick_timer_;
   Timer maintenance_timer_;
   std::optional<TimePoint> disk_probe_time_;  // Set while the probing sync is unfinished.

@@ -28,7 +28,7 @@ void write_storage_metrics(StorageServer& server, MetricsWriter& writer) {
   add_gauge("storage_reserved_bytes", "Space reserved for copies.",
             status.space().reserved_bytes());
   add_gauge("storage_replicas", "Stored replicas.", status.replica_count());
-  add_gauge("storage_stalled_volumes", "Volumes with waiting I/O.", status.stalled_volumes_size());
+  add_gauge("storage_stalled_volumes", "Volumes with waiting I/O.", status.stalled_volume_count());
   add_gauge("storage_disk_failed", "1 if the store has failed.", status.is_disk_failed() ? 1 : 0);
 }
 

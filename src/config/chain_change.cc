@@ -14,6 +14,7 @@ constexpr int kUnresponsiveFactor = 3;
 constexpr int kAbandonFactor = 20;
 
 constexpr Duration kWitnessRetryDelay = 2s;
+constexpr Duration kPlainRetryTimeout = 300ms;
 
 std::optional<std::size_t> find_participant(const ChainChange& change, NodeId server) {
   const auto outcome = std::ranges::find(change.outcomes, server, &SealOutcome::server);
@@ -347,6 +348,9 @@ void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) 
       count_probe("config.lease_wait");
       zone.queue.push_at(volume, lease_expiry);
     }
+  } else if (zone.scheduler.is_plain_retry_enabled() &&
+             now - change.phase_start_time > zone.options.failure_timeout) {
+    abandon_change(zone, volume, 0ns);
   } else if (avoid_unresponsive_servers(zone, detector, volume) ||
              now - change.phase_start_time > kAbandonFactor * zone.failure_timeout) {
     count_probe("config.change_timed_out");
@@ -418,7 +422,9 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
 bool check_resend_timer(Zone& zone, VolumeState& volume) {
   const TimePoint now = zone.get_time();
   const bool is_due = now >= volume.resend_time;
-  if (is_due) {
+  if (is_due && zone.scheduler.is_plain_retry_enabled()) {
+    volume.resend_time = now + kPlainRetryTimeout;
+  } else if (is_due) {
     const Duration backlog = zone.failure_timeout - zone.options.failure_timeout;
     volume.resend_time = now + backlog + volume.resend_backoff.take_delay(zone.loop.get_random());
   }

@@ -32,6 +32,8 @@ class GatewayDirectory {
   // Tells subscribers about the deleted volumes whose records this replica never had.
   void publish_missing_volumes();
   void publish_leader(NodeId leader);
+  // Each gateway learns of it with its next update.
+  void set_plain_retry_enabled(bool is_enabled) { is_plain_retry_enabled_ = is_enabled; }
 
   // Returns whether `gateway` has ever sent this replica a request.
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
@@ -64,6 +66,7 @@ class GatewayDirectory {
   Transport& transport_;
   const MetadataState& state_;
   NodeId leader_ = NodeId::kNone;
+  bool is_plain_retry_enabled_ = false;
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;
   absl::btree_set<NodeId> known_gateways_;

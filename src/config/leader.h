@@ -38,6 +38,9 @@ class Leader {
       const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
+  [[nodiscard]] bool is_plain_retry_enabled() const {
+    return zone_.scheduler.is_plain_retry_enabled();
+  }
 
  private:
   void handle_commit(Result<MetadataBatch> batch);

@@ -24,6 +24,7 @@ struct GatewayContext {
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
   GatewayStatistics statistics;
+  bool is_plain_retry_enabled = false;  // See RecoverySettings.
 };
 
 }  // namespace catena

@@ -156,13 +156,26 @@ void RequestWindow::handle_connection_closed(NodeId server) {
 }
 
 Duration RequestWindow::get_min_probe_interval() const {
-  return from_seconds(static_cast<double>(context_.statistics.stalled_volume_count) / kMaxProbesPerSecond);
+  return from_seconds(static_cast<double>(context_.statistics.stalled_volume_count) /
+                      kMaxProbesPerSecond);
+}
+
+void RequestWindow::resend_unanswered_entries(TimePoint now) {
+  for (auto& item : entries_) {
+    if (item.second.state == State::kRefused || now - item.second.send_time >= kMinTimeout) {
+      transmit_entry(item, now);
+    }
+  }
 }
 
 void RequestWindow::check_timeouts(TimePoint now) {
+  if (context_.is_plain_retry_enabled) {
+    resend_unanswered_entries(now);
+    return;
+  }
   const Duration timeout =
       std::max(std::clamp(kTimeoutLatencyFactor * smoothed_latency_, kMinTimeout, kMaxTimeout),
-get_min_probe_interval());
+               get_min_probe_interval());
   EntryMap::value_type* probe = nullptr;
   for (auto& item : entries_) {
     const Entry& entry = item.second;
@@ -178,7 +191,8 @@ get_min_probe_interval());
   }
   if (probe != nullptr && now >= next_probe_time_) {
     count_probe("gateway.probe_after_timeout");
-    next_probe_time_ = now + std::max(probe_backoff_.take_delay(context_.loop.get_random()), get_min_probe_interval());
+    next_probe_time_ = now + std::max(probe_backoff_.take_delay(context_.loop.get_random()),
+                                      get_min_probe_interval());
     rotate_route(now);
     transmit_entry(*probe, now);
   }

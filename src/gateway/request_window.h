@@ -87,6 +87,7 @@ class RequestWindow {
   void rotate_route(TimePoint now);
   void transmit_all(State state);
   void retry_refused_entries();
+  void resend_unanswered_entries(TimePoint now);
   void record_answer(const Entry& entry);
   void finish_large_transfer(std::uint64_t byte_count, TimePoint start_time, IoStatus status,
                              Contention contention);

@@ -148,10 +148,10 @@ std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan
     return std::nullopt;
   }
   const bool is_head_partial = volume.copy_count > 0 && !volume.is_full(volume.replicas.front());
-  const bool needs_reactivation =
-      is_head_partial || std::ranges::any_of(plan.members, [&](const Replica* member) {
-        return !volume.is_active(*member);
-      });
+  const bool needs_reactivation = is_head_partial || volume.needs_reordering() ||
+                                  std::ranges::any_of(plan.members, [&](const Replica* member) {
+                                    return !volume.is_active(*member);
+                                  });
   return needs_reactivation ? std::optional(ChangeReason::kReactivate) : std::nullopt;
 }
 
@@ -306,7 +306,10 @@ PlacementRequest make_new_copy_request(const Volume& volume, const VolumePlan& p
 
 PlannedChain make_chain(const Zone& zone, const Volume& volume, ReplicaList members) {
   std::ranges::sort(members, {}, [&](const Replica* replica) {
-    return std::tuple(!volume.is_full(*replica), replica->is_temporary, replica);
+    const Reordering reordering = volume.needs_reordering() ? volume.reordering : Reordering{};
+    return std::tuple(!volume.is_full(*replica), replica->is_temporary,
+                      replica->server != reordering.head, replica->server == reordering.tail,
+                      replica);
   });
   PlannedChain chain;
   for (const Replica* member : members) {

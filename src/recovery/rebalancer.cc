@@ -1,6 +1,7 @@
 #include "recovery/rebalancer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 #include "recovery/planner.h"
@@ -13,6 +14,9 @@ constexpr std::size_t kMaxServerMoveCount = 8;
 // Pairs of servers that one call compares, and whose volumes it examines.
 constexpr std::size_t kMaxPairCount = 50'000;
 constexpr std::size_t kMaxAttemptCount = 256;
+// Volumes that one call examines for shared racks, and for which it seeks another server.
+constexpr VolumeId kMaxDiversityScanCount = 2000;
+constexpr std::size_t kMaxConflictCount = 64;
 constexpr std::size_t kMaxEarmarkAttemptCount = 16;
 // A volume that makes its servers fail cannot be moved through the zone faster than this.
 constexpr Duration kMoveInterval = 10min;
@@ -162,6 +166,41 @@ void Rebalancer::move_one_replica(const Server& source, const Server& destinatio
   if (best_volume != nullptr) {
     start_move(*best_volume, source.index, destination.index);
   }
+}
+
+void Rebalancer::restore_rack_diversity() {
+  const VolumeId id_count = zone_.get_highest_volume_id();
+  std::size_t conflict_count = 0;
+  for (VolumeId count = 0; count < std::min(id_count, kMaxDiversityScanCount) &&
+                           conflict_count < kMaxConflictCount && moves_.size() < kMaxMoveCount;
+       ++count) {
+    diversity_cursor_ = (diversity_cursor_ % id_count) + 1;
+    if (Volume* volume = zone_.find_volume(diversity_cursor_)) {
+      conflict_count += separate_members(*volume) ? 1 : 0;
+    }
+  }
+}
+
+bool Rebalancer::separate_members(Volume& volume) {
+  for (const Replica& replica : volume.replicas | std::views::reverse) {
+    const Server& source = zone_.get_server(replica.server);
+    const PlacementRequest request{.volume = &volume,
+                                   .peers = list_other_members(volume, source.index),
+                                   .bytes = volume.used_bytes};
+    const std::size_t conflict_count = placement_.count_rack_conflicts(source, request.peers);
+    if (conflict_count == 0 || !is_movable(volume, source)) {
+      continue;
+    }
+    const ServerIndex index = placement_.choose_server(request);
+    if (index != kNoServer && projections_[index].move_count < kMaxServerMoveCount &&
+        zone_.now >= zone_.get_server(index).reachability_time + kMinUptime &&
+        placement_.count_rack_conflicts(zone_.get_server(index), request.peers) < conflict_count) {
+      count_probe("recovery.separate_racks");
+      start_move(volume, source.index, index);
+    }
+    return true;
+  }
+  return false;
 }
 
 void Rebalancer::make_room(const BlockedVolumes& blocked_volumes) {

@@ -17,10 +17,12 @@ class Rebalancer {
  public:
   Rebalancer(Zone& zone, Placement& placement) : zone_(zone), placement_(placement) {}
 
-  // Forgets finished moves. Call it before the two functions below.
+  // Forgets finished moves. Call it before the functions below.
   void update();
   // Moves replicas to servers with too few, and off servers with less than 8% free.
   void balance_servers();
+  // Moves replicas that share a rack with another of their volume, if a different rack has room.
+  void restore_rack_diversity();
   // Moves small replicas off a server until it can take a copy that fits on no server.
   void make_room(const BlockedVolumes& blocked_volumes);
 
@@ -44,6 +46,8 @@ class Rebalancer {
   [[nodiscard]] bool is_improvement(const Volume& volume, const Server& source,
                                     const Server& destination) const;
   void move_one_replica(const Server& source, const Server& destination);
+  // Returns whether two members of `volume` share a rack.
+  bool separate_members(Volume& volume);
   void earmark_server(const Volume& volume, std::uint64_t bytes);
   void empty_server(Server& server, std::uint64_t needed_bytes);
   void start_move(Volume& volume, ServerIndex source, ServerIndex destination);
@@ -55,6 +59,7 @@ class Rebalancer {
   std::vector<Projection> projections_;        // By server.
   std::vector<TimePoint> next_earmark_times_;  // By server.
   VolumeId blocked_cursor_ = 0;
+  VolumeId diversity_cursor_ = 0;
 };
 
 }  // namespace catena::recovery

@@ -14,6 +14,7 @@
 #include "recovery/placement.h"
 #include "recovery/planner.h"
 #include "recovery/rebalancer.h"
+#include "recovery/role_balancer.h"
 #include "recovery/zone.h"
 
 namespace catena {
@@ -180,6 +181,8 @@ class RecoveryScheduler::Implementation {
     }
     if (zone.settings.is_rebalance_enabled && changes.get_blocked_volumes().empty()) {
       rebalancer_.balance_servers();
+      rebalancer_.restore_rack_diversity();
+      recovery::balance_roles(zone);
     }
     queue_periodic_scrubs();
   }
@@ -232,6 +235,10 @@ void RecoveryScheduler::set_settings(const RecoverySettings& settings) {
     implementation_->copies.suspend_all();
   }
   implementation_->deadline.reset();
+}
+
+bool RecoveryScheduler::is_plain_retry_enabled() const {
+  return implementation_->zone.settings.is_plain_retry_enabled;
 }
 
 void RecoveryScheduler::update_server(const ServerView& server, TimePoint now) {

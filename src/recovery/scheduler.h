@@ -29,6 +29,7 @@ class RecoveryScheduler {
   ~RecoveryScheduler();
 
   void set_settings(const RecoverySettings& settings);
+  [[nodiscard]] bool is_plain_retry_enabled() const;
 
   // Adds or updates a server. Cheap enough for every heartbeat. A server that a volume names and
   // that was never reported counts as unreachable.

@@ -51,13 +51,15 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "Number of servers with which one server should share chains"},
     {"recovery.paused", &RecoverySettings::is_paused, "Stops all copies and scrubs"},
     {"recovery.rebalance", &RecoverySettings::is_rebalance_enabled,
-     "Moves replicas to added servers and off nearly full ones"},
+     "Balances replicas, racks, heads and tails while every volume is healthy"},
     {"recovery.reuse_replicas", &RecoverySettings::is_replica_reuse_enabled,
      "Catches a returning replica up instead of replacing it; turn off only for experiments"},
     {"recovery.temporary_members", &RecoverySettings::is_temporary_member_enabled,
      "Keeps a volume with one reachable copy writable; turn off only for experiments"},
     {"recovery.priority", &RecoverySettings::is_priority_enabled,
      "Copies the volumes with the fewest copies first; turn off only for experiments"},
+    {"recovery.plain_retries", &RecoverySettings::is_plain_retry_enabled,
+     "Repeats every unanswered request after a fixed timeout; turn on only for experiments"},
     {"recovery.reflex", &RecoverySettings::is_reflex_enabled,
      "Replaces unreachable servers at once and without a budget; turn on only for experiments"},
 });
@@ -158,6 +160,7 @@ RecoverySettings resolve_recovery_settings(RecoverySettings settings) {
     settings.zone_bandwidth = settings.rack_bandwidth = settings.server_bandwidth = kMaxBandwidth;
     settings.replace_delay = settings.correlated_replace_delay = settings.single_copy_delay = 0s;
     settings.max_chain_changes = kMaxCount;
+    settings.is_plain_retry_enabled = true;
     settings.is_priority_enabled = false;
     settings.is_replica_reuse_enabled = false;
   }

@@ -49,7 +49,7 @@ struct PlannedMember {
 using PlannedChain = absl::InlinedVector<PlannedMember, 4>;
 
 enum class ChangeReason : std::uint8_t {
-  kReactivate,  // The same servers: a member restarted, or the head is partial.
+  kReactivate,  // The same servers: a member restarted, or their order must change.
   kRejoin,      // Adds retained replicas.
   kNewCopy,     // Adds an empty member, or converts a temporary one.
   kDropMember,

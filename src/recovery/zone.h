@@ -89,6 +89,13 @@ struct Replica {
   [[nodiscard]] bool is_member() const { return role == ReplicaRole::kMember; }
 };
 
+// A request to change the order of a chain.
+struct Reordering {
+  Epoch epoch = 0;  // It is void in any other epoch.
+  ServerIndex head = kNoServer;
+  ServerIndex tail = kNoServer;
+};
+
 struct Volume {
   VolumeId id = 0;
   Epoch epoch = 0;
@@ -105,6 +112,7 @@ struct Volume {
   // copies.
   std::uint8_t move_urgency = kCopyCount;
 
+  Reordering reordering;
   std::uint32_t new_copy_count = 0;  // Started since the volume was last healthy.
   TimePoint next_new_copy_time;
   // A backfill has run out of space since the volume lost its last full member. Its size is unknown
@@ -121,6 +129,7 @@ struct Volume {
   [[nodiscard]] const Replica* find_replica(ServerIndex server) const;
   [[nodiscard]] Replica* find_replica(ServerIndex server);
   [[nodiscard]] bool is_full(const Replica& replica) const;
+  [[nodiscard]] bool needs_reordering() const { return is_healthy && reordering.epoch == epoch; }
   // Lower is more urgent. `copies` is the number of copies that the volume counts as having.
   [[nodiscard]] std::uint8_t get_urgency(std::size_t copies) const {
     return std::min<std::size_t>(copies, move_source != kNoServer ? move_urgency : kCopyCount);

@@ -309,6 +309,60 @@ TEST(SchedulerTest, RebalancesOnlyAfterAServerIsAdded) {
   expect_heal_by_deadline(simulation);
 }
 
+TEST(SchedulerTest, BalancesHeadsAndTailsAfterAPartitionAndThenStops) {
+  const FlowOptions options = make_options();
+  FlowSimulation simulation(options);
+  const auto list_chains = [&] {
+    std::vector<std::vector<std::size_t>> chains;
+    for (VolumeId id = 1; id <= options.volume_count; ++id) {
+      chains.push_back(simulation.list_members(id));
+    }
+    return chains;
+  };
+  const auto servers = simulation.choose_servers(9);
+  simulation.stop_servers(servers);
+  simulation.run_for(90s);
+  simulation.start_servers(servers);
+  simulation.run_for(3min);
+  const auto chains = list_chains();
+  for (std::size_t server = 0; server < options.server_count; ++server) {
+    for (const std::size_t position : {0, 2}) {
+      EXPECT_NEAR(std::ranges::count_if(
+                      chains, [&](const auto& chain) { return chain[position] == server; }),
+                  20, 10)
+          << "server=" << server << " position=" << position;
+    }
+  }
+  simulation.run_for(10min);
+  EXPECT_EQ(list_chains(), chains);
+  EXPECT_EQ(get_status(simulation).new_copies_started, 0);
+}
+
+TEST(SchedulerTest, SeparatesReplicasThatShareARackOnceAnotherRackReturns) {
+  FlowOptions options = make_options();
+  options.rack_count = 3;
+  options.usage = 0.4;
+  FlowSimulation simulation(options);
+  const auto count_shared_racks = [&] {
+    std::size_t count = 0;
+    for (VolumeId id = 1; id <= options.volume_count; ++id) {
+      std::set<std::string> racks;
+      for (const std::size_t member : simulation.list_members(id)) {
+        count += racks.insert(simulation.get_server(member).rack).second ? 0 : 1;
+      }
+    }
+    return count;
+  };
+  const auto servers = simulation.list_rack_servers(1);
+  simulation.stop_servers(servers);
+  ASSERT_TRUE(simulation.run_until_healthy(2h));
+  ASSERT_EQ(count_shared_racks(), options.volume_count);
+  simulation.start_servers(servers);
+  simulation.run_for(30min);
+  EXPECT_EQ(count_shared_racks(), 0);
+  expect_heal_by_deadline(simulation);
+}
+
 TEST(SchedulerTest, ScrubsEveryReplicaOncePerInterval) {
   FlowOptions options = make_options();
   options.usage = 0.01;

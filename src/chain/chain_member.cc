@@ -16,7 +16,7 @@ constexpr Duration kForwardingMemory = 5s;
 }  // namespace
 
 bool StallDetector::update(bool is_waiting, std::uint64_t progress, TimePoint now,
- Duration min_retry_interval) {
+                           Duration min_retry_interval) {
   if (!is_waiting || progress != progress_ || tick_count_ == 0) {
     progress_ = progress;
     start_time_ = now;
@@ -116,12 +116,14 @@ bool ChainMember::handle_tick(TimePoint now) {
     replicator_.probe_chain();
   }
   // Chains that each hold part of the credit that they need would otherwise wait for each other.
-  if (idle_credit_.update(holds_credit, log_.get_commit_index(), now, context_.min_retry_interval) &&
+  if (idle_credit_.update(holds_credit, log_.get_commit_index(), now,
+                          context_.min_retry_interval) &&
       idle_credit_.get_stall_duration(now) >= kIdleCreditTimeout) {
     replicator_.release_credit();
     idle_credit_ = {};
   }
-  if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_answered_count(), now, context_.min_retry_interval)) {
+  if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_answered_count(), now,
+                          context_.min_retry_interval)) {
     reader_.request_leases();
   }
   is_ticking_ = is_waiting || holds_credit || reader_.is_waiting_for_lease();

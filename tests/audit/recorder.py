@@ -3,9 +3,9 @@
 
 Each volume has one writer and a reader on every gateway. All clients of a volume run in this
 process, so one clock orders its history. SIGUSR1 moves the writers to the next gateway and leaves
-their pending requests at the previous one. SIGUSR2 makes every client reconnect. progress.json holds
-a time since which every client has started and completed a request; it first appears when the
-volumes are filled.
+their pending requests at the previous one. SIGUSR2 makes every client reconnect. progress.json
+holds a time since which every client has started and completed a request; it first appears when
+the volumes are filled.
 """
 
 import argparse

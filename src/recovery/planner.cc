@@ -27,6 +27,12 @@ ReplicaList select_replicas(const Volume& volume, Predicate predicate) {
   return selected;
 }
 
+// Returns the free space above the reserve, including what copies are expected to need.
+std::uint64_t get_free_bytes(const Server& server) {
+  return subtract_saturating(server.view.capacity_bytes,
+                             server.view.used_bytes + server.get_floor_bytes(kSpaceReservePercent));
+}
+
 bool has_room_to_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
   return zone.get_server(replica.server).get_headroom(volume.get_floor_percent(replica)) >=
          volume.get_allocation_bytes(replica);
@@ -222,27 +228,30 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
   });
 }
 
-// Reads and trims allocate nothing, so any second member restores them. One that is at the reserve
-// is no better than an active member that has reached it.
-void add_member_without_space(const Zone& zone, const Placement& placement,
-                              const PlacementRequest& request, PlannedChain& chain) {
-  const Volume& volume = *request.volume;
-  const ReplicaList active_members = select_replicas(volume, [&](const Replica& replica) {
-    return volume.is_active(replica) && zone.is_present(replica);
-  });
-  if (active_members.size() >= kMinMemberCount) {
-    return;
-  }
+// Returns the server with the most free space as a last resort for a second member, or null.
+// Waiting I/O goes before the space that copies are expected to need, and a replica that has no
+// room to catch up may still have room for new writes.
+const Server* find_emptiest_server(const Zone& zone, const Placement& placement,
+                                   const PlacementRequest& request) {
+  const Server* best_server = nullptr;
   for (const Server& server : zone.get_servers()) {
-    const Replica* replica = volume.find_replica(server.index);
+    const Replica* replica = request.volume->find_replica(server.index);
     const bool can_return = replica != nullptr && is_joinable(zone, *replica) &&
+                            std::ranges::count(request.peers, server.index) == 0 &&
                             std::ranges::count(request.excluded, server.view.id) == 0;
-    if (can_return || placement.is_admissible(server, request)) {
-      count_probe("recovery.member_without_space");
-      chain.push_back({server.view.id, true});
-      return;
+    if ((can_return || placement.is_admissible(server, request)) &&
+        (best_server == nullptr || get_free_bytes(server) > get_free_bytes(*best_server))) {
+      best_server = &server;
     }
   }
+  if (best_server == nullptr || get_free_bytes(*best_server) > 0) {
+    return best_server;
+  }
+  // Reads and trims allocate nothing, so a full server restores them if the chain lacks a member.
+  const ReplicaList active_members = select_replicas(*request.volume, [&](const Replica& replica) {
+    return request.volume->is_active(replica) && zone.is_present(replica);
+  });
+  return active_members.size() < kMinMemberCount ? best_server : nullptr;
 }
 
 }  // namespace
@@ -362,18 +371,11 @@ Result<PlannedChain> plan_urgent_chain(const Zone& zone, Placement& placement, c
     request.peers.push_back(server);
     chain.push_back({zone.get_server(server).view.id, !is_new_volume});
   }
-  // A replica that has no room to catch up may still have room for new writes.
-  for (const Replica& replica : volume.replicas) {
-    const Server& server = zone.get_server(replica.server);
-    if (may_add && chain.size() < kMinMemberCount && is_joinable(zone, replica) &&
-        std::ranges::count(request.peers, replica.server) == 0 && !is_listed(excluded, replica) &&
-        server.get_headroom(kSpaceReservePercent) > 0) {
-      count_probe("recovery.retained_replica_as_temporary");
-      chain.push_back({server.view.id, true});
-    }
-  }
   if (may_add && !is_new_volume && chain.size() < kMinMemberCount) {
-    add_member_without_space(zone, placement, request, chain);
+    if (const Server* server = find_emptiest_server(zone, placement, request)) {
+      count_probe("recovery.last_resort_member");
+      chain.push_back({server->view.id, true});
+    }
   }
   if (chain.size() < kMinMemberCount) {
     return make_error(ErrorCode::kUnavailable,

@@ -225,6 +225,22 @@ TEST_F(PlannerTest, FormsAChainForReadsWhenEveryOtherServerIsFull) {
               ElementsAre(make_member(1), make_member(3, true)));
 }
 
+TEST_F(PlannerTest, WaitingWritesGoBeforeTheSpaceThatACopyIsExpectedToNeed) {
+  add_member(1);
+  add_member(2);
+  proto::Volume other = record_;
+  other.mutable_spec()->set_id(kVolume + 1);
+  other.mutable_members(1)->set_server(std::to_underlying(get_node(3)));
+  scheduler_.update_volume(other);
+  proto::ReplicaStatus status = make_status(kEpoch);
+  status.set_volume_id(kVolume + 1);
+  status.set_used_bytes(kGiB);
+  scheduler_.update_replica(get_node(1), status);
+  const std::array excluded{get_node(2), get_node(4), get_node(5)};
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}, excluded).value(),
+              ElementsAre(make_member(1), make_member(3, true)));
+}
+
 TEST_F(PlannerTest, GrantsNothingWhileNoHolderCoversAGap) {
   add_member(1, {1, 9});
   add_member(2, {1, 9});

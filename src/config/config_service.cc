@@ -194,6 +194,14 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     }
   }
 
+  // A store that was rolled back lacks volumes and revocations. A leader commits only after it has
+  // checked for that, so a commit proves the store current unless it marks it as rolled back.
+  [[nodiscard]] bool is_store_current() const {
+    const proto::ClusterRecord& cluster = committed_.get_cluster();
+    return status_.has_seen_commit() && !cluster.is_rolled_back() &&
+           cluster.revision() >= status_.highest_revision();
+  }
+
   // Returns false if the lane is full.
   template <typename Body>
   bool enqueue(RequestLane<Body>& lane, NodeId sender, Body body, std::size_t byte_count) {
@@ -229,6 +237,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     });
     const TimePoint now = loop_.get_time();
     gateway_requests_.serve(kGatewayWorkLimit, [this, now](const auto& entry) -> std::size_t {
+      if (!is_store_current()) {
+        count_probe("config.unverified_store_not_served");
+        gateways_.reject_request(entry.sender, entry.body.request_id(), kMinRetryAfter);
+        return 0;
+      }
       if (now - entry.arrival_time > kRequestExpiry) {
         gateways_.reject_request(entry.sender, entry.body.request_id(), shed_request());
         return 0;

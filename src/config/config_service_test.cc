@@ -8,6 +8,7 @@
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
 #include "sim/cluster/workload.h"
+#include "wire/client_messages.h"
 #include "wire/codec.h"
 
 namespace catena::sim {
@@ -192,6 +193,34 @@ TEST_F(ConfigServiceTest, MembersThatReturnTogetherNeedNoTemporaryMember) {
   EXPECT_LT(run_load(1s), 6s);
   cluster_.set_message_observer(nullptr);
   EXPECT_FALSE(has_temporary_member);
+}
+
+TEST_F(ConfigServiceTest, VolumeCanBeOpenedWhileTheConfigStoreIsLost) {
+  cluster_.roll_back_metadata({});
+  for (const Duration delay : {100ms, 5000ms}) {
+    world_.run_for(delay);
+    workload_.get_guests().front().reopen();
+    workload_.wait_until_idle("reconnection");
+    run_load(1s);
+    EXPECT_EQ(workload_.get_guests().front().get_last_status(), IoStatus::kOk);
+  }
+}
+
+TEST_F(ConfigServiceTest, WriteThatOvertakesTheActivationIsNotRefused) {
+  set_disk_latency(chain_[0], 20ms);
+  const Epoch epoch = get_volume().epoch();
+  int refusal_count = 0;
+  cluster_.set_message_observer([&](const Message& message) {
+    if (message.type == MessageType::kWriteReply) {
+      const WriteReply reply = Buffer(message.body).take_value<WriteReply>().value();
+      refusal_count += reply.epoch > epoch && reply.status != ReplyStatus::kOk ? 1 : 0;
+    }
+  });
+  cluster_.stop_node(chain_[2], StopMode::kCrash);
+  run_load(1s);
+  cluster_.set_message_observer(nullptr);
+  EXPECT_GT(get_volume().epoch(), epoch);
+  EXPECT_EQ(refusal_count, 0);
 }
 
 TEST_F(ConfigServiceTest, FlappingServerIsHeldDown) {

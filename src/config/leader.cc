@@ -42,6 +42,9 @@ Leader::Leader(const ReplicaContext& context, Host& host)
 void Leader::handle_peer_status(const proto::PeerStatus& status) {
   handle_gateway_stalls(status.stalled_volumes());
   highest_peer_revision_ = std::max(highest_peer_revision_, status.highest_revision());
+  if (zone_.phase == LeaderPhase::kActive && !status.has_seen_commit()) {
+    zone_.committer.write_cluster();  // The replica answers no gateway until it sees a commit.
+  }
   if (zone_.phase != LeaderPhase::kVerifying) {
     return;
   }

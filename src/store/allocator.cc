@@ -39,7 +39,6 @@ unsigned compute_score(std::uint64_t free_mask) {
 BlockAllocator::BlockAllocator(std::uint64_t location_count, ReferenceCounts allocated)
     : location_count_(location_count), allocated_(std::move(allocated)) {
   const std::size_t region_count = ReferenceCounts::count_words(location_count);
-  is_hot_.reserve(region_count);
   for (Pool& pool : pools_) {
     pool.section_bounds.resize((region_count / kSectionRegions) + 1);
   }

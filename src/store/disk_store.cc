@@ -41,7 +41,12 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
       checkpoints_(*state_, journal_),
       reader_(*state_),
       scheduler_(state_->io),
-      trimmer_(*state_),
+      trimmer_(*state_,
+               [this] {
+                 journal_.release_spare_memory();
+                 state_->cache.release_spare_memory();
+                 temperatures_.release_memory();
+               }),
       temperatures_(state_->superblock.geometry.get_data_blocks()),
       recovered_(std::move(recovered)) {
   // The flush settles the recovered groups. The write replaces a stale or damaged superblock copy.

@@ -53,6 +53,11 @@ void Journal::finish_mutation() {
   start_lazy_timer();
 }
 
+void Journal::release_spare_memory() {
+  log_blocks_.release_spare_memory();
+  data_.release_spare_memory();
+}
+
 void Journal::sync(Callback callback) {
   const bool has_entries = entries_.size() != 0;
   is_group_due_ |= has_entries;

@@ -30,6 +30,8 @@ class Journal {
   // Must follow the entries and the effects of each mutation.
   void finish_mutation();
 
+  void release_spare_memory();
+
   void sync(Callback callback);
   // Seals the open group, also if it is empty.
   void seal_group();

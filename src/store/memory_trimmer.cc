@@ -27,9 +27,11 @@ void MemoryTrimmer::handle_timer() {
     return;
   }
   set_cache_limit(kMinIdlePages);
-  state_.data.release_spare_memory();
   state_.io.request_progress();
-  timer_.start(kWriteBackDelay, [] { malloc_trim(0); });
+  timer_.start(kWriteBackDelay, [this] {
+    release_memory_();
+    malloc_trim(0);
+  });
 }
 
 void MemoryTrimmer::set_cache_limit(std::uint64_t min_page_count) {

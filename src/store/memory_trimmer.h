@@ -9,7 +9,9 @@ namespace catena {
 // its share of 1 GiB per TB.
 class MemoryTrimmer {
  public:
-  explicit MemoryTrimmer(StoreState& state) : state_(state), timer_(state.io.get_loop()) {}
+  // `release_memory` frees the buffers and tables that an idle store does not need.
+  MemoryTrimmer(StoreState& state, Callback release_memory)
+      : state_(state), release_memory_(std::move(release_memory)), timer_(state.io.get_loop()) {}
 
   void record_activity() {
     if (!is_active_) {
@@ -23,6 +25,7 @@ class MemoryTrimmer {
   void set_cache_limit(std::uint64_t min_page_count);
 
   StoreState& state_;
+  Callback release_memory_;
   Timer timer_;
   bool is_active_ = false;  // Since the timer started.
 };

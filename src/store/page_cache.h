@@ -32,6 +32,7 @@ class PageCache {
   void set_load_handler(LoadHandler handler) { load_handler_ = std::move(handler); }
   void set_max_page_count(std::uint64_t count) { max_page_count_ = count; }
   [[nodiscard]] std::uint64_t get_page_count() const { return clean_.size() + dirty_.size(); }
+  void release_spare_memory() { runs_.release_spare_memory(); }
   // Ends recovery. `used_locations` holds the locations of all pages.
   void start_allocating(ReferenceCounts used_locations);
 

@@ -39,6 +39,14 @@ std::vector<BlockRun> RunBuilder::take_runs() {
   return std::exchange(runs_, {});
 }
 
+void RunBuilder::release_spare_memory() {
+  spare_chunks_.clear();
+  if (runs_.empty()) {
+    chunk_ = {};
+    chunk_offset_ = 0;
+  }
+}
+
 void RunBuilder::replace_chunk() {
   chunk_offset_ = 0;
   const auto unused = std::ranges::find_if(spare_chunks_, &Buffer::is_unique);

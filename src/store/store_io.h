@@ -27,7 +27,7 @@ class RunBuilder {
   ByteSpan add_block(Location location, ByteSpan first, ByteSpan second = {});
   std::vector<BlockRun> take_runs();
   // Frees the memory that is kept for reuse.
-  void release_spare_memory() { spare_chunks_.clear(); }
+  void release_spare_memory();
 
   [[nodiscard]] const std::vector<BlockRun>& get_runs() const { return runs_; }
   [[nodiscard]] std::size_t get_block_count() const { return block_count_; }

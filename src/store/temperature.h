@@ -17,10 +17,11 @@ enum class Temperature : std::uint8_t { kCold, kHot };
 class TemperaturePredictor {
  public:
   explicit TemperaturePredictor(std::uint64_t data_blocks)
-      : tags_(std::clamp<std::uint64_t>(data_blocks / 32, 64, 1U << 20U)) {}
+      : slot_count_(std::clamp<std::uint64_t>(data_blocks / 32, 64, 1U << 20U)) {}
 
   Temperature record_write(VolumeId volume, Interval range) {
     constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+    tags_.resize(slot_count_);
     const std::uint64_t hash = ((volume << 32U) + range.begin + 1) * kMultiplier;
     const auto tag = static_cast<std::uint16_t>(hash >> 24U);
     const std::size_t slot = ((hash >> 40U) * tags_.size()) >> 24U;
@@ -29,8 +30,11 @@ class TemperaturePredictor {
     std::fill_n(&tags_[slot], std::min(range.end - range.begin, tags_.size() - slot), tag);
     return is_hot ? Temperature::kHot : Temperature::kCold;
   }
+  // Frees the table, and so forgets the earlier writes.
+  void release_memory() { tags_ = std::vector<std::uint16_t>(); }
 
  private:
+  std::size_t slot_count_;
   std::vector<std::uint16_t> tags_;
 };
 

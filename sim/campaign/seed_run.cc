@@ -155,6 +155,7 @@ class SeedRun {
               "I9: a chain lost a member under overload");
     }
     injector_.stop();
+    workload_.wait_until_idle("liveness after an overload");
   }
 
   // Invariant I7.

@@ -72,6 +72,7 @@ void BlockServer::handle_grant(const proto::Grant& grant) {
   const TimePoint now = context_.loop.get_time();
   if (grant.bytes_per_second() == 0) {
     streams_.erase(grant.id());
+    context_.host.get_reports().add_cancelled_grant_ids(grant.id());
     return;
   }
   if (get_expiry(grant) <= now) {

@@ -203,6 +203,9 @@ std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& se
     apply_status(zone, server, report.status());
     zone.scheduler.handle_grant_report(server.id, report, server.report_time);
   }
+  for (const std::uint64_t grant_id : reports.cancelled_grant_ids()) {
+    zone.scheduler.confirm_grant_cancellation(server.id, grant_id, server.report_time);
+  }
   for (const proto::DeleteOrder& order : reports.completed_delete_orders()) {
     complete_delete_order(zone, server, order);
   }

@@ -166,13 +166,16 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   if (report.state() == proto::GrantReport::RUNNING) {
     return;
   }
-  // The destination pulls the data, and never resumes a grant that it has ended.
+  // The destination never resumes a grant that it has ended. It finishes after the last reply.
+  const bool is_finished = report.state() == proto::GrantReport::FINISHED;
+  grant.has_destination_stopped = true;
   if (grant.is_cancelled) {
-    release_grant(report.id());
+    if (is_finished || grant.has_source_stopped) {
+      release_grant(report.id());
+    }
     return;
   }
 
-  const bool is_finished = report.state() == proto::GrantReport::FINISHED;
   const bool is_complete = is_finished && report.status().gaps().empty() && !is_scrub(key.kind);
   Copy& copy = copies_.at(key);
   if (is_complete) {
@@ -184,13 +187,25 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   } else if (!is_scrub(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
     record_failure(grant, copy, report.state() == proto::GrantReport::OUT_OF_SPACE);
   }
-  if (!is_finished) {
+  if (is_finished) {
+    release_grant(report.id());
+  } else {
     cancel_grant(report.id());
   }
-  release_grant(report.id());
   enqueue(key, copy);
   if (is_complete || is_scrub(key.kind)) {
     remove_copy(key);
+  }
+}
+
+void CopyQueue::confirm_cancellation(ServerIndex source, std::uint64_t grant_id) {
+  const auto entry = grants_.find(grant_id);
+  if (entry == grants_.end() || entry->second.route.source != source) {
+    return;
+  }
+  entry->second.has_source_stopped = true;
+  if (entry->second.has_destination_stopped) {
+    release_grant(grant_id);
   }
 }
 

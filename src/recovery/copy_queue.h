@@ -53,6 +53,7 @@ class CopyQueue {
   // Cancels every grant. The copies wait for new ones.
   void suspend_all();
   void handle_report(ServerIndex server, const proto::GrantReport& report);
+  void confirm_cancellation(ServerIndex source, std::uint64_t grant_id);
   // Returns the grants to start, renew and cancel.
   std::vector<proto::Grant> schedule();
 
@@ -90,7 +91,11 @@ class CopyQueue {
     TimePoint send_time;
     TimePoint report_time;
 
-    bool is_cancelled = false;  // It keeps its budget until it has ended or expired.
+    // A cancelled grant keeps its budget until it has expired, or both servers have stopped: the
+    // source sends several batches for one request.
+    bool is_cancelled = false;
+    bool has_source_stopped = false;
+    bool has_destination_stopped = false;
   };
   using WaitingEntry = std::pair<Priority, Key>;
   enum class StartResult : std::uint8_t { kStarted, kSkipped, kZoneExhausted, kObsolete };

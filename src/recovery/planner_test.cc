@@ -26,6 +26,7 @@ bool has_chain_request(const RecoveryDecisions& decisions) {
 
 std::vector<NodeId> list_destinations(const RecoveryDecisions& decisions) {
   std::vector<NodeId> destinations;
+  destinations.reserve(decisions.grants.size());
   for (const proto::Grant& grant : decisions.grants) {
     destinations.push_back(NodeId{grant.destination()});
   }
@@ -239,6 +240,21 @@ TEST_F(PlannerTest, WaitingWritesGoBeforeTheSpaceThatACopyIsExpectedToNeed) {
   const std::array excluded{get_node(2), get_node(4), get_node(5)};
   EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, std::array{get_node(1)}, excluded).value(),
               ElementsAre(make_member(1), make_member(3, true)));
+}
+
+TEST_F(PlannerTest, FailedGrantKeepsItsBudgetUntilTheSourceHasStopped) {
+  add_member(1);
+  add_member(2);
+  add_member(3, {1, 9});
+  const proto::Grant grant = schedule().grants.at(0);
+  proto::GrantReport report;
+  report.set_id(grant.id());
+  report.set_state(proto::GrantReport::FAILED);
+  scheduler_.handle_grant_report(get_node(3), report, now_);
+  EXPECT_EQ(scheduler_.get_status().granted_bytes_per_second, grant.bytes_per_second());
+
+  scheduler_.confirm_grant_cancellation(NodeId{grant.source()}, grant.id(), now_);
+  EXPECT_EQ(scheduler_.get_status().granted_bytes_per_second, 0);
 }
 
 TEST_F(PlannerTest, GrantsNothingWhileNoHolderCoversAGap) {

@@ -262,6 +262,12 @@ void RecoveryScheduler::handle_grant_report(NodeId server, const proto::GrantRep
   update_replica(server, report.status());
 }
 
+void RecoveryScheduler::confirm_grant_cancellation(NodeId source, std::uint64_t grant_id,
+                                                   TimePoint now) {
+  implementation_->zone.now = now;
+  implementation_->copies.confirm_cancellation(implementation_->zone.find_server(source), grant_id);
+}
+
 void RecoveryScheduler::update_volume(const proto::Volume& volume) {
   implementation_->zone.update_volume(volume);
 }

@@ -42,6 +42,7 @@ class RecoveryScheduler {
   void update_replica(NodeId server, const proto::ReplicaStatus& status);
   // Also applies report.status.
   void handle_grant_report(NodeId server, const proto::GrantReport& report, TimePoint now);
+  void confirm_grant_cancellation(NodeId source, std::uint64_t grant_id, TimePoint now);
 
   // Adds or replaces a record. One with is_deleted is forgotten and its grants are cancelled; the
   // caller deletes its replicas. Volumes with epoch 0 are left to the caller.

@@ -408,6 +408,10 @@ void FlowSimulation::report_flow(const Flow& flow, proto::GrantReport::State sta
     *report.mutable_status() = make_status(volume, *replica);
   }
   scheduler_->handle_grant_report(destination, report, now_);
+  if (const NodeId source{flow.grant.source()};
+      state != proto::GrantReport::RUNNING && servers_[get_number(source)].is_reachable) {
+    scheduler_->confirm_grant_cancellation(source, flow.grant.id(), now_);
+  }
 }
 
 void FlowSimulation::publish_record(const Volume& volume) {

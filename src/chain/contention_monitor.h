@@ -41,7 +41,7 @@ class ContentionMonitor {
 
  private:
   static constexpr Duration kRequestMemory = 1s;
-  static constexpr Duration kMinTarget = 1ms;
+  static constexpr Duration kMinTarget = 1500us;
   static constexpr int kTargetFactor = 4;
 
   TimePoint last_small_time_ = TimePoint::min();

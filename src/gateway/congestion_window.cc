@@ -9,7 +9,7 @@ constexpr int kLatencyFactor = 2;
 constexpr std::uint64_t kStepDivisor = 4;
 // The ratio of these two steps sets the share of congested replies at which the pause is stable.
 constexpr double kPauseIncrement = 1;
-constexpr double kPauseDecrement = 0.25;
+constexpr double kPauseDecrement = 0.125;
 // These two guarantee large transfers a share of a disk that small requests keep congested.
 constexpr double kMaxPauseFactor = 8;
 constexpr Duration kMaxPause = 20ms;

@@ -7,12 +7,17 @@
 namespace catena {
 namespace {
 
-constexpr std::size_t kMaxGroupsInFlight = 2;  // Full groups are written in addition.
+// While groups average fewer blocks than this, two may be in flight. Under load the second waits
+// and grows instead, because the disk's cost is per request. Full groups never wait.
+constexpr double kMaxOverlappedBlocks = 2;
+constexpr double kAverageWeight = 1.0 / 8;
 constexpr std::size_t kMaxGroupSize = 256 * kKiB;
 constexpr std::size_t kMaxGroupDataBlocks = 256;
 // Each durable write flushes the disk's cache, so a group with more runs shares one flush instead.
 constexpr std::size_t kMaxDurableRuns = 1;
-constexpr std::size_t kInlineBatchBlocks = 16;  // Inline blocks go to the data area in batches.
+// Inline blocks go to the data area in batches, which end at the first of these limits.
+constexpr std::size_t kInlineBatchGroups = 16;
+constexpr std::size_t kInlineBatchRuns = 16;
 // The longest time that a mutation without a sync, or the confirmation of a group, is delayed.
 constexpr Duration kLazyDelay = 200ms;
 
@@ -89,6 +94,9 @@ void Journal::seal_group() {
   data_.close_group(end_.position);
   releases_.close_batch(content_end_);
   write_group(group);
+  staged_group_count_ = data_.get_staged_count() == 0 ? 0 : staged_group_count_ + 1;
+  average_group_blocks_ +=
+      kAverageWeight * (static_cast<double>(open_blocks_.size()) - average_group_blocks_);
   entries_.clear();
   open_blocks_.clear();
   is_group_due_ = false;
@@ -125,7 +133,7 @@ void Journal::make_progress(bool is_urgent) {
 
 bool Journal::can_seal_group() const {
   if (entries_.size() != 0) {
-    return groups_.size() < kMaxGroupsInFlight;
+    return groups_.size() < (average_group_blocks_ < kMaxOverlappedBlocks ? 2 : 1);
   }
   return groups_.empty() && needs_confirmation() && get_settled_position() >= content_end_ &&
          has_room(0, 0);
@@ -188,8 +196,11 @@ void Journal::handle_durable_group(Group& group) {
 }
 
 void Journal::write_inline_data() {
-  const bool is_due = data_.get_written_position() < settle_target_;
-  if (open_blocks_.empty() && data_.get_staged_count() >= (is_due ? 1 : kInlineBatchBlocks)) {
+  const bool is_due = data_.get_written_position() < settle_target_ ||
+                      staged_group_count_ >= kInlineBatchGroups ||
+                      data_.get_staged_run_count() >= kInlineBatchRuns;
+  if (is_due && open_blocks_.empty() && data_.get_staged_count() != 0) {
+    staged_group_count_ = 0;
     data_.write_staged_blocks(Durability::kCached, [] {});
   }
 }

@@ -84,6 +84,8 @@ class Journal {
   std::deque<Group> groups_;  // Sealed and not yet durable.
   std::deque<SyncWaiter> waiters_;
   Timer lazy_timer_;
+  std::size_t staged_group_count_ = 0;  // Groups whose inline data awaits the next batch.
+  double average_group_blocks_ = 0;     // Exponential moving average.
   bool is_group_due_ = false;
   bool is_settling_flush_running_ = false;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -16,7 +17,7 @@ namespace catena {
 using ByteSpan = std::span<const std::byte>;
 
 // A reference-counted range of bytes. Copies and slices share the memory, so nobody modifies the
-// bytes after passing a Buffer on. The count is not atomic: all references belong to one thread.
+// bytes after passing a Buffer on. The count is atomic for ThreadedTransport.
 class Buffer {
  public:
   Buffer() = default;
@@ -85,7 +86,7 @@ class Buffer {
  private:
   // The bytes follow this header.
   struct alignas(std::max_align_t) Allocation {
-    std::size_t reference_count;
+    std::atomic<std::size_t> reference_count;
   };
 
   static void release(Allocation* allocation);

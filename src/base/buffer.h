@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -17,7 +16,7 @@ namespace catena {
 using ByteSpan = std::span<const std::byte>;
 
 // A reference-counted range of bytes. Copies and slices share the memory, so nobody modifies the
-// bytes after passing a Buffer on. The count is atomic for ThreadedTransport.
+// bytes after passing a Buffer on. The count is not atomic: all references belong to one thread.
 class Buffer {
  public:
   Buffer() = default;
@@ -86,7 +85,7 @@ class Buffer {
  private:
   // The bytes follow this header.
   struct alignas(std::max_align_t) Allocation {
-    std::atomic<std::size_t> reference_count;
+    std::size_t reference_count;
   };
 
   static void release(Allocation* allocation);

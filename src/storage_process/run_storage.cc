@@ -12,7 +12,6 @@
 #include "settings/data_directory.h"
 #include "storage/storage_server.h"
 #include "storage_process/storage_metrics.h"
-#include "storage_process/threaded_transport.h"
 #include "store/open.h"
 
 namespace catena {
@@ -81,10 +80,7 @@ Status run_storage(const NodeConfig& config) {
     spdlog::error("the store {} has failed: {}", config.get_store_path().string(), error.message);
   }
 
-  const std::unique_ptr<SocketTransport> transport =
-      std::getenv("CATENA_NETWORK_THREAD") != nullptr
-          ? std::make_unique<ThreadedTransport>(*loop, config)
-          : create_node_transport(*loop, config).value();
+  CATENA_ASSIGN_OR_RETURN(const auto transport, create_node_transport(*loop, config));
   StorageServer server(*loop, *transport, store ? store->get() : nullptr,
                        {.id = config.id,
                         .address = transport->get_listen_address(),

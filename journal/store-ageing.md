@@ -45,9 +45,18 @@ behind.
 ## Result
 
 The target of half the empty store's throughput at 90% full is **missed** for a single saturated store
-on this disk; [the manual](../docs/disk-format.md#performance) has the figures. With 14% of the blocks
+on this disk; [the manual](../docs/store-performance.md#an-aged-store) has the figures. With 14% of the blocks
 free, a released block has a free neighbour about a third of the time, which bounds any policy that
 moves no data at about 0.67 requests per block for uniform overwrites. Large writes suffer most, since
 they too are split into holes. The median of lone writes hardly changes, because they are acknowledged
 from the log.
+
+The bound in full: a freed block starts a new run unless a neighbour is free, and joins two runs if both
+are. With a free share f, at most 2f / (1 - f) free neighbours border the average live block, so at least
+1 - 2f / (1 - f) runs arise per write, and each costs a request. That is 0.67 at f = 0.143, against 0.69
+measured. Three copies on a disk that does about 85,000 random writes per second then allow 41,000 writes per
+second before any log write or flush, where half of the empty cluster's rate is 42,000. Reaching 0.4
+requests would take f = 0.23, or 12% more disk per capacity. Bridging the gap between two holes by reading
+and rewriting the live blocks saves one write request and adds one read request.
+
 On a disk whose random and sequential writes cost the same, ageing would not matter.

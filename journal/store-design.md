@@ -29,6 +29,15 @@ fast, and its write-back bursts make p99 worse in every row. The project's numbe
 stays. The log's other advantage, one request for a small group, was taken over
 ([store-group-commit.md](store-group-commit.md)).
 
+A later repeat from that commit against the current store, with the machine to itself (1 GiB, 90% full,
+depth 256, three alternating runs), agreed. The log's speed does not depend on its age, since it writes in
+place.
+
+| Writes per second, p99 in ms | Write-once, aged | Write-ahead log |
+|---|---|---|
+| Uniform | 84k to 90k, 3.3 to 3.8 | 73k to 76k, 8.1 to 11.5 |
+| Zipf 0.99 | 76k to 90k, 3.9 to 4.8 | 100k to 109k, 7.5 to 8.3 |
+
 ## Block map
 
 | Option | Verdict |
@@ -67,8 +76,24 @@ times its cache, data writes skipped, on a heavily loaded machine.
 
 The merge of the replayed log kept 64 page reads in flight and starved the foreground. Bulk work now
 gets 8, and only new commits earn more. The 3.8 s led to a checkpoint after at most a million records.
-A store of 7 TB was not measured: its directory and bitmap add an estimated 0.5 s per TiB at most, which
-puts the worst case near the 5 s limit.
+
+Filling 7 TB would write 44 GB of map pages, so `--synthetic-map` writes only the checkpoint and computes
+each page when it is read. On a machine with a load average of 80:
+
+| 7 TB | Before | After |
+|---|---|---|
+| Restart with an empty log | 2.2 s | 2.1 s |
+| Restart with about a million records | 4.1 s | 3.3 s |
+
+Four changes were measured only together: log reads of 16 MiB instead of 1 MiB, the `popcnt` instruction,
+writing dirty pages before the checkpoint starts, and freeing its replaced pages in steps. The third costs
+0.28 more blocks written per write, because pages are written that would still have been dirty at the end
+of the run.
+
+An empty store of 1 TiB held 77 MiB, nearly all of it bitmaps. Zero pages that are mapped on demand would
+not have helped for long, since the allocator's cursor circles over the whole area. It now uses a prefix of
+four times the data stored, and the bitmaps end there. Reserving the address space of a 4 MiB vector cost
+its full size: it came from heap pages that recovery had already touched.
 
 With a map ten times its cache, a uniformly random write costs 0.6 to 0.7 page reads and as many page
 writes, and one thread sustained 30k to 46k per second.

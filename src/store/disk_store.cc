@@ -141,11 +141,8 @@ void DiskStore::submit_query(VolumeId volume, Completion<Value> completion, Func
 }
 
 void DiskStore::start_sync(Callback callback) {
-  run_with_room({}, [this, callback = std::move(callback)]() mutable {
-    if (!state_->io.get_failure()) {
-      journal_.sync(std::move(callback));
-    }
-  });
+  run_with_room({},
+                [this, done = std::move(callback)]() mutable { journal_.sync(std::move(done)); });
 }
 
 void DiskStore::start() {
@@ -307,11 +304,8 @@ void DiskStore::sync(Callback callback) {
 }
 
 void DiskStore::sync_volume(VolumeId volume, Callback callback) {
-  submit(volume, {}, [this, callback = std::move(callback)]() mutable {
-    if (!state_->io.get_failure()) {
-      journal_.sync(std::move(callback));
-    }
-  });
+  submit(volume, {},
+         [this, done = std::move(callback)]() mutable { journal_.sync(std::move(done)); });
 }
 
 void DiskStore::read(VolumeId volume, Interval range, Completion<ReadResult> completion) {

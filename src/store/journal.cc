@@ -64,6 +64,9 @@ void Journal::release_spare_memory() {
 }
 
 void Journal::sync(Callback callback) {
+  if (io_.get_failure()) {
+    return;
+  }
   const bool has_entries = entries_.size() != 0;
   is_group_due_ |= has_entries;
   waiters_.push_back({has_entries ? end_.position + 1 : content_end_, std::move(callback)});

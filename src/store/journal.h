@@ -32,6 +32,7 @@ class Journal {
 
   void release_spare_memory();
 
+  // Never runs `callback` if the store has failed.
   void sync(Callback callback);
   // Seals the open group, also if it is empty.
   void seal_group();

@@ -220,6 +220,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   }
 
   void serve_lanes() {
+    gateways_.set_backlogged(leader_ && leader_->is_backlogged());
     reports_.serve(kReportWorkLimit, [this](const auto& entry) -> std::size_t {
       const bool is_valid =
           leader_ && parsed_reports_.ParseFromArray(entry.body.data(), entry.body.size());
@@ -254,6 +255,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   }
 
   void publish_changes(std::span<const VolumeId> volumes) {
+    gateways_.set_backlogged(leader_ && leader_->is_backlogged());
     status_.set_highest_revision(
         std::max(status_.highest_revision(), committed_.get_cluster().revision()));
     gateways_.publish_changes(volumes);

@@ -34,6 +34,7 @@ class GatewayDirectory {
   void publish_leader(NodeId leader);
   // Each gateway learns of it with its next update.
   void set_plain_retry_enabled(bool is_enabled) { is_plain_retry_enabled_ = is_enabled; }
+  void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
 
   // Returns whether `gateway` has ever sent this replica a request.
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
@@ -66,6 +67,7 @@ class GatewayDirectory {
   Transport& transport_;
   const MetadataState& state_;
   NodeId leader_ = NodeId::kNone;
+  bool is_backlogged_ = false;
   bool is_plain_retry_enabled_ = false;
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;

@@ -59,6 +59,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   proto::HeartbeatReply reply;
   reply.set_is_leader(true);
   reply.set_term(zone_.term);
+  reply.set_is_backlogged(zone_.queue.is_backlogged());
   ServerState& server = zone_.get_server(sender);
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
   // silent, and its live process is heard again.

@@ -36,6 +36,7 @@ class Leader {
   std::size_t handle_reports(NodeId sender, const proto::ServerReports& reports);
   void handle_gateway_stalls(
       const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
+  [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
   [[nodiscard]] bool is_plain_retry_enabled() const {

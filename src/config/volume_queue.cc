@@ -14,6 +14,7 @@ constexpr std::size_t kMaxBackgroundCount = 1024;
 constexpr std::size_t kMaxStartedChangeCount = 768;
 // A stall with twice as many waiting requests counts as this much older.
 constexpr Duration kAdvancePerDoubling = 250ms;
+constexpr std::size_t kMinBacklogCount = 1024;
 constexpr Duration kStallReportLifetime = 1500ms;
 
 }  // namespace
@@ -72,6 +73,8 @@ void VolumeQueue::cancel_wakeup(VolumeState& volume) {
   }
 }
 
+bool VolumeQueue::is_backlogged() const { return stalled_.size() >= kMinBacklogCount; }
+
 void VolumeQueue::evaluate_volumes() {
   if (!is_started_) {
     return;
@@ -98,6 +101,11 @@ bool VolumeQueue::evaluate_entry(VolumeId id, VolumePriority priority) {
     return false;
   }
   volume->queued_priority = VolumePriority::kNotQueued;
+  // A report does not expire in the queue, because a backlog stops its repetition.
+  if (priority == VolumePriority::kStalled && volume->stall.report_time != kDistantPast &&
+      !is_stalled(*volume, loop_.get_time())) {
+    volume->stall.report_time = loop_.get_time();
+  }
   handler_(*volume);
   volume = lookup_(id);
   return volume != nullptr && volume->change != nullptr;

@@ -31,6 +31,8 @@ class VolumeQueue {
   void cancel_wakeup(VolumeState& volume);
 
   [[nodiscard]] std::size_t get_stalled_count() const { return stalled_.size(); }
+  // While this holds, stall reports are not repeated, since they would only delay the changes.
+  [[nodiscard]] bool is_backlogged() const;
 
  private:
   void evaluate_volumes();

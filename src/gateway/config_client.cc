@@ -9,6 +9,7 @@ namespace catena {
 namespace {
 
 // While the replica is this slow, or knows no leader, the others are asked who leads.
+constexpr Duration kBacklogLifetime = 1s;  // Unless another update confirms the backlog.
 constexpr Duration kProbeDelay = 500ms;
 constexpr Duration kProbeInterval = 200ms;
 constexpr std::uint64_t kProbeRequestId = 1;
@@ -230,6 +231,7 @@ void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& upda
     return;
   }
   update_time_ = loop_.get_time();
+  backlog_end_time_ = update_time_ + (update.is_backlogged() ? kBacklogLifetime : 0ns);
   set_leader(NodeId{update.leader()});
   if (is_request_in_flight_ && update.request_id() == request_id_) {
     handle_reply(update);

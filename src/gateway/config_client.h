@@ -46,6 +46,8 @@ class ConfigClient {
   void set_attached(VolumeId volume, bool is_attached);
   // A report is sent at most once; the caller repeats it for as long as the stall lasts.
   void report_stall(proto::StalledVolume report);
+  // Returns whether the leader still has many earlier reports to act on.
+  [[nodiscard]] bool is_leader_backlogged() const { return loop_.get_time() < backlog_end_time_; }
 
   void handle_update(NodeId sender, const proto::GatewayUpdate& update);
   void handle_connection_closed(NodeId peer);
@@ -106,6 +108,7 @@ class ConfigClient {
   NodeId leader_ = NodeId::kNone;  // As last reported.
   TimePoint leader_time_;          // When the replica last named a leader, or was chosen.
   TimePoint update_time_;          // When the replica last sent anything.
+  TimePoint backlog_end_time_ = TimePoint::min();
   NodeId probed_replica_ = NodeId::kNone;
   TimePoint next_probe_time_;
   std::uint64_t subscription_id_ = 0;

@@ -204,7 +204,9 @@ void RequestWindow::refuse_entry(Entry& entry, Duration retry_after) {
   is_interrupted_ = true;
   if (!refusal_timer_.is_running()) {
     ++refusal_round_count_;
-    const Duration delay = refusal_backoff_.take_delay(context_.loop.get_random());
+    // A first refusal may end within milliseconds. A later one ends with a new epoch.
+    const Duration delay = std::max(refusal_backoff_.take_delay(context_.loop.get_random()),
+                                    refusal_round_count_ > 1 ? get_min_probe_interval() : 0ns);
     refusal_timer_.start(std::max(delay, std::min(retry_after, kMaxTimeout)),
                          [this] { retry_refused_entries(); });
   }

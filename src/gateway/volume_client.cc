@@ -65,6 +65,7 @@ void VolumeClient::update_record(const proto::Volume& record) {
   }
   if (record_.epoch() != previous.epoch()) {
     next_report_time_ = context_.loop.get_time();
+    has_reported_long_stall_ = false;
     read_window_.handle_new_epoch();
     write_window_.handle_new_epoch();
   }
@@ -300,6 +301,7 @@ bool VolumeClient::check_progress(TimePoint now) {
 void VolumeClient::set_stalled(bool is_stalled) {
   if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
     context_.statistics.stalled_volume_count += is_stalled ? 1 : -1;
+    has_reported_long_stall_ = false;
   }
 }
 
@@ -330,9 +332,10 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
     }
   }
   if (std::exchange(reported_unreachable_members_, unreachable_members) == unreachable_members &&
-      now < next_report_time_) {
+      (now < next_report_time_ || (has_reported_long_stall_ && config_.is_leader_backlogged()))) {
     return;
   }
+  has_reported_long_stall_ = age >= kStallThreshold + kStallReportInterval;
   next_report_time_ = now + kStallReportInterval;
   for (const proto::Member& member : record_.members()) {
     context_.monitor.suspect_server(NodeId{member.server()});

@@ -87,6 +87,7 @@ class VolumeClient final : private RequestWindow::Handler {
 
   bool is_stalled_ = false;
   TimePoint next_report_time_;
+  bool has_reported_long_stall_ = false;  // In this epoch; long enough for the leader to act.
   std::uint32_t reported_unreachable_members_ = 0;  // One bit per member.
 };
 

@@ -45,6 +45,7 @@ void ConfigLink::handle_heartbeat_reply(NodeId sender, const proto::HeartbeatRep
   if (sender != leader_) {
     return;
   }
+  is_leader_backlogged_ = reply.is_backlogged();
   // The leader sends its commands on this connection, and never opens it.
   transport_.connect(leader_, Lane::kBulk);
   if (!reply.needs_registration()) {

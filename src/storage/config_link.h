@@ -42,6 +42,7 @@ class ConfigLink {
   [[nodiscard]] std::uint64_t get_incarnation() const { return incarnation_; }
   // Returns whether a leader has answered recently.
   [[nodiscard]] bool has_leader() const;
+  [[nodiscard]] bool is_leader_backlogged() const { return is_leader_backlogged_ && has_leader(); }
 
  private:
   void schedule_heartbeat(Duration delay);
@@ -58,6 +59,7 @@ class ConfigLink {
   std::uint64_t leader_term_ = 0;
   TimePoint leader_deadline_ = TimePoint::min();
   Duration scheduling_delay_ = 0ns;
+  bool is_leader_backlogged_ = false;
   TimePoint next_early_heartbeat_time_ = TimePoint::min();
   Timer heartbeat_timer_;
 

@@ -121,6 +121,9 @@ void ReplicaTable::add_stall_reports(proto::Heartbeat& heartbeat, TimePoint now)
     }
   }
   heartbeat.set_stalled_volume_count(stalls.size());
+  if (config_link_.is_leader_backlogged()) {
+    return;
+  }
   const std::size_t share =
       (stalls.size() + kHeartbeatsPerStallReport - 1) / kHeartbeatsPerStallReport;
   std::ranges::rotate(stalls, std::ranges::upper_bound(stalls, last_reported_stall_, {},

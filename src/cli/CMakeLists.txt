@@ -1,4 +1,5 @@
 catena_add_component(cli DEPENDS catena_deploy catena_gateway_process catena_storage_process)
+target_compile_definitions(catena_cli PRIVATE CATENA_SANITIZER="${CATENA_SANITIZER}")
 
 add_executable(catena catena_main.cc)
 target_compile_definitions(catena PRIVATE CATENA_VERSION="${PROJECT_VERSION}")

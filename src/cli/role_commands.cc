@@ -4,6 +4,7 @@
 #include "admin/run_config.h"
 #include "base/assign_or_return.h"
 #include "cli/commands.h"
+#include "cli/config_allocator.h"
 #include "command/command.h"
 #include "etcd/run_etcd.h"
 #include "gateway_process/run_gateway.h"
@@ -36,6 +37,9 @@ Status run_role(const RoleCommand& command, const std::filesystem::path& path) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' configures {}, which `catena {}` cannot run", path.string(), config.id,
                       command.name);
+  }
+  if (command.run == run_config) {
+    CATENA_RETURN_IF_ERROR(select_config_allocator(path));
   }
   return command.run(config);
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs Catena, Ceph and nbdkit alternately on the same disk and prints a table.
+"""Runs Catena, Ceph, nbdkit and plain files alternately on one disk and prints a table.
 
 Each cell is the median over the rounds, with the worst round in parentheses.
 Needs the Debian packages in bench/packages.txt. See docs/performance.md.
@@ -17,7 +17,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from systems import (DEFAULT_BINARY, VOLUME_NAMES, Measurement, NbdLoad, NbdSystem, System,
-                     Workload, start_catena, start_ceph, start_nbdkit)
+                     Workload, create_disk_files, start_catena, start_ceph, start_nbdkit)
 
 ONE_VOLUME = VOLUME_NAMES[:1]
 MIXED = Workload(sizes="512:5,4k:60,8k:10,16k:15,64k:10", read_fraction=0.3, skew=0.99)
@@ -69,6 +69,7 @@ CASES = {
     "write-hot-volume": Case(Workload(ONE_VOLUME, depth=16, skew=0.99), THROUGHPUT),
     "read-zipf": Case(Workload(read_fraction=1, skew=0.99), THROUGHPUT),
     "write-512": Case(Workload(sizes="512"), ("per_second",)),
+    "write-unaligned": Case(Workload(sizes="3584"), ("per_second",)),
     "write-16k": Case(Workload(sizes="16k"), BANDWIDTH),
     "write-64k": Case(Workload(sizes="64k", depth=16), BANDWIDTH),
     "write-1m": Case(Workload(sizes="1m", depth=4, is_sequential=True), BANDWIDTH),
@@ -136,6 +137,8 @@ def start_system(stack: contextlib.ExitStack, specification: str, directory: Pat
         return stack.enter_context(start_ceph(directory))
     if specification == "nbdkit":
         return stack.enter_context(start_nbdkit(directory))
+    if specification == "disk":
+        return create_disk_files(directory)
     program, *settings = specification.split(",")
     binary = DEFAULT_BINARY if program == "catena" else Path(program).resolve()
     return stack.enter_context(start_catena(directory, binary, settings)).get_system()
@@ -143,9 +146,9 @@ def start_system(stack: contextlib.ExitStack, specification: str, directory: Pat
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("systems", nargs="*", default=["catena", "ceph", "nbdkit"],
-                        help="ceph, nbdkit, catena or the path of another catena program; the "
-                             "last two take settings, as in catena,force_tls=true,capacity=2G")
+    parser.add_argument("systems", nargs="*", default=["catena", "ceph", "nbdkit", "disk"],
+                        help="ceph, nbdkit, disk, catena or the path of another catena program; "
+                             "the last two take settings, as in catena,force_tls=true,capacity=2G")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="on the file system to measure; needs about 15 GiB per system")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), metavar="CASE",

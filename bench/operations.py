@@ -12,6 +12,7 @@ from systems import MIB, CatenaCluster, get_cpu_seconds, run_program, start_cate
 
 IMAGE_SIZE_MIB = 512
 MANY_VOLUME_COUNT = 60_000
+SCATTERED_BLOCK_COUNT = 20_000
 IDLE_SECONDS = 5
 TIB = 1 << 40
 GIB = 1 << 30
@@ -25,6 +26,15 @@ def time_program(name: str, *arguments: object) -> None:
     start = time.monotonic()
     run_program(*arguments)
     print_row(name, f"{time.monotonic() - start:.3f} s")
+
+
+def time_trim(name: str, uri: str) -> None:
+    time_program(f"Trim {name}, in 1 GiB requests", "qemu-io", "-f", "raw", "-d", "unmap",
+                 *(f"-cdiscard {offset} {GIB}" for offset in range(0, TIB, GIB)), uri)
+
+
+def get_volume_uri(cluster: CatenaCluster, name: str) -> str:
+    return cluster.get_system().uris[0].replace("?", f"/{name}?")
 
 
 def measure_idle_servers(cluster: CatenaCluster) -> None:
@@ -45,19 +55,29 @@ def measure_images(cluster: CatenaCluster, image: Path) -> None:
             file.write(os.urandom(MIB))
     cluster.run("volume", "create", "thin", "--size", TIB)
     cluster.run("volume", "create", "image", "--size", f"{IMAGE_SIZE_MIB}M")
-    thin, copy = (cluster.get_system().uris[0].replace("?", f"/{name}?")
-                  for name in ("thin", "image"))
+    thin, copy = (get_volume_uri(cluster, name) for name in ("thin", "image"))
     size = f"{IMAGE_SIZE_MIB} MiB"
     time_program(f"`qemu-img convert` {size} in",
                  "qemu-img", "convert", "-n", "-O", "raw", image, copy)
     time_program(f"`nbdcopy` {size} out", "nbdcopy", copy, "null:")
     time_program(f"`nbdcopy` {size} in", "nbdcopy", image, thin)
     time_program(f"`nbdinfo --map` of 1 TiB with {size} written", "nbdinfo", "--map", thin)
-    time_program("Trim 1 TiB in 1 GiB requests", "qemu-io", "-f", "raw", "-d", "unmap",
-                 *(f"-cdiscard {offset} {GIB}" for offset in range(0, TIB, GIB)), thin)
-    # Last, because a small request slows the gateway's large writes for two seconds.
+    time_trim(f"1 TiB with {size} written", thin)
+    # After the copies, because a small request slows large ones for up to two seconds.
     time_program("`qemu-io`: open an idle volume and write 4 KiB",
                  "qemu-io", "-f", "raw", "-c", "write 0 4k", copy)
+
+
+def measure_fragmented_volume(cluster: CatenaCluster) -> None:
+    cluster.run("volume", "create", "fragmented", "--size", TIB)
+    uri = get_volume_uri(cluster, "fragmented")
+    run_program("fio", "--name=job", "--ioengine=nbd", f"--uri={uri}", "--rw=randwrite", "--bs=4k",
+                "--iodepth=32", "--norandommap", f"--size={TIB}",
+                f"--number_ios={SCATTERED_BLOCK_COUNT}")
+    name = f"1 TiB with {SCATTERED_BLOCK_COUNT:,} scattered blocks"
+    time_program(f"`nbdinfo --map` of {name}", "nbdinfo", "--map", uri)
+    time_program(f"`qemu-img map` of {name}", "qemu-img", "map", "-f", "raw", "--output=json", uri)
+    time_trim(name, uri)
 
 
 def measure_many_volumes(cluster: CatenaCluster) -> None:
@@ -77,6 +97,7 @@ def main() -> None:
         with start_catena(Path(directory) / "cluster") as cluster:
             measure_idle_servers(cluster)
             measure_images(cluster, Path(directory) / "image")
+            measure_fragmented_volume(cluster)
         settings = ["servers=60", "capacity=64G"]  # Too large to preallocate, so it is sparse.
         with start_catena(Path(directory) / "large", settings=settings) as cluster:
             measure_many_volumes(cluster)

@@ -218,6 +218,13 @@ def start_nbdkit(directory: Path) -> Iterator[NbdSystem]:
             server.kill()
 
 
+def create_disk_files(directory: Path) -> FioSystem:
+    """The same workloads on plain files: one durable copy, without a server."""
+    directory.mkdir(parents=True)
+    return FioSystem(["--ioengine=io_uring", "--direct=1", f"--directory={directory}",
+                      f"--size={VOLUME_SIZE_MIB}m"], "filename", [], {}, ["--sync=dsync"])
+
+
 @contextlib.contextmanager
 def start_ceph(directory: Path) -> Iterator[FioSystem]:
     script = Path(__file__).with_name("ceph-cluster.sh")

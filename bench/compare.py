@@ -83,6 +83,10 @@ CASES = {
     "quiet-beside-remote-bulk": Case(
         QUIET, LATENCY + BANDWIDTH,
         functools.partial(measure_beside_bulk_load, gateways=slice(1, None))),
+    "quiet-beside-one-writer": Case(
+        QUIET, LATENCY + BANDWIDTH,
+        functools.partial(measure_beside_bulk_load, gateways=slice(1, None),
+                          bulk_workload=Workload(VOLUME_NAMES[1:2], depth=16, sizes="1m"))),
     "quiet-beside-bulk-reads": Case(
         QUIET, LATENCY + BANDWIDTH,
         functools.partial(measure_beside_bulk_load, gateways=slice(1, None),

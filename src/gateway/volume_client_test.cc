@@ -183,6 +183,12 @@ TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileServersReportContention) {
   EXPECT_THAT(take_writes(), SizeIs(16));
 }
 
+TEST_F(VolumeClientTest, AllocationQueryPassesItsRangeLimitToTheServer) {
+  const auto attachment = attach_with_session();
+  attachment->query_allocation(0, kMiB, 1, record_result());
+  EXPECT_EQ(take_read().max_interval_count, 1);
+}
+
 TEST_F(VolumeClientTest, CompletionMayDestroyTheAttachment) {
   auto attachment = attach_with_session();
   attachment->zero(0, kBlockSize, [&](const IoResult&) { attachment.reset(); });

@@ -253,6 +253,7 @@ std::optional<ReplyStatus> ScriptedChain::send_write(WriteRequest request, char 
   while (auto body = receive(server, MessageType::kWriteReply)) {
     if (const WriteReply reply = body->take_value<WriteReply>().value();
         reply.request_number == request.request_number) {
+      last_contention_ = reply.contention;
       return reply.status;
     }
   }

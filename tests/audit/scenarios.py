@@ -236,7 +236,8 @@ def lose_config_store(run: AuditRun) -> None:
     """Return every etcd member on an old or empty disk, and follow the runbook."""
     cluster = run.cluster
     members = cluster.list_nodes("etcd")
-    save_snapshots(run, members)
+    server = run.choose_chain()[0]
+    save_snapshots(run, [*members, server])
     change_chains(run)
     with record_fault(run, "config store loss", members):
         with stop_nodes(run, members + run.random.choice([[], cluster.list_nodes("config")])):
@@ -254,6 +255,10 @@ def lose_config_store(run: AuditRun) -> None:
 
         wait_until(is_rollback_reported, HEAL_TIMEOUT_SECONDS, "the report of the rollback")
         serve_without_config(run)
+        if run.random.random() < 0.5:
+            # The rebuild must not adopt the activation of a server on an old or empty disk.
+            replace_disk = run.random.choice([roll_back_nodes, wipe_nodes])
+            overlap_faults(run, lambda: restart_on_disk(run, [server], replace_disk))
         wait_until(rebuild_config, HEAL_TIMEOUT_SECONDS, "catena config rebuild")
 
 

@@ -16,7 +16,7 @@ from local_cluster import run_nft
 from nbd_connection import connect_uri
 from operator_client import wait_until
 from record import get_time
-from scenarios import restart_on_disk, wipe_nodes
+from scenarios import overlap_faults, restart_on_disk, wipe_nodes
 from transient_faults import TRANSIENT_FAULTS, install_rules, match_packets, stop_nodes
 
 MEBIBYTE = 1 << 20
@@ -70,7 +70,7 @@ def has_space(run: AuditRun, volume: Any) -> bool:
 
 
 def lose_servers_without_space(run: AuditRun) -> None:
-    """Lose more data than the other servers can take, so that recovery must stop by itself."""
+    """Heal a nearly full zone, then lose more data than fits, so that recovery must stop."""
     def is_blocked() -> bool:
         recovery = run.cluster.get_json("status")["recovery"]
         return bool(recovery["volumes_blocked_on_space"] and not recovery["active_grants"])
@@ -81,6 +81,8 @@ def lose_servers_without_space(run: AuditRun) -> None:
                 run.record_failure(f"ENOSPC on {volume} below {USED_LIMIT:.0%} of the capacity")
             # Two heartbeats, so that the next placement and `used_bytes` include this volume.
             time.sleep(0.5)
+        run.wait_for_healing()
+        overlap_faults(run)
         run.wait_for_healing()
         victims = run.choose_nodes(2, "storage")
         with stop_nodes(run, victims), run.record_event("low space", nodes=[]):

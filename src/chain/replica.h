@@ -33,7 +33,7 @@ class Replica {
   void handle_lease_request(NodeId sender, Lease lease);
   void handle_map_damage();
 
-  // Returns whether `epoch` is prepared, is not active yet, and has room for another held request.
+  // Returns whether `epoch` is prepared, is not active yet, and has space for another held request.
   // A gateway learns of an epoch at the same time as its members, which must first persist it.
   [[nodiscard]] bool can_hold_request(Epoch epoch) const;
   // Runs `handler` after the activation. The next seal drops it, and the gateway resends.

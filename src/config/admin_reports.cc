@@ -23,8 +23,8 @@ std::string_view get_health(Zone& zone, const VolumeState& volume) {
   if (zone.scheduler.is_healthy(volume.id)) {
     return "healthy";
   }
-  return count_copies(zone, volume) == 0 || zone.obstacles.contains(volume.id) ? "unavailable"
-                                                                               : "degraded";
+  return count_copies(zone, volume) == 0 || zone.blockers.contains(volume.id) ? "unavailable"
+                                                                              : "degraded";
 }
 
 std::string_view get_server_state(const ServerState& server) {
@@ -40,24 +40,24 @@ std::string_view get_server_state(const ServerState& server) {
   return server.is_held_down ? "held_down" : "up";
 }
 
-std::optional<Obstacle> find_cluster_obstacle(const Zone& zone) {
+std::optional<Blocker> find_cluster_blocker(const Zone& zone) {
   if (zone.phase == LeaderPhase::kRolledBack) {
-    return Obstacle{"the config store was lost or rolled back, so no chain changes",
-                    "catena config rebuild"};
+    return Blocker{"the config store was lost or rolled back, so no chain changes",
+                   "catena config rebuild"};
   }
   if (zone.phase == LeaderPhase::kVerifying) {
-    return Obstacle{"the config service has restarted and waits for a majority of the servers",
-                    "catena config rebuild --force"};
+    return Blocker{"the config service has restarted and waits for a majority of the servers",
+                   "catena config rebuild --force"};
   }
   return std::nullopt;
 }
 
-Obstacle explain_state(Zone& zone, const VolumeState& volume) {
-  if (const std::optional<Obstacle> obstacle = find_cluster_obstacle(zone)) {
-    return *obstacle;
+Blocker explain_state(Zone& zone, const VolumeState& volume) {
+  if (const std::optional<Blocker> blocker = find_cluster_blocker(zone)) {
+    return *blocker;
   }
-  if (const auto obstacle = zone.obstacles.find(volume.id); obstacle != zone.obstacles.end()) {
-    return obstacle->second;
+  if (const auto blocker = zone.blockers.find(volume.id); blocker != zone.blockers.end()) {
+    return blocker->second;
   }
   if (volume.change) {
     return {fmt::format("the chain is changing to epoch {}", volume.change->epoch)};
@@ -120,7 +120,7 @@ void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
   for (std::size_t copy_count = 1; copy_count <= kCopyCount; ++copy_count) {
     volumes.add_by_copy_count(recovery.volume_counts_by_copies[copy_count]);
   }
-  const auto blocked_count = std::ranges::count_if(zone.obstacles, [&](const auto& entry) {
+  const auto blocked_count = std::ranges::count_if(zone.blockers, [&](const auto& entry) {
     return count_copies(zone, zone.volumes.at(entry.first)) != 0;
   });
   volumes.set_total(zone.volume_names.size());
@@ -169,7 +169,7 @@ void add_config(const Zone& zone, admin::ClusterStatus::Config& config) {
 }
 
 void add_problems(Zone& zone, admin::ClusterStatus& status) {
-  const auto add_problem = [&](VolumeId id, const Obstacle& obstacle) {
+  const auto add_problem = [&](VolumeId id, const Blocker& blocker) {
     if (status.problems_size() == kMaxProblemCount) {
       return;
     }
@@ -177,11 +177,11 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
     if (const VolumeState* volume = zone.find_volume(id)) {
       problem.set_volume(volume->record.volume().spec().name());
     }
-    problem.set_reason(obstacle.reason);
-    problem.set_command(obstacle.command);
+    problem.set_reason(blocker.reason);
+    problem.set_command(blocker.command);
   };
-  if (const std::optional<Obstacle> obstacle = find_cluster_obstacle(zone)) {
-    add_problem(0, *obstacle);
+  if (const std::optional<Blocker> blocker = find_cluster_blocker(zone)) {
+    add_problem(0, *blocker);
   } else if (!zone.unknown_volumes.empty()) {
     add_problem(0, {fmt::format("servers hold {} volumes that the last rebuild missed",
                                 zone.unknown_volumes.size()),
@@ -195,8 +195,8 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
                       fmt::format("catena server drain {}", id)});
     }
   }
-  for (const auto& [id, obstacle] : zone.obstacles) {
-    add_problem(id, obstacle);
+  for (const auto& [id, blocker] : zone.blockers) {
+    add_problem(id, blocker);
   }
   for (const BlockedVolume& blocked : zone.scheduler.list_blocked_volumes(kMaxProblemCount)) {
     add_problem(blocked.volume_id, {fmt::format("no server can take another copy of {}",
@@ -290,12 +290,12 @@ AdminResult show_volume(Zone& zone, const admin::VolumeName& request) {
 
 AdminResult explain_volume(Zone& zone, const admin::VolumeName& request) {
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
-  Obstacle obstacle = explain_state(zone, *volume);
+  Blocker blocker = explain_state(zone, *volume);
   admin::Response response;
   admin::VolumeExplanation& explanation = *response.mutable_explanation();
   *explanation.mutable_volume() = describe_volume(zone, *volume);
-  explanation.set_reason(std::move(obstacle.reason));
-  explanation.set_command(std::move(obstacle.command));
+  explanation.set_reason(std::move(blocker.reason));
+  explanation.set_command(std::move(blocker.command));
   return response;
 }
 

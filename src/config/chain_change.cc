@@ -158,7 +158,7 @@ std::optional<Reconciliation> reconcile_change(const ChainChange& change, Epoch 
   return of_members && of_members->last_index >= of_all->base_index ? of_members : of_all;
 }
 
-Obstacle describe_missing_witness(const VolumeState& volume) {
+Blocker describe_missing_witness(const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   std::vector<NodeId> missing;
   NodeId witness = NodeId::kNone;
@@ -193,7 +193,7 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
     reset_resend_timer(volume);
   } else if (!is_any_awaited(change, change.outcomes.size())) {
     count_probe("config.witness_check_failed");
-    zone.obstacles[volume.id] = describe_missing_witness(volume);
+    zone.blockers[volume.id] = describe_missing_witness(volume);
     abandon_change(zone, volume, kWitnessRetryDelay);
     return false;
   }
@@ -277,7 +277,7 @@ void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& re
   volume.confirmed_witness = NodeId::kNone;
   volume.stall = {};
   volume.retry_backoff.reset();
-  zone.obstacles.erase(volume.id);
+  zone.blockers.erase(volume.id);
   zone.creating_volumes.erase(volume.id);
   ++zone.counters.completed_chain_change_count;
   zone.write_volume_for_members(volume);
@@ -410,8 +410,8 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
     }
   }
   if (report.is_out_of_space()) {
-    zone.obstacles[volume.id] = {fmt::format("{} has no space for the replica", server.id),
-                                 "catena server add"};
+    zone.blockers[volume.id] = {fmt::format("{} has no space for the replica", server.id),
+                                "catena server add"};
   }
   if (report.is_out_of_space() || is_joining) {
     avoid_server(zone, volume, server.id);

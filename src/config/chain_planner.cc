@@ -127,7 +127,7 @@ PlannedChain keep_members(const VolumeState& volume, const ServerList& servers) 
 }
 
 void postpone_planning(Zone& zone, VolumeState& volume, std::string reason) {
-  zone.obstacles[volume.id] = {std::move(reason)};
+  zone.blockers[volume.id] = {std::move(reason)};
   volume.retry_time = zone.get_time() + kPlanRetryDelay;
 }
 
@@ -268,7 +268,7 @@ std::optional<PlannedChain> plan_chain_change(Zone& zone, FailureDetector& detec
   }
   const bool is_complete = std::ssize(survey.survivors) == volume.record.volume().members_size();
   if (is_complete && !survey.is_broken) {
-    zone.obstacles.erase(volume.id);
+    zone.blockers.erase(volume.id);
   }
   if (is_complete && volume.is_sealed) {
     count_probe("config.sealed_chain_repaired");

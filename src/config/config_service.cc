@@ -170,7 +170,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     ++counters_.request_count;
     // Parsing and rejecting a request costs about as much as a lookup, so a sender that ignores its
     // retry-after gets no second one (journal/config-overload.md).
-    if (!gateway_requests_.has_room(sender) && loop_.get_time() < retry_times_[sender]) {
+    if (!gateway_requests_.has_free_space(sender) && loop_.get_time() < retry_times_[sender]) {
       ++counters_.shed_request_count;
       return;
     }
@@ -205,7 +205,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   // Returns false if the lane is full.
   template <typename Body>
   bool enqueue(RequestLane<Body>& lane, NodeId sender, Body body, std::size_t byte_count) {
-    if (!lane.has_room(sender)) {
+    if (!lane.has_free_space(sender)) {
       return false;
     }
     lane.push({sender, std::move(body), byte_count, loop_.get_time()});

@@ -27,7 +27,7 @@ class RequestLane {
   RequestLane(std::size_t max_bytes, std::size_t max_sender_bytes)
       : max_bytes_(max_bytes), max_sender_bytes_(max_sender_bytes) {}
 
-  [[nodiscard]] bool has_room(NodeId sender) const {
+  [[nodiscard]] bool has_free_space(NodeId sender) const {
     const auto queued = sender_bytes_.find(sender);
     return byte_count_ < max_bytes_ &&
            (queued == sender_bytes_.end() || queued->second < max_sender_bytes_);

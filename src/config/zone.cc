@@ -144,7 +144,7 @@ void Zone::unlist_volume(const VolumeState& volume) {
   tenant.provisioned_bytes -= spec.size_bytes();
   --tenant.volume_count;
   creating_volumes.erase(volume.id);
-  obstacles.erase(volume.id);
+  blockers.erase(volume.id);
 }
 
 void Zone::write_server(ServerState& server) {
@@ -226,7 +226,7 @@ void Zone::handle_server_change(const ServerState& server) {
     volume.retry_time = kDistantPast;
     if (is_available) {
       volume.resend_time = kDistantPast;
-      obstacles.erase(id);
+      blockers.erase(id);
     }
     queue.push(volume);
   }

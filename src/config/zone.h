@@ -98,7 +98,7 @@ struct Zone : ReplicaContext {
   std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();
   VolumeQueue queue;
 
-  std::map<VolumeId, Obstacle> obstacles;
+  std::map<VolumeId, Blocker> blockers;
   absl::btree_set<VolumeId> creating_volumes;
   absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
   std::uint64_t running_change_count = 0;

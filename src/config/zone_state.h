@@ -163,7 +163,7 @@ struct TenantState {
 };
 
 // Why a volume cannot change its chain.
-struct Obstacle {
+struct Blocker {
   std::string reason;
   std::string command;
 };

@@ -220,7 +220,7 @@ bool Stream::read_into_large_buffer() {
   ByteQueue& input = connection_.input;
   const std::size_t previous_size = input.size();
   if (large_buffer_.empty()) {
-    // The spare room lets the same system call fetch the headers that follow.
+    // The spare space lets the same system call fetch the headers that follow.
     large_buffer_ = Buffer::allocate(awaited_length_ + kReadAheadSize);
     input.take_into(large_buffer_.get_bytes().first(previous_size));
   } else {

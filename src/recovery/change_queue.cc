@@ -279,13 +279,13 @@ ServerIndex ChangeQueue::choose_destination(const Volume& volume, const VolumePl
   return placement_.choose_server(request);
 }
 
-// The volume is larger than the room of each member. Its recorded size may be too low, or too high
-// after a trim, so a server that has merely more room is tried too.
+// The volume is larger than the free space of each member. Its recorded size may be too low, or too
+// high after a trim, so a server that has merely more space is tried too.
 ServerIndex ChangeQueue::choose_merge_destination(const Volume& volume, const VolumePlan& plan,
                                                   PlacementRequest request) {
-  const ServerIndex roomiest = find_roomiest_member(zone_, volume, plan.members).server;
+  const ServerIndex best_server = find_member_with_most_space(zone_, volume, plan.members).server;
   const std::uint64_t min_bytes =
-      zone_.get_room(volume, roomiest, kSpaceReservePercent) + kBlockSize;
+      zone_.get_usable_space(volume, best_server, kSpaceReservePercent) + kBlockSize;
   request.floor_percent = kSpaceReservePercent;
   request.bytes = std::max(volume.used_bytes, min_bytes);
   if (const ServerIndex server = placement_.choose_server(request); server != kNoServer) {

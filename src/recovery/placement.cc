@@ -113,13 +113,14 @@ std::vector<ServerIndex> Placement::sample_candidates(const ServerList& peers) {
 }
 
 bool Placement::is_eligible(const Server& server, const PlacementRequest& request) const {
-  const std::uint64_t room =
-      request.is_backfilled ? zone_.get_room(*request.volume, server.index, request.floor_percent)
-                            : server.get_headroom(request.floor_percent);
-  const bool is_earmarked_for_other =
-      server.earmarked_volume != 0 && request.bytes > 0 &&
-      (request.volume == nullptr || request.volume->id != server.earmarked_volume);
-  return room >= std::max<std::uint64_t>(request.bytes, kBlockSize) && !is_earmarked_for_other &&
+  const std::uint64_t space =
+      request.is_backfilled
+          ? zone_.get_usable_space(*request.volume, server.index, request.floor_percent)
+          : server.get_headroom(request.floor_percent);
+  const bool is_reserved_for_other =
+      server.reservation_volume != 0 && request.bytes > 0 &&
+      (request.volume == nullptr || request.volume->id != server.reservation_volume);
+  return space >= std::max<std::uint64_t>(request.bytes, kBlockSize) && !is_reserved_for_other &&
          (request.bytes == 0 || zone_.now >= server.refusal_end) && is_admissible(server, request);
 }
 

@@ -33,7 +33,7 @@ std::uint64_t get_free_bytes(const Server& server) {
                              server.view.used_bytes + server.get_floor_bytes(kSpaceReservePercent));
 }
 
-bool has_room_to_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
+bool has_space_to_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
   return zone.get_server(replica.server).get_headroom(volume.get_floor_percent(replica)) >=
          volume.get_allocation_bytes(replica);
 }
@@ -46,7 +46,7 @@ bool is_joinable(const Zone& zone, const Replica& replica) {
 
 bool can_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
   return zone.settings.is_replica_reuse_enabled && !replica.is_temporary &&
-         is_joinable(zone, replica) && has_room_to_rejoin(zone, volume, replica);
+         is_joinable(zone, replica) && has_space_to_rejoin(zone, volume, replica);
 }
 
 // Sorts by the bytes left to copy. Only a replica that was dropped as a full member may displace a
@@ -168,7 +168,7 @@ bool is_merge_stuck(const Zone& zone, const Volume& volume, const VolumePlan& pl
   }
   const bool has_destination =
       volume.is_merge_short_of_space
-          ? zone.now >= find_roomiest_member(zone, volume, plan.members).exclusion_end
+          ? zone.now >= find_member_with_most_space(zone, volume, plan.members).exclusion_end
           : !plan.targets.empty();
   if (has_destination) {
     return false;
@@ -230,7 +230,7 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
 
 // Returns the server with the most free space as a last resort for a second member, or null.
 // Waiting I/O goes before the space that copies are expected to need, and a replica that has no
-// room to catch up may still have room for new writes.
+// space to catch up may still have space for new writes.
 const Server* find_emptiest_server(const Zone& zone, const Placement& placement,
                                    const PlacementRequest& request) {
   const Server* best_server = nullptr;
@@ -256,10 +256,10 @@ const Server* find_emptiest_server(const Zone& zone, const Placement& placement,
 
 }  // namespace
 
-const Replica& find_roomiest_member(const Zone& zone, const Volume& volume,
-                                    const ReplicaList& members) {
+const Replica& find_member_with_most_space(const Zone& zone, const Volume& volume,
+                                           const ReplicaList& members) {
   return **std::ranges::max_element(members, {}, [&](const Replica* member) {
-    return zone.get_room(volume, member->server, kSpaceReservePercent);
+    return zone.get_usable_space(volume, member->server, kSpaceReservePercent);
   });
 }
 
@@ -289,11 +289,12 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
 
   for (const Replica* member : plan.members) {
     // To regain a full member, a leaving one is filled too, and if no target succeeds, the one
-    // with the most room.
+    // with the most space.
     const bool is_merge_destination =
-        volume.copy_count == 0 && (zone.is_leaving(volume, *member) ||
-                                   ((plan.targets.empty() || volume.is_merge_short_of_space) &&
-                                    member == &find_roomiest_member(zone, volume, plan.members)));
+        volume.copy_count == 0 &&
+        (zone.is_leaving(volume, *member) ||
+         ((plan.targets.empty() || volume.is_merge_short_of_space) &&
+          member == &find_member_with_most_space(zone, volume, plan.members)));
     const bool is_destination = contains(plan.targets, *member) || is_merge_destination;
     if (is_destination && volume.is_active(*member) && !volume.is_full(*member) &&
         !find_backfill_sources(zone, volume, *member).empty()) {

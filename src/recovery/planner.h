@@ -27,8 +27,8 @@ struct VolumePlan {
 VolumePlan plan_volume(const Zone& zone, const Volume& volume);
 
 // Returns the member whose replica can grow largest above the reserve. Requires a member.
-const Replica& find_roomiest_member(const Zone& zone, const Volume& volume,
-                                    const ReplicaList& members);
+const Replica& find_member_with_most_space(const Zone& zone, const Volume& volume,
+                                           const ReplicaList& members);
 
 // Returns the members that hold some of what `destination` lacks.
 ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,

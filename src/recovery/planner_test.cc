@@ -171,7 +171,7 @@ TEST_F(PlannerTest, MergesOnADrainingHolderToo) {
   EXPECT_THAT(list_destinations(schedule()), UnorderedElementsAre(get_node(1), get_node(2)));
 }
 
-TEST_F(PlannerTest, MergesOnTheTemporaryMemberWithTheMostRoomWhenTheTargetHasNone) {
+TEST_F(PlannerTest, MergesOnTheTemporaryMemberWithTheMostSpaceWhenTheTargetHasNone) {
   add_member(1, {9, 20});
   add_member(2, {1, 9}, true);
   add_member(3, {1, 20}, true);

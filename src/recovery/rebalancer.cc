@@ -17,7 +17,7 @@ constexpr std::size_t kMaxAttemptCount = 256;
 // Volumes that one call examines for shared racks, and for which it seeks another server.
 constexpr VolumeId kMaxDiversityScanCount = 2000;
 constexpr std::size_t kMaxConflictCount = 64;
-constexpr std::size_t kMaxEarmarkAttemptCount = 16;
+constexpr std::size_t kMaxReservationAttemptCount = 16;
 // A volume that makes its servers fail cannot be moved through the zone faster than this.
 constexpr Duration kMoveInterval = 10min;
 constexpr Duration kMinUptime = 10s;
@@ -43,7 +43,7 @@ void Rebalancer::update() {
     const Volume* volume = zone_.find_volume(entry.first);
     return volume == nullptr || volume->move_source == kNoServer;
   });
-  next_earmark_times_.resize(zone_.get_servers().size(), TimePoint::min());
+  next_reservation_times_.resize(zone_.get_servers().size(), TimePoint::min());
   projections_.assign(zone_.get_servers().size(), {});
   for (const auto& [id, move] : moves_) {
     const Volume& volume = *zone_.find_volume(id);
@@ -203,11 +203,11 @@ bool Rebalancer::separate_members(Volume& volume) {
   return false;
 }
 
-void Rebalancer::make_room(const BlockedVolumes& blocked_volumes) {
-  std::uint64_t earmarked_bytes = 0;
-  absl::btree_set<VolumeId> earmarked_volumes;
+void Rebalancer::free_space_for_copies(const BlockedVolumes& blocked_volumes) {
+  std::uint64_t reservation_bytes = 0;
+  absl::btree_set<VolumeId> reservation_volumes;
   for (Server& server : zone_.get_servers()) {
-    const auto blocked = blocked_volumes.find(server.earmarked_volume);
+    const auto blocked = blocked_volumes.find(server.reservation_volume);
     const Volume* volume =
         blocked != blocked_volumes.end() ? zone_.find_volume(blocked->first) : nullptr;
     // The server may have become a member of the volume, and would then be withheld from the
@@ -215,25 +215,26 @@ void Rebalancer::make_room(const BlockedVolumes& blocked_volumes) {
     if (volume == nullptr ||
         !placement_.is_admissible(server,
                                   make_new_copy_request(*volume, plan_volume(zone_, *volume)))) {
-      server.earmarked_volume = 0;
+      server.reservation_volume = 0;
       continue;
     }
-    earmarked_bytes += blocked->second;
-    earmarked_volumes.insert(blocked->first);
+    reservation_bytes += blocked->second;
+    reservation_volumes.insert(blocked->first);
     empty_server(server, blocked->second);
   }
   // Moves only redistribute headroom. Half of it is assumed to be too fragmented to use.
   const std::uint64_t usable_bytes = zone_.get_total_headroom() / 2;
   auto blocked = blocked_volumes.upper_bound(blocked_cursor_);
-  for (std::size_t count = 0; blocked != blocked_volumes.end() && count < kMaxEarmarkAttemptCount;
+  for (std::size_t count = 0;
+       blocked != blocked_volumes.end() && count < kMaxReservationAttemptCount;
        ++blocked, ++count) {
     const auto [id, bytes] = *blocked;
     blocked_cursor_ = id;
     const Volume* volume = zone_.find_volume(id);
-    if (volume != nullptr && !earmarked_volumes.contains(id) && moves_.size() < kMaxMoveCount &&
-        earmarked_bytes + bytes <= usable_bytes) {
-      earmark_server(*volume, bytes);
-      earmarked_bytes += bytes;
+    if (volume != nullptr && !reservation_volumes.contains(id) && moves_.size() < kMaxMoveCount &&
+        reservation_bytes + bytes <= usable_bytes) {
+      reserve_server(*volume, bytes);
+      reservation_bytes += bytes;
     }
   }
   if (blocked == blocked_volumes.end()) {
@@ -241,7 +242,7 @@ void Rebalancer::make_room(const BlockedVolumes& blocked_volumes) {
   }
 }
 
-void Rebalancer::earmark_server(const Volume& volume, std::uint64_t bytes) {
+void Rebalancer::reserve_server(const Volume& volume, std::uint64_t bytes) {
   const PlacementRequest request = make_new_copy_request(volume, plan_volume(zone_, volume));
   const auto get_rank = [&](const Server& server) {
     return std::pair(placement_.count_rack_conflicts(server, request.peers),
@@ -251,26 +252,26 @@ void Rebalancer::earmark_server(const Volume& volume, std::uint64_t bytes) {
   for (Server& server : zone_.get_servers()) {
     const std::uint64_t usable_bytes =
         server.view.capacity_bytes - server.get_floor_bytes(kNewCopyFloorPercent);
-    if (server.earmarked_volume == 0 && usable_bytes >= bytes &&
-        zone_.now >= next_earmark_times_[server.index] &&
+    if (server.reservation_volume == 0 && usable_bytes >= bytes &&
+        zone_.now >= next_reservation_times_[server.index] &&
         placement_.is_admissible(server, request) &&
         (best_server == nullptr || get_rank(server) < get_rank(*best_server))) {
       best_server = &server;
     }
   }
   if (best_server != nullptr && best_server->get_headroom(kNewCopyFloorPercent) < bytes) {
-    count_probe("recovery.make_room");
-    best_server->earmarked_volume = volume.id;
+    count_probe("recovery.free_space_for_copies");
+    best_server->reservation_volume = volume.id;
   }
 }
 
 // Gives up the server if no replica on it can move.
 void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
   const Projection& projection = projections_[server.index];
-  const auto has_room = [&] {
+  const auto has_free_space = [&] {
     return get_projected_usage(server, static_cast<std::int64_t>(needed_bytes)) < kHighUsage;
   };
-  if (has_room() || projection.move_count >= kMaxServerMoveCount) {
+  if (has_free_space() || projection.move_count >= kMaxServerMoveCount) {
     return;
   }
   std::vector<Volume*> volumes;
@@ -283,7 +284,7 @@ void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
   }
   std::ranges::stable_sort(volumes, std::greater(), &Volume::used_bytes);
   for (Volume* volume : volumes) {
-    if (has_room() || projection.move_count >= kMaxServerMoveCount) {
+    if (has_free_space() || projection.move_count >= kMaxServerMoveCount) {
       return;
     }
     if (placement_.choose_server({.volume = volume,
@@ -293,8 +294,8 @@ void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
     }
   }
   if (projection.move_count == 0) {
-    server.earmarked_volume = 0;
-    next_earmark_times_[server.index] = zone_.now + kMoveInterval;
+    server.reservation_volume = 0;
+    next_reservation_times_[server.index] = zone_.now + kMoveInterval;
   }
 }
 
@@ -302,7 +303,7 @@ void Rebalancer::start_move(Volume& volume, ServerIndex source, ServerIndex dest
   count_probe("recovery.move");
   volume.move_source = source;
   volume.move_destination = destination;
-  const Volume* blocked = zone_.find_volume(zone_.get_server(source).earmarked_volume);
+  const Volume* blocked = zone_.find_volume(zone_.get_server(source).reservation_volume);
   volume.move_urgency = blocked != nullptr ? blocked->get_urgency(blocked->copy_count) : kCopyCount;
   moves_[volume.id] = {source, destination, volume.used_bytes};
   next_move_times_[volume.id] = zone_.now + kMoveInterval;

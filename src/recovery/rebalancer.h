@@ -21,10 +21,10 @@ class Rebalancer {
   void update();
   // Moves replicas to servers with too few, and off servers with less than 8% free.
   void balance_servers();
-  // Moves replicas that share a rack with another of their volume, if a different rack has room.
+  // Moves replicas that share a rack with another of their volume, if a different rack has space.
   void restore_rack_diversity();
   // Moves small replicas off a server until it can take a copy that fits on no server.
-  void make_room(const BlockedVolumes& blocked_volumes);
+  void free_space_for_copies(const BlockedVolumes& blocked_volumes);
 
  private:
   struct Move {
@@ -48,7 +48,7 @@ class Rebalancer {
   void move_one_replica(const Server& source, const Server& destination);
   // Returns whether two members of `volume` share a rack.
   bool separate_members(Volume& volume);
-  void earmark_server(const Volume& volume, std::uint64_t bytes);
+  void reserve_server(const Volume& volume, std::uint64_t bytes);
   void empty_server(Server& server, std::uint64_t needed_bytes);
   void start_move(Volume& volume, ServerIndex source, ServerIndex destination);
 
@@ -56,8 +56,8 @@ class Rebalancer {
   Placement& placement_;
   absl::btree_map<VolumeId, Move> moves_;
   absl::btree_map<VolumeId, TimePoint> next_move_times_;
-  std::vector<Projection> projections_;        // By server.
-  std::vector<TimePoint> next_earmark_times_;  // By server.
+  std::vector<Projection> projections_;            // By server.
+  std::vector<TimePoint> next_reservation_times_;  // By server.
   VolumeId blocked_cursor_ = 0;
   VolumeId diversity_cursor_ = 0;
 };

@@ -175,7 +175,7 @@ class RecoveryScheduler::Implementation {
     if (zone.settings.is_paused || hold_down.is_correlated()) {
       return;
     }
-    rebalancer_.make_room(changes.get_blocked_volumes());
+    rebalancer_.free_space_for_copies(changes.get_blocked_volumes());
     if (zone.get_unsettled_volumes().size() > changes.get_blocked_volumes().size()) {
       return;
     }

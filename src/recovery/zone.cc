@@ -390,8 +390,8 @@ bool Zone::is_destroyed(const Replica& replica) const {
          (view.disk_id != 0 && replica.disk_id != 0 && view.disk_id != replica.disk_id);
 }
 
-std::uint64_t Zone::get_room(const Volume& volume, ServerIndex server,
-                             std::uint64_t floor_percent) const {
+std::uint64_t Zone::get_usable_space(const Volume& volume, ServerIndex server,
+                                     std::uint64_t floor_percent) const {
   const Replica* replica = volume.find_replica(server);
   const bool has_blocks = replica != nullptr && !is_destroyed(*replica);
   return servers_[server].get_headroom(floor_percent, has_blocks ? replica->used_bytes : 0);

@@ -44,7 +44,7 @@ struct Server {
   // The server is the authority on its space. After it refuses a copy, it gets no new one until
   // this time.
   TimePoint refusal_end;
-  VolumeId earmarked_volume = 0;  // If not 0, the server is being emptied to take this volume.
+  VolumeId reservation_volume = 0;  // If not 0, the server is being emptied to take this volume.
 
   [[nodiscard]] bool is_up() const { return view.is_reachable && !view.is_lost; }
   [[nodiscard]] bool accepts_new_replicas() const {
@@ -108,7 +108,7 @@ struct Volume {
   ServerIndex move_source = kNoServer;       // The member that the rebalancer wants to replace.
   ServerIndex move_destination = kNoServer;  // kNoServer leaves the choice to the placement.
 
-  // A move that makes room is as urgent as the volume that needs the room, which has this many
+  // A move that frees space is as urgent as the volume that needs it, which has this many
   // copies.
   std::uint8_t move_urgency = kCopyCount;
 
@@ -116,7 +116,7 @@ struct Volume {
   std::uint32_t new_copy_count = 0;  // Started since the volume was last healthy.
   TimePoint next_new_copy_time;
   // A backfill has run out of space since the volume lost its last full member. Its size is unknown
-  // then, so the merge goes to the server with the most room.
+  // then, so the merge goes to the server with the most space.
   bool is_merge_short_of_space = false;
 
   // Derived by Zone.
@@ -187,8 +187,8 @@ class Zone {
     return servers_[replica.server].view.is_draining || volume.move_source == replica.server;
   }
   // Returns the largest size that the replica of `volume` on `server` can reach above the floor.
-  [[nodiscard]] std::uint64_t get_room(const Volume& volume, ServerIndex server,
-                                       std::uint64_t floor_percent) const;
+  [[nodiscard]] std::uint64_t get_usable_space(const Volume& volume, ServerIndex server,
+                                               std::uint64_t floor_percent) const;
   // Returns the member count of `server` relative to its share by capacity.
   [[nodiscard]] double get_member_ratio(const Server& server, int added_member_count = 0) const;
   [[nodiscard]] std::uint64_t get_total_headroom() const;

@@ -219,7 +219,7 @@ TEST_F(StorageServerTest, CopyStopsAtTheSpaceReserve) {
             kCapacityBlocks * (100 - kSpaceReservePercent) / 100);
 }
 
-TEST_F(StorageServerTest, CopyAtTheSpaceReserveAppliesTheTrimsThatMakeRoomForIt) {
+TEST_F(StorageServerTest, CopyAtTheSpaceReserveAppliesTheTrimsThatFreeSpaceForIt) {
   constexpr std::uint64_t kBlockCount = kCapacityBlocks * 90 / 100;
   write_blocks(kBlockCount, kBlockCount, 'a');
   change_chain({0, 1});

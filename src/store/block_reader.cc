@@ -61,8 +61,8 @@ bool is_selected(const MapEntry& entry, const IntervalSet& versions) {
       {entry.get_kind() == EntryKind::kMergedTombstone ? 0 : version, version + 1});
 }
 
-// Removes the entries that `request` does not select or has no room for. Lowers `next_block` to the
-// first of the latter.
+// Removes the entries that `request` does not select or has no space for. Lowers `next_block` to
+// the first of the latter.
 void select_entries(MapEntries& entries, const ScanRequest& request, std::uint64_t& next_block) {
   std::size_t count = 0;
   std::size_t data_count = 0;

@@ -62,7 +62,7 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
       : state_->data.write_staged_blocks(Durability::kCached, settle);
 }
 
-bool DiskStore::has_room(const Demand& demand) const {
+bool DiskStore::has_free_space(const Demand& demand) const {
   if (!demand.is_mutation || state_->io.get_failure()) {
     return true;
   }
@@ -71,13 +71,13 @@ bool DiskStore::has_room(const Demand& demand) const {
       maps.get_overlay_size() > state_->superblock.geometry.get_overlay_limit() && maps.is_busy()) {
     return false;
   }
-  return journal_.has_room(demand.block_count, demand.entry_size);
+  return journal_.has_free_space(demand.block_count, demand.entry_size);
 }
 
 template <typename Function>
-void DiskStore::run_with_room(const Demand& demand, Function function) {
+void DiskStore::run_when_space_is_free(const Demand& demand, Function function) {
   if (backlog_.empty()) {
-    if (has_room(demand)) {
+    if (has_free_space(demand)) {
       function();
       return;
     }
@@ -89,7 +89,7 @@ void DiskStore::run_with_room(const Demand& demand, Function function) {
 
 template <typename Function>
 void DiskStore::start_operation(const Demand& demand, Function function) {
-  run_with_room(demand, std::move(function));
+  run_when_space_is_free(demand, std::move(function));
   if (demand.block_count >= BulkScheduler::kMinBulkBlocks) {
     start_sync([this, block_count = demand.block_count] {
       scheduler_.finish(block_count);
@@ -141,8 +141,8 @@ void DiskStore::submit_query(VolumeId volume, Completion<Value> completion, Func
 }
 
 void DiskStore::start_sync(Callback callback) {
-  run_with_room({},
-                [this, done = std::move(callback)]() mutable { journal_.sync(std::move(done)); });
+  run_when_space_is_free(
+      {}, [this, done = std::move(callback)]() mutable { journal_.sync(std::move(done)); });
 }
 
 void DiskStore::start() {
@@ -154,7 +154,7 @@ void DiskStore::start() {
     state_->maps.find_sparse_pages(*map);
   }
   // This group overwrites a torn one and confirms the recovered ones, before any block is reused.
-  run_with_room({.is_mutation = true}, [this] { journal_.seal_group(); });
+  run_when_space_is_free({.is_mutation = true}, [this] { journal_.seal_group(); });
   for (const RecoveredReplica& replica : recovered_) {
     if (replica.uncommitted_records.size() !=
         get_replica(replica.volume).uncommitted_records.size()) {
@@ -163,7 +163,7 @@ void DiskStore::start() {
                       replica.commit_index + replica.uncommitted_records.size() + 1);
     }
   }
-  run_with_room({}, [this] { recovery_end_ = journal_.cut_log().position; });
+  run_when_space_is_free({}, [this] { recovery_end_ = journal_.cut_log().position; });
 }
 
 Result<bool> DiskStore::is_started() const {
@@ -355,7 +355,7 @@ void DiskStore::make_progress() {
 }
 
 void DiskStore::run_backlog() {
-  while (!backlog_.empty() && has_room(backlog_.front().demand)) {
+  while (!backlog_.empty() && has_free_space(backlog_.front().demand)) {
     // The operation leaves the backlog afterwards, so that calls from its callback queue behind it.
     const std::uint64_t occupied_blocks = get_occupied_blocks();
     backlog_.front().run();

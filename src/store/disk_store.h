@@ -16,7 +16,7 @@
 namespace catena {
 
 // The Store on a Disk. A call normally takes effect at once, but may wait in two stages. First the
-// BulkScheduler may delay it with its volume. Then, if the log or the data area has no room until
+// BulkScheduler may delay it with its volume. Then, if the log or the data area has no space until
 // background work finishes, that call and all later ones wait in a backlog, in order.
 class DiskStore final : public Store {
  public:
@@ -76,9 +76,9 @@ class DiskStore final : public Store {
   void notify_listener();
   [[nodiscard]] std::uint64_t get_occupied_blocks() const;
 
-  [[nodiscard]] bool has_room(const Demand& demand) const;
+  [[nodiscard]] bool has_free_space(const Demand& demand) const;
   template <typename Function>
-  void run_with_room(const Demand& demand, Function function);
+  void run_when_space_is_free(const Demand& demand, Function function);
   template <typename Function>
   void start_operation(const Demand& demand, Function function);
   template <typename Function>

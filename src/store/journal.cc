@@ -38,7 +38,7 @@ Journal::Journal(StoreState& state, BlockAllocator allocator)
       content_end_(end_.position),
       durable_position_(end_.position) {}
 
-bool Journal::has_room(std::uint64_t block_count, std::size_t entry_size) const {
+bool Journal::has_free_space(std::uint64_t block_count, std::size_t entry_size) const {
   const std::size_t group_size =
       sizeof(GroupHeader) + entries_.size() + sizeof(EntryHeader) + entry_size;
   return block_count <= allocator_.get_free_count() &&
@@ -74,8 +74,8 @@ void Journal::sync(Callback callback) {
 }
 
 void Journal::seal_group() {
-  const bool is_inline =
-      open_blocks_.size() <= max_inline_blocks_ && has_room(0, open_blocks_.size() * kBlockSize);
+  const bool is_inline = open_blocks_.size() <= max_inline_blocks_ &&
+                         has_free_space(0, open_blocks_.size() * kBlockSize);
   const ByteSpan payload = entries_.finish();
   Group& group = groups_.emplace_back();
   group.header = {
@@ -139,7 +139,7 @@ bool Journal::can_seal_group() const {
     return groups_.size() < (average_group_blocks_ < kMaxOverlappedBlocks ? 2 : 1);
   }
   return groups_.empty() && needs_confirmation() && get_settled_position() >= content_end_ &&
-         has_room(0, 0);
+         has_free_space(0, 0);
 }
 
 void Journal::start_lazy_timer() {

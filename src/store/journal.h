@@ -23,7 +23,7 @@ class Journal {
 
   // Returns the size above which a group is sealed. No single entry is much larger.
   [[nodiscard]] std::size_t get_group_size_limit() const { return group_size_limit_; }
-  [[nodiscard]] bool has_room(std::uint64_t block_count, std::size_t entry_size) const;
+  [[nodiscard]] bool has_free_space(std::uint64_t block_count, std::size_t entry_size) const;
   // Allocates a location for a data block and adds the block to the open group.
   Location add_block(ByteSpan block, Temperature temperature);
   GroupEncoder& get_open_group() { return entries_; }
@@ -39,7 +39,7 @@ class Journal {
   // Seals the open group if it has entries, starts settling all groups, and returns their end.
   LogCursor cut_log();
   // Starts the writes that are due, frees blocks and runs sync callbacks. If `is_urgent`, a
-  // mutation is waiting for room.
+  // mutation is waiting for space.
   void make_progress(bool is_urgent);
 
   [[nodiscard]] std::uint64_t get_settled_position() const {

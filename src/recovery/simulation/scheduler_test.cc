@@ -207,7 +207,7 @@ TEST(SchedulerTest, BlocksOnSpaceUntilServersAreAdded) {
   expect_heal_by_deadline(simulation);
 }
 
-TEST(SchedulerTest, MovesSmallReplicasToMakeRoomForALargeOne) {
+TEST(SchedulerTest, MovesSmallReplicasToFreeSpaceForALargeOne) {
   FlowOptions options = make_options();
   options.size_sigma = 1.5;
   options.usage = 0.8;

@@ -45,6 +45,14 @@ loop yields, which lets a thread that was woken on the same core run.
 The price is a whole core per busy server even when the disk is the limit, and sparse traffic gains
 nothing. `max_poll_duration = 0` selects blocking.
 
+## Polling and reads from the disk
+
+One run read 117,000 to 128,000 blocks per second with polling and 136,000 to 147,000 without, and a second
+agreed. The guess was that polling makes the batches of disk requests smaller. Two remedies were built: no
+polling while more than 4 or 16 disk requests are in flight, and holding new requests until they number a
+quarter or half of those in flight. Neither gained, and in a third run polling won (109,000 to 152,000
+against 113,000 to 123,000). The host's variation is larger than the effect, so both were removed.
+
 ## When cores are scarce
 
 A loop reads the number of runnable threads from `/proc/loadavg` at most every 10 ms, and polls only

@@ -30,9 +30,9 @@ gave one writer 113-183 MiB/s against 302-372, and eight writers 410-452 against
 machine ordinary scheduling delay exceeds twice the minimum latency, so the window never leaves its
 floor. Every window rule that was tried trades throughput against queueing in this way.
 
-## Decision: enforce the window only while somebody gains
+## Second step: enforce the window only while somebody gains
 
-The adaptive window now applies only for one to two seconds after a volume with no large write in
+The adaptive window then applied only for one to two seconds after a volume with no large write in
 flight has sent a small request, on any thread of the gateway.
 
 | | Window | 1 writer alone | 8 writers alone | 8 writers with the quiet volume | Quiet p50, ms | Quiet p99, ms |
@@ -44,12 +44,48 @@ flight has sent a small request, on any thread of the gateway.
 | | Fixed 4 MiB | 799-823 | 1,454-1,583 | 1,439-1,502 | 15-34 | 39-187 |
 | | Conditional | 816-848 | 1,242-1,455 | 1,401-1,506 | 3.5-5.6 | 13 |
 
-## What is still missed
+That left two gaps. Eight writers at the floor still have 2 MiB in flight, which takes 4 ms on this disk.
+And the signal was local: beside writers on other gateways, the quiet volume's p99 was 432 ms.
 
-The target is a quiet p99 of at most twice its value alone. It is 6 to 7 times on tmpfs and 5 to 17
-times on disk. Eight writers at the floor still have 2 MiB in flight, which takes 4 ms at this disk's
-500 MiB/s, and a small write shares its sockets, its server threads and its group commits with them.
-Going further needs the storage servers to send and commit small records ahead of large ones.
+## Decision: a mark from the servers, and pauses below one transfer
 
-The signal is also local: a gateway that serves only large writes does not yield to a quiet volume on
-another host. A flag in the servers' replies would cover that case; it was not built.
+Priority for small records inside a server ([bulk scheduling](store-bulk-scheduling.md)) cannot close
+these gaps when servers share a device, because a flush waits for every byte that any of them has written.
+So the senders must hold back. Each member rates its latest sync, the highest rating travels down the chain
+with the progress, and the reply carries it. Reads work the same way.
+
+| Mark | Meaning | The gateway's reaction, per volume and direction |
+|---|---|---|
+| None | No volume sends only small requests | 4 MiB in flight |
+| Shared | Some volume does | The adaptive window |
+| Congested | And the sync took longer than its target | The window halves per round trip. At one transfer, a pause grows by the minimum latency per mark and shrinks by an eighth of it per other reply. |
+
+The pause is at most 8 minimum latencies and 20 ms, so large transfers cannot starve. Holding them at the
+head was rejected: the gateway would take the wait for a stall, and resend.
+
+**The first version changed nothing** (p50 42 ms). A server marked replies only if it had small requests
+itself, and three of the six servers did not hold the quiet volume, yet filled the same disk. With three
+servers it worked. Servers cannot know what they share, so heartbeats now spread "has small requests"
+through the zone within half a second. In a production zone that is always true anyway.
+
+Tuning on an otherwise idle machine, with seven writers at depth 16 on other gateways. Alone, the quiet
+volume had a p50 of 0.77 ms and a p99 of 1.7 ms.
+
+| Target | Pause shrinks by | Quiet p50, ms | Quiet p99, ms | Bulk MiB/s |
+|---|---|---|---|---|
+| 1 ms | 1/4 | 1.2 | 6.6 (one of two rounds disturbed) | 215 |
+| 1 ms | 1/10 | 1.2 | 3.5 | 236 |
+| 1.5 ms | 1/4 | 1.1 | 3.5 | 251 |
+| 2 ms | 1/4 | 1.5 | 3.8 | 409 |
+
+A target of 1.5 ms was chosen first, and had a trap. Pauses let the threads sleep, a transfer between
+sleeping threads alone takes nearly 1.5 ms, and so the marks never stopped: a single writer got 29 to 167 MiB/s
+in four of five rounds, against 140 to 197 with 2 ms. The target is now the highest of 2 ms, 4 times the fastest
+sync, and twice the fastest sync of a full transfer. The last two terms are for disks slower than this one, and
+only unit tests cover them.
+
+## The price
+
+Large transfers lose half or more of their bandwidth on this disk while any volume sends small requests,
+and more if small requests alone keep a disk congested. A volume's writes leave the gateway in order, so its
+own small writes wait behind its paused large ones.

@@ -14,13 +14,13 @@ class MinimumLatency {
     }
   }
 
-  // Returns one hour until there is a sample.
+  // Returns 0 until there is a sample.
   [[nodiscard]] Duration get_value() const { return minimum_; }
 
  private:
   static constexpr Duration kLifetime = 1min;  // The path or its disks may have changed.
 
-  Duration minimum_ = 1h;
+  Duration minimum_ = 0ns;
   TimePoint expiry_time_ = TimePoint::min();
 };
 

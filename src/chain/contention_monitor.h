@@ -20,7 +20,14 @@ class ContentionMonitor {
     }
   }
 
-  void record_sync(Duration latency, TimePoint now) { sync_latency_.add_sample(latency, now); }
+  // `byte_count` is the size of the largest record that the sync covered.
+  void record_sync(std::uint64_t byte_count, Duration latency, TimePoint now) {
+    sync_latency_.add_sample(latency, now);
+    if (is_large_transfer(byte_count)) {
+      large_sync_latency_.add_sample(latency * kMaxTransferBlockCount / count_blocks(byte_count),
+                                     now);
+    }
+  }
 
   // Servers may share a device or a link, so all yield while any has small requests.
   void set_zone_shared(bool is_shared) { is_zone_shared_ = is_shared; }
@@ -35,18 +42,20 @@ class ContentionMonitor {
     if (!is_zone_shared_ && !has_small_requests(now)) {
       return Contention::kNone;
     }
-    const Duration target = std::max(kMinTarget, kTargetFactor * sync_latency_.get_value());
+    // A large transfer that has the disk to itself must never count as congestion.
+    const Duration target =
+        std::max({kMinTarget, 4 * sync_latency_.get_value(), 2 * large_sync_latency_.get_value()});
     return disk_latency > target ? Contention::kCongested : Contention::kShared;
   }
 
  private:
   static constexpr Duration kRequestMemory = 1s;
-  static constexpr Duration kMinTarget = 1500us;
-  static constexpr int kTargetFactor = 4;
+  static constexpr Duration kMinTarget = 2ms;
 
   TimePoint last_small_time_ = TimePoint::min();
   bool is_zone_shared_ = false;
   MinimumLatency sync_latency_;
+  MinimumLatency large_sync_latency_;  // Scaled to the largest transfer.
 };
 
 }  // namespace catena

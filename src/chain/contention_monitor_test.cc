@@ -23,13 +23,17 @@ TEST(ContentionMonitorTest, OnlyVolumesWithoutLargeRequestsCauseContention) {
 TEST(ContentionMonitorTest, TargetLatencyFollowsTheDisk) {
   ContentionMonitor monitor;
   monitor.set_zone_shared(true);
-  monitor.record_sync(5ms, kStart);
+  monitor.record_sync(4 * kKiB, 5ms, kStart);
   EXPECT_EQ(monitor.get_contention(15ms, kStart), Contention::kShared);
   EXPECT_EQ(monitor.get_contention(25ms, kStart), Contention::kCongested);
 
-  monitor.record_sync(10us, kStart);
+  monitor.record_sync(4 * kKiB, 10us, kStart);
   EXPECT_EQ(monitor.get_contention(500us, kStart), Contention::kShared);
   EXPECT_EQ(monitor.get_contention(15ms, kStart), Contention::kCongested);
+
+  monitor.record_sync(128 * kKiB, 5ms, kStart);
+  EXPECT_EQ(monitor.get_contention(15ms, kStart), Contention::kShared);
+  EXPECT_EQ(monitor.get_contention(25ms, kStart), Contention::kCongested);
 }
 
 }  // namespace

@@ -173,13 +173,14 @@ void Replicator::start_credit_round(std::uint32_t round) {
 void Replicator::start_sync() {
   syncing_index_ = log_.get_last_index();
   const TimePoint start_time = context_.loop.get_time();
-  if (const std::uint64_t block_count = std::exchange(largest_unsynced_block_count_, 0)) {
+  const std::uint64_t block_count = std::exchange(largest_unsynced_block_count_, 0);
+  if (block_count != 0) {
     record_request(block_count, start_time);
   }
   context_.store.sync_volume(
-      position_.volume, lifetime_.guard([this, index = syncing_index_, start_time] {
+      position_.volume, lifetime_.guard([this, index = syncing_index_, block_count, start_time] {
         const TimePoint now = context_.loop.get_time();
-        context_.contention.record_sync(now - start_time, now);
+        context_.contention.record_sync(block_count * kBlockSize, now - start_time, now);
         local_contention_ = context_.contention.get_contention(now - start_time, now);
         context_.longest_sync_duration =
             std::max(context_.longest_sync_duration, std::optional(now - start_time));

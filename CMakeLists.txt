@@ -19,6 +19,10 @@ if(CATENA_SANITIZER)
   add_compile_options(-fsanitize=${CATENA_SANITIZER} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${CATENA_SANITIZER})
 endif()
+if(CATENA_SANITIZER STREQUAL thread)
+  # The macro adds members to Protobuf's maps, which Debian's library lacks. libstdc++ needs its own.
+  add_compile_options(-U__SANITIZE_THREAD__ -D_GLIBCXX_TSAN=1)
+endif()
 
 include(cmake/Dependencies.cmake)
 include(cmake/Components.cmake)

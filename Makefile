@@ -21,7 +21,7 @@ list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standar
 
 .NOTPARALLEL:
 .PHONY: build run stop test unit-test integration-test lint deb configure build-all clean
-.PHONY: lint-format lint-python lint-shell lint-tidy
+.PHONY: test-asan test-tsan lint-format lint-python lint-shell lint-tidy
 
 build: configure
 	cmake --build build --parallel $(JOBS) --target catena
@@ -43,6 +43,24 @@ unit-test: build-all
 integration-test: build-all
 	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES) $(DEB_PACKAGES)
 	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --durations 10
+
+test-asan: SANITIZER := address,undefined
+test-tsan: SANITIZER := thread
+# The simulator runs in one thread.
+test-tsan: SKIPPED_TESTS := |^sim
+# Every process writes its reports to a file, because a test may expect a command to fail.
+test-asan test-tsan: REPORT_OPTIONS = log_path=$(CURDIR)/build/$@/reports/report
+test-asan test-tsan:
+	$(INSTALL_PACKAGES) $(BUILD_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
+	cmake -S . -B build/$@ -G Ninja -DCATENA_SANITIZER=$(SANITIZER)
+	cmake --build build/$@ --parallel $(JOBS)
+	rm -rf build/$@/reports && mkdir build/$@/reports
+	export ASAN_OPTIONS=$(REPORT_OPTIONS) UBSAN_OPTIONS=$(REPORT_OPTIONS) \
+		TSAN_OPTIONS=$(REPORT_OPTIONS) CATENA_BINARY=build/$@/catena && \
+	ctest --test-dir build/$@ --parallel $(JOBS) --output-on-failure -E '^spin$(SKIPPED_TESTS)' && \
+	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) tests/integration \
+		--ignore tests/integration/test_packaging.py; \
+	status=$$?; ! grep -r '' build/$@/reports && exit $$status
 
 # The second make expands the file lists after git is installed.
 lint: build-all

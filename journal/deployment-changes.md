@@ -55,3 +55,5 @@ The NBD CA is not rotated. Tenants hold its certificate, so that needs a step by
 
 The XML is validated against the schema of Debian 12's libvirt 9.0, without `<reconnect>`, which that
 version lacks. The complete `<disk>` element was validated once against the schema of 11.3.
+libvirt 9.0 also started `pc` and `q35` machines from the `<qemu:commandline>` element, and both
+attached the volume.

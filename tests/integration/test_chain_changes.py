@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -83,6 +84,8 @@ def test_returning_server_copies_only_what_it_missed(cluster, member_index):
 def test_restarted_member_of_an_idle_volume_stays_in_its_chain(cluster):
     cluster.create_volume("disk")
     write_data(cluster)
+    # After a slow write, the leader counts the volume as stalled for kStallReportLifetime (1.5 s).
+    time.sleep(2)
     before = cluster.run_json("volume", "show", "disk")
     chain = cluster.get_chain("disk")
     cluster.kill(chain[0])

@@ -110,6 +110,7 @@ void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
   entry.state = State::kSent;
   entry.send_time = now;
   entry.route = *route;
+  entry.is_on_preferred_route = route_index_ == 0;
   entry.epoch = volume_.epoch();
   send_entry(number, entry);
 }
@@ -234,6 +235,9 @@ void RequestWindow::record_answer(const Entry& entry) {
   if (entry.send_count > 1) {
     recovery_time_ = std::max(recovery_time_, entry.send_time);
     probe_backoff_.reset();
+  } else if (entry.is_on_preferred_route) {
+    // The route was only slow, and the others are longer.
+    route_index_ = 0;
   }
   is_interrupted_ = false;
   refusal_round_count_ = 0;

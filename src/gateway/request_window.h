@@ -60,6 +60,7 @@ class RequestWindow {
     std::uint32_t send_count = 0;
     std::uint32_t excluded_members = 0;  // Bit i excludes member i of the current epoch.
     State state = State::kQueued;
+    bool is_on_preferred_route = false;
   };
   using EntryMap = std::map<std::uint64_t, Entry>;
 

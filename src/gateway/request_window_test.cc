@@ -35,6 +35,17 @@ TEST_F(RequestWindowTest, TailAcknowledgesOnlyWhileItIsConnected) {
   EXPECT_EQ(take_write().reply_server, kHead);
 }
 
+TEST_F(RequestWindowTest, LateAnswerRestoresThePreferredRoute) {
+  write_blocks(*attachment_, 2);
+  const auto slow_writes = take_writes();
+  run_for(400ms);
+  EXPECT_EQ(take_write().reply_server, kHead);
+
+  reply_to(slow_writes[1]);
+  write_blocks(*attachment_, 1);
+  EXPECT_EQ(take_write().reply_server, kTail);
+}
+
 TEST_F(RequestWindowTest, NewEpochResendsEverythingAtOnce) {
   write_blocks(*attachment_, 3);
   const auto old_writes = take_writes();

@@ -119,6 +119,28 @@ they allocate nothing. Such a server may now be the second member.
 An exact size for a merge would need a pass over the block maps of all holders. It was not built: a failed
 attempt costs budgeted bandwidth, and only for a volume without a full member in a nearly full zone.
 
+## The second million
+
+With the strict checks, 34 of 1,000,000 seeds failed, and none in the way of the first seven.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 23, by about 1% of a budget | A source now streams 16 batches for one request. The leader still took the destination's report as the end of a grant, and granted the budget again while a source that had missed the cancellation kept sending | The source confirms a cancellation. Until then, or the expiry, the grant keeps its budget |
+| 11 | The simulator read through a guest that was still reconnecting after the overload phase | The phase waits for its guests |
+
+Before it, 2 of 15,000 seeds with `--full-disks` stalled. A catch-up that did not fit claimed a server's last
+free blocks, so the server was no candidate for another volume's temporary member. Waiting I/O now goes first.
+
+## Sanitizers on real processes
+
+ASan and UBSan reported nothing. Under TSan, three integration tests failed, none for a data race:
+
+- Two crashed in Protobuf. `__SANITIZE_THREAD__` adds members to `MapFieldBase`, which Debian's library
+  lacks. The TSan build undefines the macro.
+- One killed a member of an "idle" volume 0.3 s after a write. A write of over 150 ms marks its volume as
+  stalled for 1.5 s, so the leader rightly dropped the member. With a wait of 2 s, 18 of 18 runs passed;
+  without, 16 of 34.
+
 ## Overload
 
 The overload phase found two ways in which load evicted a server as a slow disk (6 of 5,000 seeds), and a

@@ -41,8 +41,11 @@ have the same name in several files.
 ## Dead code and libraries
 
 A count of the uses of every name in a header, and of every field of the messages between nodes, found
-one unused constant. Nothing that was read re-implements a library without a recorded reason. The NBD
-server and the socket layer are the project's own because they run on its event loop.
+one unused constant. The NBD server, the socket layer and the load generator's NBD client are the
+project's own because they run on its event loop. The last could use libnbd, which would make it
+independent of the server's `protocol.h`; that was not tried, and `tests/audit` uses libnbd.
+
+`bench`, `deploy`, `drill` and `recovery` got these mechanical checks, but were not read line by line.
 
 ## Vocabulary
 
@@ -61,3 +64,11 @@ Each change of a test or checker was compared with the promise and with what it 
 | Fencing, in the simulator | A correction had removed the rule that a pending write of an older session cannot follow its successor's write, because an attach can make it valid again. That left the main case, a paused gateway, unchecked. | The rule holds until that gateway's next session change. A write that was refused as fenced must stay invisible too. |
 | The store's crash test | It went from one prefix of all mutations to one per volume, when small writes began to overtake large ones. A server's highest revision relies on an order across volumes. | That order is in the contract and has its own test. |
 | Replica digests, in the drills | They were compared only at equal commit indexes, so a replica that was behind passed. | All digests must be equal. |
+
+Three changes were accepted with a reservation:
+
+- The simulator's overload phase runs before any fault, so I9 is not checked for overload during a
+  recovery.
+- A test of an idle volume now waits 2 s for the volume to be idle. Its assertions are unchanged.
+- The drills and the audit exclude elections from the config service's 2 s, although the promise says
+  "throughout".

@@ -99,6 +99,12 @@ class VolumeCreation {
       response.mutable_created()->set_created_count(names_.get_size());
       return response;
     }
+    // Behind the creations of other requests, waiting is no failure.
+    const std::size_t creating_count = zone_.creating_volumes.size();
+    if (std::exchange(creating_count_, creating_count) > creating_count &&
+        !zone_.blockers.contains(pending_.front())) {
+      progress_time_ = zone_.get_time();
+    }
     if (zone_.get_time() - progress_time_ > kProgressTimeout) {
       const std::string& name = zone_.volumes.at(pending_.front()).record.volume().spec().name();
       return make_error(
@@ -177,6 +183,7 @@ class VolumeCreation {
   std::uint64_t next_index_ = 0;
   std::deque<VolumeId> pending_;
   TimePoint start_time_;
+  std::size_t creating_count_ = 0;  // In the zone, at the previous call.
   TimePoint progress_time_ = start_time_;
 };
 

@@ -279,6 +279,7 @@ void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& re
   volume.retry_backoff.reset();
   zone.blockers.erase(volume.id);
   zone.creating_volumes.erase(volume.id);
+  zone.activating_volumes.insert(volume.id);
   ++zone.counters.completed_chain_change_count;
   zone.write_volume_for_members(volume);
 }

@@ -190,6 +190,9 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
       }
       zone_.queue.push(*volume);
     }
+    if (volume == nullptr || is_activation_committed(*volume)) {
+      zone_.activating_volumes.erase(id);
+    }
   }
   if (zone_.phase == LeaderPhase::kStarting) {
     zone_.phase = LeaderPhase::kActive;

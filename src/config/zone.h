@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <map>
@@ -101,6 +102,7 @@ struct Zone : ReplicaContext {
   std::map<VolumeId, Blocker> blockers;
   absl::btree_set<VolumeId> creating_volumes;
   absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
+  absl::flat_hash_set<VolumeId> activating_volumes;  // Their new epoch awaits its commit.
   std::uint64_t running_change_count = 0;
   std::uint64_t retained_replica_count = 0;
   std::uint64_t delete_order_count = 0;

@@ -52,3 +52,20 @@ connection to a server, the server still held the half-open socket, and heartbea
 own connection. The leader took the server for reachable, sealed working chains, and waited for a
 report that could not come. A registered server now counts as heard only while its bulk connection
 exists, and the leader opens that connection itself.
+
+## A leader that reaches etcd but no servers
+
+Its commits succeed, so no follower campaigned. A follower that campaigns on its own evidence would break
+the lease that each commit gives the leader, so the leader decides. Servers without a leader send their
+heartbeats to every replica, and followers report how many they hear. The leader yields to a count of more
+than twice its own; a plain majority would depose a leader that misses some heartbeats under load. One
+that hears nobody yields too, ever more rarely, since it may be the only process left. It then does not
+campaign for 5 s, or it would win again at once.
+
+One early `leader-partition` drill elected no leader. Its logs were not kept, and it did not recur.
+
+## Both ends of a failed link took turns
+
+With a one-way partition between two members, the accused end was evicted. After it rejoined, the other
+end was the accused one, and each had its own short hold-down: 20 chain changes in 300 s. The end that was
+evicted before now leaves again.

@@ -58,3 +58,10 @@ shortens the heal, because the destination is chosen with current knowledge. It 
 size, admitting everything at once healed the loss of a rack in 1 h 19 min either way, and 5% of
 the servers in 1 h 55 min instead of 1 h 53 min. It stays because it bounds the partial members that
 must be dropped and deleted again when a server returns.
+
+## The cost of the drift margin
+
+Senders pace at the rate divided by 1.05, so that a fast clock cannot exceed the budget. The drill `loss`
+used 91.7% of the zone's budget before that and 84.7% after it, with volumes of 140 KiB. With 3.6 MiB it
+used 89.2%, and 86.8% on a busy machine. Margin and burst together cap the use at 93%. The target of 90%
+would need a smaller assumed drift, which was not traded against the budget's guarantee.

@@ -1,7 +1,7 @@
 # What each guard of recovery gains
 
 All runs are `catena drill` on one shared machine with 32 virtual cores, with stores in tmpfs. No run
-had a wrong read, a lost write or an error. The runs of the first two tables ran six at a time, so
+had a wrong read, a lost write or an error. The runs of the first two tables ran beside other work, so
 their guest latencies say nothing and are left out. Each ran once.
 
 ## One guard at a time
@@ -10,55 +10,65 @@ their guest latencies say nothing and are left out. Each ran once.
 
 | Removed | New copies | Copied | Longest stall | Two copies after | Three copies after | Lowest free |
 |---|---|---|---|---|---|---|
-| Nothing | 0 | 32 MiB | 1.2 s | 3.7 s | 6.1 s | 13.8% |
-| Hold-downs | 811 | 105 MiB | 1.4 s | 3.5 s | 6.6 s | 10.0% |
-| Reuse of returning replicas | 3,852 | 503 MiB | 1.6 s | 21.3 s | 66.6 s | 8.1% |
-| Temporary members | 0 | 21 MiB | 11.7 s | 1.1 s | 4.7 s | 14.1% |
-| Priority | 0 | 33 MiB | 1.2 s | 6.2 s | 6.7 s | 13.8% |
-| Budgets | 0 | 37 MiB | 1.4 s | 2.1 s | 3.2 s | 13.6% |
+| Nothing | 0 | 32 MiB | 1.3 s | 4.0 s | 6.4 s | 13.8% |
+| Hold-downs | 772 | 98 MiB | 1.3 s | 2.9 s | 5.8 s | 10.4% |
+| Reuse of returning replicas | 3,826 | 502 MiB | 1.2 s | 15.8 s | 70.3 s | 9.0% |
+| Temporary members | 0 | 21 MiB | 11.3 s | 0.6 s | 4.8 s | 14.1% |
+| Priority | 0 | 32 MiB | 1.3 s | 6.0 s | 6.4 s | 13.7% |
+| Budgets | 0 | 35 MiB | 1.2 s | 1.7 s | 2.7 s | 13.5% |
+| The limit on chain changes in flight | 0 | 31 MiB | 1.1 s | 2.9 s | 6.1 s | 13.7% |
 
 Reuse is the largest gain. Without hold-downs the budget limits the damage to what it can carry
 during the fault. Without temporary members a fifth of the volumes stall for the whole fault. Without
-budgets this small catch-up is simply faster; they matter once whole volumes are copied, as below.
+budgets this small catch-up is simply faster; they matter once whole volumes are copied, as below. The
+limit on changes gains nothing among 6,666 volumes; for 60,000 see the last section.
 
 ## Fault length and load
 
-The same cluster with a fixed zone budget of 8 MiB/s. No run started a new copy, and every touched
-volume resumed within 1.3 s. The heal time follows the missed bytes, and no run stayed degraded
-under the continuing load.
+The same cluster with fixed budgets: 8, 4 and 1 MiB/s for the zone, a rack and a server. No run started a
+new copy, and every touched volume resumed within 1.6 s. The heal time follows the missed bytes, and no
+run stayed degraded under the continuing load.
 
-| Cut | Requests/s | Missed share of the cut-off data | Copied | Three copies after | Deadline |
-|---|---|---|---|---|---|
-| 5 s | 1,400 | 2.1% | 11 MiB | 3.1 s | 33 s |
-| 5 s | 5,600 | 6.0% | 31 MiB | 6.2 s | 39 s |
-| 20 s | 1,400 | 4.9% | 34 MiB | 6.8 s | 39 s |
-| 20 s | 5,600 | 13.4% | 80 MiB | 14.2 s | 53 s |
-| 60 s | 1,400 | 10.4% | 72 MiB | 23.2 s | 66 s |
-| 60 s | 5,600 | 26.0% | 150 MiB | 42.4 s | 126 s |
+| Cut | Requests/s | Copied | Three copies after | Deadline |
+|---|---|---|---|---|
+| 5 s | 1,400 | 11 MiB | 3.2 s | 33 s |
+| 5 s | 5,600 | 30 MiB | 6.3 s | 38 s |
+| 20 s | 1,400 | 32 MiB | 6.4 s | 38 s |
+| 20 s | 5,600 | 79 MiB | 13.9 s | 53 s |
+| 60 s | 1,400 | 73 MiB | 13.0 s | 48 s |
+| 60 s | 5,600 | 152 MiB | 24.9 s | 78 s |
 
-In the cuts of 60 s the rack and server budgets, which the drill scales with the fault, were binding.
 Fewer bytes are copied than were missed, because the load overwrites missed blocks after the rejoin.
 
 ## The reflex policy
 
-900 servers of 32 MiB, 60,000 volumes, 25,000 requests/s. The default runs are `rack-partition` and
-`restart`.
+The first reflex policy only copied at once and without a budget. With 900 servers it made 54,014 new
+copies after a cut and stalled guests for 21 s, but healed in 35 s: every backoff was still in place. It
+now includes plain retries. A gateway resends every request that is 300 ms old, and the leader repeats
+commands after 300 ms and starts a chain change again after 1 s.
 
-| | Cut of 30 s: default | Reflex | Restart: default | Reflex |
-|---|---|---|---|---|
-| New copies | 0 | 54,014 | 0 | 71,079 |
-| Copied | 0.62 GiB | 7.0 GiB | 0.90 GiB | 9.0 GiB |
-| Peak against the zone's budget | 0.82 | 48 | 0.77 | 16 |
-| Longest stall of a volume with a copy | 3.2 s | 20.7 s | | |
-| Lowest free space | 12.4% | 7.3% | 11.6% | 7.1% |
-| Two copies after the heal | 11.7 s | 27.2 s | 12.4 s | 42.8 s |
+900 servers of 16 MiB and 60,000 volumes on 12 cores. The drill waits 40 s for the heal.
 
-The reflex fills the survivors to the floor, after which temporary members find no space and guests
-stall. The expected lasting collapse did not appear with these stores: the zone healed 35 and 44 s
-after the fault, because 140 KiB volumes in tmpfs are copied at over 1 GiB/s, and because the switch
-leaves the space floors, reclaim, and the backoff and load shedding of the protocols in place. With
-stores of 8 and 16 MiB, and before servers that refuse a copy were avoided, it did not heal within
-the drill's timeout (recovery-scheduler.md). A reflex with plain retries was not built.
+| Fault | Requests/s | Policy | Write p99: untouched | Touched | Three copies after |
+|---|---|---|---|---|---|
+| Cut of 4 s | 7,000 | Reflex | 206 ms | 7.9 s | 33 s, past the deadline |
+| Cut of 15 s | 2,000 | Reflex | 62 ms | 6.3 s | 22 s |
+| Cut of 15 s | 7,000 | Default | 29 ms | 1.1 s | 13 s |
+| | | Plain retries alone | 39 ms | 1.1 s | 16 s |
+| | | Reflex | 229 ms | 18.8 s | Timeout; 1,555 unhealthy |
+| Cut of 15 s | 12,000 | Default | 127 ms | 2.8 s | 27 s |
+| | | Reflex | 55 s | 73 s | Timeout; 28,009 unhealthy |
+| Restart after 15 s | 7,000 | Default | 87 ms | 2.0 s | 35 s |
+| | | Reflex | 6.6 s | 24 s | Timeout; 37,390 unhealthy |
+
+The collapse needs both halves and enough load. Plain retries alone cost little, because few requests
+get old enough to be repeated. Unlimited copies and changes make them that old. At 12,000 requests/s the
+untouched volumes then waited for 55 s after a fault of 15 s. Whether those zones would have healed after
+more than 40 s was not tried. `fsck` found leaked, missing and differing replicas in the last two, which
+is expected of zones that are stopped in mid-recovery: it compares partial members too.
+
+It also needs scale. With 150 and 300 servers, at up to 20,000 requests/s, the reflex policy stalled
+guests for up to 8 s and healed within 8 s.
 
 ## What the drills found
 
@@ -73,11 +83,4 @@ the drill's timeout (recovery-scheduler.md). A reflex with plain retries was not
 The second was found while other work took half of the machine. Giving the gateways and the config
 service a larger CPU share, which the drill now does, kept the leader under 800 ms and hid it.
 
-## Untouched volumes' latency
-
-The target of 1.2 times the fault-free p99 was missed in every run with 900 servers, and met (1.06x) by a cut of 60 s that had 100
-servers and no other drill beside it. In the three seconds after
-a cut of 270 servers, the machine was 92% busy, and the profile was flat: a fifth of the time in
-sending on loopback, and no other function stood out. All 900 servers share these cores
-with the 38,000 chain changes, so the drill cannot tell interference inside a server from
-interference between servers. That needs separate machines.
+[storm-latency.md](storm-latency.md) continues with the latency of writes.

@@ -84,3 +84,13 @@ scheduler kept choosing such servers, gave each copy up after four refusals and 
 retained replicas. A server that refuses a copy now gets no new one for 10 s, which alone gave 4,055
 copies and 9 times the missed bytes. Except under the reflex policy, a volume that has needed more
 than three new copies since it was last healthy also waits 16 to 256 s before each further one.
+
+## Heads, tails and racks after a fault
+
+A returning replica joins as a partial member, so at the tail, and stayed there: its server then served
+all reads of its volumes. Restoring each volume's old order would need that order in the record. Instead
+a server with over 15% more than its share of a role gets chains reordered, each to the order with the
+lowest sum of squared excesses. That sum only falls, so the reordering ends, which a test checks. It
+starts a minute after the return, because it stalls each volume once more.
+
+A cursor over the volumes finds replicas that share a rack, and moves them like any other rebalancing.

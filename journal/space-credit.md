@@ -37,3 +37,9 @@ These were compared by counterexample, not by measurement.
   therefore refuses only on an answer to a probe that it sent after the write arrived.
 - The first commit message doubles as the signal that every member is active. Without it, records
   that reach a member still persisting its activation would be dropped and wait for a retry.
+
+## Credit and the reserve
+
+Recovery may fill a store to 95%, and at first all unused credit counted against that. 200 replicas hold
+a block each, which is 10% of a store of 8 MiB, so at 85% usage a temporary member got no space. Tenants'
+credit is backed by the withheld share, and now only the credit of temporary members counts.

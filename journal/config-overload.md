@@ -40,5 +40,5 @@ subscribing again is the most expensive request.
 After the leader's peak had doubled to 23,000 requests/s, two of three runs on an idle machine kept only
 56% and 50% of it. The guess was the cost of discarding 230,000 requests a second, but receiving was 3%
 of a profile at 147,000. The time per answer varied instead, also without overload: one run's peak was 13,900. With
-the replicas on two cores and the client on eight others, the same leader kept 98% and 113%. The client's
+the replicas on two cores and the client on eight others, the same leader kept 96% to 113%. The client's
 eight busy threads probably shared physical cores with the leader; the virtual machine hides that.

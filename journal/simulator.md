@@ -143,11 +143,12 @@ ASan and UBSan reported nothing. Under TSan, three integration tests failed, non
 
 ## Overload
 
-The overload phase found two ways in which load evicted a server as a slow disk (6 of 5,000 seeds), and a
-third in 1 of 20,000 after the first two were fixed. It found no eviction for a failed link.
+The overload phase found two ways in which load evicted a server as a slow disk (6 of 5,000 seeds), and two
+rarer ones after those were fixed. It found no eviction for a failed link.
 
 | Cause | Fix |
 |---|---|
 | A starved CPU delays a sync by several loop iterations | The threshold grows with the server's scheduling delay |
 | The probing sync finishes at once if nothing is pending, so among equally slow disks one could seem an outlier | Heartbeats carry the longest sync of records, and members are compared by their peaks |
-| The other members were idle, and seemed fast | A member counts as evidence only if it has synced recently, unless the disk has hung for 2 s |
+| The other members were idle, and seemed fast | A member counts as evidence only if it has synced recently, unless the disk has hung for 3 s |
+| Among equally slow disks, the queue of the busiest one multiplied its delay by eight (2 of about 35,000 runs of that phase alone) | A member counts as evidence only if its own syncs take under 50 ms |

@@ -18,9 +18,11 @@ constexpr Duration kSlowSyncDelay = 200ms;
 constexpr double kSlowDiskFraction = 0.2;
 constexpr double kHeartbeatWeight = 1.0 / 28;
 constexpr int kSlowDiskOutlierRatio = 8;
-// An idle disk is no evidence of speed, so only a hung disk is an outlier beside it.
+// An idle disk is no evidence of speed, and among slow disks the busiest one has a queue that
+// multiplies its delay. Beside either, only a hung disk is an outlier.
+constexpr Duration kFastSyncDelay = 50ms;
 constexpr double kActiveDiskFraction = 0.1;
-constexpr Duration kHungDiskDelay = 2s;
+constexpr Duration kHungDiskDelay = 3s;
 // A sync needs several iterations of the server's event loop, each of which may be late.
 constexpr int kIterationsPerSync = 8;
 
@@ -244,15 +246,16 @@ void FailureDetector::evict_server(ServerState& server, std::string_view reason)
 
 bool FailureDetector::evict_if_slow(ServerState& server, std::span<const NodeId> members) {
   // The members persist the same records, so load delays all of them (I9).
-  const bool is_hung =
-      server.peak_disk_delay > kHungDiskDelay + (kIterationsPerSync * server.peak_scheduling_delay);
+  const Duration disk_delay =
+      server.peak_disk_delay - (kIterationsPerSync * server.peak_scheduling_delay);
   const bool is_outlier =
       server.slow_sync_fraction >= kSlowDiskFraction &&
       std::ranges::all_of(members, [&](NodeId member) {
         const ServerState& peer = zone_.get_server(member);
-        return member == server.id ||
-               (peer.peak_disk_delay < server.peak_disk_delay / kSlowDiskOutlierRatio &&
-                (peer.sync_fraction >= kActiveDiskFraction || is_hung));
+        const bool is_fast =
+            peer.sync_fraction >= kActiveDiskFraction && peer.peak_disk_delay < kFastSyncDelay;
+        return member == server.id || disk_delay > (kSlowDiskOutlierRatio * peer.peak_disk_delay) +
+                                                       (is_fast ? 0ns : kHungDiskDelay);
       });
   if (!is_outlier || (!server.is_held_down && !eviction_tokens_.try_consume(1, zone_.get_time()))) {
     return false;

@@ -43,3 +43,32 @@ Measured on the 4,096-in-flight version, which took 8.1 s in that series, one ru
 | `glibc.malloc.hugetlb=1` | 7.5 s | Within the noise |
 | mimalloc | 6.3 s | Every role shares the binary, and allocating less was possible |
 | mimalloc with huge pages | 6.1 s | The same |
+
+## On separate machines
+
+The figures above hid two costs. With 900 servers on 32 machines, 60,000 busy volumes and 288 servers cut
+off, about 43,000 changes are urgent at once. One run each, counted when a change is decided:
+
+| Version | Changes/s |
+|---|---|
+| Before | 4,000 to 5,000 |
+| No repeated stall reports while 1,024 volumes are queued | 6,500 |
+| That, and glibc's allocator on huge pages | 10,000 |
+| That, with mimalloc on huge pages | 15,000 |
+
+The last two rows ran on a restarted leader, whose heap is less fragmented, so they overstate the gain by
+an unknown amount.
+
+**Stall reports** took 57% of the leader's time. Every stalled volume was reported ten times a second by
+its gateway and members, so the longer the queue, the slower it drained. Making a report cheaper had gained
+little, because its cost is the cache miss on the volume. The leader now tells reporters that it has a
+backlog, and a queued report does not expire.
+
+**The allocator** had been dismissed on the development machine, where a repeat again showed only 8 to 13%.
+The leader's 250 MB are accessed at random, and TLB misses are the likely reason that it matters more on
+the smaller virtual machines. Only `catena config` uses mimalloc: it executes itself again with the library
+preloaded. Linking it would have changed the storage servers, which rely on `malloc_trim` to meet their
+idle memory. A second executable would have ended the single binary.
+
+In the full zone the same build decides about 11,000 changes a second, and commits about 5,000
+(`separate-machines.md`).

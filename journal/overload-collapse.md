@@ -65,3 +65,16 @@ data connection that it already has.
 
 With 30 servers and 15,000 busy volumes, seven times the load for 6 s now evicts no server, and latency
 is normal 2 s after it ends.
+
+The experiment on 32 machines then had no collapse and 2 evictions instead of 1,952. All volumes were
+healthy 35 s after the heal. Touched volumes still waited for up to 15 s, for two further reasons:
+
+- A refused write was still retried on its own timer, from 10 ms up, which tripled a client's packets. From
+  the second refusal on it now has the same bound.
+- The leader was the bottleneck (`config-throughput.md`).
+
+The full zone evicted no server in three cuts, a power loss of 400 servers, and 2.4 times its load.
+
+**The price.** A message that a closed connection loses between two servers is noticed only by a probe,
+which now comes later in a large fault. One run with 30 servers had a stall of 2.6 s during its catch-up that
+the first version did not have. This may be the cause; probing at once when a connection closes was not tried.

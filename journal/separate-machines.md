@@ -1,28 +1,57 @@
-# First runs on separate machines
+# From one machine to the full zone
 
-The figures are in `docs/scale.md`.
+The figures are in `docs/scale.md`. Each step found something that the previous one could not.
 
-- **The network, not the disk, sets the latency there.** A write is four hops, so two round trips of
-  3 ms, against 0.4 ms for the flush. At 8,000 requests/s the tunnel's two processes took 0.7 to 0.9
-  of a core on each host, about as much as its five storage servers together.
-- **Fewer messages were considered and not built.** A lone write costs eight. Delaying the two commit
-  messages to batch them gains nothing at the zone's rate: 1,333 writes/s over 64 neighbours is one
-  per neighbour every 48 ms, and the delay would hold back space credit.
-- **A slow disk was not evicted.** The rule waited for one sync older than 2 s. A disk at 20
-  operations/s takes about 1 s for each, so volumes on it saw 1 to 2 s per write for the whole 40 s.
-  The detector was changed afterwards (`config-failure-detection.md`), and the new rule has run only
-  in the simulator.
-- **Packet loss shows as a p99 of about 200 ms,** which matches TCP's minimum retransmission timeout.
-  It caused no stall of the length that a failure detection takes.
-- **900 servers on 32 machines stalled for 52 s after a 22 s cut,** where the same server count on one
-  machine resumes within 3 s. The cause is not established. The evidence: the leader declared only 294
-  timeouts for 288 cut servers, but issued 1,952 hold-downs for "cannot reach its chain neighbors", some to
-  servers outside the cut. One host outside the cut had a load average of 17 on 8 cores, 10,335 SYN
-  retransmissions and 4,092 connections aborted on timeout. The hypothesis is a loop: reconnection attempts
-  and TLS handshakes of 36 servers saturate the host's tunnel, healthy connections then time out, pings go
-  unanswered, and the link-failure rule evicts healthy servers, whose new chains need more connections. That
-  would violate I8 and I9. To try first: a zone-wide rate limit on link evictions, suspended during a
-  correlated fault, and a per-process limit on connection attempts.
-- **Not run:** 100 machines, the full zone, capped links, and a build without the flush. For the full
-  zone `catena drill` also needs a mode in which many client machines each record their own volumes
-  and the records are merged; its operator mode drives all volumes from one machine.
+## 10 and 12 machines
+
+- **The network, not the disk, sets the latency.** A write is four hops, so two round trips of 3 ms,
+  against 0.4 ms for the flush. The tunnel takes as much CPU as a host's five storage servers.
+- **A slow disk was not evicted.** The rule waited for one sync older than 2 s, and a disk at 20
+  operations/s takes about 1 s for each (`config-failure-detection.md`). With the new rule the same test
+  has a longest write of 1.6 s instead of 3.4 s. The rule was not what acted, though: the leader declared
+  all five servers of that host unreachable by timeout within 1 s. Something in a server's event loop must
+  wait for the disk, perhaps a log line. That was not followed up.
+
+## 900 servers on 32 machines
+
+Packing 36 servers on a host was meant as a cheap rehearsal. It was the hardest test, because it has the
+full zone's connections and volumes on a seventh of its network. It collapsed twice
+(`overload-collapse.md`), and then showed the leader's limit (`config-throughput.md`).
+
+## Packets decide the size of the zone
+
+At the zone's rate a storage host sent 24,000 packets a second, and the tunnel queues from about 25,000.
+
+| Option | Packets/s per host | Outcome |
+|---|---|---|
+| Default: cut-through | 24,000 | Too close to the limit with 244 peers |
+| `storage.forward_after_sync` | 16,000 | Used. The same p50 and p99 here, because a flush is short beside a hop |
+| Delay commit messages by up to 35 ms, to share packets | About 13,000, calculated | Not built. A neighbour gets one write per 48 ms, and the delay holds back space credit |
+| More storage hosts | 14,000, calculated | The clients would then reach the limit |
+
+A wrong guess: fewer packets would lower the tunnel's CPU time and the latency. With 12 machines both
+stayed the same, because the tunnel batches more when it is busier. The saving is only headroom. The full
+zone was not tried with cut-through.
+
+## 97 machines
+
+360 servers at 160,000 writes/s passed everything but the untouched p99 (1.37x in the cut, 1.73x in the
+power loss). Two mistakes in the procedure cost little here and would have cost much later: the observer
+waits forever for deletions on lost servers unless they are removed, and `fsck` then expects their stores.
+
+## 245 machines
+
+- **Creating volumes failed for half of the clients.** Sixty requests for 1,000 volumes each needed 15 s,
+  and a request gave up after 8 s. It now waits while other creations progress.
+- **The status hid the bottleneck.** It showed no running or queued change 4.5 s after the cut was detected,
+  but guests waited another 4 s. The changes were in the queue to etcd, which nothing counted. The status
+  now does.
+- **Why the stall stays at 9 s.** The leader's thread was 81 to 92% busy for all of it, 30 points of which
+  are its base load. Keeping a second transaction in flight could therefore gain about 1 s. Reaching 3 s
+  needs a third of the work per change, or volumes divided among several leaders or threads, with records
+  packed into fewer etcd keys. Neither was built.
+- **A timeout made a busy volume slower.** It moved the volume to a relayed route for 5 s, with three round
+  trips instead of two. A late answer now restores the direct route. This came after the runs, so its
+  effect on their p99.9 is not measured.
+- **The first cut was observed for too short a time.** The script allowed 240 s, and the scaled budget
+  needed about 245.

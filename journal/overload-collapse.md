@@ -67,7 +67,7 @@ With 30 servers and 15,000 busy volumes, seven times the load for 6 s now evicts
 is normal 2 s after it ends.
 
 The experiment on 32 machines then had no collapse and 2 evictions instead of 1,952. All volumes were
-healthy 35 s after the heal. Touched volumes still waited for up to 15 s, for two further reasons:
+healthy 37 s after the heal. Touched volumes still waited for up to 15 s, for two further reasons:
 
 - A refused write was still retried on its own timer, from 10 ms up, which tripled a client's packets. From
   the second refusal on it now has the same bound.

@@ -68,7 +68,8 @@ default therefore keeps the faster heal.
 
 - **All chains within 5 s of a restart.** That is 10,000 changes a second, with their grants, promotions
   and deletions, beside 3,600 heartbeats. The leader reached 4,500 on idle volumes and 2,700 under load,
-  with over a third of its time in `sendmsg`. [config-throughput.md](config-throughput.md) has later gains.
+  with over a third of its time in `sendmsg`. [config-throughput.md](config-throughput.md) has later gains,
+  with which this drill still took 18.5 s (untouched p99 4.7x), so the leader's CPU time is not its only limit.
 - **Faster commits.** In the full zone one transaction of 1,024 records took about 170 ms, and the commit
   queue drained 4 s after the last proposal. Packing many records into one key would remove etcd's cost
   per key, but changes the store's format and needs compaction.

@@ -78,6 +78,9 @@ or leaks. Shares are of the seeds that were run when the bug was found.
   rebuild adopted the epoch before it. No member had served in the lost epoch, which the check now requires.
 - The overload phase first ran after the lasting fault. A connection that the partition had broken closed
   seconds later, which is a failure and not load. The phase now runs first.
+- I1 was reported once in a million seeds, when a heartbeat's sync had taken a record from the monitor's list
+  and a later sync of that one volume finished first. At the instant of the member's claim, 300 of 300
+  simulated power losses of its disk kept the record. A record now stays listed until a sync that covers it ends.
 - The Spin model's first counterexample was a race between the initialization of its processes. It found none
   in the protocol.
 

@@ -32,8 +32,8 @@ void ObservedStore::remove_replica(VolumeId volume) {
 }
 
 void ObservedStore::append(VolumeId volume, const Record& record) {
-  unsynced_records_[volume].push_back(
-      uncommitted_records_[volume].emplace_back(summarize_record(record)));
+  unsynced_records_[append_count_++] = {
+      volume, uncommitted_records_[volume].emplace_back(summarize_record(record))};
   store_->append(volume, record);
 }
 
@@ -61,21 +61,25 @@ void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max
 }
 
 void ObservedStore::sync(Callback callback) {
-  store_->sync(report_durable_records(std::exchange(unsynced_records_, {}), std::move(callback)));
+  store_->sync(report_durable_records(std::nullopt, std::move(callback)));
 }
 
 void ObservedStore::sync_volume(VolumeId volume, Callback callback) {
-  UnsyncedRecords records;
-  records.insert(unsynced_records_.extract(volume));
-  store_->sync_volume(volume, report_durable_records(std::move(records), std::move(callback)));
+  store_->sync_volume(volume, report_durable_records(volume, std::move(callback)));
 }
 
-// Returns a callback that reports `records` to the monitor and then runs `callback`.
-Callback ObservedStore::report_durable_records(UnsyncedRecords records, Callback callback) {
-  return [this, records = std::move(records), callback = std::move(callback)]() mutable {
-    for (const auto& [volume, summaries] : records) {
-      for (const RecordSummary& record : summaries) {
+// Returns a callback that reports the records appended so far, to `volume` or else to any, and then
+// runs `callback`. A record stays listed until then, because a later sync_volume may finish first.
+Callback ObservedStore::report_durable_records(std::optional<VolumeId> volume, Callback callback) {
+  return [this, volume, append_count = append_count_, callback = std::move(callback)]() mutable {
+    for (auto entry = unsynced_records_.begin();
+         entry != unsynced_records_.end() && entry->first < append_count;) {
+      if (const auto& [record_volume, record] = entry->second;
+          !volume || record_volume == *volume) {
         monitor_.handle_durable_record(server_, record);
+        entry = unsynced_records_.erase(entry);
+      } else {
+        ++entry;
       }
     }
     callback();

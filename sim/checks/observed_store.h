@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "sim/checks/invariant_monitor.h"
@@ -50,15 +51,15 @@ class ObservedStore final : public Store {
   }
 
  private:
-  using UnsyncedRecords = std::map<VolumeId, std::vector<RecordSummary>>;
-
-  Callback report_durable_records(UnsyncedRecords records, Callback callback);
+  Callback report_durable_records(std::optional<VolumeId> volume, Callback callback);
 
   std::unique_ptr<Store> store_;
   NodeId server_;
   InvariantMonitor& monitor_;
   std::map<VolumeId, std::deque<RecordSummary>> uncommitted_records_;
-  UnsyncedRecords unsynced_records_;
+  // By the number of earlier appends.
+  std::map<std::uint64_t, std::pair<VolumeId, RecordSummary>> unsynced_records_;
+  std::uint64_t append_count_ = 0;
 };
 
 }  // namespace catena::sim

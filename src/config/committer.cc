@@ -8,6 +8,7 @@ namespace {
 // A commit costs etcd about as much as a hundred records (journal/storm-latency.md).
 constexpr double kCommitsPerSecond = 50;
 constexpr double kMaxCommitBurst = 16;
+constexpr int kMaxPurgedIdCount = 256;  // They are part of every commit.
 
 }  // namespace
 
@@ -49,6 +50,18 @@ void Committer::write(std::string key, const google::protobuf::MessageLite& reco
 }
 
 void Committer::erase(std::string key) { enqueue({.key = std::move(key)}); }
+
+void Committer::erase_volume(VolumeId volume) {
+  // Otherwise a gateway that missed the deletion would hold the volume's I/O forever.
+  if (volume <= cluster_.last_rebuilt_volume_id()) {
+    auto& purged_ids = *cluster_.mutable_purged_volume_ids();
+    if (purged_ids.size() == kMaxPurgedIdCount) {
+      purged_ids.erase(purged_ids.begin());
+    }
+    purged_ids.Add(volume);
+  }
+  erase(make_volume_key(volume));
+}
 
 void Committer::call_after_commit(Callback callback) {
   if (queue_.empty()) {

@@ -36,6 +36,7 @@ class Committer {
 
   void write(std::string key, const google::protobuf::MessageLite& record);
   void erase(std::string key);
+  void erase_volume(VolumeId volume);
 
   // Runs `callback` once the changes queued so far are committed. It commits the cluster record if
   // there are none, which confirms the leadership.

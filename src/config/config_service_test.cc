@@ -206,6 +206,21 @@ TEST_F(ConfigServiceTest, VolumeCanBeOpenedWhileTheConfigStoreIsLost) {
   }
 }
 
+TEST_F(ConfigServiceTest, GatewayLearnsOfADeletionThatItMissedBeforeARebuild) {
+  const MetadataBatch backup = cluster_.get_metadata_cluster().make_snapshot();
+  Guest& guest = workload_.get_guests().front();
+  get_network().isolate(kGateway);
+  workload_.delete_volume(guest.get_volume());
+  world_.run_for(10s);
+  cluster_.roll_back_metadata(backup);
+  world_.run_for(5s);
+  ASSERT_TRUE(execute_request("rebuild {}"));
+  get_network().heal();
+  guest.write(kSectors);
+  workload_.wait_until_idle("write to a deleted volume");
+  EXPECT_EQ(guest.get_last_status(), IoStatus::kDeleted);
+}
+
 TEST_F(ConfigServiceTest, WriteThatOvertakesTheActivationIsNotRefused) {
   set_disk_latency(chain_[0], 20ms);
   const Epoch epoch = get_volume().epoch();

@@ -117,8 +117,9 @@ const proto::VolumeRecord* MetadataState::find_volume(VolumeId volume) const {
 }
 
 bool MetadataState::is_purged(VolumeId volume) const {
-  return volume > cluster_.last_rebuilt_volume_id() && volume <= cluster_.last_volume_id() &&
-         !cluster_.is_rolled_back();
+  const bool is_known_absent = volume > cluster_.last_rebuilt_volume_id() ||
+                               std::ranges::count(cluster_.purged_volume_ids(), volume) != 0;
+  return is_known_absent && volume <= cluster_.last_volume_id() && !cluster_.is_rolled_back();
 }
 
 }  // namespace catena

@@ -134,7 +134,7 @@ void Rebuild::write_volumes() {
   for (auto& [id, record] : records) {
     proto::Volume& volume = *record.mutable_volume();
     if (!volume.is_deleted() && is_gone(volume)) {
-      zone_.committer.erase(make_volume_key(id));
+      zone_.committer.erase_volume(id);
       continue;
     }
     if (!volume.is_deleted()) {

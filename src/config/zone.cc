@@ -178,7 +178,7 @@ void Zone::erase_volume(VolumeState& volume) {
   volume.replicas.clear();
   volume.record.Clear();
   index_volume(volume);
-  committer.erase(make_volume_key(id));
+  committer.erase_volume(id);
   volumes.erase(id);
 }
 

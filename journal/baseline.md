@@ -35,3 +35,22 @@ The gains come from [polling](adaptive-polling.md), [single-write commits](store
 [direct access to tmpfs](disk-io.md), and replacing a block copy that the compiler had turned into a
 byte loop (30 to 45% of a saturated server's samples). Polling is also why the CPU per write rose where
 the disk is the limit. Reads on disk did not improve and may have lost 10%.
+
+## Commit `57efb2c`
+
+Rounds of 1 s, through Unix sockets. The host withheld 66 s of CPU time in the four minutes of the disk rows.
+
+| | | Baseline | `57efb2c` | Gain |
+|---|---|---|---|---|
+| Disk | Write at depth 1, p50 | 1,130 (1,147) µs | 389 (430) µs | 2.9x |
+| | Write at depth 1, p99 | 2,425 (2,916) µs | 1,507 (1,671) µs | 1.6x |
+| | Read at depth 1, p50 | 254 (262) µs | 98 (103) µs | 2.6x |
+| | Writes/s, one volume at depth 16 | 10,700 (10,200) | 19,700 (19,600) | 1.8x |
+| | Writes/s, 8 volumes at depth 32 | 79,000 (78,700) | 84,200 (78,200) | 1.1x |
+| | Reads/s | 95,500 (94,500) | 97,700 (88,400) | 1.0x |
+| tmpfs | Writes/s | 177,000 (159,000) | 366,000 (341,000) | 2.1x |
+| | Server CPU per write | 32 (35) µs | 16 (17) µs | 2.0x |
+| | Reads/s | 538,000 (507,000) | 1,010,000 (999,000) | 1.9x |
+
+A run just before, on another machine, lost CPU time at 2.5 to 3 times that rate. It gave gains of 2.0x at depth 1,
+1.5x for one volume, 0.85x for writes and 0.95x for reads on disk, and 2.2x and 2.4x on tmpfs.

@@ -13,63 +13,69 @@ disk with a single queue, so most bounds below are that disk's, and would differ
 | Copies per server | Socket to user space, into the aligned commit buffer, to the next socket; one more for a small receive |
 | Checksums | Computed once, and verified on each server |
 
-## Latency at depth 1: 1.74x nbdkit, target 1.5x
+## Latency at depth 1: 1.63x nbdkit, target 1.5x; p99 2.4x below Vitastor, target 2.5x
 
-Three concurrent durable writes take 264 µs on this disk, where nbdkit's single one takes 131 µs. That
-alone is 1.2x nbdkit's 221 µs. The other 120 µs are the six hops. Tried: polling (754 to 352 µs), one
-write per commit (467 to 352 µs), and three ways to flush (no difference). Left: a shared-memory
-transport to the VM, which would remove two hops.
+Three concurrent durable writes take 277 µs on this disk, where one takes 157 µs. The disk's counters show
+two flushes per replicated write, since the three copies arrive too far apart to share one. That alone is
+1.25x nbdkit's 221 µs. The whole path on tmpfs takes 95 µs, and the target leaves it 55. Tried: polling (754
+to 352 µs), one write per commit (467 to 352 µs), three ways to flush (no difference), and batches of 8 to 256
+inline blocks (no lower p99). Left: a shared-memory transport to the VM, which would remove two hops.
 
-## One volume at depth 16: 21,500 writes/s, target 25,000
+## One volume at depth 16: 22,200 writes/s, target 25,000
 
-Each server turns 16 requests into one or two commits, and the disk completes 11,000 to 13,500 durable
-writes per second in total, whatever their size up to 64 KiB. One nbdkit copy reaches the same 21,800.
-Fewer commits in flight gained 9%, and more inline blocks 5%
-([trade-offs](data-path-trade-offs.md)).
+Each server turns 16 requests into one or two commits, and the disk completes about 11,000 durable writes
+per second in total, whatever their size up to 64 KiB. A single copy in a plain file reaches 29,600. Larger
+groups and batches gained about 15% ([trade-offs](data-path-trade-offs.md#commits-in-flight)), and their
+best rounds gave 25,400 to 29,400. Both final runs were disturbed and stayed below the target, so it counts
+as missed.
 
-## Writes on disk: 5x Ceph, target 7x
+## Writes on disk: 5.3x Ceph, target 7x
 
-Ceph reached 17,700 writes/s here, so 7x would be 124,000. With 256 requests in flight a commit holds
-tens of blocks, for which the disk's limit lies between 72,000 and 183,000 writes/s. The servers' CPU
-is not the limit: the same load reaches 284,000 on tmpfs.
+7x would be 114,000 writes/s. At this load the disk completes about 3,000 flushes per second, against up to
+9,000 under small commits, and a commit holds about 40 blocks. For batches of that size the disk's limit lies
+between 63,000 and 132,000 writes/s, without the log's own write. The servers' CPU is not the limit: the same
+load reaches 374,000 on tmpfs. The [trade-offs](data-path-trade-offs.md#commits-in-flight) list what was tried.
 
-## Against Vitastor: p99 2.2x and tmpfs writes 4.7x, targets 2.5x and 5x
+## 4 KiB reads: 70% of plain files, target 90%
 
-That comparison ran on a busy machine, where Catena's polling backs off. On the idle machine Catena's
-own figures were better (623 against 967 µs, and 284,000 against 237,000 writes/s), but Vitastor was not
-measured there, so both count as missed. On tmpfs the six server threads are saturated. An earlier
-profile of them had 43% in the kernel, mostly copies and wake-ups, and 9% in block map updates.
+Not explained. The servers need 6 µs per read on tmpfs, so CPU is not the limit, and Vitastor is within 6%.
+Single rounds reached 152,000, the rate of the plain files. Two attempts to submit larger batches gained
+nothing ([polling](adaptive-polling.md#polling-and-reads-from-the-disk)).
 
-## 1 MiB writes: 84% of the disk's limit, target 85%
+## 1 MiB writes and reads: 68% and 52% of plain files, target 85%
 
-Within the spread between rounds of the limit itself. The same load reaches 1,570 MiB/s on tmpfs.
+The writes match the limit for 2 MiB requests that `bench/roofline.py` measured some minutes earlier (607
+against 571 MiB/s), but not the plain files that alternated with them. The same load reaches 1,600 MiB/s on
+tmpfs. Catena splits a request into 256 KiB pieces, and each of its commits also writes the log.
 
-## 4 KiB reads: 75% of the disk's limit
+An earlier run gave 94% for reads, but against random reads of one large file, not against these files. To
+rule out the pacing of large transfers, commit `3e1df86`, which has none for reads, ran alternately with the
+current code for two rounds. Reads were equal (1,237 and 916 against 1,287 and 974 MiB/s). Writes were lower
+with the current code (554 and 525 against 472 and 202), but the host slowed the disk during the last of those,
+so a loss is possible and not established. The reads were not profiled.
 
-Not explained. The servers need 7 µs per read on tmpfs, so CPU is not the limit. Only the tails read,
-which gives the disk fewer and burstier submitters than the six fio jobs that measured the limit, but
-this was not confirmed by a profile.
+## Open loop at half of peak: p99 11x the median at depth 1, target 3x
 
-## Open loop and noisy neighbours
+Group commit keeps the disk busy at any load: half the rate only halves the batches. A write waits for the
+group in flight and then for its own, on three servers, while six servers take turns at one device. The target
+of 1.1 ms is less than the median that results. Fewer groups in flight and larger batches of inline data
+lowered the p99 from 4.7 to 3.6 ms in one run; four groups, or no inline data, did not. On tmpfs, in a disturbed
+run, the p99 was 1.5 ms at 77,000 requests/s, also 12x that system's median at depth 1.
 
-At half of peak the mixed load writes about 500 MiB/s to the shared disk, in batches of a size at which
-it delivers about 850 MiB/s. A request then waits for the commit ahead of it on three servers at once.
-The target of 1.2 ms at p99 is less than three such commits.
+## A quiet volume beside bulk readers: 6x
 
-Beside bulk writers on other gateways, a quiet volume waits behind up to 4 MiB per writer, which at 16
-requests in flight is too slow for its 500 writes/s, so its queue grows for the length of the run. A
-fixed window of 256 KiB per volume gave 3.4 ms at p50 and 6.3 ms at p99, but costs a lone writer most
-of its bandwidth ([flow control](gateway-flow-control.md)). The fix is a flag in the servers' replies
-that turns the gateway's window on; it is not built.
+No target covers this. With a fixed congestion target of 1 ms the p99 was 5.3 ms, and it is now 12.6. The likely
+cause is that the target follows the fastest large sync, which after an unpaced prefill is several milliseconds,
+and which reads never lower ([flow control](gateway-flow-control.md)). Rating reads without that term is the
+next thing to try.
 
-## Aged store: 38%, target 50%
+## Aged store
 
-Through the whole cluster, uniform writes reach 29,800/s on stores that are 90% full (`capacity=570M`)
-and 77,900/s at 25%, with no request slower than 44 ms. [The store's entry](store-ageing.md) has the
-cause.
+[The store's entry](store-ageing.md) has the bound.
 
-## A disturbed run
+## Disturbed runs
 
-The disk table was measured twice. In the first run the host withheld 320 s of CPU time from the
-machine in 476 s, against 31 s in 255 s in the second, which the page shows. The first gave Catena 487 µs
-at depth 1 and 65,000 Zipf writes/s, against Ceph's 3,785 µs and 8,000.
+The first disk table was measured twice, and the host withheld CPU time in both runs: 84 s in 218 s on the
+machine whose figures the page shows, and 66 s in 241 s on a second one. The second gave 389 µs at depth 1
+(1.39x nbdkit), 84,200 Zipf writes/s (6.2x Ceph), 19,700 for one volume, and 97,700 reads/s against 66,800 for
+plain files. It would meet two more targets, but only because the peers were slower there.

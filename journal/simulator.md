@@ -155,3 +155,17 @@ rarer ones after those were fixed. It found no eviction for a failed link.
 | The probing sync finishes at once if nothing is pending, so among equally slow disks one could seem an outlier | Heartbeats carry the longest sync of records, and members are compared by their peaks |
 | The other members were idle, and seemed fast | A member counts as evidence only if it has synced recently, unless the disk has hung for 3 s |
 | Among equally slow disks, the queue of the busiest one multiplied its delay by eight (2 of about 35,000 runs of that phase alone) | A member counts as evidence only if its own syncs take under 50 ms |
+
+## A deletion that a rebuild hid
+
+Seed 627951 was the last product failure in the million. A volume was deleted while its gateway had no
+config connection, and the config store was then rolled back and rebuilt. After a rebuild, a volume without a
+record may be on a server that the rebuild missed, so gateways were never told that such a volume is gone.
+
+| Option | Outcome |
+|---|---|
+| Report every such volume as deleted after a complete rebuild | Rejected: three silent, unknown servers would turn a stall into I/O errors on live data |
+| Keep deleted records forever | Rejected: they count as pending deletions |
+| List the last 256 erased ids from before the rebuild in the cluster record | Kept. It does not cover a volume that the rolled-back store never knew |
+
+With that, seeds 1 to 1,000,000 pass.

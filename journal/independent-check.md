@@ -17,7 +17,7 @@ and could not record a request that was never answered.
 | Clocks | All clients of a volume in one process. A gateway on another host is reached over TLS. | Recorders on several hosts agree only within tens of milliseconds, which is several writes. |
 | Finding a lost write before it is overwritten | Half of the reads go to the last 32 writes, and a sweep covers the rest | Reading back only at the end sees just the last version of each block. |
 | Budgets | A byte counts in a window only if both samples around it lie inside, which gives a lower bound and needs no tolerance | Interpolation can accuse a correct run. The bound reads up to a fifth low: 79% where packet counters at four times the sample rate read 97%. |
-| Latency of untouched volumes | Only a stall of 1 s fails | On shared cores the baseline p99 alone ranged from 3 to 76 ms. |
+| Latency of untouched volumes | Only a stall of 1 s fails | On shared cores the baseline p99 alone ranged from 3 to 111 ms. |
 
 ## What it found
 
@@ -28,9 +28,19 @@ was lost. A store that is rolled back or not yet verified now answers with a ret
 30-minute run lost the store four times and passed, because the rebuild followed within seconds and
 refused connections were not judged. The scenario now waits, and makes every client reconnect.
 
-**The config service can take over 2 s when one of its own hosts is cut off.** On separate machines
-2 of 56 `catena status` calls in such a partition took 2.16 and 2.23 s. The check exempts faults of
-the config service, so this is a miss of "throughout" that no verdict below shows.
+**A background move can stall a healthy volume for a whole config outage. Not fixed.** Rebalancing
+started seven moves 0.4 s before all etcd members were killed and rolled back. Seven volumes stopped
+within 0.6 s and stayed stalled until the run gave up after 300 s; the other nine kept serving. The
+likely cause is that a move seals the chain, and only the config service can activate the next epoch.
+The run ended without a rebuild, so its read-back, copy and leak checks failed too.
+
+**The config service does not always answer within 2 s. Not fixed.** There are two cases:
+
+- With no fault of the config service, 3 of 2,852 `catena status` calls in two runs took 2.5, 8.7 and
+  22.8 s. Requests to etcd timed out and the leadership changed. etcd shared one busy disk with the
+  stores and with other work, and logged syncs of 1.26 s in one of the runs.
+- With one config host cut off, on separate machines, 2 of about 55 calls in each of three runs took
+  over 2 s, at most 2.46 s. The check exempts faults of the config service, so no verdict shows this.
 
 ## Mistakes in the check
 
@@ -60,6 +70,10 @@ unless a row says tmpfs. Short trials of the harness itself are left out.
 | `b7bfe76` | 11 losses of the config store, after the fix, tmpfs | 230,402 | 125 | Pass |
 | `12cc6e8` | 19 rounds of nearly full and full servers, tmpfs | 550,409 | 113 | Pass; lowest free space 7.8% |
 | `12cc6e8` | All scenarios with buffered I/O and TLS, 25 minutes | 1,976,508 | 360 | Pass |
+| `6f2939a` | `--seconds 1800 --seed 12`, with 7 lone old or empty disks | 2,254,928 | 482 | **Fail**: one status took 8.7 s. All other checks pass |
+| `16e8620` | `--seconds 1080 --seed 13` | 1,313,013 | 276 | **Fail**: statuses took 2.5 and 22.8 s. All other checks pass |
+| `16e8620` | The config outage of 300 s, tmpfs | 182,387 | 1 | Pass; longest small write in the outage 14 ms |
+| `7122476` | Mostly losses of the config store and full servers, tmpfs; ended in the third loss | 291,906 | 31 | **Fail**: the stalled moves. No wrong read |
 
 ## Runs on separate machines
 
@@ -74,6 +88,8 @@ got the same faults.
 |---|---|---|---|---|
 | `ea0914e` | Direct | 468,181 | 20 | Pass; longest request 9.0 s |
 | `ea0914e` | Buffered | 467,256 | 20 | Pass; longest request 8.8 s |
+| `16e8620` | Direct | 476,045 | 20 | Pass; longest request 8.9 s |
+| `16e8620` | Buffered | 478,344 | 20 | Pass; longest request 8.7 s |
 | `3e1df86` without the flush | Buffered | 210,373 | 20 | Fails, as it must: every volume is unavailable |
 | `3e1df86` without the flush | Buffered | 42,407 | 1 | Fails, as it must: lost writes |
 

@@ -61,7 +61,7 @@ smaller test had shown it.
 The rates are 100 probes a second per gateway thread and 50 per server. A timer retry matters only when a
 message was lost, and a new epoch or a closed connection resends at once without waiting for it. For the
 same reason one ping per second is enough, any message counts as its answer, and the gateway pings on the
-data connection that it already has.
+data connection that it already has. These changes were measured only together.
 
 With 30 servers and 15,000 busy volumes, seven times the load for 6 s now evicts no server, and latency
 is normal 2 s after it ends.

@@ -23,6 +23,8 @@ class TokenBucket {
     return std::min(capacity_, tokens_ + (rate_ * to_seconds(now - refill_time_)));
   }
 
+  void fill() { tokens_ = capacity_; }
+
   // Removes `amount` tokens. The balance may become negative; a negative amount adds tokens.
   void consume(double amount, TimePoint now) {
     tokens_ = get_tokens(now) - amount;

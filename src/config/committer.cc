@@ -22,7 +22,7 @@ Committer::Committer(EventLoop& loop, MetadataStore& store, proto::ClusterRecord
       pacing_timer_(loop),
       commit_task_(loop, [this] { commit_batch(); }) {
   cluster_.set_format_version(kMetadataFormatVersion);
-  commit_tokens_.consume(-kMaxCommitBurst, loop.get_time());
+  commit_tokens_.fill();
 }
 
 void Committer::start() {

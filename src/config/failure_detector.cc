@@ -83,8 +83,8 @@ FailureDetector::FailureDetector(Zone& zone)
                          zone.get_time()),
       eviction_tokens_(kEvictionsPerSecond, kEvictionBurst, zone.get_time()),
       stability_tokens_(kDisturbanceExpiriesPerSecond, kMaxDisturbanceCount, zone.get_time()) {
-  stability_tokens_.consume(-kMaxDisturbanceCount, zone.get_time());
-  eviction_tokens_.consume(-kEvictionBurst, zone.get_time());
+  stability_tokens_.fill();
+  eviction_tokens_.fill();
 }
 
 void FailureDetector::count_disturbance() {

@@ -13,8 +13,8 @@
 namespace catena::config {
 namespace {
 
-// A leader that has found no rollback in this time refuses a rebuild.
 constexpr Duration kSmallRequestMemory = 400ms;  // More than a heartbeat interval.
+// A leader that has found no rollback in this time refuses a rebuild.
 constexpr Duration kRollbackDetectionTime = 3s;
 constexpr Duration kAnnouncementInterval = 1s;
 

@@ -8,8 +8,8 @@
 namespace catena {
 namespace {
 
-// While the replica is this slow, or knows no leader, the others are asked who leads.
 constexpr Duration kBacklogLifetime = 1s;  // Unless another update confirms the backlog.
+// While the replica is this slow, or knows no leader, the others are asked who leads.
 constexpr Duration kProbeDelay = 500ms;
 constexpr Duration kProbeInterval = 200ms;
 constexpr std::uint64_t kProbeRequestId = 1;

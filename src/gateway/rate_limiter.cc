@@ -17,7 +17,7 @@ void set_limit(std::optional<TokenBucket>& bucket, std::uint64_t limit, std::uin
   } else if (bucket) {
     bucket->set_rate(rate, capacity, now);
   } else {
-    bucket.emplace(rate, capacity, now).consume(-capacity, now);
+    bucket.emplace(rate, capacity, now).fill();
   }
 }
 

@@ -15,6 +15,7 @@
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_store.h"
 #include "etcd/run_etcd.h"
+#include "io/threaded_transport.h"
 #include "metrics/metrics_server.h"
 #include "node/node_transport.h"
 #include "recovery/settings.h"
@@ -133,7 +134,11 @@ Status run_config(const NodeConfig& config) {
   for (const int signal_number : {SIGTERM, SIGINT}) {
     loop->handle_signal(signal_number, [&] { loop->stop(); });
   }
-  CATENA_ASSIGN_OR_RETURN(const auto transport, create_node_transport(*loop, config));
+  // Sockets and TLS would take half of the leader's thread (journal/config-throughput.md).
+  const auto create_transport = [&](UringLoop& io_loop) {
+    return create_node_transport(io_loop, config);
+  };
+  CATENA_ASSIGN_OR_RETURN(const auto transport, create_threaded_transport(*loop, create_transport));
   CATENA_ASSIGN_OR_RETURN(const auto store, EtcdStore::create(config, [&](Callback callback) {
                             loop->post(std::move(callback));
                           }));

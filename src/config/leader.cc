@@ -203,7 +203,8 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
 void Leader::handle_tick() {
   const TimePoint now = zone_.get_time();
   const Duration lateness = now - std::exchange(tick_time_, now) - kScheduleInterval;
-  detector_.check_servers(std::max(lateness, host_.get_backlog_delay()));
+  detector_.check_servers(
+      std::max({lateness, host_.get_backlog_delay(), zone_.transport.measure_receive_delay()}));
   if (zone_.needs_new_term) {
     host_.request_resignation();
   }

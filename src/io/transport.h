@@ -5,6 +5,7 @@
 
 #include "base/block.h"
 #include "base/buffer.h"
+#include "base/clock.h"
 #include "base/ids.h"
 
 namespace catena {
@@ -60,6 +61,8 @@ class Transport {
   virtual void disconnect(NodeId peer) = 0;
   // Returns the bytes that are queued for `peer` and not yet accepted by the network.
   [[nodiscard]] virtual std::size_t get_queued_bytes(NodeId peer, Lane lane) const = 0;
+  // Returns how long received messages currently wait outside of the caller's event loop.
+  virtual Duration measure_receive_delay() { return 0ns; }
 };
 
 }  // namespace catena

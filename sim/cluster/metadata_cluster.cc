@@ -29,7 +29,7 @@ class MetadataCluster::Client final : public MetadataStore {
     schedule_watch();
   }
 
-  void commit(MetadataBatch changes, CommitCallback callback) override {
+  void commit(const MetadataBatch& changes, CommitCallback callback) override {
     Random& random = cluster_.world_.get_random();
     const MetadataOptions& options = cluster_.options_;
     const bool is_ambiguous = random.draw_chance(options.ambiguous_commit_probability);
@@ -41,9 +41,10 @@ class MetadataCluster::Client final : public MetadataStore {
         (is_ambiguous ? now : apply_time) + random.draw_duration(kMinimumLatency, latency);
     const auto is_applied = std::make_shared<bool>(false);
     if (!is_lost) {
-      cluster_.world_.get_loop().post(
-          apply_time, [&cluster = cluster_, term = term_, changes = std::move(changes),
-                       is_applied] { *is_applied = cluster.apply_commit(term, changes); });
+      cluster_.world_.get_loop().post(apply_time,
+                                      [&cluster = cluster_, term = term_, changes, is_applied] {
+                                        *is_applied = cluster.apply_commit(term, changes);
+                                      });
     }
     loop_.post(reply_time, [is_applied, is_ambiguous, callback = std::move(callback)]() mutable {
       if (*is_applied && !is_ambiguous) {

@@ -119,20 +119,21 @@ void Committer::commit_batch() {
   }
   batch.front().value = cluster_.SerializeAsString();
   may_commit_ = false;
-  store_.commit(
-      batch, lifetime_.guard([this, batch, change_count = dequeued_count_](Status status) mutable {
-        if (status) {
-          finish_commit(std::move(batch), change_count);
-        } else {
-          listener_(std::unexpected(std::move(status.error())));
-        }
-      }));
+  committing_batch_ = std::move(batch);
+  store_.commit(committing_batch_,
+                lifetime_.guard([this, change_count = dequeued_count_](Status status) {
+                  if (status) {
+                    finish_commit(change_count);
+                  } else {
+                    listener_(std::unexpected(std::move(status.error())));
+                  }
+                }));
 }
 
-void Committer::finish_commit(MetadataBatch batch, std::uint64_t change_count) {
+void Committer::finish_commit(std::uint64_t change_count) {
   may_commit_ = true;
   commit_task_.schedule();
-  listener_(std::move(batch));
+  listener_(std::move(committing_batch_));
   while (!barriers_.empty() && barriers_.front().change_count <= change_count) {
     Callback callback = std::move(barriers_.front().callback);
     barriers_.pop_front();

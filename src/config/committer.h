@@ -53,7 +53,7 @@ class Committer {
   void enqueue(MetadataChange change);
   bool try_admit_commit();
   void commit_batch();
-  void finish_commit(MetadataBatch batch, std::uint64_t change_count);
+  void finish_commit(std::uint64_t change_count);
 
   EventLoop& loop_;
   MetadataStore& store_;
@@ -61,6 +61,7 @@ class Committer {
   Listener listener_;
   std::deque<MetadataChange> queue_;
   absl::flat_hash_map<std::string, MetadataChange*> queued_changes_;
+  MetadataBatch committing_batch_;
   std::deque<Barrier> barriers_;
   std::uint64_t dequeued_count_ = 0;
   bool may_commit_ = false;  // Started, with no commit in flight and none failed.

@@ -20,8 +20,8 @@ struct MetadataChange {
 using MetadataBatch = std::vector<MetadataChange>;
 
 // Limits of one commit. No key occurs twice in it.
-inline constexpr std::size_t kMaxCommitChangeCount = 1024;
-inline constexpr std::size_t kMaxCommitBytes = 1 * kMiB;
+inline constexpr std::size_t kMaxCommitChangeCount = 8192;
+inline constexpr std::size_t kMaxCommitBytes = 4 * kMiB;
 
 // Every method runs on the thread of the observer's EventLoop, and never from inside a call to the
 // MetadataStore.
@@ -62,7 +62,7 @@ class MetadataStore {
   // Applies `changes` atomically, provided that the leadership of the last handle_elected still
   // lasts. At most one commit per leadership is in flight. `callback` always runs, within a few
   // seconds. After an error the commit may or may not take effect, and the caller resigns.
-  virtual void commit(MetadataBatch changes, CommitCallback callback) = 0;
+  virtual void commit(const MetadataBatch& changes, CommitCallback callback) = 0;
 
   // Ends the leadership, fences its commits and campaigns again. The observer then gets a new
   // handle_snapshot before any handle_changes or handle_elected, because it has discarded its copy.

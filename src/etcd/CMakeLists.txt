@@ -1,2 +1,5 @@
+find_package(zstd REQUIRED)
 catena_add_component(etcd DEPENDS catena_http catena_io catena_settings nlohmann_json::nlohmann_json
-                     absl::random_random TEST_DEPENDS catena_deploy)
+                     absl::flat_hash_map absl::random_random protobuf::libprotobuf
+                     zstd::libzstd_shared
+                     TEST_DEPENDS catena_deploy)

@@ -95,13 +95,13 @@ Json encode_condition(const EtcdCondition& condition) {
   return comparison;
 }
 
-Json encode_change(const MetadataChange& change) {
+Json encode_write(const EtcdWrite& write) {
+  const bool is_put = write.deletion_end.empty();
   Json operation;
-  Json& request = operation[change.value ? "request_put" : "request_delete_range"];
-  request["key"] = absl::Base64Escape(change.key);
-  if (change.value) {
-    request["value"] = absl::Base64Escape(*change.value);
-  }
+  Json& request = operation[is_put ? "request_put" : "request_delete_range"];
+  request["key"] = absl::Base64Escape(write.key);
+  request[is_put ? "value" : "range_end"] =
+      absl::Base64Escape(is_put ? write.value : write.deletion_end);
   return operation;
 }
 
@@ -187,13 +187,13 @@ Result<EtcdRange> EtcdClient::read_range(const std::string& begin, const std::st
 }
 
 Result<std::string> EtcdClient::transact(const EtcdCondition& condition,
-                                         const MetadataBatch& changes, Duration timeout) {
+                                         const std::vector<EtcdWrite>& writes, Duration timeout) {
   Json read;
   read["request_range"]["key"] = absl::Base64Escape(condition.key);
   Json request;
   request["compare"].push_back(encode_condition(condition));
-  for (const MetadataChange& change : changes) {
-    request["success"].push_back(encode_change(change));
+  for (const EtcdWrite& write : writes) {
+    request["success"].push_back(encode_write(write));
   }
   request["success"].push_back(read);
   request["failure"].push_back(read);
@@ -207,18 +207,20 @@ Result<std::string> EtcdClient::transact(const EtcdCondition& condition,
   return range.entries.empty() ? std::string() : range.entries.front().value;
 }
 
-Status EtcdClient::watch(Revision start_revision, Duration timeout, const EventHandler& handler) {
-  const std::string all_keys = absl::Base64Escape(std::string(1, '\0'));
+Status EtcdClient::watch(const std::string& begin, const std::string& end, Revision start_revision,
+                         Duration timeout, const EventHandler& handler) {
   Json request;
-  request["create_request"] = {
-      {"key", all_keys}, {"range_end", all_keys}, {"start_revision", start_revision}};
+  request["create_request"] = {{"key", absl::Base64Escape(begin)},
+                               {"range_end", absl::Base64Escape(end)},
+                               {"filters", Json::array({"NODELETE"})},
+                               {"start_revision", start_revision}};
   Status status = make_error(ErrorCode::kUnavailable, "etcd closed the watch");
   std::string line;
   const auto handle_data = [&](std::string_view data) {
-    for (auto end = data.find('\n'); end != std::string_view::npos; end = data.find('\n')) {
-      auto events = parse_watch_line(line.append(data.substr(0, end)), start_revision);
+    for (auto size = data.find('\n'); size != std::string_view::npos; size = data.find('\n')) {
+      auto events = parse_watch_line(line.append(data.substr(0, size)), start_revision);
       line.clear();
-      data.remove_prefix(end + 1);
+      data.remove_prefix(size + 1);
       if (!events || (!events->empty() && !handler(std::move(*events)))) {
         status = events ? Status() : std::unexpected(events.error());
         return false;

@@ -9,7 +9,6 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "config/metadata_store.h"
 #include "http/client.h"
 #include "settings/node_config.h"
 
@@ -19,7 +18,7 @@ using Revision = std::uint64_t;
 
 struct EtcdEntry {
   std::string key;
-  std::string value;          // Empty for an absent or deleted key.
+  std::string value;          // Empty for an absent key.
   Revision mod_revision = 0;  // 0 for an absent key.
 };
 
@@ -51,6 +50,13 @@ struct EtcdCondition {
   Revision mod_revision = 0;
 };
 
+// Sets `key` to `value` or, if `deletion_end` is set, deletes the keys from `key` up to that one.
+struct EtcdWrite {
+  std::string key;
+  std::string value;
+  std::string deletion_end;
+};
+
 TlsFiles get_tls_files(const NodeConfig& config);
 
 // A blocking client of etcd's v3 JSON gateway. A call makes one attempt at one member, and after an
@@ -67,14 +73,16 @@ class EtcdClient {
   // is empty. A `revision` of 0 makes a linearizable read of the current content.
   Result<EtcdRange> read_range(const std::string& begin, const std::string& end, Revision revision,
                                std::size_t limit, Duration timeout);
-  // Applies `changes` if `condition` holds. Returns the resulting value of the condition's key,
-  // which is empty if the key is absent. After an error the changes may or may not take effect.
-  Result<std::string> transact(const EtcdCondition& condition, const MetadataBatch& changes,
+  // Applies `writes` if `condition` holds. Returns the resulting value of the condition's key,
+  // which is empty if the key is absent. After an error the writes may or may not take effect.
+  Result<std::string> transact(const EtcdCondition& condition, const std::vector<EtcdWrite>& writes,
                                Duration timeout);
-  // Delivers the changes of all keys from `start_revision` on, until `handler` returns false or the
-  // member is silent for `timeout`. Fails with kFailedPrecondition if the member has compacted
-  // `start_revision` or has not reached its predecessor.
-  Status watch(Revision start_revision, Duration timeout, const EventHandler& handler);
+  // Delivers the new values of the keys from `begin` up to `end` from `start_revision` on, but no
+  // deletions, until `handler` returns false or the member is silent for `timeout`. Fails with
+  // kFailedPrecondition if the member has compacted `start_revision` or has not reached its
+  // predecessor.
+  Status watch(const std::string& begin, const std::string& end, Revision start_revision,
+               Duration timeout, const EventHandler& handler);
 
   Result<std::vector<EtcdMember>> list_members();
   // Asks the member at `peer_address`, which answers there even while it has no quorum.

@@ -14,14 +14,12 @@
 #include "base/background_thread.h"
 #include "etcd/etcd_client.h"
 #include "etcd/leader_key.h"
+#include "etcd/store_layout.h"
 
 namespace catena {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-constexpr std::string_view kDataPrefix = "data/";
-constexpr const char* kDataEnd = "data0";  // The first key after every key with kDataPrefix.
 
 constexpr Duration kRenewInterval = 250ms;
 // How long the leader key must be unchanged before a replica campaigns.
@@ -34,24 +32,18 @@ constexpr Duration kCampaignRetryDelay = 100ms;
 
 // The first attempts are short so that a hung member costs less than kLeaderTimeout.
 constexpr std::array<Duration, 8> kCommitTimeouts{200ms, 200ms, 200ms, 200ms, 200ms, 500ms, 1s, 2s};
-constexpr Duration kTimeoutPerChange = 300us;
+constexpr Duration kTimeoutPerByte = 500ns;
 constexpr Duration kCommitDeadline = 4s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kMinReadTimeout = 600ms;
 constexpr Duration kMaxReadTimeout = 5s;
-constexpr Duration kPageTimeout = 10s;
-constexpr std::size_t kPageKeyCount = 10'000;
 constexpr Duration kLogInterval = 10s;
-
-MetadataChange convert_entry(EtcdEntry entry) {
-  return {entry.key.substr(kDataPrefix.size()),
-          entry.value.empty() ? std::nullopt : std::optional(std::move(entry.value))};
-}
 
 }  // namespace
 
 // The reader thread delivers the snapshot, the changes and the election result in revision order.
-// The writer thread campaigns, renews and commits.
+// While this replica leads, it prepares the checkpoints. The writer thread campaigns, renews and
+// commits.
 class EtcdStore::Implementation {
  public:
   Implementation(const NodeConfig& config, Executor executor, EtcdClient reader, EtcdClient writer)
@@ -77,9 +69,10 @@ class EtcdStore::Implementation {
     writer_thread_ = start_background_thread([this] { run_writer(); });
   }
 
-  void commit(MetadataBatch changes, CommitCallback callback) {
+  void commit(const MetadataBatch& changes, CommitCallback callback) {
+    std::string packed_changes = pack_changes(changes);
     const std::lock_guard lock(mutex_);
-    commits_.push_back({attempt_, std::move(changes), std::move(callback)});
+    commits_.push_back({attempt_, std::move(packed_changes), std::move(callback)});
     changed_.notify_all();
   }
 
@@ -113,6 +106,10 @@ class EtcdStore::Implementation {
       return format_leader_value(token, 0, 0);
     }
 
+    [[nodiscard]] bool is_checkpoint_due() const {
+      return phase == Phase::kLeading && log_budget.is_exhausted() && checkpoint_steps.empty();
+    }
+
     std::string token;  // Constant.
     Phase phase = Phase::kLoading;
     bool is_abandoned = false;  // Only the observer's thread writes it.
@@ -123,6 +120,8 @@ class EtcdStore::Implementation {
     Clock::time_point lease_expiry;
     bool is_leader_suspected = false;
     std::optional<NodeId> announced_leader;
+    LogBudget log_budget;
+    std::deque<CheckpointStep> checkpoint_steps;  // The first may be in flight.
     // Only the writer thread uses these.
     std::uint64_t commit_count = 0;
     std::size_t last_change_count = 0;
@@ -131,7 +130,7 @@ class EtcdStore::Implementation {
 
   struct Commit {
     AttemptPointer attempt;
-    MetadataBatch changes;
+    std::string packed_changes;
     CommitCallback callback;  // Empty for a renewal.
   };
 
@@ -165,15 +164,14 @@ class EtcdStore::Implementation {
     while (!is_stopping_) {
       const AttemptPointer attempt = attempt_;
       const Phase phase = attempt->phase;
-      if (phase != Phase::kLoading && phase != Phase::kFollowing) {
+      if (phase != Phase::kLoading && phase != Phase::kFollowing && !attempt->is_checkpoint_due()) {
         changed_.wait(lock);
         continue;
       }
       lock.unlock();
       const Revision old_revision = revision_;
       const auto start_time = Clock::now();
-      const Status status =
-          phase == Phase::kLoading ? load_snapshot(attempt, timeout) : watch(attempt, timeout);
+      const Status status = read_store(attempt, phase, timeout);
       lock.lock();
       if (status || revision_ != old_revision) {
         timeout = kMinReadTimeout;
@@ -191,26 +189,40 @@ class EtcdStore::Implementation {
     }
   }
 
-  Status load_snapshot(const AttemptPointer& attempt, Duration timeout) {
-    CATENA_ASSIGN_OR_RETURN(EtcdRange head, reader_.read_range(kLeaderKey, "", 0, 1, timeout));
-    MetadataBatch entries;
-    std::string begin(kDataPrefix);
-    for (bool has_more = true; has_more;) {
-      CATENA_ASSIGN_OR_RETURN(EtcdRange page, reader_.read_range(begin, kDataEnd, head.revision,
-                                                                 kPageKeyCount, kPageTimeout));
-      has_more = page.has_more;
-      for (EtcdEntry& entry : page.entries) {
-        begin = entry.key + '\0';
-        entries.push_back(convert_entry(std::move(entry)));
-      }
+  Status read_store(const AttemptPointer& attempt, Phase phase, Duration timeout) {
+    if (phase == Phase::kFollowing) {
+      return watch(attempt, timeout);
     }
-    revision_ = head.revision;
-    leader_ = head.entries.empty() ? EtcdEntry{} : std::move(head.entries.front());
-    notify_observer(attempt, [this, entries = std::move(entries)]() mutable {
+    CATENA_ASSIGN_OR_RETURN(const StoredContent content, read_content(reader_, timeout));
+    if (phase == Phase::kLoading) {
+      deliver_snapshot(attempt, content);
+      return {};
+    }
+    std::vector<CheckpointStep> steps = plan_checkpoint(content);
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(steps, std::back_inserter(attempt->checkpoint_steps));
+    changed_.notify_all();
+    return {};
+  }
+
+  void record_entry(const EtcdEntry& entry) {
+    log_budget_.record_value(entry.key, entry.value);
+    if (entry.key == kLeaderKey) {
+      leader_ = entry;
+    }
+  }
+
+  void deliver_snapshot(const AttemptPointer& attempt, const StoredContent& content) {
+    revision_ = content.revision;
+    leader_ = {};
+    log_budget_ = {};
+    for (const EtcdEntry& entry : content.entries) {
+      record_entry(entry);
+    }
+    notify_observer(attempt, [this, entries = merge_records(content.entries)]() mutable {
       observer_->handle_snapshot(std::move(entries));
     });
     publish_leader(attempt);
-    return {};
   }
 
   // Starts at the last change of the leader key that was seen, instead of after it. If that change
@@ -226,10 +238,11 @@ class EtcdStore::Implementation {
       std::erase_if(events,
                     [&](const EtcdEntry& event) { return event.mod_revision <= revision_; });
       has_diverged = !is_verified || !are_consecutive_commits(events, revision_ + 1);
-      return !has_diverged && deliver_events(attempt, std::move(events));
+      return !has_diverged && deliver_events(attempt, events);
     };
     Status status =
-        reader_.watch(is_verified ? revision_ + 1 : leader_.mod_revision, timeout, handle_events);
+        reader_.watch(kWatchBegin, kKeysEnd, is_verified ? revision_ + 1 : leader_.mod_revision,
+                      timeout, handle_events);
     if (has_diverged || (!status && status.error().code == ErrorCode::kFailedPrecondition)) {
       const std::lock_guard lock(mutex_);
       if (attempt->phase == Phase::kFollowing) {
@@ -240,15 +253,12 @@ class EtcdStore::Implementation {
   }
 
   // Returns whether to keep watching. A leader does not watch its own commits.
-  bool deliver_events(const AttemptPointer& attempt, std::vector<EtcdEntry> events) {
+  bool deliver_events(const AttemptPointer& attempt, std::span<const EtcdEntry> events) {
     MetadataBatch changes;
-    for (EtcdEntry& event : events) {
+    for (const EtcdEntry& event : events) {
       revision_ = event.mod_revision;
-      if (event.key == kLeaderKey) {
-        leader_ = std::move(event);
-      } else if (event.key.starts_with(kDataPrefix)) {
-        changes.push_back(convert_entry(std::move(event)));
-      }
+      record_entry(event);
+      unpack_changes(event, changes);
     }
     if (!changes.empty()) {
       notify_observer(attempt, [this, changes = std::move(changes)]() mutable {
@@ -268,6 +278,7 @@ class EtcdStore::Implementation {
       return;
     }
     attempt->leader = leader_;
+    attempt->log_budget = log_budget_;
     attempt->leader_change_time = Clock::now();
     attempt->is_leader_suspected = false;
     changed_.notify_all();
@@ -292,7 +303,7 @@ class EtcdStore::Implementation {
   // Requires `mutex_`. Returns when to campaign or to renew.
   [[nodiscard]] Clock::time_point get_next_write_time(const Attempt& attempt) const {
     if (attempt.phase == Phase::kLeading) {
-      return attempt.last_write_time + kRenewInterval;
+      return attempt.last_write_time + (attempt.checkpoint_steps.empty() ? kRenewInterval : 0ns);
     }
     if (attempt.phase != Phase::kFollowing) {
       return Clock::now() + 1h;
@@ -338,14 +349,24 @@ class EtcdStore::Implementation {
     attempt.last_write_time = Clock::now();
   }
 
+  // Each commit carries one step of a checkpoint, which thus delays it by no round trip.
   void execute_commit(Commit commit, std::unique_lock<std::mutex>& lock) {
     const AttemptPointer& attempt = commit.attempt;
     attempt->last_write_time = Clock::now();
+    const bool has_step = !attempt->checkpoint_steps.empty();
+    std::vector<EtcdWrite> writes =
+        has_step ? std::move(attempt->checkpoint_steps.front()) : CheckpointStep();
+    // At most the revision that the commit will have, so it rises across leaderships too.
+    const Revision revision = attempt->leader.mod_revision + attempt->commit_count + 1;
     lock.unlock();
-    Status status = write_with_retries(attempt, std::move(commit.changes));
+    if (!commit.packed_changes.empty()) {
+      writes.push_back(make_log_write(revision, commit.packed_changes));
+    }
+    Status status = write_with_retries(attempt, writes);
     lock.lock();
     if (status) {
       attempt->lease_expiry = attempt->last_write_time + kLeaseDuration;
+      record_writes(*attempt, writes, has_step);
     } else if (attempt->phase == Phase::kLeading) {
       spdlog::warn("{} lost the leadership: {}", self_, status.error().message);
       attempt->phase = Phase::kEnded;
@@ -361,24 +382,38 @@ class EtcdStore::Implementation {
     }
   }
 
-  Status write_with_retries(const AttemptPointer& attempt, MetadataBatch changes) {
+  // Requires `mutex_`.
+  void record_writes(Attempt& attempt, const std::vector<EtcdWrite>& writes, bool has_step) {
+    for (const EtcdWrite& write : writes) {
+      attempt.log_budget.record_value(write.key, write.value);
+    }
+    if (has_step) {
+      attempt.checkpoint_steps.pop_front();
+    }
+    if (attempt.is_checkpoint_due()) {
+      changed_.notify_all();
+    }
+  }
+
+  // Appends the write of the leader key to `writes`.
+  Status write_with_retries(const AttemptPointer& attempt, std::vector<EtcdWrite>& writes) {
     const EtcdCondition condition{
         kLeaderKey,
         format_leader_value(attempt->token, attempt->commit_count, attempt->last_change_count)};
-    attempt->last_change_count = changes.size();
+    attempt->last_change_count = std::ranges::count_if(writes, is_watched);
     const std::string next_value =
-        format_leader_value(attempt->token, ++attempt->commit_count, changes.size());
-    for (MetadataChange& change : changes) {
-      change.key.insert(0, kDataPrefix);
+        format_leader_value(attempt->token, ++attempt->commit_count, attempt->last_change_count);
+    writes.push_back({kLeaderKey, next_value});
+    Duration transfer_timeout = 0ns;
+    for (const EtcdWrite& write : writes) {
+      transfer_timeout += kTimeoutPerByte * write.value.size();
     }
-    changes.push_back({kLeaderKey, next_value});
     const auto start_time = Clock::now();
     std::size_t timeout_index = 0;
     while (is_in_phase(attempt, Phase::kLeading)) {
-      const Duration timeout =
-          kCommitTimeouts.at(timeout_index) + kTimeoutPerChange * changes.size();
+      const Duration timeout = kCommitTimeouts.at(timeout_index) + transfer_timeout;
       const auto send_time = Clock::now();
-      const Result<std::string> value = writer_.transact(condition, changes, timeout);
+      const Result<std::string> value = writer_.transact(condition, writes, timeout);
       if (value == next_value) {
         return {};
       }
@@ -406,6 +441,7 @@ class EtcdStore::Implementation {
   EtcdClient reader_;
   Revision revision_ = 0;  // Everything up to this revision has been delivered.
   EtcdEntry leader_;
+  LogBudget log_budget_;
 
   EtcdClient writer_;
   Clock::time_point next_campaign_log_time_;  // Only the writer thread uses it.
@@ -432,8 +468,8 @@ EtcdStore::EtcdStore(std::unique_ptr<Implementation> implementation)
 EtcdStore::~EtcdStore() = default;
 
 void EtcdStore::start(MetadataObserver* observer) { implementation_->start(observer); }
-void EtcdStore::commit(MetadataBatch changes, CommitCallback callback) {
-  implementation_->commit(std::move(changes), std::move(callback));
+void EtcdStore::commit(const MetadataBatch& changes, CommitCallback callback) {
+  implementation_->commit(changes, std::move(callback));
 }
 bool EtcdStore::has_led_until(TimePoint time) const { return implementation_->has_led_until(time); }
 void EtcdStore::resign(Duration campaign_delay) { implementation_->resign(campaign_delay); }

@@ -14,7 +14,8 @@ namespace catena {
 // One key, "leader", holds "<replica> <nonce> <sequence> <change count>". Every commit compares
 // that value and advances the sequence, which fences earlier leaders and makes a commit safe to
 // repeat after a timeout. An idle leader commits empty batches, and a replica whose watch shows no
-// commit for a while replaces the value. See journal/etcd-store.md.
+// commit for a while replaces the value. See journal/etcd-store.md, and store_layout.h for the
+// other keys.
 class EtcdStore final : public MetadataStore {
  public:
   // Runs a callback on the observer's thread. Must be thread-safe.
@@ -24,7 +25,7 @@ class EtcdStore final : public MetadataStore {
   ~EtcdStore() override;
 
   void start(MetadataObserver* observer) override;
-  void commit(MetadataBatch changes, CommitCallback callback) override;
+  void commit(const MetadataBatch& changes, CommitCallback callback) override;
   void resign(Duration campaign_delay) override;
   void suspect_leader(NodeId leader) override;
 

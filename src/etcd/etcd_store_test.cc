@@ -1,15 +1,12 @@
 #include "etcd/etcd_store.h"
 
 #include <gtest/gtest.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
-#include <csignal>
 #include <map>
+#include <random>
 
-#include "etcd/run_etcd.h"
-#include "http/test_tls.h"
+#include "etcd/store_layout.h"
+#include "etcd/test_etcd.h"
 #include "io/test_loop.h"
 
 namespace catena {
@@ -40,37 +37,10 @@ struct Replica final : MetadataObserver {
   std::unique_ptr<EtcdStore> store;
 };
 
-// Runs one real etcd member, on a loopback address that is unique to this process.
 class EtcdStoreTest : public testing::Test {
  protected:
-  EtcdStoreTest() {
-    config_.id = make_node_id(Role::kConfig, 1);
-    config_.etcd_data_directory = tls_.get_directory() / "etcd";
-    config_.credentials = {.ca_file = tls_.get_files().ca_certificate,
-                           .certificate_file = tls_.get_files().certificate,
-                           .private_key_file = tls_.get_files().private_key};
-    config_.config_replicas = {{config_.id, "", "", host_ + ":2479", host_ + ":2480"}};
-    start_etcd();
-  }
-  ~EtcdStoreTest() override { kill_etcd(); }
-
-  // Forks, so no store may be running.
-  void start_etcd() {
-    etcd_ = fork();
-    if (etcd_ == 0) {
-      prctl(PR_SET_PDEATHSIG, SIGKILL);
-      fmt::print(stderr, "{}\n", run_etcd(config_).error().message);
-      _exit(1);
-    }
-  }
-
-  void kill_etcd() const {
-    kill(etcd_, SIGKILL);
-    waitpid(etcd_, nullptr, 0);
-  }
-
   void start_replica(Replica& replica, std::uint32_t number) {
-    NodeConfig config = config_;
+    NodeConfig config = etcd_.make_config(0);
     config.id = config.config_replicas.front().id = make_node_id(Role::kConfig, number);
     replica.store = EtcdStore::create(config, [this](Callback callback) {
                       loop_->post(std::move(callback));
@@ -82,18 +52,42 @@ class EtcdStoreTest : public testing::Test {
     return run_until(*loop_, [&] { return replica.is_leader; });
   }
 
-  Status commit(const Replica& replica, MetadataBatch changes) {
+  Status commit(const Replica& replica, const MetadataBatch& changes) {
     std::optional<Status> status;
-    replica.store->commit(std::move(changes), [&](Status result) { status = std::move(result); });
+    replica.store->commit(changes, [&](Status result) { status = std::move(result); });
     CATENA_CHECK(run_until(*loop_, [&] { return status.has_value(); }), "no commit callback");
     return *status;
   }
 
-  const std::string host_ =
-      fmt::format("127.{}.{}.{}", 128 + (getpid() >> 16), (getpid() >> 8) & 255, getpid() & 255);
-  TestTls tls_{host_};
-  NodeConfig config_;
-  pid_t etcd_ = 0;
+  // Commits `count` incompressible values of `size` bytes, and deletes one earlier key.
+  Status commit_random_values(const Replica& replica, std::size_t count, std::size_t size) {
+    MetadataBatch changes;
+    for (std::size_t index = 0; index <= count; ++index) {
+      MetadataChange& change = changes.emplace_back(
+          MetadataChange{std::to_string(next_key_++ % (3 * count + 1)), std::nullopt});
+      expected_.erase(change.key);
+      if (index != 0) {
+        std::ranges::generate(change.value.emplace(size, '\0'), std::ref(random_));
+        expected_[change.key] = *change.value;
+      }
+    }
+    return commit(replica, changes);
+  }
+
+  std::size_t get_stored_bytes() {
+    std::size_t byte_count = 0;
+    const StoredContent content = read_content(client_, 10s).value();
+    for (const EtcdEntry& entry : content.entries) {
+      byte_count += entry.value.size();
+    }
+    return byte_count;
+  }
+
+  TestEtcd etcd_{1};
+  EtcdClient client_ = EtcdClient::create(etcd_.make_config(0)).value();
+  std::mt19937 random_{std::random_device()()};
+  std::size_t next_key_ = 0;
+  std::map<std::string, std::string> expected_;
   std::unique_ptr<UringLoop> loop_ = create_test_loop();
   Replica first_;
   Replica second_;
@@ -121,19 +115,33 @@ TEST_F(EtcdStoreTest, SuccessorHoldsEveryCommitWhenItIsElected) {
 TEST_F(EtcdStoreTest, AcceptsTheLargestCommitAndLoadsManyPages) {
   start_replica(first_, 1);
   ASSERT_TRUE(wait_until_leader(first_));
-  constexpr std::size_t kCommitCount = 21;
-  for (std::size_t number = 0; number < kCommitCount; ++number) {
-    const std::size_t value_size = number == 0 ? kMaxCommitBytes / kMaxCommitChangeCount - 8 : 1;
-    MetadataBatch changes;
-    for (std::size_t index = 0; index < kMaxCommitChangeCount; ++index) {
-      changes.push_back({fmt::format("{:04}{:04}", number, index), std::string(value_size, 'x')});
-    }
-    ASSERT_TRUE(commit(first_, std::move(changes)));
+  for (int number = 0; number < 300; ++number) {
+    ASSERT_TRUE(commit_random_values(first_, 100, 1));
   }
+  ASSERT_TRUE(commit_random_values(first_, kMaxCommitChangeCount - 1,
+                                   kMaxCommitBytes / kMaxCommitChangeCount - 8));
   first_.is_leader = false;
   first_.store->resign(0ns);
   ASSERT_TRUE(wait_until_leader(first_));
-  EXPECT_EQ(first_.content.size(), kCommitCount * kMaxCommitChangeCount);
+  EXPECT_TRUE(first_.content == expected_);
+}
+
+TEST_F(EtcdStoreTest, CheckpointsBoundTheSizeAndInterruptNoWatch) {
+  start_replica(first_, 1);
+  ASSERT_TRUE(wait_until_leader(first_));
+  start_replica(second_, 2);
+  ASSERT_TRUE(run_until(*loop_, [&] { return second_.snapshot_count == 1; }));
+  for (int number = 0; number < 100; ++number) {
+    ASSERT_TRUE(commit_random_values(first_, 200, 1000));  // 0.2 MB, of 0.6 MB that exist.
+  }
+  ASSERT_TRUE(run_until(*loop_, [&] { return second_.content == expected_; }));
+  EXPECT_EQ(second_.snapshot_count, 1);
+  EXPECT_TRUE(run_until(*loop_, [&] { return get_stored_bytes() < 2 * kMinLogBytes; }));
+
+  second_ = {};
+  start_replica(second_, 2);
+  ASSERT_TRUE(run_until(*loop_, [&] { return second_.snapshot_count == 1; }));
+  EXPECT_TRUE(second_.content == expected_);
 }
 
 TEST_F(EtcdStoreTest, FollowerLoadsASnapshotOnlyIfItsWatchLacksAChange) {
@@ -146,8 +154,9 @@ TEST_F(EtcdStoreTest, FollowerLoadsASnapshotOnlyIfItsWatchLacksAChange) {
   ASSERT_TRUE(run_until(*loop_, [&] { return second_.content.contains("first"); }));
   EXPECT_EQ(second_.snapshot_count, 1);
 
-  // etcd sends no event for the deletion of an absent key, as if the watch had lost it.
-  ASSERT_TRUE(commit(first_, {{"absent", std::nullopt}, {"second", "2"}}));
+  // A key outside the watched range uses up a revision, as if the watch had lost a commit.
+  ASSERT_TRUE(client_.transact({"absent"}, {{"unwatched", "1"}}, 10s));
+  ASSERT_TRUE(commit(first_, {{"second", "2"}}));
   ASSERT_TRUE(run_until(*loop_, [&] { return second_.content.contains("second"); }));
   EXPECT_EQ(second_.snapshot_count, 2);
 }
@@ -181,9 +190,9 @@ TEST_F(EtcdStoreTest, CommitOfADeposedLeaderHasNoEffect) {
 TEST_F(EtcdStoreTest, CommitThatTimesOutIsRepeatedAndKeepsTheLeadership) {
   start_replica(first_, 1);
   ASSERT_TRUE(wait_until_leader(first_));
-  kill(etcd_, SIGSTOP);
+  etcd_.signal_members(SIGSTOP);
   Timer timer(*loop_);
-  timer.start(600ms, [this] { kill(etcd_, SIGCONT); });
+  timer.start(600ms, [this] { etcd_.signal_members(SIGCONT); });
   EXPECT_TRUE(commit(first_, {{"key", "1"}}));
   EXPECT_TRUE(commit(first_, {{"key", "2"}}));
   EXPECT_TRUE(first_.is_leader);
@@ -193,11 +202,11 @@ TEST_F(EtcdStoreTest, LeaderStepsDownWithoutEtcdAndCommitsSurviveItsRestart) {
   start_replica(first_, 1);
   ASSERT_TRUE(wait_until_leader(first_));
   ASSERT_TRUE(commit(first_, {{"key", "1"}}));
-  kill_etcd();
+  etcd_.kill_members();
   ASSERT_TRUE(run_until(*loop_, [&] { return !first_.is_leader; }));
   first_.store.reset();
 
-  start_etcd();
+  etcd_.start_members();
   start_replica(second_, 2);
   ASSERT_TRUE(wait_until_leader(second_));
   EXPECT_EQ(second_.content, (decltype(second_.content){{"key", "1"}}));

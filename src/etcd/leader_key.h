@@ -13,7 +13,7 @@ namespace catena {
 
 inline constexpr const char* kLeaderKey = "leader";
 
-// `token` is "<replica> <nonce>". `change_count` is the number of the commit's other keys.
+// `token` is "<replica> <nonce>". `change_count` is the number of the commit's other events.
 std::string format_leader_value(std::string_view token, std::uint64_t sequence,
                                 std::size_t change_count);
 NodeId parse_leader(const std::string& value);

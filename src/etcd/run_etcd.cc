@@ -10,6 +10,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
+#include "config/metadata_store.h"
 #include "etcd/etcd_client.h"
 #include "etcd/leader_key.h"
 #include "etcd/membership.h"
@@ -73,8 +74,6 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
       "--pre-vote",
       "--heartbeat-interval=100",
       "--election-timeout=500",
-      // A commit also writes and reads the leader key.
-      fmt::format("--max-txn-ops={}", kMaxCommitChangeCount + 2),
       fmt::format("--max-request-bytes={}", 2 * kMaxCommitBytes),
       fmt::format("--quota-backend-bytes={}", 8 * kGiB),
       "--auto-compaction-mode=periodic",

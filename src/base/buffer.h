@@ -42,6 +42,7 @@ class Buffer {
   // Returns uninitialized memory.
   static Buffer allocate(std::size_t size);
   // Returns uninitialized memory that starts at a multiple of kBlockSize, as O_DIRECT requires.
+  // A transfer of several blocks comes from the thread's HugePagePool while that has a free slot.
   static Buffer allocate_aligned(std::size_t size);
   static Buffer copy_from(ByteSpan bytes);
 
@@ -83,9 +84,9 @@ class Buffer {
   }
 
  private:
-  // The bytes follow this header.
   struct alignas(std::max_align_t) Allocation {
     std::size_t reference_count;
+    std::byte* pool_slot = nullptr;  // If null, the bytes follow this header.
   };
 
   static void release(Allocation* allocation);

@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/copy_bytes.h"
-#include "base/probe.h"
-
 namespace catena {
 namespace {
 
@@ -13,47 +10,6 @@ constexpr std::size_t kMaxScanPageCount = 16;
 constexpr std::size_t kMaxScanStepCount = 4096;
 
 using MapEntries = absl::InlinedVector<MapEntry, 4>;
-
-std::uint32_t get_zero_checksum() {
-  static const std::uint32_t checksum = compute_crc32c(std::array<std::byte, kBlockSize>{});
-  return checksum;
-}
-
-Buffer collect_checksums(const StoredBlocks& blocks) {
-  Buffer checksums = Buffer::allocate(blocks.size() * kChecksumSize);
-  std::byte* output = checksums.data();
-  for (const StoredBlock& block : blocks) {
-    const std::uint32_t checksum =
-        block.location == kNoLocation ? get_zero_checksum() : block.checksum;
-    output = copy_bytes(get_object_bytes(checksum), output);
-  }
-  return checksums;
-}
-
-struct BlockLoad {
-  LoadedBlocks result;
-  std::size_t pending_count = 0;
-  std::shared_ptr<void> protection;
-  BlockReader::LoadCallback callback;
-
-  void finish_run(Interval indexes, const Status& status) {
-    for (std::size_t index = indexes.begin; index < indexes.end; ++index) {
-      if (!status ||
-          compute_crc32c(result.blocks.get_block(index)) != result.blocks.get_checksum(index)) {
-        count_probe("store.block_damaged");
-        result.damaged_indexes.push_back(index);
-      }
-    }
-    if (!status) {
-      result.io_status = status;
-    }
-    if (--pending_count == 0) {
-      protection.reset();
-      std::ranges::sort(result.damaged_indexes);
-      callback(std::move(result));
-    }
-  }
-};
 
 bool is_selected(const MapEntry& entry, const IntervalSet& versions) {
   const LogIndex version = entry.get_version();
@@ -131,43 +87,6 @@ Status check_lookup(const BlockMap& map, const MapLookup& lookup) {
   return {};
 }
 
-void BlockReader::load_blocks(StoredBlocks blocks, LoadCallback callback) {
-  const auto load = std::make_shared<BlockLoad>();
-  const Buffer data = Buffer::allocate_aligned(blocks.size() * kBlockSize);
-  load->result.blocks = {collect_checksums(blocks), data};
-  load->protection = state_.releases.protect_blocks();
-  load->callback = std::move(callback);
-
-  for (std::size_t index = 0; index < blocks.size(); ++index) {
-    const std::span<std::byte> output = data.get_bytes().subspan(index * kBlockSize, kBlockSize);
-    Location& location = blocks[index].location;
-    if (location == kNoLocation) {
-      std::ranges::fill(output, std::byte{0});
-    } else if (const ByteSpan block = state_.data.find_unwritten_block(location); !block.empty()) {
-      copy_bytes(block, output.data());
-      location = kNoLocation;
-    }
-  }
-  for (Interval run{0, 1}; run.begin < blocks.size(); run = {run.end, run.end + 1}) {
-    const std::uint64_t location = blocks[run.begin].location;
-    if (location == kNoLocation) {
-      continue;
-    }
-    while (run.end < blocks.size() && blocks[run.end].location == location + run.end - run.begin) {
-      ++run.end;
-    }
-    ++load->pending_count;
-    state_.io.read(state_.superblock.geometry.get_data_offset() + (location * kBlockSize),
-                   data.slice(run.begin * kBlockSize, (run.end - run.begin) * kBlockSize),
-                   [load, run](const Status& status) { load->finish_run(run, status); });
-  }
-  if (load->pending_count == 0) {
-    load->pending_count = 1;
-    load->protection.reset();
-    state_.io.defer([load] { load->finish_run({}, {}); });
-  }
-}
-
 template <typename Value, typename Retry>
 bool BlockReader::require_complete(BlockMap& map, const MapLookup& lookup,
                                    Store::Completion<Value>& completion, Retry retry) {
@@ -201,7 +120,7 @@ void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
       blocks[entry.get_begin() - range.begin] = entry.get_stored_block();
     }
   }
-  load_blocks(std::move(blocks),
+  load_blocks(state_, blocks,
               [range, completion = std::move(completion)](LoadedBlocks loaded) mutable {
                 ReadResult result{std::move(loaded.blocks), {}};
                 for (const std::size_t index : loaded.damaged_indexes) {
@@ -239,10 +158,11 @@ void BlockReader::scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& 
                    make_scan_result(lookup.entries, next_block, std::move(loaded)));
     return;
   }
-  load_blocks(std::move(blocks), [entries = std::move(lookup.entries), next_block,
-                                  completion = std::move(completion)](LoadedBlocks loaded) mutable {
-    completion(make_scan_result(entries, next_block, std::move(loaded)));
-  });
+  load_blocks(state_, blocks,
+              [entries = std::move(lookup.entries), next_block,
+               completion = std::move(completion)](LoadedBlocks loaded) mutable {
+                completion(make_scan_result(entries, next_block, std::move(loaded)));
+              });
 }
 
 void BlockReader::find_allocated(const std::shared_ptr<BlockMap>& map, Interval range,

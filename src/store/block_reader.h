@@ -5,28 +5,16 @@
 #include <memory>
 #include <vector>
 
+#include "store/block_loader.h"
 #include "store/store.h"
 #include "store/store_state.h"
 
 namespace catena {
 
-using StoredBlocks = absl::InlinedVector<StoredBlock, 4>;
-
-struct LoadedBlocks {
-  BlockData blocks;
-  std::vector<std::size_t> damaged_indexes;  // Ascending.
-  Status io_status;                          // The last failed read, whose blocks count as damaged.
-};
-
 // Reads and verifies committed blocks.
 class BlockReader {
  public:
-  using LoadCallback = std::move_only_function<void(LoadedBlocks)>;
-
   explicit BlockReader(StoreState& state) : state_(state) {}
-
-  // Returns the content of `blocks`. Those without a location are zero.
-  void load_blocks(StoredBlocks blocks, LoadCallback callback);
 
   // See Store.
   void read(const std::shared_ptr<BlockMap>& map, Interval range,

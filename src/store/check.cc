@@ -4,7 +4,7 @@
 
 #include <limits>
 
-#include "store/block_reader.h"
+#include "store/block_loader.h"
 #include "store/recovery.h"
 
 namespace catena {
@@ -76,11 +76,10 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
       return true;
     }
     replica_.used_blocks += blocks.size();
-    BlockReader(*state_).load_blocks(
-        std::move(blocks), [self = shared_from_this()](const LoadedBlocks& loaded) {
-          self->replica_.damaged_blocks += loaded.damaged_indexes.size();
-          self->check_remaining_maps();
-        });
+    load_blocks(*state_, blocks, [self = shared_from_this()](const LoadedBlocks& loaded) {
+      self->replica_.damaged_blocks += loaded.damaged_indexes.size();
+      self->check_remaining_maps();
+    });
     return false;
   }
 

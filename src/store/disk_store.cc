@@ -115,6 +115,7 @@ void DiskStore::submit_mutation(VolumeId volume, std::size_t entry_size, Functio
   submit(volume, {.is_mutation = true, .entry_size = entry_size},
          [this, function = std::move(function)]() mutable {
            if (!state_->io.get_failure()) {
+             trimmer_.record_activity();
              function();
              journal_.finish_mutation();
            }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/huge_page_pool.h"
+
 namespace catena {
 namespace {
 
@@ -30,6 +32,7 @@ void MemoryTrimmer::handle_timer() {
   state_.io.request_progress();
   timer_.start(kWriteBackDelay, [this] {
     release_memory_();
+    HugePagePool::get_thread_instance().release_memory();
     malloc_trim(0);
   });
 }

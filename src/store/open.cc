@@ -56,16 +56,16 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
       return;
     }
     ++pending_count_;
-    BlockReader(*state_).load_blocks(stored.blocks, [self = shared_from_this(), replica_index,
-                                                     record_index](LoadedBlocks loaded) {
-      std::vector<Record>& result = self->replicas_[replica_index].uncommitted_records;
-      if (record_index < result.size() && loaded.damaged_indexes.empty()) {
-        result[record_index].blocks = std::move(loaded.blocks);
-      } else if (record_index < result.size()) {
-        result.resize(record_index);
-      }
-      self->finish_load();
-    });
+    load_blocks(*state_, stored.blocks,
+                [self = shared_from_this(), replica_index, record_index](LoadedBlocks loaded) {
+                  std::vector<Record>& result = self->replicas_[replica_index].uncommitted_records;
+                  if (record_index < result.size() && loaded.damaged_indexes.empty()) {
+                    result[record_index].blocks = std::move(loaded.blocks);
+                  } else if (record_index < result.size()) {
+                    result.resize(record_index);
+                  }
+                  self->finish_load();
+                });
   }
 
   void finish_load() {

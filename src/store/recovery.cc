@@ -5,7 +5,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/probe.h"
-#include "store/block_reader.h"
+#include "store/block_loader.h"
 #include "store/checkpoint.h"
 
 namespace catena {
@@ -224,7 +224,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       self->finish_step(self->handle_group_data(loaded));
     };
     if (group.inline_blocks.empty()) {
-      BlockReader(*state_).load_blocks({blocks.begin(), blocks.end()}, resume);
+      load_blocks(*state_, {blocks.begin(), blocks.end()}, resume);
       return {};
     }
     LoadedBlocks loaded;

@@ -1,22 +1,16 @@
 #include "store/store_io.h"
 
-#include <algorithm>
-
 #include "base/copy_bytes.h"
+#include "base/huge_page_pool.h"
 
 namespace catena {
-namespace {
-
-constexpr std::size_t kChunkSize = 256 * kKiB;
-constexpr std::size_t kMaxSpareChunkCount = 16;
-
-}  // namespace
 
 ByteSpan RunBuilder::add_block(Location location, ByteSpan first, ByteSpan second) {
   if (chunk_.is_unique()) {
     chunk_offset_ = 0;
   } else if (chunk_offset_ == chunk_.size()) {
-    replace_chunk();
+    chunk_ = Buffer::allocate_aligned(HugePagePool::kSlotSize);
+    chunk_offset_ = 0;
   }
   const std::span<std::byte> block = chunk_.get_bytes().subspan(chunk_offset_, kBlockSize);
   std::byte* end = copy_bytes(second, copy_bytes(first, block.data()));
@@ -40,24 +34,10 @@ std::vector<BlockRun> RunBuilder::take_runs() {
 }
 
 void RunBuilder::release_spare_memory() {
-  spare_chunks_.clear();
   if (runs_.empty()) {
     chunk_ = {};
     chunk_offset_ = 0;
   }
-}
-
-void RunBuilder::replace_chunk() {
-  chunk_offset_ = 0;
-  const auto unused = std::ranges::find_if(spare_chunks_, &Buffer::is_unique);
-  if (unused != spare_chunks_.end()) {
-    std::swap(chunk_, *unused);
-    return;
-  }
-  if (!chunk_.empty() && spare_chunks_.size() < kMaxSpareChunkCount) {
-    spare_chunks_.push_back(chunk_);
-  }
-  chunk_ = Buffer::allocate_aligned(kChunkSize);
 }
 
 template <typename Function>

@@ -33,13 +33,10 @@ class RunBuilder {
   [[nodiscard]] std::size_t get_block_count() const { return block_count_; }
 
  private:
-  void replace_chunk();
-
   std::vector<BlockRun> runs_;
   std::size_t block_count_ = 0;
   Buffer chunk_;
   std::size_t chunk_offset_ = 0;
-  std::vector<Buffer> spare_chunks_;
 };
 
 // The store's access to the loop and the disk. No callback runs after this object is destroyed, and

@@ -194,6 +194,30 @@ TEST(StoreDamageTest, DamagedBlockIsReportedAndRepairedByAnEqualVersion) {
   test.expect_clean(3);
 }
 
+TEST(StoreDamageTest, ReadSpansSmallGapsUnlessTheyAreUnreadable) {
+  TestStore test;
+  test.write({0, 64});
+  test.write({10, 12});
+  test.write({30, 31});
+  ASSERT_TRUE(test.restart());
+  const auto count_disk_reads = [&] {
+    const std::uint64_t start_count = test.disk->get_counters().read_count;
+    const ReadResult result = test.read(kVolume, {0, 64}).value();
+    EXPECT_THAT(result.damaged_blocks, ElementsAre());
+    for (std::uint64_t block = 0; block < 64; ++block) {
+      const LogIndex version = block == 10 || block == 11 ? 2 : (block == 30 ? 3 : 1);
+      EXPECT_EQ(compute_crc32c(result.blocks.get_block(block)),
+                make_test_blocks({block, block + 1}, version).get_checksum(0));
+    }
+    return test.disk->get_counters().read_count - start_count;
+  };
+  EXPECT_EQ(count_disk_reads(), 2);  // The first write, and the two overwrites.
+
+  const std::uint64_t gap_offset = test.geometry.get_data_offset() + (30 * kBlockSize);
+  test.disk->get_faults().unreadable_offsets = {{gap_offset, gap_offset + 1}};
+  EXPECT_EQ(count_disk_reads(), 2 + 3);
+}
+
 TEST(StoreDamageTest, UncommittedRecordsEndBeforeTheFirstDamagedOne) {
   TestStore test;
   for (std::uint64_t block = 0; block < 3; ++block) {

@@ -94,8 +94,10 @@ std::uint64_t DiskImage::flip_random_bit(std::uint64_t seed) {
 void MemoryDisk::read(std::uint64_t offset, Buffer destination, Completion completion) {
   check_request(offset, destination);
   ++counters_.read_count;
+  const bool is_unreadable =
+      faults_.unreadable_offsets.overlaps({offset, offset + destination.size()});
   run_request(
-      faults_.read_error_probability,
+      is_unreadable ? 1 : faults_.read_error_probability,
       [this, offset, destination = std::move(destination)] {
         image_.read(offset, destination.get_bytes());
       },

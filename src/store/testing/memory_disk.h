@@ -56,6 +56,7 @@ struct MemoryDiskFaults {
   Duration max_latency = 200us;
   double stall_probability = 0;  // Of a request taking 100 times as long.
   double read_error_probability = 0;
+  IntervalSet unreadable_offsets;      // A read that overlaps these bytes fails.
   double write_error_probability = 0;  // Also applies to flushes.
   bool ignores_flush = false;          // For showing that a test detects a missing flush.
 };

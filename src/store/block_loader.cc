@@ -1,0 +1,164 @@
+#include "store/block_loader.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/copy_bytes.h"
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+// One request also reads a gap of this many unneeded blocks between two needed ones, which costs
+// less than a second request (journal/store-ageing.md).
+constexpr std::uint64_t kMaxGapBlocks = 3;
+
+std::uint32_t get_zero_checksum() {
+  static const std::uint32_t checksum = compute_crc32c(std::array<std::byte, kBlockSize>{});
+  return checksum;
+}
+
+// The state of one call of load_blocks, shared by its disk requests.
+class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
+ public:
+  BlockLoad(StoreState& state, const StoredBlocks& blocks, LoadCallback callback)
+      : state_(state),
+        result_{.blocks = {collect_checksums(blocks),
+                           Buffer::allocate_aligned(blocks.size() * kBlockSize)}},
+        callback_(std::move(callback)) {
+    for (std::uint32_t index = 0; index < blocks.size(); ++index) {
+      const Location location = blocks[index].location;
+      if (location == kNoLocation) {
+        std::ranges::fill(get_output(index), std::byte{0});
+      } else if (const ByteSpan block = state.data.find_unwritten_block(location); !block.empty()) {
+        copy_bytes(block, get_output(index).data());
+      } else {
+        sources_.push_back({location, index});
+      }
+    }
+    std::ranges::sort(sources_);
+  }
+
+  void start() {
+    if (sources_.empty()) {
+      state_.io.defer([load = shared_from_this()] { load->callback_(std::move(load->result_)); });
+      return;
+    }
+    protection_ = state_.releases.protect_blocks();
+    start_requests(sources_, kMaxGapBlocks);
+  }
+
+ private:
+  struct Source {
+    Location location;
+    std::uint32_t index;  // In the result.
+
+    auto operator<=>(const Source&) const = default;
+  };
+  using Sources = std::span<const Source>;
+
+  static std::size_t count_spanned_blocks(Sources sources) {
+    return sources.back().location - sources.front().location + 1;
+  }
+
+  // Returns whether the blocks have the same positions on the disk as in the result, with no gap.
+  static bool is_contiguous(Sources sources) {
+    return std::ranges::adjacent_find(sources, [](Source first, Source second) {
+             return second.location != first.location + 1 || second.index != first.index + 1;
+           }) == sources.end();
+  }
+
+  [[nodiscard]] std::span<std::byte> get_output(std::size_t index) const {
+    return result_.blocks.data.get_bytes().subspan(index * kBlockSize, kBlockSize);
+  }
+
+  void start_requests(Sources sources, std::uint64_t max_gap_blocks) {
+    while (!sources.empty()) {
+      std::size_t count = 1;
+      while (count < sources.size() &&
+             sources[count].location <= sources[count - 1].location + max_gap_blocks + 1 &&
+             count_spanned_blocks(sources.first(count + 1)) <= kMaxTransferBlockCount) {
+        ++count;
+      }
+      start_request(sources.first(count));
+      sources = sources.subspan(count);
+    }
+  }
+
+  void start_request(Sources sources) {
+    const std::size_t size = count_spanned_blocks(sources) * kBlockSize;
+    const Buffer destination =
+        is_contiguous(sources) ? result_.blocks.data.slice(sources.front().index * kBlockSize, size)
+                               : allocate_temporary_buffer(size);
+    ++pending_count_;
+    state_.io.read(
+        state_.superblock.geometry.get_data_offset() + (sources.front().location * kBlockSize),
+        destination, [load = shared_from_this(), sources, destination](const Status& status) {
+          load->finish_request(sources, destination, status);
+        });
+  }
+
+  Buffer allocate_temporary_buffer(std::size_t size) {
+    if (temporary_space_.size() < size) {
+      temporary_space_ = Buffer::allocate_aligned(std::max(size, result_.blocks.data.size()));
+    }
+    return temporary_space_.take_prefix(size);
+  }
+
+  void finish_request(Sources sources, const Buffer& data, const Status& status) {
+    if (!status && count_spanned_blocks(sources) > sources.size()) {
+      count_probe("store.read_retried_without_gaps");  // The unreadable sector may be in a gap.
+      start_requests(sources, 0);
+    } else {
+      store_blocks(sources, data, status);
+    }
+    if (--pending_count_ == 0) {
+      protection_.reset();
+      std::ranges::sort(result_.damaged_indexes);
+      callback_(std::move(result_));
+    }
+  }
+
+  void store_blocks(Sources sources, const Buffer& data, const Status& status) {
+    for (const auto [location, index] : sources) {
+      const ByteSpan block =
+          data.get_bytes().subspan((location - sources.front().location) * kBlockSize, kBlockSize);
+      if (!status || compute_crc32c(block) != result_.blocks.get_checksum(index)) {
+        count_probe("store.block_damaged");
+        result_.damaged_indexes.push_back(index);
+      } else if (block.data() != get_output(index).data()) {
+        copy_bytes(block, get_output(index).data());
+      }
+    }
+    if (!status) {
+      result_.io_status = status;
+    }
+  }
+
+  StoreState& state_;
+  LoadedBlocks result_;
+  LoadCallback callback_;
+  absl::InlinedVector<Source, 4> sources_;  // The blocks to read from the disk, by location.
+  Buffer temporary_space_;
+  std::size_t pending_count_ = 0;
+  std::shared_ptr<void> protection_;
+};
+
+}  // namespace
+
+Buffer collect_checksums(const StoredBlocks& blocks) {
+  Buffer checksums = Buffer::allocate(blocks.size() * kChecksumSize);
+  std::byte* output = checksums.data();
+  for (const StoredBlock& block : blocks) {
+    const std::uint32_t checksum =
+        block.location == kNoLocation ? get_zero_checksum() : block.checksum;
+    output = copy_bytes(get_object_bytes(checksum), output);
+  }
+  return checksums;
+}
+
+void load_blocks(StoreState& state, const StoredBlocks& blocks, LoadCallback callback) {
+  std::make_shared<BlockLoad>(state, blocks, std::move(callback))->start();
+}
+
+}  // namespace catena

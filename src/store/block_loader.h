@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "store/store_state.h"
+
+namespace catena {
+
+using StoredBlocks = absl::InlinedVector<StoredBlock, 4>;
+
+struct LoadedBlocks {
+  BlockData blocks;
+  std::vector<std::size_t> damaged_indexes;  // Ascending.
+  Status io_status;                          // The last failed read, whose blocks count as damaged.
+};
+
+using LoadCallback = std::move_only_function<void(LoadedBlocks)>;
+
+// Returns the checksums of `blocks`. Those without a location are zero blocks.
+Buffer collect_checksums(const StoredBlocks& blocks);
+
+// Reads and verifies the content of `blocks`. Those without a location are zero.
+void load_blocks(StoreState& state, const StoredBlocks& blocks, LoadCallback callback);
+
+}  // namespace catena

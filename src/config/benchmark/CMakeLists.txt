@@ -2,3 +2,7 @@ add_executable(config_overload overload_main.cc)
 target_link_libraries(config_overload PRIVATE catena_admin catena_bench catena_node CLI11::CLI11)
 add_executable(config_commit commit_main.cc)
 target_link_libraries(config_commit PRIVATE catena_admin catena_bench catena_deploy CLI11::CLI11)
+
+
+add_executable(config_storm storm_main.cc model_zone.cc)
+target_link_libraries(config_storm PRIVATE catena_config CLI11::CLI11)

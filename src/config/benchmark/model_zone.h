@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <vector>
+
+#include "config/task.h"
+#include "io/transport.h"
+#include "wire/gateway.pb.h"
+
+namespace catena::config {
+
+// A Transport whose peers are models of storage servers and gateways. They store no data, and
+// answer each command after a fixed delay.
+class ModelZone final : public Transport {
+ public:
+  // Receives how long each volume that kept a reachable member was stalled.
+  using ResumeCallback = std::function<void(std::vector<Duration>)>;
+
+  ModelZone(EventLoop& loop, std::uint32_t server_count);
+
+  void subscribe_gateways(std::uint64_t volume_count);
+  // Silences the first `server_count` servers. Each of their volumes has waiting I/O at once.
+  void cut_off_servers(std::uint32_t server_count, ResumeCallback callback);
+
+  void set_handler(TransportHandler* handler) override { handler_ = handler; }
+  void set_address(NodeId /*peer*/, std::string_view /*address*/) override {}
+  void send(NodeId peer, Lane lane, MessageType type, ByteSpan header, const Buffer& first,
+            const Buffer& second) override;
+  bool connect(NodeId /*peer*/, Lane /*lane*/) override { return true; }
+  void disconnect(NodeId /*peer*/) override {}
+  [[nodiscard]] std::size_t get_queued_bytes(NodeId /*peer*/, Lane /*lane*/) const override {
+    return 0;
+  }
+
+ private:
+  struct Server {
+    absl::flat_hash_map<VolumeId, proto::ReplicaStatus> replicas;
+    std::uint64_t inventory_digest = 0;
+    std::uint64_t sequence = 0;
+  };
+
+  void handle_tick();
+  void send_heartbeat(std::uint32_t number);
+  void report_stalls(std::uint32_t gateway);
+  void register_server(std::uint32_t number);
+  void execute_commands(std::uint32_t number, const proto::ServerCommands& commands);
+  void apply_update(const proto::GatewayUpdate& update);
+  void deliver(NodeId sender, MessageType type, const google::protobuf::MessageLite& message);
+  [[nodiscard]] bool is_cut_off(std::uint32_t node) const;
+
+  EventLoop& loop_;
+  TransportHandler* handler_ = nullptr;
+  std::vector<Server> servers_;
+  absl::flat_hash_map<VolumeId, proto::Volume> volumes_;
+  std::vector<absl::flat_hash_map<VolumeId, Epoch>> stalled_volumes_;  // By gateway.
+  std::uint32_t cut_off_count_ = 0;
+  TimePoint cut_time_;
+  std::size_t resumable_count_ = 0;
+  std::vector<Duration> stalls_;
+  ResumeCallback resume_callback_;
+  bool is_leader_backlogged_ = false;
+  std::uint32_t tick_count_ = 0;
+  PeriodicTask tick_task_;
+};
+
+}  // namespace catena::config

@@ -26,7 +26,7 @@ class ModelStore final : public MetadataStore {
       observer->handle_elected();
     });
   }
-  void commit(MetadataBatch /*changes*/, CommitCallback callback) override {
+  void commit(const MetadataBatch& /*changes*/, CommitCallback callback) override {
     loop_.start_timer(kCommitDuration,
                       [callback = std::move(callback)]() mutable { callback({}); });
   }

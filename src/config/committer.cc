@@ -8,6 +8,7 @@ namespace {
 // A commit costs etcd about as much as a hundred records (journal/storm-latency.md).
 constexpr double kCommitsPerSecond = 50;
 constexpr double kMaxCommitBurst = 16;
+constexpr Duration kStallTimeout = 1s;
 constexpr int kMaxPurgedIdCount = 256;  // They are part of every commit.
 
 }  // namespace
@@ -37,6 +38,8 @@ void Committer::discard_queued_changes() {
   queued_changes_.clear();
   barriers_.clear();
 }
+
+bool Committer::is_stalled() const { return commit_start_time_ < loop_.get_time() - kStallTimeout; }
 
 void Committer::write_cluster() { enqueue({.key = std::string(kClusterKey)}); }
 
@@ -119,6 +122,7 @@ void Committer::commit_batch() {
   }
   batch.front().value = cluster_.SerializeAsString();
   may_commit_ = false;
+  commit_start_time_ = loop_.get_time();
   committing_batch_ = std::move(batch);
   store_.commit(committing_batch_,
                 lifetime_.guard([this, change_count = dequeued_count_](Status status) {
@@ -132,6 +136,7 @@ void Committer::commit_batch() {
 
 void Committer::finish_commit(std::uint64_t change_count) {
   may_commit_ = true;
+  commit_start_time_ = TimePoint::max();
   commit_task_.schedule();
   listener_(std::move(committing_batch_));
   while (!barriers_.empty() && barriers_.front().change_count <= change_count) {

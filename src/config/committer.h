@@ -43,6 +43,8 @@ class Committer {
   void call_after_commit(Callback callback);
 
   [[nodiscard]] std::size_t get_queue_length() const { return queue_.size(); }
+  // Returns whether the commit in flight is overdue.
+  [[nodiscard]] bool is_stalled() const;
 
  private:
   struct Barrier {
@@ -62,6 +64,7 @@ class Committer {
   std::deque<MetadataChange> queue_;
   absl::flat_hash_map<std::string, MetadataChange*> queued_changes_;
   MetadataBatch committing_batch_;
+  TimePoint commit_start_time_ = TimePoint::max();  // Of the commit in flight.
   std::deque<Barrier> barriers_;
   std::uint64_t dequeued_count_ = 0;
   bool may_commit_ = false;  // Started, with no commit in flight and none failed.

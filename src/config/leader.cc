@@ -216,7 +216,9 @@ void Leader::handle_tick() {
         return entry.second.liveness == Liveness::kUnknown &&
                entry.second.failure_time == kDistantPast;
       });
-  if (zone_.phase == LeaderPhase::kActive && has_heard_all_servers_) {
+  // A change of a working chain would stall its I/O until the store commits again.
+  if (zone_.phase == LeaderPhase::kActive && has_heard_all_servers_ &&
+      !zone_.committer.is_stalled()) {
     recovery_.run_scheduler();
   }
 }

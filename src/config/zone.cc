@@ -267,8 +267,12 @@ void Zone::send_commands() {
 }
 
 RecoverySettings Zone::get_settings() const {
+  return merge_settings(options, committer.get_cluster());
+}
+
+RecoverySettings merge_settings(const ConfigOptions& options, const proto::ClusterRecord& cluster) {
   std::map<std::string, std::string> values = options.settings;
-  for (const auto& setting : committer.get_cluster().settings()) {
+  for (const auto& setting : cluster.settings()) {
     values[setting.first] = setting.second;
   }
   RecoverySettings settings;

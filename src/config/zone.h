@@ -116,6 +116,9 @@ struct Zone : ReplicaContext {
   Task send_task_;
 };
 
+// Returns the configured recovery settings with the overrides in `cluster`.
+RecoverySettings merge_settings(const ConfigOptions& options, const proto::ClusterRecord& cluster);
+
 // Returns whether the leader can send `server` commands and expect reports.
 bool is_commandable(const ServerState& server);
 // Returns whether the disk with `disk_id` is known to be gone from `server`.

@@ -121,7 +121,7 @@ void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
     volumes.add_by_copy_count(recovery.volume_counts_by_copies[copy_count]);
   }
   const auto blocked_count = std::ranges::count_if(zone.blockers, [&](const auto& entry) {
-    return count_copies(zone, zone.volumes.at(entry.first)) != 0;
+    return count_copies(zone, zone.get_volume(entry.first)) != 0;
   });
   volumes.set_total(zone.volume_names.size());
   volumes.set_creating(zone.creating_volumes.size());
@@ -310,7 +310,7 @@ admin::Response list_volumes(Zone& zone, const admin::ListVolumesRequest& reques
       list.set_next_after_name(std::prev(named)->first);
       break;
     }
-    const VolumeState& volume = zone.volumes.at(named->second);
+    const VolumeState& volume = zone.get_volume(named->second);
     if ((request.tenant().empty() || request.tenant() == volume.record.volume().spec().tenant()) &&
         !(request.unhealthy_only() && zone.scheduler.is_healthy(volume.id))) {
       *list.add_volumes() = describe_volume(zone, volume);

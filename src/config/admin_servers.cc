@@ -54,7 +54,7 @@ admin::Response set_mode(Zone& zone, ServerState& server, Mode mode) {
 // Returns a volume that has no reachable full member other than `server`.
 const VolumeState* find_dependent_volume(Zone& zone, const ServerState& server) {
   for (const VolumeId id : server.volumes) {
-    const VolumeState& volume = zone.volumes.at(id);
+    const VolumeState& volume = zone.get_volume(id);
     const proto::Member* member = find_member(volume.record.volume(), server.id);
     if (member != nullptr && member->is_full() && count_copies(zone, volume) == 1) {
       return &volume;

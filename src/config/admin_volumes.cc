@@ -106,7 +106,7 @@ class VolumeCreation {
       progress_time_ = zone_.get_time();
     }
     if (zone_.get_time() - progress_time_ > kProgressTimeout) {
-      const std::string& name = zone_.volumes.at(pending_.front()).record.volume().spec().name();
+      const std::string& name = zone_.get_volume(pending_.front()).record.volume().spec().name();
       return make_error(
           ErrorCode::kFailedPrecondition,
           "volume {0} was created, but is not active after {1}; see `catena volume explain {0}`",
@@ -127,7 +127,7 @@ class VolumeCreation {
       return 0;
     }
     if (request_.request_id() == 0 ||
-        zone_.volumes.at(named->second).record.create_request_id() != request_.request_id()) {
+        zone_.get_volume(named->second).record.create_request_id() != request_.request_id()) {
       return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_text(name));
     }
     return named->second;

@@ -297,7 +297,7 @@ Status place_new_volume(Zone& zone, proto::Volume& record) {
 
 bool has_pending_handover(Zone& zone, const ServerState& server) {
   return std::ranges::any_of(server.volumes, [&](VolumeId id) {
-    const VolumeState& volume = zone.volumes.at(id);
+    const VolumeState& volume = zone.get_volume(id);
     if (volume.record.volume().is_deleted() ||
         find_member(volume.record.volume(), server.id) == nullptr) {
       return false;

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "config/chain_change.h"
+#include "config/volume_prefetch.h"
 #include "wire/codec.h"
 
 namespace catena::config {
@@ -26,7 +27,7 @@ void erase_replica(Zone& zone, VolumeState& volume, ServerState& server) {
 void erase_replicas(Zone& zone, ServerState& server, const absl::flat_hash_set<VolumeId>& kept) {
   for (const VolumeId id : std::vector(server.volumes.begin(), server.volumes.end())) {
     if (!kept.contains(id)) {
-      erase_replica(zone, zone.volumes.at(id), server);
+      erase_replica(zone, zone.get_volume(id), server);
     }
   }
 }
@@ -156,6 +157,22 @@ void update_server_record(Zone& zone, ServerState& server,
   }
 }
 
+void prefetch_reported_volumes(Zone& zone, const proto::ServerReports& reports) {
+  VolumeBatch ids;
+  const auto add_statuses = [&](const auto& field) {
+    for (const auto& report : field) {
+      ids.push_back(report.status().volume_id());
+    }
+  };
+  add_statuses(reports.seals());
+  add_statuses(reports.prepares());
+  add_statuses(reports.grants());
+  for (const proto::ReplicaStatus& status : reports.statuses()) {
+    ids.push_back(status.volume_id());
+  }
+  prefetch_volumes(zone, ids, PrefetchDepth::kChange);
+}
+
 }  // namespace
 
 void apply_registration(Zone& zone, ServerState& server, const proto::Registration& registration) {
@@ -186,6 +203,7 @@ void discard_registration(Zone& zone, ServerState& server) {
 std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& server,
                           const proto::ServerReports& reports) {
   server.report_time = zone.get_time();
+  prefetch_reported_volumes(zone, reports);
   for (const proto::SealReport& report : reports.seals()) {
     if (VolumeState* volume = apply_and_publish_status(zone, server, report.status())) {
       handle_seal_report(zone, *volume, server, report);

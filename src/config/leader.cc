@@ -9,6 +9,7 @@
 #include "config/chain_planner.h"
 #include "config/inventory.h"
 #include "config/volume_controller.h"
+#include "config/volume_prefetch.h"
 
 namespace catena::config {
 namespace {
@@ -75,9 +76,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   stalls.Swap(heartbeat.mutable_stalled_volumes());
   detector_.handle_heartbeat(server, std::move(heartbeat));
   if (is_commandable(server)) {
-    for (const proto::StalledVolume& stall : stalls) {
-      detector_.handle_stall_report(sender, stall);
-    }
+    handle_stalls(sender, stalls);
   }
   check_inventory_digest(zone_, server);
   reply.set_needs_registration(!server.is_registered || server.is_inventory_stale);
@@ -122,9 +121,14 @@ std::size_t Leader::handle_reports(NodeId sender, const proto::ServerReports& re
 
 void Leader::handle_gateway_stalls(
     const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
-  for (const proto::StalledVolume& stall : stalls) {
-    detector_.handle_stall_report(NodeId::kNone, stall);
-  }
+  handle_stalls(NodeId::kNone, stalls);
+}
+
+void Leader::handle_stalls(NodeId reporter,
+                           const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
+  for_each_prefetched(
+      zone_, stalls, PrefetchDepth::kMembers, &proto::StalledVolume::volume_id,
+      [&](const proto::StalledVolume& stall) { detector_.handle_stall_report(reporter, stall); });
 }
 
 void Leader::handle_connection_closed(NodeId server) {
@@ -179,21 +183,22 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
     host_.request_resignation();
     return;
   }
-  for (const VolumeId id : host_.apply_commit(*batch)) {
-    VolumeState* volume = zone_.find_volume(id);
-    const proto::VolumeRecord* record = zone_.committed.find_volume(id);
-    if (volume != nullptr && record != nullptr) {
-      volume->committed_revision = record->volume().revision();
-      volume->committed_epoch = record->volume().epoch();
-      if (!volume->change) {
-        reset_resend_timer(*volume);
-      }
-      zone_.queue.push(*volume);
-    }
-    if (volume == nullptr || is_activation_committed(*volume)) {
-      zone_.activating_volumes.erase(id);
-    }
-  }
+  for_each_prefetched(zone_, host_.apply_commit(*batch), PrefetchDepth::kMembers, std::identity(),
+                      [&](VolumeId id) {
+                        VolumeState* volume = zone_.find_volume(id);
+                        const proto::VolumeRecord* record = zone_.committed.find_volume(id);
+                        if (volume != nullptr && record != nullptr) {
+                          volume->committed_revision = record->volume().revision();
+                          volume->committed_epoch = record->volume().epoch();
+                          if (!volume->change) {
+                            reset_resend_timer(*volume);
+                          }
+                          zone_.queue.push(*volume);
+                        }
+                        if (volume == nullptr || is_activation_committed(*volume)) {
+                          zone_.activating_volumes.erase(id);
+                        }
+                      });
   if (zone_.phase == LeaderPhase::kStarting) {
     zone_.phase = LeaderPhase::kActive;
     zone_.queue.start();

@@ -44,6 +44,8 @@ class Leader {
   }
 
  private:
+  void handle_stalls(NodeId reporter,
+                     const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   void handle_commit(Result<MetadataBatch> batch);
   void handle_tick();
   void announce_revision();

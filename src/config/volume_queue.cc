@@ -1,5 +1,6 @@
 #include "config/volume_queue.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace catena::config {
@@ -23,9 +24,10 @@ bool is_stalled(const VolumeState& volume, TimePoint now) {
   return now < volume.stall.report_time + kStallReportLifetime;
 }
 
-VolumeQueue::VolumeQueue(EventLoop& loop, Lookup lookup, Handler handler)
+VolumeQueue::VolumeQueue(EventLoop& loop, Lookup lookup, Prefetcher prefetcher, Handler handler)
     : loop_(loop),
       lookup_(std::move(lookup)),
+      prefetcher_(std::move(prefetcher)),
       handler_(std::move(handler)),
       evaluation_task_(loop, [this] { evaluate_volumes(); }),
       wakeup_timer_(loop) {}
@@ -83,14 +85,23 @@ void VolumeQueue::evaluate_volumes() {
   std::size_t started_count = 0;
   for (std::size_t count = 0;
        count < kMaxStalledCount && started_count < kMaxStartedChangeCount && !stalled_.empty();
-       ++count) {
-    const VolumeId id = stalled_.extract(stalled_.begin()).value().second;
-    started_count += evaluate_entry(id, VolumePriority::kStalled) ? 1 : 0;
+       count += kPrefetchBatchSize) {
+    VolumeBatch ids;
+    while (!stalled_.empty() && ids.size() < kPrefetchBatchSize) {
+      ids.push_back(stalled_.extract(stalled_.begin()).value().second);
+    }
+    started_count += evaluate_batch(ids, VolumePriority::kStalled);
   }
   evaluate_queue(background_, VolumePriority::kBackground, kMaxBackgroundCount);
   if (!changing_.empty() || !stalled_.empty() || !background_.empty()) {
     evaluation_task_.schedule();
   }
+}
+
+// Returns the number of evaluated volumes that have a proposal.
+std::size_t VolumeQueue::evaluate_batch(const VolumeBatch& ids, VolumePriority priority) {
+  prefetcher_(ids);
+  return std::ranges::count_if(ids, [&](VolumeId id) { return evaluate_entry(id, priority); });
 }
 
 // Returns whether the volume was evaluated and has a proposal.
@@ -113,10 +124,12 @@ bool VolumeQueue::evaluate_entry(VolumeId id, VolumePriority priority) {
 
 void VolumeQueue::evaluate_queue(std::deque<VolumeId>& queue, VolumePriority priority,
                                  std::size_t limit) {
-  for (std::size_t count = 0; count < limit && !queue.empty(); ++count) {
-    const VolumeId id = queue.front();
-    queue.pop_front();
-    evaluate_entry(id, priority);
+  for (std::size_t count = 0; count < limit && !queue.empty(); count += kPrefetchBatchSize) {
+    VolumeBatch ids;
+    for (; !queue.empty() && ids.size() < kPrefetchBatchSize; queue.pop_front()) {
+      ids.push_back(queue.front());
+    }
+    evaluate_batch(ids, priority);
   }
 }
 

@@ -4,11 +4,15 @@
 
 #include <deque>
 #include <functional>
+#include <span>
 
 #include "config/task.h"
 #include "config/zone_state.h"
 
 namespace catena::config {
+
+inline constexpr std::size_t kPrefetchBatchSize = 32;
+using VolumeBatch = absl::InlinedVector<VolumeId, kPrefetchBatchSize>;
 
 // The volumes that the leader must evaluate, now or at a later time. Volumes in the middle of a
 // change go first. Those with waiting I/O are next, the older and the busier stalls first.
@@ -16,9 +20,10 @@ namespace catena::config {
 class VolumeQueue {
  public:
   using Lookup = std::move_only_function<VolumeState*(VolumeId)>;
+  using Prefetcher = std::move_only_function<void(std::span<const VolumeId>)>;
   using Handler = std::move_only_function<void(VolumeState&)>;  // May erase the volume.
 
-  VolumeQueue(EventLoop& loop, Lookup lookup, Handler handler);
+  VolumeQueue(EventLoop& loop, Lookup lookup, Prefetcher prefetcher, Handler handler);
 
   // No volume is evaluated before `start` or after `stop`.
   void start();
@@ -36,6 +41,7 @@ class VolumeQueue {
 
  private:
   void evaluate_volumes();
+  std::size_t evaluate_batch(const VolumeBatch& ids, VolumePriority priority);
   bool evaluate_entry(VolumeId id, VolumePriority priority);
   void evaluate_queue(std::deque<VolumeId>& queue, VolumePriority priority, std::size_t limit);
   void push_due_volumes();
@@ -43,6 +49,7 @@ class VolumeQueue {
 
   EventLoop& loop_;
   Lookup lookup_;
+  Prefetcher prefetcher_;
   Handler handler_;
   bool is_started_ = false;
   std::deque<VolumeId> changing_;

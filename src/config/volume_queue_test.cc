@@ -26,6 +26,7 @@ class VolumeQueueTest : public ::testing::Test {
   std::map<VolumeId, VolumeState> volumes_;
   std::vector<VolumeId> evaluated_ids_;
   VolumeQueue queue_{world_.get_loop(), [this](VolumeId id) { return &volumes_.at(id); },
+                     [](std::span<const VolumeId>) {},
                      [this](VolumeState& volume) { evaluated_ids_.push_back(volume.id); }};
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "config/volume_prefetch.h"
 #include "wire/codec.h"
 
 namespace catena::config {
@@ -83,7 +84,11 @@ Zone::Zone(const ReplicaContext& context, Committer::Listener commit_listener,
       scheduler(get_settings(), term,
                 term == 1 ? start_time : start_time + kGrantAuthorityDuration),
       queue(
-          loop, [this](VolumeId id) { return find_volume(id); }, std::move(volume_handler)),
+          loop, [this](VolumeId id) { return find_volume(id); },
+          [this](std::span<const VolumeId> ids) {
+            prefetch_volumes(*this, ids, PrefetchDepth::kAll);
+          },
+          std::move(volume_handler)),
       send_task_(loop, [this] { send_commands(); }) {
   committer.get_cluster().set_term(term);
   for (const auto& [id, record] : committed.get_servers()) {
@@ -114,11 +119,11 @@ ServerState& Zone::get_server(NodeId id) {
 
 VolumeState* Zone::find_volume(VolumeId id) {
   const auto entry = volumes.find(id);
-  return entry == volumes.end() ? nullptr : &entry->second;
+  return entry == volumes.end() ? nullptr : entry->second.get();
 }
 
 VolumeState& Zone::add_volume(VolumeId id) {
-  VolumeState& volume = volumes[id];
+  VolumeState& volume = *(volumes[id] = std::make_unique<VolumeState>());
   volume.id = id;
   volume.record.mutable_volume()->mutable_spec()->set_id(id);
   return volume;
@@ -221,15 +226,16 @@ void Zone::publish_server(const ServerState& server) {
 void Zone::handle_server_change(const ServerState& server) {
   publish_server(server);
   const bool is_available = is_commandable(server);
-  for (const VolumeId id : server.volumes) {
-    VolumeState& volume = volumes.at(id);
-    volume.retry_time = kDistantPast;
-    if (is_available) {
-      volume.resend_time = kDistantPast;
-      blockers.erase(id);
-    }
-    queue.push(volume);
-  }
+  for_each_prefetched(*this, server.volumes, PrefetchDepth::kState, std::identity(),
+                      [&](VolumeId id) {
+                        VolumeState& volume = get_volume(id);
+                        volume.retry_time = kDistantPast;
+                        if (is_available) {
+                          volume.resend_time = kDistantPast;
+                          blockers.erase(id);
+                        }
+                        queue.push(volume);
+                      });
 }
 
 // Concatenated Protobuf messages parse as one, with their repeated fields joined.

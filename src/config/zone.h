@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/container/node_hash_map.h>
 
 #include <map>
 #include <string>
@@ -61,6 +60,7 @@ struct Zone : ReplicaContext {
   // Adds an unreachable server if `id` is unknown.
   ServerState& get_server(NodeId id);
   VolumeState* find_volume(VolumeId id);
+  VolumeState& get_volume(VolumeId id) { return *volumes.at(id); }
   VolumeState& add_volume(VolumeId id);
   // Adds the volume to the names and to its tenant's totals, or removes it from them.
   void list_volume(const VolumeState& volume);
@@ -93,7 +93,8 @@ struct Zone : ReplicaContext {
   RecoveryScheduler scheduler;
 
   std::map<NodeId, ServerState> servers;
-  absl::node_hash_map<VolumeId, VolumeState> volumes;   // Never iterated: it has no fixed order.
+  // Never iterated: it has no fixed order.
+  absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeState>> volumes;
   absl::btree_map<std::string, VolumeId> volume_names;  // Excludes deleted volumes.
   std::map<std::string, TenantState, std::less<>> tenants;
   std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();

@@ -311,6 +311,10 @@ RecoveryStatus RecoveryScheduler::get_status() const {
   return status;
 }
 
+void RecoveryScheduler::prefetch_volumes(std::span<const VolumeId> ids) const {
+  implementation_->zone.prefetch_volumes(ids);
+}
+
 bool RecoveryScheduler::is_healthy(VolumeId volume_id) const {
   const Volume* volume = implementation_->zone.find_volume(volume_id);
   return volume != nullptr && volume->is_healthy;

@@ -66,6 +66,8 @@ class RecoveryScheduler {
   RecoveryDecisions schedule(TimePoint now, bool may_change_chains = true);
 
   [[nodiscard]] RecoveryStatus get_status() const;
+  // Starts to load the state of these volumes into the processor's cache.
+  void prefetch_volumes(std::span<const VolumeId> ids) const;
   [[nodiscard]] bool is_healthy(VolumeId volume_id) const;
   [[nodiscard]] std::vector<BlockedVolume> list_blocked_volumes(std::size_t max_count) const;
   // Returns one line about what recovery does or waits for, with the command that helps.

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "wire/grant.h"
 
 namespace catena::recovery {
@@ -106,7 +107,10 @@ void Zone::update_volume(const proto::Volume& record) {
     return;
   }
   const auto [entry, is_new] = volumes_.try_emplace(id);
-  Volume& volume = entry->second;
+  if (is_new) {
+    entry->second = std::make_unique<Volume>();
+  }
+  Volume& volume = *entry->second;
   if (!is_new) {
     count_chain(volume, -1);
     count_volume(volume, -1);
@@ -245,9 +249,12 @@ void Zone::refresh_volume(Volume& volume) {
     return servers_[replica.server].view.is_draining && !is_destroyed(replica);
   });
   const bool is_rebalancing = volume.move_source != kNoServer && volume.copy_count >= kCopyCount;
-  if (is_draining || (!volume.is_healthy && !is_rebalancing && volume.epoch != 0)) {
+  const bool was_unsettled =
+      std::exchange(volume.is_unsettled,
+                    is_draining || (!volume.is_healthy && !is_rebalancing && volume.epoch != 0));
+  if (volume.is_unsettled && !was_unsettled) {
     unsettled_volumes_.insert(volume.id);
-  } else {
+  } else if (!volume.is_unsettled && was_unsettled) {
     unsettled_volumes_.erase(volume.id);
   }
   mark_dirty(volume);
@@ -293,7 +300,9 @@ void Zone::derive_volume_state(Volume& volume) const {
 
 void Zone::refresh_volumes_of(const Server& server) {
   // refresh_volume may remove the volume from server.volumes.
-  for (const VolumeId id : std::vector(server.volumes.begin(), server.volumes.end())) {
+  const std::vector ids(server.volumes.begin(), server.volumes.end());
+  prefetch_volumes(ids);
+  for (const VolumeId id : ids) {
     refresh_volume(*find_volume(id));
   }
 }
@@ -353,14 +362,25 @@ void Zone::count_volume(const Volume& volume, int sign) {
   }
 }
 
+void Zone::prefetch_volumes(std::span<const VolumeId> ids) const {
+  for (const VolumeId id : ids) {
+    volumes_.prefetch(id);
+  }
+  for (const VolumeId id : ids) {
+    if (const Volume* volume = find_volume(id)) {
+      prefetch_objects(volume);
+    }
+  }
+}
+
 Volume* Zone::find_volume(VolumeId id) {
   const auto found = volumes_.find(id);
-  return found == volumes_.end() ? nullptr : &found->second;
+  return found == volumes_.end() ? nullptr : found->second.get();
 }
 
 const Volume* Zone::find_volume(VolumeId id) const {
   const auto found = volumes_.find(id);
-  return found == volumes_.end() ? nullptr : &found->second;
+  return found == volumes_.end() ? nullptr : found->second.get();
 }
 
 ServerIndex Zone::find_server(NodeId node) const {

@@ -4,12 +4,13 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <limits>
+#include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -105,6 +106,7 @@ struct Volume {
   bool is_changing = false;
   Epoch epoch_before_change = 0;
   bool is_dirty = false;
+  bool is_unsettled = false;
   ServerIndex move_source = kNoServer;       // The member that the rebalancer wants to replace.
   ServerIndex move_destination = kNoServer;  // kNoServer leaves the choice to the placement.
 
@@ -170,6 +172,7 @@ class Zone {
   // Returns the next queued volume id, which may have been deleted, or 0.
   VolumeId take_dirty_volume();
 
+  void prefetch_volumes(std::span<const VolumeId> ids) const;
   [[nodiscard]] Volume* find_volume(VolumeId id);
   [[nodiscard]] const Volume* find_volume(VolumeId id) const;
   [[nodiscard]] ServerIndex find_server(NodeId node) const;
@@ -217,7 +220,7 @@ class Zone {
   std::deque<Server> servers_;
   absl::flat_hash_map<NodeId, ServerIndex> server_indexes_;
   absl::flat_hash_map<std::string, RackIndex> rack_indexes_;
-  absl::node_hash_map<VolumeId, Volume> volumes_;
+  absl::flat_hash_map<VolumeId, std::unique_ptr<Volume>> volumes_;
   absl::btree_set<VolumeId> unsettled_volumes_;
   std::deque<VolumeId> dirty_volumes_;
   RecoveryStatus counts_;

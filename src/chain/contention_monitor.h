@@ -23,10 +23,12 @@ class ContentionMonitor {
   // `byte_count` is the size of the largest record that the sync covered.
   void record_sync(std::uint64_t byte_count, Duration latency, TimePoint now) {
     sync_latency_.add_sample(latency, now);
-    if (is_large_transfer(byte_count)) {
-      large_sync_latency_.add_sample(latency * kMaxTransferBlockCount / count_blocks(byte_count),
-                                     now);
-    }
+    add_large_sample(large_sync_latency_, byte_count, latency, now);
+  }
+
+  // `byte_count` is 0 if the read found no stored block.
+  void record_read(std::uint64_t byte_count, Duration latency, TimePoint now) {
+    add_large_sample(large_read_latency_, byte_count, latency, now);
   }
 
   // Servers may share a device or a link, so all yield while any has small requests.
@@ -37,25 +39,45 @@ class ContentionMonitor {
     return last_small_time_ >= now - kRequestMemory;
   }
 
-  // Rates a read or sync that has just finished after `disk_latency`.
-  [[nodiscard]] Contention get_contention(Duration disk_latency, TimePoint now) const {
-    if (!is_zone_shared_ && !has_small_requests(now)) {
-      return Contention::kNone;
-    }
-    // A large transfer that has the disk to itself must never count as congestion.
-    const Duration target =
-        std::max({kMinTarget, 4 * sync_latency_.get_value(), 2 * large_sync_latency_.get_value()});
-    return disk_latency > target ? Contention::kCongested : Contention::kShared;
+  // These rate a sync or read that has just finished after `latency`. A large transfer that has the
+  // disk to itself must never count as congestion.
+  [[nodiscard]] Contention get_contention(Duration latency, TimePoint now) const {
+    return rate_latency(latency,
+                        std::max({kMinSyncTarget, 4 * sync_latency_.get_value(),
+                                  2 * large_sync_latency_.get_value()}),
+                        now);
+  }
+  [[nodiscard]] Contention get_read_contention(Duration latency, TimePoint now) const {
+    return rate_latency(latency, std::max(kMinReadTarget, 4 * large_read_latency_.get_value()),
+                        now);
   }
 
  private:
   static constexpr Duration kRequestMemory = 1s;
-  static constexpr Duration kMinTarget = 2ms;
+  static constexpr Duration kMinSyncTarget = 2ms;
+  // A read waits in the disk's queue once, and a sync twice: for its write and for its flush.
+  static constexpr Duration kMinReadTarget = 1ms;
+
+  // Scales `latency` to the largest transfer.
+  static void add_large_sample(MinimumLatency& minimum, std::uint64_t byte_count, Duration latency,
+                               TimePoint now) {
+    if (is_large_transfer(byte_count)) {
+      minimum.add_sample(latency * kMaxTransferBlockCount / count_blocks(byte_count), now);
+    }
+  }
+
+  [[nodiscard]] Contention rate_latency(Duration latency, Duration target, TimePoint now) const {
+    if (!is_zone_shared_ && !has_small_requests(now)) {
+      return Contention::kNone;
+    }
+    return latency > target ? Contention::kCongested : Contention::kShared;
+  }
 
   TimePoint last_small_time_ = TimePoint::min();
   bool is_zone_shared_ = false;
   MinimumLatency sync_latency_;
-  MinimumLatency large_sync_latency_;  // Scaled to the largest transfer.
+  MinimumLatency large_sync_latency_;
+  MinimumLatency large_read_latency_;
 };
 
 }  // namespace catena

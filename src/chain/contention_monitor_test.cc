@@ -36,5 +36,17 @@ TEST(ContentionMonitorTest, TargetLatencyFollowsTheDisk) {
   EXPECT_EQ(monitor.get_contention(25ms, kStart), Contention::kCongested);
 }
 
+TEST(ContentionMonitorTest, ReadTargetFollowsOnlyLargeReads) {
+  ContentionMonitor monitor;
+  monitor.set_zone_shared(true);
+  monitor.record_sync(256 * kKiB, 20ms, kStart);
+  EXPECT_EQ(monitor.get_read_contention(5ms, kStart), Contention::kCongested);
+
+  monitor.record_read(256 * kKiB, 3ms, kStart);
+  monitor.record_read(0, 1us, kStart);
+  EXPECT_EQ(monitor.get_read_contention(5ms, kStart), Contention::kShared);
+  EXPECT_EQ(monitor.get_read_contention(15ms, kStart), Contention::kCongested);
+}
+
 }  // namespace
 }  // namespace catena

@@ -97,8 +97,9 @@ void Reader::fetch_data(Read read) {
       range,
       lifetime_.guard([this, start_time, read = std::move(read)](Result<BlockData> blocks) mutable {
         const TimePoint now = context_.loop.get_time();
-        read.contention = context_.contention.get_contention(now - start_time, now);
         if (blocks) {
+          context_.contention.record_read(blocks->data.size(), now - start_time, now);
+          read.contention = context_.contention.get_read_contention(now - start_time, now);
           read.block_count = read.request.block_count;
           read.payload = std::move(*blocks);
         } else {

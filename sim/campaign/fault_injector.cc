@@ -108,6 +108,33 @@ void FaultInjector::inject_lasting_overload() {
   network.maximum_handshake_delay = random_.draw_choice<Duration>({0ms, 100ms, 400ms});
 }
 
+void FaultInjector::start_background_changes() {
+  const NodeId server = draw_node(Role::kStorage);
+  if (cluster_.get_options().server_count > kCopyCount && random_.draw_chance(0.6)) {
+    drain_server(server);
+    return;
+  }
+  cluster_.stop_node(server, StopMode::kCrash);
+  // A read then needs a new lease, so every chain drops the server.
+  world_.run_for(cluster_.get_options().lease_duration);
+  workload_.read_volumes();
+  cluster_.start_node(server);
+}
+
+void FaultInjector::inject_lasting_config_outage() {
+  const std::uint64_t end_count = change_message_count_ + random_.draw_between(1, 60);
+  std::ignore = world_.run_until([&] { return change_message_count_ >= end_count; }, 5s);
+  world_.run_for(random_.draw_duration(0ns, 1ms));
+  const bool is_store_outage = random_.draw_chance(0.3);
+  for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
+    if (is_store_outage) {
+      cluster_.get_network().block_link(node, kMetadataNode);
+    } else {
+      cluster_.stop_node(node, draw_stop_mode());
+    }
+  }
+}
+
 void FaultInjector::end_overload() {
   for (const NodeId id : cluster_.list_nodes()) {
     Node& node = cluster_.get_node(id);
@@ -170,14 +197,21 @@ void FaultInjector::schedule_fault() {
       trigger_ = random_.draw_choice(
           {MessageType::kAppend, MessageType::kWriteReply, MessageType::kServerCommands,
            MessageType::kServerCommands, MessageType::kServerReports, MessageType::kLogRequest,
-           MessageType::kBlockReply, MessageType::kLeaseGrant, MessageType::kRegistration});
+           MessageType::kBlockReply, MessageType::kLeaseGrant, MessageType::kRegistration,
+           MessageType::kChangeRequest, MessageType::kChangeRequest});
     }
     timer_.start(trigger_ ? 2 * mean_interval_ : 0ns, [this] { inject_fault(NodeId::kNone); });
   });
 }
 
 void FaultInjector::handle_message(const Message& message) {
-  if (message.type == trigger_ && random_.draw_chance(0.4)) {
+  if (message.type == MessageType::kServerCommands || message.type == MessageType::kServerReports ||
+      message.type == MessageType::kChangeRequest) {
+    ++change_message_count_;
+  }
+  // A delegated change has about a dozen requests.
+  if (message.type == trigger_ &&
+      random_.draw_chance(message.type == MessageType::kChangeRequest ? 0.12 : 0.4)) {
     trigger_.reset();
     timer_.start(0ns, [this, node = random_.draw_choice({message.sender, message.receiver})] {
       inject_fault(node);

@@ -27,6 +27,11 @@ class FaultInjector {
   void inject_lasting_fault();
   // Slows hosts, disks, links and connection set-up until the call of stop.
   void inject_lasting_overload();
+  // Drains a server or has one rejoin its chains, all of which keep working.
+  void start_background_changes();
+  // Stops the config service, or only its store, until the call of stop. That happens after a
+  // random number of the messages of chain changes, or after a few seconds without them.
+  void inject_lasting_config_outage();
   // Ends every fault, restarts the stopped nodes and replaces an unreadable disk.
   void stop();
 
@@ -96,6 +101,7 @@ class FaultInjector {
   Duration maximum_duration_;
   NodeId lasting_fault_server_ = NodeId::kNone;
   std::optional<MessageType> trigger_;  // The next fault follows a message of this type.
+  std::uint64_t change_message_count_ = 0;
   int pending_request_count_ = 0;
   Timer timer_;
   Lifetime lifetime_;

@@ -59,7 +59,7 @@ class SeedRun {
     if (!is_space_scarce() && random_.draw_chance(0.1)) {
       check_overload();
     }
-    if (random_.draw_chance(0.05)) {
+    if (random_.draw_chance(0.15)) {
       check_config_outage();
     }
     if (!is_space_scarce() && random_.draw_chance(0.1)) {
@@ -158,18 +158,18 @@ class SeedRun {
     workload_.wait_until_idle("liveness after an overload");
   }
 
-  // Invariant I7.
+  // Invariant I7, also at any point of a background change.
   void check_config_outage() {
     count_probe("sim.config_outage_checked");
     wait_until_healthy(cluster_);
     workload_.read_volumes();
-    for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
-      cluster_.stop_node(node, random_.draw_choice({StopMode::kCrash, StopMode::kPowerLoss}));
+    if (!is_space_scarce() && random_.draw_chance(0.7)) {
+      injector_.start_background_changes();
+      queue_burst();
     }
+    injector_.inject_lasting_config_outage();
     check_progress("I7 during an outage of the config service");
-    for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
-      cluster_.start_node(node);
-    }
+    injector_.stop();
   }
 
   void run_faults() {

@@ -11,6 +11,14 @@ namespace {
 
 std::uint64_t get_server_bit(NodeId server) { return std::uint64_t{1} << get_number(server); }
 
+std::uint64_t get_member_bits(const proto::Volume& volume) {
+  std::uint64_t members = 0;
+  for (const proto::Member& member : volume.members()) {
+    members |= get_server_bit(NodeId{member.server()});
+  }
+  return members;
+}
+
 bool is_guest_write(Operation operation) {
   return operation == Operation::kWrite || operation == Operation::kZero;
 }
@@ -36,8 +44,21 @@ void InvariantMonitor::handle_sent_message(const Message& message) {
       // Each of these messages starts with the volume and the epoch.
       const auto header = get_header<Lease>(message);
       check_prepared(message.sender, header.volume, header.epoch);
+      if (Epoch& epoch = volumes_[header.volume].last_io_epoch;
+          message.type == MessageType::kAppend) {
+        epoch = std::max(epoch, header.epoch);
+      }
       break;
     }
+    case MessageType::kChangeRequest:
+      record_change_request(message.sender, parse_body<proto::ChangeRequest>(message));
+      break;
+    case MessageType::kChangeReply:
+      if (const auto reply = parse_body<proto::ChangeReply>(message);
+          reply.step() == proto::ChangeRequest::PREPARE && reply.is_full()) {
+        record_full_epoch(message.sender, reply.volume_id(), reply.epoch());
+      }
+      break;
     case MessageType::kRegistration:
     case MessageType::kServerReports:
       record_reports(message);
@@ -53,6 +74,31 @@ void InvariantMonitor::handle_delivered_message(const Message& message) {
     for (const proto::Prepare& prepare : commands.prepares()) {
       prepared_epochs_[message.receiver].emplace(prepare.volume_id(), prepare.epoch());
     }
+  } else if (message.type == MessageType::kChangeRequest) {
+    if (const auto request = parse_body<proto::ChangeRequest>(message); request.has_prepare()) {
+      prepared_epochs_[message.receiver].emplace(request.volume_id(), request.epoch());
+    }
+  }
+}
+
+// The head sends itself no messages, so its requests to the others stand for its own steps.
+void InvariantMonitor::record_change_request(NodeId head, const proto::ChangeRequest& request) {
+  if (request.has_prepare()) {
+    prepared_epochs_[head].emplace(request.volume_id(), request.epoch());
+  }
+  for (const proto::Member& member : request.decision().members()) {
+    if (NodeId{member.server()} == head && member.is_full()) {
+      record_full_epoch(head, request.volume_id(), request.epoch());
+    }
+  }
+  VolumeState& volume = volumes_[request.volume_id()];
+  if (request.has_activation() &&
+      volume.activations.rbegin()->first == request.decision().previous_epoch()) {
+    const ServerSet members = get_member_bits(request.activation());
+    require(std::popcount(members) >= 2, "I1: {} activates volume={} epoch={} with members={:#b}",
+            head, request.volume_id(), request.epoch(), members);
+    volume.activations.emplace(request.epoch(), members);
+    volume.uncommitted_epoch = request.epoch();
   }
 }
 
@@ -95,7 +141,7 @@ void InvariantMonitor::check_write_reply(NodeId server, const WriteReply& reply)
 }
 
 void InvariantMonitor::check_read_reply(NodeId server, const ReadReply& reply) {
-  const VolumeState& volume = volumes_[reply.volume];
+  VolumeState& volume = volumes_[reply.volume];
   if (reply.status != ReplyStatus::kOk || volume.is_deleted) {
     return;
   }
@@ -104,6 +150,7 @@ void InvariantMonitor::check_read_reply(NodeId server, const ReadReply& reply) {
           "I3: {} answered a read of volume={} in epoch={}, expected epoch={} members={:#b}",
           server, reply.volume, reply.epoch, epoch, members);
   check_prepared(server, reply.volume, reply.epoch);
+  volume.last_io_epoch = std::max(volume.last_io_epoch, epoch);
 }
 
 void InvariantMonitor::check_prepared(NodeId server, VolumeId volume, Epoch epoch) {
@@ -138,9 +185,13 @@ void InvariantMonitor::record_reports(const Message& message) {
 
 void InvariantMonitor::record_status(NodeId server, const proto::ReplicaStatus& status) {
   if (status.gaps().empty()) {
-    Epoch& epoch = volumes_[status.volume_id()].replicas[server].last_full_epoch;
-    epoch = std::max(epoch, status.prepared_epoch());
+    record_full_epoch(server, status.volume_id(), status.prepared_epoch());
   }
+}
+
+void InvariantMonitor::record_full_epoch(NodeId server, VolumeId volume, Epoch epoch) {
+  Epoch& last_full_epoch = volumes_[volume].replicas[server].last_full_epoch;
+  last_full_epoch = std::max(last_full_epoch, epoch);
 }
 
 void InvariantMonitor::handle_metadata_commit(const MetadataBatch& changes) {
@@ -166,9 +217,7 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
   if (state.is_deleted || volume.epoch() == 0) {
     return;
   }
-  ServerSet members = 0;
   for (const proto::Member& member : volume.members()) {
-    members |= get_server_bit(NodeId{member.server()});
     ReplicaState& replica = state.replicas[NodeId{member.server()}];
     replica.last_member_epoch = volume.epoch();
     replica.has_delete_order = false;
@@ -176,16 +225,32 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
   if (std::exchange(state.is_rolled_back, false)) {
     // A rebuild may lose an activation in which no member has served, like an abandoned proposal.
     state.activations.erase(
-        state.activations.upper_bound(std::max(volume.epoch(), state.last_served_epoch)),
+        state.activations.upper_bound(
+            std::max({volume.epoch(), state.last_served_epoch, state.uncommitted_epoch})),
         state.activations.end());
   }
-  state.activations.try_emplace(volume.epoch(), members);
-  require(
-      std::popcount(members) >= 2 &&
-          *state.activations.rbegin() == std::pair<const Epoch, ServerSet>(volume.epoch(), members),
-      "I1: volume={} committed epoch={} with members={:#b}", volume.spec().id(), volume.epoch(),
-      members);
+  check_committed_epoch(volume);
   check_delete_orders(volume);
+}
+
+// The committed epoch is the last activation, or the one that a head has just ended.
+void InvariantMonitor::check_committed_epoch(const proto::Volume& volume) {
+  VolumeState& state = volumes_[volume.spec().id()];
+  const ServerSet members = get_member_bits(volume);
+  if (state.uncommitted_epoch != 0 && volume.epoch() >= state.uncommitted_epoch) {
+    // An epoch that has served no I/O may be skipped, like an abandoned proposal.
+    require(
+        volume.epoch() == state.uncommitted_epoch || state.last_io_epoch < state.uncommitted_epoch,
+        "I1: volume={} committed epoch={} without its predecessor epoch={}", volume.spec().id(),
+        volume.epoch(), state.uncommitted_epoch);
+    state.uncommitted_epoch = 0;
+  }
+  const bool is_new = state.activations.try_emplace(volume.epoch(), members).second;
+  const auto expected = std::next(state.activations.rbegin(), state.uncommitted_epoch == 0 ? 0 : 1);
+  require(std::popcount(members) >= 2 && !(is_new && state.uncommitted_epoch != 0) &&
+              *expected == std::pair<const Epoch, ServerSet>(volume.epoch(), members),
+          "I1: volume={} committed epoch={} with members={:#b}", volume.spec().id(), volume.epoch(),
+          members);
 }
 
 // Every committed version of the record is checked, because the leader may send any of its orders.
@@ -207,6 +272,10 @@ void InvariantMonitor::handle_replica_removal(NodeId server, VolumeId volume) {
   VolumeState& state = volumes_[volume];
   require(state.is_deleted || state.replicas[server].has_delete_order,
           "I5: {} deleted volume={} without a committed order", server, volume);
+  require(
+      state.is_deleted || !prepared_epochs_[server].contains({volume, state.uncommitted_epoch}) ||
+          (state.activations.rbegin()->second & get_server_bit(server)) == 0,
+      "I5: {} deleted volume={} as a member of epoch={}", server, volume, state.uncommitted_epoch);
 }
 
 void InvariantMonitor::handle_durable_record(NodeId server, const RecordSummary& record) {

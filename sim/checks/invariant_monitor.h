@@ -11,6 +11,7 @@
 #include "chain/record.h"
 #include "config/metadata_state.h"
 #include "sim/runtime/network.h"
+#include "wire/chain.pb.h"
 
 namespace catena::sim {
 
@@ -66,6 +67,9 @@ class InvariantMonitor {
     absl::flat_hash_map<LogIndex, std::uint32_t> committed_checksums;
     IntervalSet live_blocks;
     Epoch last_served_epoch = 0;
+    // The last activation if a head has made it and the config service has not committed it yet.
+    Epoch uncommitted_epoch = 0;
+    Epoch last_io_epoch = 0;  // In which a record was appended or a read was answered.
     bool is_deleted = false;
     bool is_rolled_back = false;  // Until its record is next committed.
   };
@@ -77,6 +81,9 @@ class InvariantMonitor {
   void check_delete_orders(const proto::Volume& volume);
   void record_status(NodeId server, const proto::ReplicaStatus& status);
   void record_reports(const Message& message);
+  void record_change_request(NodeId head, const proto::ChangeRequest& request);
+  void record_full_epoch(NodeId server, VolumeId volume, Epoch epoch);
+  void check_committed_epoch(const proto::Volume& volume);
   void record_volume(const proto::Volume& volume);
 
   MetadataState metadata_;

@@ -6,8 +6,11 @@
 #include <algorithm>
 #include <optional>
 
+#include "sim/checks/message_body.h"
+#include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
 #include "sim/cluster/workload.h"
+#include "wire/chain.pb.h"
 #include "wire/message_type.h"
 
 namespace catena::sim {
@@ -85,6 +88,33 @@ class ScenarioTest : public ::testing::Test {
         cluster_->start_node(server);
       }
     }
+  }
+
+  void stop_config_service() {
+    for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
+      cluster_->stop_node(node, StopMode::kPowerLoss);
+    }
+  }
+
+  void start_config_service() {
+    for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
+      cluster_->start_node(node);
+    }
+  }
+
+  void start_drain(NodeId server) {
+    submit_admin_request(
+        *cluster_, parse_admin_request(fmt::format("drain_server {{ server: '{}' }}", server)),
+        [](const auto&) {});
+  }
+
+  // Runs until `predicate` has accepted a message that is being sent.
+  void wait_for_message(const std::function<bool(const Message&)>& predicate) {
+    bool is_found = false;
+    cluster_->set_message_observer(
+        [&](const Message& message) { is_found = is_found || predicate(message); });
+    EXPECT_TRUE(world_.run_until([&] { return is_found; }, 60s));
+    cluster_->set_message_observer(nullptr);
   }
 
   void expect_read_to_wait(Duration duration) {
@@ -317,15 +347,80 @@ TEST_F(ScenarioTest, ActivationWithOneFullMemberWithdrawsAPendingDeleteOrder) {
 
 TEST_F(ScenarioTest, HealthyVolumeServesThroughFiveMinutesWithoutConfigService) {
   start_with_volume();
-  for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
-    cluster_->stop_node(node, StopMode::kPowerLoss);
-  }
+  stop_config_service();
   for (int round = 0; round < 30; ++round) {
     world_.run_for(10s);
     get_guest().queue_operations(20);
     workload_->wait_until_idle("I7", 100ms);
   }
   EXPECT_EQ(get_guest().get_success_count(), 601);
+}
+
+// The parameter is the number of messages of chain changes that precede the outage.
+class DrainOutageTest : public ScenarioTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(DrainOutageTest, VolumeServesWithoutConfigService) {
+  start_drain(start_with_volume().at(GetParam() % 3));
+  get_guest().queue_operations(200);
+  int remaining_count = GetParam();
+  wait_for_message([&](const Message& message) {
+    return (message.type == MessageType::kServerCommands ||
+            message.type == MessageType::kChangeRequest) &&
+           --remaining_count == 0;
+  });
+  world_.run_for(200us);
+  stop_config_service();
+  for (int round = 0; round < 3; ++round) {
+    get_guest().queue_operations(20);
+    workload_->wait_until_idle("I7", 2s);
+    world_.run_for(1s);
+  }
+  start_config_service();
+  check_healing();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachMessage, DrainOutageTest, ::testing::Range(1, 38));
+
+TEST_F(ScenarioTest, OldMembersResumeWithoutConfigServiceWhenTheJoiningServerFails) {
+  const std::vector<NodeId> chain = start_with_volume();
+  start_drain(chain[1]);
+  NodeId joining_server = NodeId::kNone;
+  wait_for_message([&](const Message& message) {
+    joining_server = message.receiver;
+    return message.type == MessageType::kChangeRequest &&
+           parse_body<proto::ChangeRequest>(message).has_prepare() &&
+           std::ranges::count(chain, message.receiver) == 0;
+  });
+  stop_config_service();
+  cluster_->stop_node(joining_server, StopMode::kPowerLoss);
+  get_guest().queue_operations(20);
+  workload_->wait_until_idle("I7", 4s);
+  start_config_service();
+  start_servers();
+  check_healing();
+}
+
+TEST_F(ScenarioTest, MemberThatLeftWithoutTheLeadersKnowledgeIsNoWitness) {
+  const NodeId drained_server = start_with_volume({.server_count = 7, .rack_count = 7})[1];
+  start_drain(drained_server);
+  proto::ChainDecision decision;
+  wait_for_message([&](const Message& message) {
+    if (message.type == MessageType::kChangeRequest && message.receiver == drained_server) {
+      decision = parse_body<proto::ChangeRequest>(message).decision();
+    }
+    return decision.members_size() == 3;
+  });
+  stop_config_service();
+  complete_write(kFirstBlock);
+  ASSERT_EQ(std::ranges::count(get_chain(), drained_server), 1);
+  for (const proto::Member& member : decision.members()) {
+    cluster_->stop_node(NodeId{member.server()}, StopMode::kPowerLoss);
+  }
+  start_config_service();
+  expect_read_to_wait(1min);
+  EXPECT_EQ(std::ranges::count(get_chain(), drained_server), 0);
+  start_servers();
+  check_healing();
 }
 
 }  // namespace

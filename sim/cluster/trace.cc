@@ -110,6 +110,10 @@ std::string describe_body(const Message& message) {
           body.take_prefix(body.take_value<std::uint32_t>().value()));
     case MessageType::kBlockRequest:
       return describe_protobuf<proto::BlockRequest>(body);
+    case MessageType::kChangeRequest:
+      return describe_protobuf<proto::ChangeRequest>(body);
+    case MessageType::kChangeReply:
+      return describe_protobuf<proto::ChangeReply>(body);
     case MessageType::kChainUpdate:
       return describe_protobuf<proto::Volume>(body);
     case MessageType::kHeartbeat:

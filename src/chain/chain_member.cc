@@ -64,6 +64,7 @@ void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer paylo
   if (!position_.has_member(request.reply_server)) {
     request.reply_server = context_.self;
   }
+  last_writer_ = request.gateway;
   sequencer_->handle_request(sender, request, std::move(payload));
   start_ticks();
 }

@@ -35,6 +35,8 @@ class ChainMember {
               BlockRepairer& repairer);
 
   [[nodiscard]] const ChainPosition& get_position() const { return position_; }
+  // Returns the gateway whose write the head received last, or kNone.
+  [[nodiscard]] NodeId get_last_writer() const { return last_writer_; }
 
   // The caller has checked the epoch of each message.
   void handle_write(NodeId sender, WriteRequest request, Buffer payload);
@@ -65,6 +67,7 @@ class ChainMember {
   Reader reader_;
   std::unique_ptr<Sequencer> sequencer_;  // Only on the head.
 
+  NodeId last_writer_ = NodeId::kNone;
   bool is_ticking_ = false;
   // A member without records still waits for the head to act on a relayed write, and for its
   // successor to answer a probe. It may be the only one that can tell which link is broken.

@@ -28,6 +28,10 @@ std::optional<ChainPosition> find_position(const proto::Volume& volume, NodeId s
   return position;
 }
 
+bool has_error(const Status& status, ErrorCode code) {
+  return !status && status.error().code == code;
+}
+
 }  // namespace
 
 Replica::Replica(ChainContext& context, VolumeId volume, std::optional<ReplicaLog> log)
@@ -37,19 +41,24 @@ Replica::Replica(ChainContext& context, VolumeId volume, std::optional<ReplicaLo
   }
 }
 
+void Replica::apply_seal(Epoch epoch, const proto::RetainedReplica& retained) {
+  if (epoch <= std::max({sealed_epoch_, get_prepared_epoch(), deleted_epoch_})) {
+    return;
+  }
+  stop_service();
+  sealed_epoch_ = epoch;
+  if (coordinator_ && coordinator_->get_epoch() != epoch) {
+    coordinator_.reset();
+  }
+  if (log_ && retained.dropped_from_epoch() != 0 &&
+      get_prepared_epoch() >= retained.dropped_from_epoch()) {
+    log_->commit_through(std::min(log_->get_last_index(), retained.base_index()));
+  }
+}
+
 void Replica::handle_seal(const proto::Seal& seal) {
   const TimePoint now = context_.loop.get_time();
-  const Epoch prepared_epoch = log_ ? log_->get_prepared_epoch() : 0;
-  if (seal.epoch() > std::max({sealed_epoch_, prepared_epoch, deleted_epoch_})) {
-    stop_service();
-    sealed_epoch_ = seal.epoch();
-    const proto::RetainedReplica& retained = seal.retained();
-    if (log_ && retained.dropped_from_epoch() != 0 &&
-        prepared_epoch >= retained.dropped_from_epoch()) {
-      log_->commit_through(std::min(log_->get_last_index(), retained.base_index()));
-    }
-  }
-
+  apply_seal(seal.epoch(), seal.retained());
   proto::SealReport& report = *context_.host.get_reports().add_seals();
   report.set_epoch(seal.epoch());
   *report.mutable_status() = make_status();
@@ -65,16 +74,22 @@ void Replica::handle_seal(const proto::Seal& seal) {
 }
 
 void Replica::handle_prepare(const proto::Prepare& prepare) {
+  apply_prepare(prepare, [this, epoch = prepare.epoch()](const Status& status) {
+    report_prepare(epoch, status);
+  });
+}
+
+void Replica::apply_prepare(const proto::Prepare& prepare, LogFetcher::Completion completion) {
   const Epoch epoch = prepare.epoch();
-  if (epoch == 0 || epoch != sealed_epoch_ || (log_ && log_->get_prepared_epoch() == epoch)) {
-    report_prepare(epoch, {});
+  if (epoch == 0 || epoch != sealed_epoch_ || get_prepared_epoch() == epoch) {
+    completion({});
     return;
   }
   if (log_fetcher_) {
     return;
   }
   if (!log_ && !context_.store.can_add_replica()) {
-    report_prepare(epoch, make_error(ErrorCode::kNoSpace, "no space for another replica"));
+    completion(make_error(ErrorCode::kNoSpace, "no space for another replica"));
     return;
   }
   if (!log_) {
@@ -88,20 +103,29 @@ void Replica::handle_prepare(const proto::Prepare& prepare) {
       log_->get_last_index() > prepare.last_index() ||
       prepare.base_index() > prepare.last_index()) {
     count_probe("chain.prepare_refused");
-    report_prepare(epoch, {});
+    completion({});
     return;
   }
   log_->commit_through(std::min(log_->get_last_index(), prepare.base_index()));
   if (log_->get_last_index() == prepare.last_index()) {
-    complete_prepare(epoch, {});
-  } else {
-    log_fetcher_ = std::make_unique<LogFetcher>(
-        context_, *log_, prepare,
-        [this, epoch](const Status& status) { complete_prepare(epoch, status); });
+    complete_prepare(epoch);
+    completion({});
+    return;
   }
+  log_fetcher_ = std::make_unique<LogFetcher>(
+      context_, *log_, prepare,
+      [this, epoch, completion = std::move(completion)](const Status& status) mutable {
+        log_fetcher_.reset();
+        if (status) {
+          complete_prepare(epoch);
+        }
+        completion(status);
+      });
 }
 
-void Replica::handle_activation(const proto::Volume& volume) {
+void Replica::handle_activation(const proto::Volume& volume) { apply_activation(volume, nullptr); }
+
+void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision) {
   auto position = find_position(volume, context_.self);
   if (!position || !log_ || volume.epoch() != sealed_epoch_ ||
       volume.epoch() != log_->get_prepared_epoch()) {
@@ -116,7 +140,7 @@ void Replica::handle_activation(const proto::Volume& volume) {
   }
   if (is_first ||
       (volume.revision() > stored.revision() && volume.members_size() == stored.members_size())) {
-    log_->set_activation(volume);
+    log_->set_activation(volume, decision);
   }
   for (const proto::Member& member : volume.members()) {
     context_.transport.set_address(NodeId{member.server()}, member.address());
@@ -135,9 +159,66 @@ void Replica::handle_activation(const proto::Volume& volume) {
   }));
 }
 
+void Replica::handle_delegated_change(const proto::DelegatedChange& change) {
+  const bool is_running = coordinator_ && !coordinator_->is_finished() &&
+                          coordinator_->get_previous_epoch() == change.previous_epoch();
+  const ChainMember* member = find_member(change.previous_epoch());
+  if (is_running && change.is_cancelled()) {
+    coordinator_->reject_joining_servers();
+  } else if (is_running || change.is_cancelled() || member == nullptr ||
+             !member->get_position().is_head()) {
+    context_.host.report_status(volume_);
+  } else {
+    coordinator_ =
+        std::make_unique<ChangeCoordinator>(context_, *log_, change, member->get_last_writer(),
+                                            [this](const proto::ChangeRequest& request) {
+                                              handle_change_request(context_.self, request);
+                                            });
+    coordinator_->start();
+  }
+}
+
+void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
+  auto send_reply = [this, sender, epoch = request.epoch(), step = request.step()](
+                        const Status& status) { send_change_reply(sender, epoch, step, status); };
+  switch (request.step()) {
+    case proto::ChangeRequest::SEAL:
+      apply_seal(request.epoch(), request.retained());
+      break;
+    case proto::ChangeRequest::PREPARE:
+      apply_prepare(request.prepare(), [this, send_reply](const Status& status) {
+        context_.host.report_status(volume_);
+        send_reply(status);
+      });
+      return;
+    case proto::ChangeRequest::RECORD:
+      if (log_ && request.epoch() == sealed_epoch_) {
+        log_->set_decision(request.decision());
+        context_.host.report_status(volume_);
+      }
+      break;
+    case proto::ChangeRequest::ACTIVATE:
+      apply_activation(request.activation(), &request.decision());
+      break;
+    default:
+      break;
+  }
+  send_reply({});
+}
+
+void Replica::handle_change_reply(NodeId sender, const proto::ChangeReply& reply) {
+  if (coordinator_) {
+    coordinator_->handle_reply(sender, reply);
+    if (coordinator_->is_finished()) {
+      coordinator_.reset();
+    }
+  }
+}
+
 void Replica::handle_delete_order(const proto::DeleteOrder& order) {
-  if (order.epoch() >= std::max(sealed_epoch_, log_ ? log_->get_prepared_epoch() : 0)) {
+  if (order.epoch() >= sealed_epoch_ && order.record_epoch() >= get_prepared_epoch()) {
     stop_service();
+    coordinator_.reset();
     if (task_) {
       task_->end(proto::GrantReport::FAILED);
     }
@@ -216,7 +297,7 @@ void Replica::handle_map_damage() {
 }
 
 bool Replica::can_hold_request(Epoch epoch) const {
-  return !member_ && log_ && epoch == sealed_epoch_ && epoch == log_->get_prepared_epoch() &&
+  return !member_ && log_ && epoch == sealed_epoch_ && epoch == get_prepared_epoch() &&
          held_requests_.size() < kMaxHeldRequestCount;
 }
 
@@ -243,6 +324,9 @@ proto::ReplicaStatus Replica::make_status() {
     status.set_missing_bytes(log_->get_missing_bytes());
     status.set_record_revision(log_->get_activation().revision());
     status.set_attachment_sequence(counters.attachment_sequence);
+    if (const proto::ChainDecision* decision = log_->find_decision()) {
+      *status.mutable_decision() = *decision;
+    }
   }
   return status;
 }
@@ -295,23 +379,43 @@ void Replica::stop_service() {
   log_fetcher_.reset();
 }
 
-void Replica::complete_prepare(Epoch epoch, const Status& status) {
-  log_fetcher_.reset();
-  if (status) {
-    log_->set_prepared_epoch(epoch);
-    if (first_prepared_epoch_ == 0) {
-      first_prepared_epoch_ = epoch;
-    }
+void Replica::complete_prepare(Epoch epoch) {
+  log_->set_prepared_epoch(epoch);
+  if (first_prepared_epoch_ == 0) {
+    first_prepared_epoch_ = epoch;
   }
-  report_prepare(epoch, status);
+}
+
+void Replica::send_change_reply(NodeId head, Epoch epoch, proto::ChangeRequest::Step step,
+                                const Status& status) {
+  proto::ChangeReply reply;
+  reply.set_volume_id(volume_);
+  reply.set_epoch(epoch);
+  reply.set_step(step);
+  if (step != proto::ChangeRequest::PROBE && epoch != sealed_epoch_) {
+    reply.set_result(proto::ChangeReply::SUPERSEDED);
+  } else if (step == proto::ChangeRequest::PREPARE && epoch != get_prepared_epoch()) {
+    reply.set_result(has_error(status, ErrorCode::kNoSpace) ? proto::ChangeReply::OUT_OF_SPACE
+                                                            : proto::ChangeReply::FAILED);
+  } else if (log_) {
+    reply.set_commit_index(log_->get_commit_index());
+    reply.set_is_full(log_->is_full());
+  }
+  context_.store.sync(seal_lifetime_.guard([this, head, reply = std::move(reply)] {
+    if (head == context_.self) {
+      handle_change_reply(head, reply);
+    } else {
+      send_protobuf(context_.transport, head, Lane::kData, MessageType::kChangeReply, reply);
+    }
+  }));
 }
 
 void Replica::report_prepare(Epoch epoch, const Status& status) {
   proto::PrepareReport& report = *context_.host.get_reports().add_prepares();
   report.set_epoch(epoch);
   *report.mutable_status() = make_status();
-  report.set_is_source_unreachable(!status && status.error().code == ErrorCode::kTimeout);
-  report.set_is_out_of_space(!status && status.error().code == ErrorCode::kNoSpace);
+  report.set_is_source_unreachable(has_error(status, ErrorCode::kTimeout));
+  report.set_is_out_of_space(has_error(status, ErrorCode::kNoSpace));
 }
 
 void Replica::report_grant(std::uint64_t grant_id, GrantedTask::State state,

@@ -6,6 +6,7 @@
 
 #include "chain/block_repairer.h"
 #include "chain/chain_member.h"
+#include "chain/change_coordinator.h"
 #include "chain/granted_task.h"
 #include "chain/log_transfer.h"
 
@@ -25,9 +26,13 @@ class Replica {
   void handle_seal(const proto::Seal& seal);
   void handle_prepare(const proto::Prepare& prepare);
   void handle_activation(const proto::Volume& volume);
+  void handle_delegated_change(const proto::DelegatedChange& change);
   void handle_delete_order(const proto::DeleteOrder& order);
   void handle_grant(const proto::Grant& grant);  // Of which this server is the destination.
 
+  // The caller has checked the request's incarnation.
+  void handle_change_request(NodeId sender, const proto::ChangeRequest& request);
+  void handle_change_reply(NodeId sender, const proto::ChangeReply& reply);
   void handle_log_request(NodeId sender, const LogRequest& request);
   void handle_log_reply(NodeId sender, const LogReply& reply, Buffer body);
   void handle_lease_request(NodeId sender, Lease lease);
@@ -64,7 +69,14 @@ class Replica {
  private:
   void create_log(ReplicaLog log);
   void stop_service();
-  void complete_prepare(Epoch epoch, const Status& status);
+  void apply_seal(Epoch epoch, const proto::RetainedReplica& retained);
+  // Does not run `completion` if an earlier call is still fetching records.
+  void apply_prepare(const proto::Prepare& prepare, LogFetcher::Completion completion);
+  void apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision);
+  void complete_prepare(Epoch epoch);
+  [[nodiscard]] Epoch get_prepared_epoch() const { return log_ ? log_->get_prepared_epoch() : 0; }
+  void send_change_reply(NodeId head, Epoch epoch, proto::ChangeRequest::Step step,
+                         const Status& status);
   void report_prepare(Epoch epoch, const Status& status);
   void report_grant(std::uint64_t grant_id, GrantedTask::State state, std::uint64_t copied_bytes);
 
@@ -83,6 +95,7 @@ class Replica {
 
   std::unique_ptr<LogFetcher> log_fetcher_;
   std::unique_ptr<ChainMember> member_;
+  std::unique_ptr<ChangeCoordinator> coordinator_;
   std::unique_ptr<GrantedTask> task_;
   std::vector<Callback> held_requests_;
   Lifetime seal_lifetime_;  // Ends with the next seal or deletion.

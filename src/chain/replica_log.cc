@@ -101,12 +101,22 @@ void ReplicaLog::set_prepared_epoch(Epoch epoch) {
   store_metadata();
 }
 
-void ReplicaLog::set_activation(proto::Volume volume) {
+void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision* decision) {
   volume.clear_delete_orders();
   while (volume.retained_size() > kMaxStoredRetainedCount) {
     volume.mutable_retained()->RemoveLast();
   }
   *metadata_.mutable_activation() = std::move(volume);
+  if (decision != nullptr) {
+    set_decision(*decision);
+  } else {
+    metadata_.clear_decision();
+    store_metadata();
+  }
+}
+
+void ReplicaLog::set_decision(const proto::ChainDecision& decision) {
+  *metadata_.mutable_decision() = decision;
   store_metadata();
 }
 

@@ -48,7 +48,12 @@ class ReplicaLog {
   [[nodiscard]] Epoch get_prepared_epoch() const { return metadata_.prepared_epoch(); }
   void set_prepared_epoch(Epoch epoch);
   [[nodiscard]] const proto::Volume& get_activation() const { return metadata_.activation(); }
-  void set_activation(proto::Volume volume);
+  // `decision` is null for a committed record.
+  void set_activation(proto::Volume volume, const proto::ChainDecision* decision);
+  [[nodiscard]] const proto::ChainDecision* find_decision() const {
+    return metadata_.has_decision() ? &metadata_.decision() : nullptr;
+  }
+  void set_decision(const proto::ChainDecision& decision);
 
   [[nodiscard]] bool is_full() const { return gaps_.empty(); }
   [[nodiscard]] const IntervalSet& get_gaps() const { return gaps_; }

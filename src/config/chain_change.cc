@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "wire/volume_record.h"
 
 namespace catena::config {
 namespace {
@@ -35,12 +36,6 @@ std::optional<std::size_t> find_reporter(const VolumeState& volume, const Server
     return std::nullopt;
   }
   return index;
-}
-
-void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay) {
-  cancel_change(zone, volume);
-  volume.retry_time = zone.get_time() + retry_delay;
-  zone.queue.push(volume);
 }
 
 void abandon_change_with_backoff(Zone& zone, VolumeState& volume) {
@@ -78,8 +73,8 @@ proto::Seal make_seal(const VolumeState& volume, const ServerState& server) {
   proto::Seal seal;
   seal.set_volume_id(volume.id);
   seal.set_epoch(volume.change->epoch);
-  const proto::RetainedReplica* retained = find_retained(volume.record.volume(), server.id);
-  if (retained != nullptr && !is_disk_lost(server, retained->disk_id())) {
+  if (const proto::RetainedReplica* retained =
+          find_intact_retained(volume.record.volume(), server)) {
     *seal.mutable_retained() = *retained;
   }
   return seal;
@@ -228,60 +223,18 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
   return true;
 }
 
-void retain_dropped_members(const ChainChange& change, LogIndex base_index, proto::Volume& record) {
-  const auto is_new_member = [&](const auto& replica) {
-    return std::ranges::count(change.members, NodeId{replica.server()}, &PlannedMember::server) !=
-           0;
-  };
-  erase_elements(*record.mutable_retained(), is_new_member);
-  for (const proto::Member& member : record.members()) {
-    if (record.epoch() != 0 && !is_new_member(member)) {
-      proto::RetainedReplica& retained = *record.add_retained();
-      retained.set_server(member.server());
-      retained.set_address(member.address());
-      retained.set_disk_id(member.disk_id());
-      retained.set_dropped_from_epoch(record.epoch());
-      retained.set_base_index(base_index);
-      retained.set_was_full(member.is_full());
-      retained.set_was_temporary(member.is_temporary());
-    }
-  }
-}
-
 void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& reconciliation) {
   const ChainChange& change = *volume.change;
-  proto::Volume& record = *volume.record.mutable_volume();
-  retain_dropped_members(change, reconciliation.base_index, record);
-  record.set_epoch(change.epoch);
-  record.clear_members();
-  for (const bool is_full : {true, false}) {
-    for (std::size_t index = 0; index < change.members.size(); ++index) {
-      if (change.participants[index].is_full != is_full) {
-        continue;
-      }
-      const proto::ServerRecord& server = zone.get_server(change.members[index].server).record;
-      proto::Member& member = *record.add_members();
-      member.set_server(server.id());
-      member.set_address(server.address());
-      member.set_disk_id(server.disk_id());
-      member.set_is_full(is_full);
-      member.set_is_temporary(change.members[index].is_temporary && !is_full);
-    }
+  proto::ChainDecision decision;
+  decision.set_epoch(change.epoch);
+  decision.set_base_index(reconciliation.base_index);
+  for (std::size_t index = 0; index < change.members.size(); ++index) {
+    const PlannedMember& member = change.members[index];
+    add_decided_member(decision, make_member(zone.get_server(member.server), member.is_temporary),
+                       change.participants[index].is_full);
   }
-  if (!has_two_full_members(record)) {
-    withdraw_delete_orders(record);
-  }
-  cancel_change(zone, volume);
   volume.is_sealed = false;
-  volume.activation_time = zone.get_time();
-  volume.confirmed_witness = NodeId::kNone;
-  volume.stall = {};
-  volume.retry_backoff.reset();
-  zone.blockers.erase(volume.id);
-  zone.creating_volumes.erase(volume.id);
-  zone.activating_volumes.insert(volume.id);
-  ++zone.counters.completed_chain_change_count;
-  zone.write_volume_for_members(volume);
+  commit_decision(zone, volume, std::move(decision));
 }
 
 }  // namespace
@@ -300,11 +253,9 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) 
   const proto::Volume& record = volume.record.volume();
   CATENA_CHECK(members.size() >= kMinMemberCount && members.size() <= kMaxMemberCount,
                "volume={} is planned with member_count={}", volume.id, members.size());
-  volume.proposed_epoch = get_highest_epoch(zone, volume) + 1;
-  zone.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm == kEpochsPerTerm - 1;
   volume.change = std::make_unique<ChainChange>();
   ChainChange& change = *volume.change;
-  change.epoch = volume.proposed_epoch;
+  change.epoch = allocate_epoch(zone, volume);
   change.members = members;
   change.phase_start_time = zone.get_time();
   change.outcomes.reserve(members.size() + 1);
@@ -369,6 +320,76 @@ void cancel_change(Zone& zone, VolumeState& volume) {
   }
 }
 
+void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay) {
+  cancel_change(zone, volume);
+  volume.retry_time = zone.get_time() + retry_delay;
+  zone.queue.push(volume);
+}
+
+void commit_decision(Zone& zone, VolumeState& volume, proto::ChainDecision decision) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  apply_decision(record, std::move(decision));
+  if (!has_two_full_members(record)) {
+    withdraw_delete_orders(record);
+  }
+  cancel_change(zone, volume);
+  volume.activation_time = zone.get_time();
+  volume.confirmed_witness = NodeId::kNone;
+  volume.stall = {};
+  volume.retry_backoff.reset();
+  zone.blockers.erase(volume.id);
+  zone.creating_volumes.erase(volume.id);
+  zone.activating_volumes.insert(volume.id);
+  ++zone.counters.completed_chain_change_count;
+  zone.write_volume_for_members(volume);
+}
+
+void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,
+                           ServerState& server, NodeId unreachable_source, bool is_out_of_space) {
+  count_probe("config.prepare_failed");
+  const bool is_joining = find_member(volume.record.volume(), server.id) == nullptr;
+  if (unreachable_source != NodeId::kNone) {
+    detector.handle_link_failure(server.id, unreachable_source);
+    // Otherwise each attempt to add it would stall a working chain again.
+    if (is_joining &&
+        !std::ranges::find(volume.change->members, server.id, &PlannedMember::server)
+             ->is_temporary &&
+        std::ranges::count(detector.list_unlinked_servers(server.id), unreachable_source) != 0) {
+      detector.evict_server(server, "it cannot reach its chain neighbors");
+    }
+  }
+  if (is_out_of_space) {
+    zone.blockers[volume.id] = {fmt::format("{} has no space for the replica", server.id),
+                                "catena server add"};
+  }
+  if (is_out_of_space || is_joining) {
+    avoid_server(zone, volume, server.id);
+  }
+  abandon_change_with_backoff(zone, volume);
+}
+
+Epoch allocate_epoch(Zone& zone, VolumeState& volume) {
+  volume.proposed_epoch = get_highest_epoch(zone, volume) + 1;
+  // A delegated change takes two epochs.
+  zone.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm >= kEpochsPerTerm - 2;
+  return volume.proposed_epoch;
+}
+
+proto::Member make_member(const ServerState& server, bool is_temporary) {
+  proto::Member member;
+  member.set_server(server.record.id());
+  member.set_address(server.record.address());
+  member.set_disk_id(server.record.disk_id());
+  member.set_is_temporary(is_temporary);
+  return member;
+}
+
+const proto::RetainedReplica* find_intact_retained(const proto::Volume& record,
+                                                   const ServerState& server) {
+  const proto::RetainedReplica* retained = find_retained(record, server.id);
+  return retained != nullptr && !is_disk_lost(server, retained->disk_id()) ? retained : nullptr;
+}
+
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
                         const proto::SealReport& report) {
   const std::optional<std::size_t> index = find_reporter(volume, server, report.epoch());
@@ -399,25 +420,10 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
     handle_progress(zone, volume);
     return;
   }
-  count_probe("config.prepare_failed");
-  const bool is_joining = find_member(volume.record.volume(), server.id) == nullptr;
-  if (report.is_source_unreachable()) {
-    const NodeId source = change.reconciliation->source;
-    detector.handle_link_failure(server.id, source);
-    // Otherwise each attempt to add it would stall a working chain again.
-    if (is_joining && !change.members[*index].is_temporary &&
-        std::ranges::count(detector.list_unlinked_servers(server.id), source) != 0) {
-      detector.evict_server(server, "it cannot reach its chain neighbors");
-    }
-  }
-  if (report.is_out_of_space()) {
-    zone.blockers[volume.id] = {fmt::format("{} has no space for the replica", server.id),
-                                "catena server add"};
-  }
-  if (report.is_out_of_space() || is_joining) {
-    avoid_server(zone, volume, server.id);
-  }
-  abandon_change_with_backoff(zone, volume);
+  handle_member_failure(
+      zone, detector, volume, server,
+      report.is_source_unreachable() ? change.reconciliation->source : NodeId::kNone,
+      report.is_out_of_space());
 }
 
 bool check_resend_timer(Zone& zone, VolumeState& volume) {

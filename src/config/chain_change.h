@@ -18,6 +18,20 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members);
 void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume);
 // Ends the running change, if any, without an activation.
 void cancel_change(Zone& zone, VolumeState& volume);
+// Like cancel_change. The next change starts after `retry_delay` at the earliest.
+void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay);
+// Ends the running change, if any, and makes `decision` the last active epoch.
+void commit_decision(Zone& zone, VolumeState& volume, proto::ChainDecision decision);
+// Abandons the running change, whose new member `server` cannot prepare it. `unreachable_source` is
+// kNone unless that is the cause.
+void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,
+                           ServerState& server, NodeId unreachable_source, bool is_out_of_space);
+
+Epoch allocate_epoch(Zone& zone, VolumeState& volume);
+proto::Member make_member(const ServerState& server, bool is_temporary);
+// Returns null unless `server` still has the disk of a retained replica.
+const proto::RetainedReplica* find_intact_retained(const proto::Volume& record,
+                                                   const ServerState& server);
 
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
                         const proto::SealReport& report);

@@ -273,9 +273,9 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
   }
   const proto::Volume& record = volume->record.volume();
   const bool is_from_member = find_member(record, reporter) != nullptr;
-  if (report.epoch() != record.epoch()) {
-    if (get_role(reporter) == Role::kStorage && !is_from_member && !volume->change &&
-        report.epoch() < record.epoch()) {
+  // A higher epoch is that of a delegated change, whose decision may never be reported.
+  if (report.epoch() < record.epoch()) {
+    if (get_role(reporter) == Role::kStorage && !is_from_member && !volume->change) {
       // The reporter was dropped while it was unreachable, and still serves its old epoch.
       proto::ServerCommands commands;
       proto::Seal& seal = *commands.add_seals();

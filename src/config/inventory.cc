@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "config/chain_change.h"
+#include "config/delegated_change.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
 
@@ -58,6 +59,9 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   VolumeState* volume = find_or_restore_volume(zone, server, status);
   if (volume == nullptr) {
     return nullptr;
+  }
+  if (status.has_decision()) {
+    handle_decision(zone, *volume, status.decision());
   }
   auto* replica = std::ranges::find(volume->replicas, server.id, &ReplicaState::server);
   if (replica == volume->replicas.end()) {
@@ -216,6 +220,11 @@ std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& se
   }
   for (const proto::ReplicaStatus& status : reports.statuses()) {
     apply_and_publish_status(zone, server, status);
+  }
+  for (const proto::JoinFailure& failure : reports.join_failures()) {
+    if (VolumeState* volume = zone.find_volume(failure.volume_id())) {
+      handle_join_failure(zone, detector, *volume, failure);
+    }
   }
   for (const proto::GrantReport& report : reports.grants()) {
     apply_status(zone, server, report.status());

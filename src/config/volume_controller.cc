@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
+#include "config/delegated_change.h"
 
 namespace catena::config {
 namespace {
@@ -22,6 +23,7 @@ void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
   order.set_server(std::to_underlying(server));
   order.set_volume_id(record.spec().id());
   order.set_epoch(epoch);
+  order.set_record_epoch(epoch == kDeletedVolumeEpoch ? epoch : record.epoch());
 }
 
 // Who must learn of a change of the record. A later value includes the earlier ones.
@@ -163,6 +165,9 @@ void count_inactive_members(Zone& zone, VolumeState& volume) {
 
 // Returns whether the volume is changing, from the start of a change until its members are active.
 bool evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  if (volume.decision) {
+    adopt_decision(zone, volume);
+  }
   if (!volume.change && volume.record.volume().epoch() != 0) {
     update_record(zone, volume);
   }
@@ -171,7 +176,9 @@ bool evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) 
       start_change(zone, volume, *members);
     }
   }
-  if (volume.change) {
+  if (volume.change && volume.change->is_delegated) {
+    advance_delegated_change(zone, detector, volume);
+  } else if (volume.change) {
     advance_change(zone, detector, volume);
   }
   if (volume.change || !is_activation_committed(volume)) {

@@ -106,6 +106,7 @@ struct ChainChange {
   std::vector<Participant> participants;
   std::optional<Reconciliation> reconciliation;  // Decided once; starts the prepare phase.
   TimePoint phase_start_time;
+  bool is_delegated = false;  // The head runs it, so it has no reports and only one phase.
 };
 
 // Guest I/O that waits in the last active epoch.
@@ -141,8 +142,9 @@ struct VolumeState {
   int indexed_retained_count = 0;
   int indexed_delete_order_count = 0;
 
-  Epoch proposed_epoch = 0;  // The highest of this leadership.
-  bool is_sealed = false;    // A change of the last active epoch was started.
+  std::unique_ptr<proto::ChainDecision> decision;  // Reported, and not adopted yet.
+  Epoch proposed_epoch = 0;                        // The highest of this leadership.
+  bool is_sealed = false;                          // A change of the last active epoch was started.
   TimePoint activation_time = kDistantPast;
   TimePoint retry_time = kDistantPast;  // No change starts earlier.
   Backoff retry_backoff{50ms, 2s};

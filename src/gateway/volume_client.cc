@@ -59,6 +59,11 @@ void VolumeClient::update_record(const proto::Volume& record) {
     return;
   }
   const proto::Volume previous = std::exchange(record_, record);
+  if (record.revision() < previous.revision()) {
+    // The members built this epoch's record on their own copy, whose spec may be outdated.
+    *record_.mutable_spec() = previous.spec();
+    record_.set_revision(previous.revision());
+  }
   set_member_addresses();
   if (get_spec().SerializeAsString() != previous.spec().SerializeAsString()) {
     handle_spec_change(previous.spec());

@@ -105,6 +105,14 @@ void relay_write_reply(ReplicaTable& table, Buffer body) {
   }
 }
 
+void dispatch_change_reply(ReplicaTable& table, NodeId sender, const Buffer& body) {
+  if (const auto reply = parse_protobuf<proto::ChangeReply>(body)) {
+    if (Replica* replica = table.find_replica(reply->volume_id())) {
+      replica->handle_change_reply(sender, *reply);
+    }
+  }
+}
+
 void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type, Buffer body) {
   switch (type) {
     case MessageType::kAppend:
@@ -146,6 +154,14 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
       break;
     case MessageType::kBlockReply:
       table.get_context().block_client.handle_reply(sender, std::move(body));
+      break;
+    case MessageType::kChangeRequest:
+      if (const auto request = parse_protobuf<proto::ChangeRequest>(body)) {
+        table.handle_change_request(sender, *request);
+      }
+      break;
+    case MessageType::kChangeReply:
+      dispatch_change_reply(table, sender, body);
       break;
     case MessageType::kWriteReply:
       relay_write_reply(table, std::move(body));

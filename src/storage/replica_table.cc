@@ -67,7 +67,8 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
   metadata_.set_highest_term(commands.term());
   metadata_.set_highest_revision(std::max(metadata_.highest_revision(), commands.revision()));
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
-                             !commands.delete_orders().empty();
+                             !commands.delete_orders().empty() ||
+                             !commands.delegated_changes().empty();
   if (changes_store) {
     store_metadata();
   }
@@ -87,11 +88,21 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
     get_or_add_replica(prepare.volume_id()).handle_prepare(prepare);
     update_inventory(prepare.volume_id());
   }
+  for (const proto::DelegatedChange& change : commands.delegated_changes()) {
+    get_or_add_replica(change.volume_id()).handle_delegated_change(change);
+  }
   for (const proto::Grant& grant : commands.grants()) {
     handle_grant(grant);
   }
   for (const VolumeId volume : commands.status_requests()) {
     report_status(volume);
+  }
+}
+
+void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
+  if (request.incarnation() == config_link_.get_incarnation()) {
+    get_or_add_replica(request.volume_id()).handle_change_request(sender, request);
+    update_inventory(request.volume_id());
   }
 }
 

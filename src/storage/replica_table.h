@@ -26,6 +26,7 @@ class ReplicaTable final : public ReplicaHost {
   Status load();
 
   void handle_commands(NodeId sender, const proto::ServerCommands& commands);
+  void handle_change_request(NodeId sender, const proto::ChangeRequest& request);
   // Nobody asks again for a lost unrequested status, so the next maintenance repeats them all.
   void handle_lost_reports() { may_have_lost_reports_ = true; }
   void fill_heartbeat(proto::Heartbeat& heartbeat);

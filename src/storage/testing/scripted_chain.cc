@@ -193,6 +193,7 @@ void ScriptedChain::delete_replica(std::uint32_t server, Epoch epoch) {
   proto::DeleteOrder& order = *commands.add_delete_orders();
   order.set_volume_id(kVolume);
   order.set_epoch(epoch);
+  order.set_record_epoch(epoch);
   send_commands(server, commands);
   wait_for_reports(server,
                    [](const auto& reports) { return reports.completed_delete_orders_size() > 0; });

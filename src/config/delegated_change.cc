@@ -1,0 +1,161 @@
+#include "config/delegated_change.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/chain_change.h"
+#include "config/chain_planner.h"
+
+namespace catena::config {
+namespace {
+
+// In failure timeouts. The head rejects a silent joining server well before.
+constexpr int kTakeoverFactor = 5;
+
+NodeId get_head(const VolumeState& volume) {
+  return NodeId{volume.record.volume().members(0).server()};
+}
+
+// A gateway that cannot ask the config service learns the new chain from a member that stays.
+bool can_delegate(Zone& zone, const VolumeState& volume, const PlannedChain& members) {
+  const proto::Volume& record = volume.record.volume();
+  const auto is_active = [&](const proto::Member& member) {
+    return get_member_state(zone, volume, member) == MemberState::kActive;
+  };
+  const auto is_old_member = [&](const PlannedMember& member) {
+    return find_member(record, member.server) != nullptr;
+  };
+  return !volume.is_sealed && std::ranges::all_of(record.members(), is_active) &&
+         std::ranges::any_of(members, is_old_member);
+}
+
+void send_delegation(Zone& zone, const VolumeState& volume, bool is_cancelled) {
+  const ChainChange& change = *volume.change;
+  const proto::Volume& record = volume.record.volume();
+  proto::ServerCommands commands;
+  proto::DelegatedChange& command = *commands.add_delegated_changes();
+  command.set_volume_id(volume.id);
+  command.set_epoch(change.epoch);
+  command.set_previous_epoch(record.epoch());
+  command.set_member_count(change.members.size());
+  command.set_is_cancelled(is_cancelled);
+  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
+    const ServerState& server = zone.get_server(change.outcomes[index].server);
+    proto::DelegatedChange::Participant& participant = *command.add_participants();
+    participant.set_incarnation(change.participants[index].incarnation);
+    *participant.mutable_member() = make_member(
+        server, index < change.members.size() ? change.members[index].is_temporary
+                                              : find_member(record, server.id)->is_temporary());
+    if (const proto::RetainedReplica* retained = find_intact_retained(record, server)) {
+      *participant.mutable_retained() = *retained;
+    }
+  }
+  zone.queue_commands(zone.get_server(get_head(volume)), commands);
+}
+
+bool has_lost_participant(Zone& zone, const ChainChange& change) {
+  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
+    const ServerState& server = zone.get_server(change.outcomes[index].server);
+    if (!is_commandable(server) ||
+        server.heartbeat.incarnation() != change.participants[index].incarnation) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns the members of `decision` whose last status predates it.
+ServerList list_outdated_members(const VolumeState& volume, const proto::ChainDecision& decision) {
+  ServerList servers;
+  for (const proto::Member& member : decision.members()) {
+    const ReplicaState* replica = find_replica(volume, NodeId{member.server()});
+    if (replica == nullptr || replica->prepared_epoch < decision.epoch()) {
+      servers.push_back(NodeId{member.server()});
+    }
+  }
+  return servers;
+}
+
+}  // namespace
+
+void start_background_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
+  const bool is_delegated = can_delegate(zone, volume, members);
+  start_change(zone, volume, members);
+  if (!is_delegated) {
+    count_probe("config.background_change_not_delegated");
+    return;
+  }
+  ChainChange& change = *volume.change;
+  change.is_delegated = true;
+  volume.is_sealed = false;
+  allocate_epoch(zone, volume);  // In which the old members continue if a joining server fails.
+  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
+    change.participants[index].incarnation =
+        zone.get_server(change.outcomes[index].server).heartbeat.incarnation();
+  }
+}
+
+void advance_delegated_change(Zone& zone, const FailureDetector& detector, VolumeState& volume) {
+  const ChainChange& change = *volume.change;
+  const Duration timeout =
+      (kTakeoverFactor * zone.failure_timeout) + detector.get_disturbance_delay();
+  if (has_lost_participant(zone, change)) {
+    // Sealing is left to a stall report, because the members may still reach each other.
+    count_probe("config.delegated_change_lost_participant");
+    send_delegation(zone, volume, true);
+    abandon_change(zone, volume, 0ns);
+  } else if (zone.get_time() - change.phase_start_time > timeout) {
+    count_probe("config.delegated_change_taken_over");
+    const PlannedChain members = change.members;
+    abandon_change(zone, volume, 0ns);
+    if (can_start_change(zone, volume)) {
+      start_change(zone, volume, members);
+    }
+  } else if (check_resend_timer(zone, volume)) {
+    send_delegation(zone, volume, false);
+  }
+}
+
+void handle_decision(Zone& zone, VolumeState& volume, const proto::ChainDecision& decision) {
+  if (decision.previous_epoch() != volume.record.volume().epoch()) {
+    return;
+  }
+  if (!volume.decision) {
+    volume.decision = std::make_unique<proto::ChainDecision>(decision);
+  }
+  zone.queue.push(volume);
+}
+
+void adopt_decision(Zone& zone, VolumeState& volume) {
+  const ServerList outdated = list_outdated_members(volume, *volume.decision);
+  // With an outdated status a member would count as partial and inactive.
+  if (!outdated.empty() && volume.change && volume.change->is_delegated &&
+      zone.get_time() < volume.resend_time) {
+    return;
+  }
+  for (const NodeId server : outdated) {
+    zone.request_status(server, volume.id);
+  }
+  count_probe(volume.change ? "config.decision_adopted" : "config.decision_adopted_late");
+  const std::unique_ptr<proto::ChainDecision> decision = std::move(volume.decision);
+  erase_elements(*volume.record.mutable_volume()->mutable_delete_orders(),
+                 [&](const proto::DeleteOrder& order) {
+                   return std::ranges::count(decision->members(), order.server(),
+                                             &proto::Member::server) != 0;
+                 });
+  commit_decision(zone, volume, std::move(*decision));
+}
+
+void handle_join_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,
+                         const proto::JoinFailure& failure) {
+  const NodeId server{failure.server()};
+  if (volume.change && volume.change->is_delegated &&
+      failure.previous_epoch() == volume.record.volume().epoch() &&
+      std::ranges::count(volume.change->members, server, &PlannedMember::server) != 0) {
+    handle_member_failure(zone, detector, volume, zone.get_server(server),
+                          failure.is_unreachable() ? get_head(volume) : NodeId::kNone,
+                          failure.is_out_of_space());
+  }
+}
+
+}  // namespace catena::config

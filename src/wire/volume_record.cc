@@ -1,0 +1,41 @@
+#include "wire/volume_record.h"
+
+#include <algorithm>
+
+namespace catena {
+
+void apply_decision(proto::Volume& volume, proto::ChainDecision decision) {
+  const auto is_new_member = [&](const auto& replica) {
+    return std::ranges::count(decision.members(), replica.server(), &proto::Member::server) != 0;
+  };
+  auto& all_retained = *volume.mutable_retained();
+  all_retained.erase(std::remove_if(all_retained.begin(), all_retained.end(), is_new_member),
+                     all_retained.end());
+  for (const proto::Member& member : volume.members()) {
+    if (volume.epoch() != 0 && !is_new_member(member)) {
+      proto::RetainedReplica& retained = *all_retained.Add();
+      retained.set_server(member.server());
+      retained.set_address(member.address());
+      retained.set_disk_id(member.disk_id());
+      retained.set_dropped_from_epoch(volume.epoch());
+      retained.set_base_index(decision.base_index());
+      retained.set_was_full(member.is_full());
+      retained.set_was_temporary(member.is_temporary());
+    }
+  }
+  volume.set_epoch(decision.epoch());
+  volume.mutable_members()->Swap(decision.mutable_members());
+}
+
+void add_decided_member(proto::ChainDecision& decision, proto::Member member, bool is_full) {
+  member.set_is_full(is_full);
+  member.set_is_temporary(member.is_temporary() && !is_full);
+  auto& members = *decision.mutable_members();
+  members.Add(std::move(member));
+  for (int index = members.size() - 1; is_full && index > 0 && !members[index - 1].is_full();
+       --index) {
+    members.SwapElements(index - 1, index);
+  }
+}
+
+}  // namespace catena

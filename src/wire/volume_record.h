@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/ids.h"
+#include "wire/server.pb.h"
+
+namespace catena {
+
+// Makes `decision` the last active epoch of `volume`, and retains the members that it drops.
+void apply_decision(proto::Volume& volume, proto::ChainDecision decision);
+
+// Appends `member` to `decision` as a full or a partial member. Full members come first.
+void add_decided_member(proto::ChainDecision& decision, proto::Member member, bool is_full);
+
+}  // namespace catena

@@ -47,7 +47,6 @@ void Report::merge(const Report& other) {
     }
   }
   volumes.insert(volumes.end(), other.volumes.begin(), other.volumes.end());
-  written_blocks.merge(other.written_blocks);
   failures.merge(other.failures);
   reconnect_count += other.reconnect_count;
 }

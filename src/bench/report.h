@@ -7,7 +7,6 @@
 
 #include "base/clock.h"
 #include "bench/histogram.h"
-#include "bench/written_blocks.h"
 
 namespace catena::bench {
 
@@ -22,12 +21,18 @@ struct Statistics {
   std::uint64_t written_bytes = 0;  // Excludes trims.
 };
 
+struct BlockWrite {
+  std::uint32_t time_ms = 0;  // Of the reply, after Report::start_time.
+  std::uint32_t block = 0;
+};
+
 struct VolumeReport {
   std::string name;
   std::uint32_t group = 0;
   std::uint64_t request_count = 0;
-  Duration longest_stall{};        // The highest latency of any request.
-  Duration longest_stall_start{};  // That request's arrival, after Report::start_time.
+  Duration longest_stall{};           // The highest latency of any request.
+  Duration longest_stall_start{};     // That request's arrival, after Report::start_time.
+  std::vector<BlockWrite> write_log;  // Only with VolumeLabel::logs_writes.
 };
 
 struct Failures {
@@ -59,7 +64,6 @@ struct Report {
   // Indexed by group, then by the window in which a request arrived.
   std::vector<std::vector<Statistics>> timelines;
   std::vector<VolumeReport> volumes;  // From LoadGenerator, in the order of its targets.
-  WrittenBlocks written_blocks;
   Failures failures;
   std::uint64_t reconnect_count = 0;
 };

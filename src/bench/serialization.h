@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <nlohmann/json.hpp>
 
 #include "bench/report.h"
@@ -40,16 +41,24 @@ inline void from_json(const nlohmann::json& input, Histogram& histogram) {
   histogram.buckets.insert(histogram.buckets.begin(), input.at(2).get<std::uint16_t>(), 0);
 }
 
+// One number, because a report has millions of them.
+inline void to_json(nlohmann::json& output, BlockWrite write) {
+  output = std::bit_cast<std::uint64_t>(write);
+}
+
+inline void from_json(const nlohmann::json& input, BlockWrite& write) {
+  write = std::bit_cast<BlockWrite>(input.get<std::uint64_t>());
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Statistics, read_latency, write_latency, read_bytes,
                                    written_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeReport, name, group, request_count, longest_stall,
-                                   longest_stall_start)
+                                   longest_stall_start, write_log)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failures, wrong_read_count, error_count, no_space_count,
                                    unanswered_count, messages)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WrittenBlocks, window, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, start_time, duration, window, timelines, volumes,
-                                   written_blocks, failures, reconnect_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeLabel, group, block_weight)
+                                   failures, reconnect_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeLabel, group, logs_writes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeState::Candidate, block, version, sector_mask, is_pending)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeState, run_id, newest_version, pages, candidates)
 

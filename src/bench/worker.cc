@@ -32,7 +32,7 @@ void Worker::add_volume(const SocketAddress& address, const VolumeTarget& target
   volumes_.push_back({.index = index,
                       .driver = std::move(driver),
                       .report = {.name = target.name, .group = target.label.group},
-                      .block_weight = target.label.block_weight});
+                      .logs_writes = target.label.logs_writes});
 }
 
 void Worker::open_volumes(Finish finish) {
@@ -133,7 +133,6 @@ void Worker::start_load(const Workload& workload, double total_weight, TimePoint
   picker_.emplace(workload, random_());
   report_.start_time = start_time;
   report_.window = workload.window;
-  report_.written_blocks.window = workload.block_window;
   is_closed_loop_running_ = workload.rate == 0;
   std::vector<double> weights;
   arrival_rate_ = 0;
@@ -141,7 +140,6 @@ void Worker::start_load(const Workload& workload, double total_weight, TimePoint
     weights.push_back(get_volume_weight(workload, volume.index));
     arrival_rate_ += workload.rate * weights.back() / total_weight;
     volume.cursor = 0;
-    volume.write_windows.clear();
     fill_depth(volume);
   }
   if (!is_closed_loop_running_) {
@@ -194,7 +192,7 @@ void Worker::handle_completion(VolumeDriver& driver, const Access& access, TimeP
   if (picker_) {
     Volume& volume = volumes_[volume_positions_.at(&driver)];
     record_latency(volume, access, arrival_time);
-    count_written_blocks(volume, access);
+    log_write(volume, access);
     fill_depth(volume);
   }
   continue_pass();
@@ -225,14 +223,14 @@ void Worker::record_latency(Volume& volume, const Access& access, TimePoint arri
   }
 }
 
-void Worker::count_written_blocks(Volume& volume, const Access& access) {
-  if (access.kind == AccessKind::kRead || volume.block_weight == 0) {
+void Worker::log_write(Volume& volume, const Access& access) {
+  if (access.kind == AccessKind::kRead || !volume.logs_writes) {
     return;
   }
-  const Duration time = loop_.get_time() - report_.start_time;
+  const auto time_ms = static_cast<std::uint32_t>((loop_.get_time() - report_.start_time) / 1ms);
   for (std::uint64_t block = access.offset / kBlockSize;
        block < count_blocks(access.offset + access.length); ++block) {
-    report_.written_blocks.record(time, volume.block_weight, volume.write_windows[block]);
+    volume.report.write_log.push_back({time_ms, static_cast<std::uint32_t>(block)});
   }
 }
 
@@ -291,7 +289,7 @@ Report Worker::take_report() {
 void Worker::set_labels(const std::vector<VolumeLabel>& labels) {
   for (Volume& volume : volumes_) {
     volume.report.group = labels.at(volume.index).group;
-    volume.block_weight = labels.at(volume.index).block_weight;
+    volume.logs_writes = labels.at(volume.index).logs_writes;
   }
 }
 

@@ -47,8 +47,7 @@ class Worker final : private VolumeDriverHandler {
     std::size_t index = 0;
     std::unique_ptr<VolumeDriver> driver;
     VolumeReport report;
-    std::uint32_t block_weight = 0;
-    absl::flat_hash_map<std::uint64_t, std::uint32_t> write_windows;  // The last one of each block.
+    bool logs_writes = false;
     std::uint64_t cursor = 0;  // The next offset of a pass or of a sequential workload.
     std::queue<TimePoint, std::list<TimePoint>> waiting_arrivals;
   };
@@ -66,7 +65,7 @@ class Worker final : private VolumeDriverHandler {
   void fill_depth(Volume& volume);
   void submit(Volume& volume, Access access, TimePoint arrival_time);
   void record_latency(Volume& volume, const Access& access, TimePoint arrival_time);
-  void count_written_blocks(Volume& volume, const Access& access);
+  void log_write(Volume& volume, const Access& access);
   void begin_step(Finish finish);
   void note_progress();
   void check_timeout();

@@ -13,8 +13,8 @@
 namespace catena::bench {
 
 struct VolumeLabel {
-  std::uint32_t group = 0;         // Latency is reported per group. Use small numbers.
-  std::uint32_t block_weight = 0;  // How often Report::written_blocks counts each of its blocks.
+  std::uint32_t group = 0;   // Latency is reported per group. Use small numbers.
+  bool logs_writes = false;  // Fills VolumeReport::write_log.
 };
 
 struct VolumeTarget {
@@ -48,8 +48,7 @@ struct Workload {
   double volume_skew = 0;
   double block_skew = 0;
   bool is_sequential = false;
-  Duration window = 1s;        // The resolution of the report's timeline.
-  Duration block_window = 1s;  // The resolution of Report::written_blocks.
+  Duration window = 1s;  // The resolution of the report's timeline.
 };
 
 Status check_workload(const Workload& workload);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
 #include "base/probe.h"
 #include "wire/codec.h"
 #include "wire/grant.h"
@@ -10,8 +11,9 @@ namespace catena {
 namespace {
 
 constexpr Duration kEarlyRequestTimeout = 2s;
-// The stated heal time allows 1.25 times the time at the full rate.
-constexpr double kSlowForegroundCostFactor = 1.1;
+// A server's traffic up to this rate congests nothing, so its probes would only cost messages.
+constexpr double kUnprobedBytesPerSecond = 128 * kKiB;
+constexpr double kUnprobedBurstBytes = 2 * kMinGrantBurstBytes;
 
 // Upper bounds on the encoded sizes of the parts of a BlockReply.
 constexpr std::uint64_t kFixedReplyBytes = 32;
@@ -26,6 +28,11 @@ bool is_valid(const proto::BlockRequest& request) {
 
 double get_burst_bytes(const proto::Grant& grant) {
   return static_cast<double>(get_grant_burst_bytes(grant.bytes_per_second()));
+}
+
+std::uint64_t get_required_rate(const proto::Grant& grant) {
+  return std::max<std::uint64_t>(
+      subtract_saturating(grant.bytes_per_second(), grant.optional_bytes_per_second()), 1);
 }
 
 void keep_first_intervals(IntervalSet& set, std::size_t count) {
@@ -68,6 +75,12 @@ BlockServer::ReplyLimits::ReplyLimits(std::uint64_t max_bytes)
   extent_count = list_bytes / 2 / kExtentBytes;
 }
 
+BlockServer::BlockServer(ChainContext& context, ReplicaLookup find_replica)
+    : context_(context),
+      find_replica_(std::move(find_replica)),
+      window_(context.loop, context.transport, [this] { send_waiting_replies(); }),
+      unprobed_bucket_(kUnprobedBytesPerSecond, kUnprobedBurstBytes, context.loop.get_time()) {}
+
 void BlockServer::handle_grant(const proto::Grant& grant) {
   const TimePoint now = context_.loop.get_time();
   if (grant.bytes_per_second() == 0) {
@@ -86,10 +99,14 @@ void BlockServer::handle_grant(const proto::Grant& grant) {
   // The rate holds in real time even if this clock is fast.
   stream.bucket.set_rate(static_cast<double>(grant.bytes_per_second()) / (1 + kMaxClockDrift),
                          get_burst_bytes(grant), now);
+  stream.required_bucket.set_rate(static_cast<double>(get_required_rate(grant)),
+                                  get_burst_bytes(grant), now);
   stream.expiry_timer.start(get_expiry(grant) - now,
                             [this, grant_id = grant.id()] { streams_.erase(grant_id); });
   if (auto request = std::exchange(stream.early_request, std::nullopt)) {
     serve(stream, std::move(*request));
+  } else if (stream.reply) {
+    send_when_allowed(stream);
   }
 }
 
@@ -127,9 +144,19 @@ void BlockServer::serve(Stream& stream, Request request) {
   }
   stream.request_lifetime.reset();
   stream.send_timer.cancel();
-  load_reply(std::move(request), ReplyLimits(get_grant_burst_bytes(grant.bytes_per_second())),
-             stream.request_lifetime.guard(
-                 [this, &stream](Reply reply) { send_when_allowed(stream, std::move(reply)); }));
+  stream.reply.reset();
+  load_reply(std::move(request), get_reply_limits(grant),
+             stream.request_lifetime.guard([this, &stream](Reply reply) {
+               stream.reply = std::move(reply);
+               send_when_allowed(stream);
+             }));
+}
+
+// A guest's message waits for at most one reply, so a reply is no larger than the window or the
+// required rate calls for.
+BlockServer::ReplyLimits BlockServer::get_reply_limits(const proto::Grant& grant) const {
+  return ReplyLimits(std::clamp(window_.get_size(), get_grant_burst_bytes(get_required_rate(grant)),
+                                get_grant_burst_bytes(grant.bytes_per_second())));
 }
 
 void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback callback) {
@@ -228,31 +255,50 @@ void BlockServer::add_continuation(Reply& reply, Request request) {
   reply.continuation = std::move(request);
 }
 
-void BlockServer::send_when_allowed(Stream& stream, Reply reply) {
+void BlockServer::send_when_allowed(Stream& stream) {
   const TimePoint now = context_.loop.get_time();
-  if (now >= get_expiry(*stream.grant)) {
+  const proto::Grant& grant = *stream.grant;
+  if (now >= get_expiry(grant)) {
     return;
   }
   // A reply without data is charged for the blocks that the scrubbing destination will read.
-  auto cost = static_cast<double>((reply.blocks.get_block_count() * (kBlockSize + kChecksumSize)) +
-                                  sizeof(std::uint32_t) + reply.message.ByteSizeLong());
-  if (is_foreground_slow_) {
-    cost *= kSlowForegroundCostFactor;
+  const auto cost =
+      static_cast<double>((stream.reply->blocks.get_block_count() * (kBlockSize + kChecksumSize)) +
+                          sizeof(std::uint32_t) + stream.reply->message.ByteSizeLong());
+  const double tokens = std::min(cost, get_burst_bytes(grant));
+  Duration delay = stream.bucket.get_delay(tokens, now);
+  if (delay == 0ns && !window_.is_open()) {
+    delay = stream.required_bucket.get_delay(tokens, now);
   }
-  const Duration delay =
-      stream.bucket.get_delay(std::min(cost, get_burst_bytes(*stream.grant)), now);
   if (delay > 0ns) {
-    stream.send_timer.start(delay, [this, &stream, reply = std::move(reply)]() mutable {
-      send_when_allowed(stream, std::move(reply));
-    });
+    stream.send_timer.start(delay, [this, &stream] { send_when_allowed(stream); });
     return;
   }
+  stream.send_timer.cancel();
   stream.bucket.consume(cost, now);
+  Reply reply = *std::exchange(stream.reply, std::nullopt);
   context_.metrics.sent_recovery_bytes += reply.blocks.data.size();
   send(reply);
+  if (!stream.required_bucket.try_consume(tokens, now) &&
+      !unprobed_bucket_.try_consume(cost, now)) {
+    last_window_grant_id_ = grant.id();
+    window_.record_reply(reply.receiver, cost);
+  }
   if (reply.continuation) {
     count_probe("chain.block_reply_continued");
     serve(stream, std::move(*reply.continuation));
+  }
+}
+
+void BlockServer::send_waiting_replies() {
+  auto entry = streams_.upper_bound(last_window_grant_id_);
+  for (std::size_t count = 0; count < streams_.size() && window_.is_open(); ++count, ++entry) {
+    if (entry == streams_.end()) {
+      entry = streams_.begin();
+    }
+    if (entry->second.reply) {
+      send_when_allowed(entry->second);
+    }
   }
 }
 

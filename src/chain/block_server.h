@@ -6,24 +6,24 @@
 
 #include "base/lifetime.h"
 #include "base/token_bucket.h"
+#include "chain/backfill_window.h"
 #include "chain/replica.h"
 #include "wire/chain.pb.h"
 
 namespace catena {
 
 // Sends committed blocks to other servers. This is the only sender of background bytes, and it
-// sends them only under an unexpired grant and at that grant's rate.
+// sends them only under an unexpired grant and at that grant's rate. The optional part of that rate
+// also needs room in the BackfillWindow.
 class BlockServer {
  public:
   using ReplicaLookup = std::move_only_function<Replica*(VolumeId)>;
 
-  BlockServer(ChainContext& context, ReplicaLookup find_replica)
-      : context_(context), find_replica_(std::move(find_replica)) {}
+  BlockServer(ChainContext& context, ReplicaLookup find_replica);
 
   void handle_grant(const proto::Grant& grant);  // Of which this server is the source.
   void handle_request(NodeId sender, proto::BlockRequest request);
-  // While set, grants are used at a lower rate that still meets the stated heal time.
-  void set_foreground_slow(bool is_slow) { is_foreground_slow_ = is_slow; }
+  [[nodiscard]] BackfillWindow& get_window() { return window_; }
 
  private:
   struct Request {
@@ -51,11 +51,13 @@ class BlockServer {
   // One grant, or a request that arrived before its grant. It serves one request at a time.
   struct Stream {
     Stream(EventLoop& loop, TimePoint now)
-        : bucket(0, 0, now), expiry_timer(loop), send_timer(loop) {}
+        : bucket(0, 0, now), required_bucket(0, 0, now), expiry_timer(loop), send_timer(loop) {}
 
     std::optional<proto::Grant> grant;
     std::optional<Request> early_request;
+    std::optional<Reply> reply;  // Loaded, and not yet allowed.
     TokenBucket bucket;
+    TokenBucket required_bucket;  // Fills at the rate without its optional part.
     Timer expiry_timer;
     Timer send_timer;
     Lifetime request_lifetime;
@@ -69,13 +71,17 @@ class BlockServer {
   void handle_scan(Request request, ReplyLimits limits, IntervalSet covered_versions,
                    Result<ScanResult> result, ReplyCallback callback);
   static void add_continuation(Reply& reply, Request request);
-  void send_when_allowed(Stream& stream, Reply reply);
+  [[nodiscard]] ReplyLimits get_reply_limits(const proto::Grant& grant) const;
+  void send_when_allowed(Stream& stream);
+  void send_waiting_replies();
   void send(const Reply& reply);
 
   ChainContext& context_;
   ReplicaLookup find_replica_;
   std::map<std::uint64_t, Stream> streams_;
-  bool is_foreground_slow_ = false;
+  BackfillWindow window_;
+  TokenBucket unprobed_bucket_;
+  std::uint64_t last_window_grant_id_ = 0;  // The streams take turns in the window.
   Lifetime lifetime_;
 };
 

@@ -243,6 +243,9 @@ admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume) {
     entry.set_rack(server.record.rack());
     entry.set_reachable(is_commandable(server));
     entry.set_temporary(member.is_temporary());
+    if (const auto time = zone.scheduler.find_rejoin_time(volume.id, server.id)) {
+      entry.set_rejoin_time(zone.options.get_unix_time() - to_seconds(zone.get_time() - *time));
+    }
     if (const ReplicaState* replica = find_replica(volume, server.id)) {
       entry.set_used_bytes(replica->used_bytes);
       entry.set_missing_bytes(replica->missing_bytes);

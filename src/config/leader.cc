@@ -116,6 +116,9 @@ std::size_t Leader::handle_reports(NodeId sender, const proto::ServerReports& re
       reports.incarnation() != entry->second.heartbeat.incarnation()) {
     return 0;
   }
+  if (!reports.grants().empty() && is_scheduling()) {
+    recovery_.schedule_reassignment();
+  }
   return apply_reports(zone_, detector_, entry->second, reports);
 }
 
@@ -222,10 +225,13 @@ void Leader::handle_tick() {
                entry.second.failure_time == kDistantPast;
       });
   // A change of a working chain would stall its I/O until the store commits again.
-  if (zone_.phase == LeaderPhase::kActive && has_heard_all_servers_ &&
-      !zone_.committer.is_stalled()) {
+  if (is_scheduling() && !zone_.committer.is_stalled()) {
     recovery_.run_scheduler();
   }
+}
+
+bool Leader::is_scheduling() const {
+  return zone_.phase == LeaderPhase::kActive && has_heard_all_servers_;
 }
 
 // Any majority of the servers then proves a rollback, also those that took part in no change.

@@ -48,6 +48,7 @@ class Leader {
                      const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   void handle_commit(Result<MetadataBatch> batch);
   void handle_tick();
+  [[nodiscard]] bool is_scheduling() const;
   void announce_revision();
   void start_term();
   void verify_by_majority();

@@ -12,7 +12,10 @@ namespace catena::config {
 RecoveryExecutor::RecoveryExecutor(Zone& zone)
     : zone_(zone),
       inherited_copied_bytes_(zone.committer.get_cluster().copied_bytes()),
-      inherited_new_copy_count_(zone.committer.get_cluster().new_copies_started()) {}
+      inherited_new_copy_count_(zone.committer.get_cluster().new_copies_started()),
+      reassignment_task_(zone.loop, [this] {
+        issue_grants(zone_.scheduler.reassign_bandwidth(zone_.get_time()));
+      }) {}
 
 void RecoveryExecutor::run_scheduler() {
   RecoveryDecisions decisions =
@@ -28,10 +31,7 @@ void RecoveryExecutor::run_scheduler() {
   for (const StatusRequest& request : decisions.status_requests) {
     zone_.request_status(request.server, request.volume_id);
   }
-  for (proto::Grant& grant : decisions.grants) {
-    queue_grant(std::move(grant));
-  }
-  send_grants();
+  issue_grants(std::move(decisions.grants));
 
   const RecoveryStatus status = zone_.scheduler.get_status();
   proto::ClusterRecord& cluster = zone_.committer.get_cluster();
@@ -62,6 +62,13 @@ void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {
   // The request has set the scheduler's flag; the evaluation clears it.
   volume->is_changing_for_scheduler = true;
   zone_.queue.push(*volume);
+}
+
+void RecoveryExecutor::issue_grants(std::vector<proto::Grant> grants) {
+  for (proto::Grant& grant : grants) {
+    queue_grant(std::move(grant));
+  }
+  send_grants();
 }
 
 void RecoveryExecutor::queue_grant(proto::Grant grant) {

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "config/task.h"
 #include "config/zone.h"
 
 namespace catena::config {
@@ -12,6 +13,8 @@ class RecoveryExecutor {
   explicit RecoveryExecutor(Zone& zone);
 
   void run_scheduler();
+  // Call it when a server has reported on grants.
+  void schedule_reassignment() { reassignment_task_.schedule(); }
 
  private:
   struct AddressedGrant {
@@ -21,6 +24,7 @@ class RecoveryExecutor {
   };
 
   void execute_chain_request(const ChainRequest& request);
+  void issue_grants(std::vector<proto::Grant> grants);
   void queue_grant(proto::Grant grant);
   void send_grants();
 
@@ -32,6 +36,7 @@ class RecoveryExecutor {
   // Until then, no other leader can have issued a grant.
   TimePoint authority_end_ = kDistantPast;
   bool is_confirming_leadership_ = false;
+  Task reassignment_task_;
 };
 
 }  // namespace catena::config

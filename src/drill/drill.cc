@@ -8,6 +8,7 @@
 #include "base/assign_or_return.h"
 #include "drill/interruption.h"
 #include "drill/progress.h"
+#include "drill/record_files.h"
 #include "drill/timeline.h"
 
 namespace catena::drill {
@@ -26,10 +27,11 @@ Status Drill::start_load(ExtraVolumes extra_volumes) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
   server_count_ = status.servers().up();
   CATENA_RETURN_IF_ERROR(load_.prepare(extra_volumes, record_));
-  const TimePoint origin = get_time();
-  CATENA_RETURN_IF_ERROR(load_.start(origin));
+  const Origin origin = get_origin();
+  origin_unix_seconds_ = origin.unix_seconds;
+  CATENA_RETURN_IF_ERROR(load_.start(origin.time));
   CATENA_ASSIGN_OR_RETURN(monitor_,
-                          Monitor::start(cluster_, origin, std::string(kLoadPrefix) + "0"));
+                          Monitor::start(cluster_, origin.time, std::string(kLoadPrefix) + "0"));
   return {};
 }
 
@@ -75,12 +77,24 @@ Status Drill::finish_load() {
   record_.observations = monitor_->stop();
   record_.storm = Period{record_.baseline.end_seconds, to_seconds(record_.load.duration)};
   add_rejoin(record_);
-  add_missed_bytes(record_, record_.load.written_blocks, 0s);
   CATENA_RETURN_IF_ERROR(load_.read_back(record_));
   record_event("read back");
+  CATENA_RETURN_IF_ERROR(count_missed_bytes());
   std::ranges::stable_sort(record_.events, {}, &Event::seconds);
   CATENA_RETURN_IF_ERROR(status);
   return settings_status;
+}
+
+Status Drill::count_missed_bytes() {
+  if (record_.outage) {
+    CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
+    const Duration window = std::max<Duration>(options_.fault_duration / 200, 50ms);
+    add_missed_bytes(record_,
+                     take_missed_blocks(record_.load, origin_unix_seconds_, window, volumes,
+                                        record_.outage->victims),
+                     0s);
+  }
+  return {};
 }
 
 Result<admin::ClusterStatus> Drill::get_status() { return drill::get_status(client_); }

@@ -61,6 +61,7 @@ class Drill {
   [[nodiscard]] FaultInjector& get_injector() { return injector_; }
 
  private:
+  Status count_missed_bytes();
   Status print_unhealthy_volumes();
 
   DrillRecord record_;
@@ -71,6 +72,7 @@ class Drill {
   std::mt19937_64 random_;
   LocalLoad load_;
   std::size_t server_count_ = 0;
+  std::int64_t origin_unix_seconds_ = 0;
   bool is_partitioned_ = false;
   std::unique_ptr<Monitor> monitor_;
 };

@@ -15,6 +15,7 @@ using Checks = std::vector<Check>;
 constexpr double kMaxLatencyRatio = 1.2;
 constexpr double kMaxCopyRatio = 1.2;
 constexpr double kMaxHealSeconds = 60;
+constexpr double kMaxRestartSeconds = 5;
 constexpr double kMaxMissedFraction = 0.05;  // Above it, only the published deadline applies.
 constexpr double kSettleSeconds = 3;         // The leader revises its first deadline.
 
@@ -52,12 +53,8 @@ void check_latency(const DrillRecord& record, Checks& checks) {
   if (!record.storm) {
     return;
   }
-  const auto get_p99 = [&](const Period& period) {
-    return to_seconds(
-        sum_period(record, period, kUntouched).get_combined_latency().get_quantile(0.99));
-  };
-  const double baseline = get_p99(record.baseline);
-  const double storm = get_p99(*record.storm);
+  const double baseline = get_untouched_p99_seconds(record, record.baseline);
+  const double storm = get_untouched_p99_seconds(record, *record.storm);
   checks.push_back({"untouched_latency", "Untouched volumes' p99 is at most 1.2x the baseline",
                     fmt::format("{:.2f}x: {:.2f} ms against {:.2f} ms", divide(storm, baseline),
                                 1000 * storm, 1000 * baseline),
@@ -138,13 +135,20 @@ void check_outage(const DrillRecord& record, Checks& checks) {
                    get_two_copy_seconds(record, heal.period)),
        heal.is_finished &&
            (heal.period.get_seconds() <= kMaxHealSeconds || missed_fraction > kMaxMissedFraction)});
-  if (outage.kind == FaultKind::kRestart) {
-    checks.push_back({"registration",
-                      "Restarted servers are registered, with their replicas, within 5 s",
-                      fmt::format("{:.1f} s; the last chain changed after {:.1f} s",
-                                  outage.registration_seconds, outage.rejoin_seconds),
-                      outage.registration_seconds <= 5});
+}
+
+void check_restart(const DrillRecord& record, Checks& checks) {
+  if (!record.outage || record.outage->kind != FaultKind::kRestart) {
+    return;
   }
+  const auto add_check = [&](const char* key, const char* promise, double seconds) {
+    checks.push_back(
+        {key, promise, fmt::format("{:.1f} s", seconds), seconds <= kMaxRestartSeconds});
+  };
+  add_check("registration", "Restarted servers are registered, with their replicas, within 5 s",
+            record.outage->registration_seconds);
+  add_check("rejoin", "The last chain of a restarted server has changed within 5 s",
+            record.outage->rejoin_seconds);
 }
 
 // Returns the deadline that stood shortly after every server was up, or after the start of `period`
@@ -300,8 +304,8 @@ void check_leaks(const DrillRecord& record, Checks& checks) {
 std::vector<Check> judge_drill(const DrillRecord& record) {
   Checks checks;
   for (const auto add_checks :
-       {check_correctness, check_latency, check_resume, check_outage, check_deadlines,
-        check_budgets, check_free_space, check_config, check_leaks}) {
+       {check_correctness, check_latency, check_resume, check_outage, check_restart,
+        check_deadlines, check_budgets, check_free_space, check_config, check_leaks}) {
     add_checks(record, checks);
   }
   return checks;

@@ -35,7 +35,7 @@ DrillRecord make_record(FaultKind kind) {
                      .storm = Period{kFaultSecond, kEndSecond},
                      .heals = {{.period = {kHealSecond, kHealSecond + 10}, .is_finished = true}},
                      .is_budget_binding = true,
-                     .outage = Outage{kind, {kFaultSecond, kHealSecond}, 160'000, 8000, 5}};
+                     .outage = Outage{kind, {kFaultSecond, kHealSecond}, 160'000, 8000, 5, 5}};
   record.load.timelines.assign(1, std::vector<bench::Statistics>(kEndSecond));
   record.load.timelines[kUntouched][0].write_latency.record(10ms);
   record.load.timelines[kUntouched][kFaultSecond].write_latency.record(11900us);
@@ -117,6 +117,7 @@ std::vector<Violation> list_violations() {
        }},
       {"registration", [](auto& record) { record.outage->registration_seconds = 5.1; },
        FaultKind::kRestart},
+      {"rejoin", [](auto& record) { record.outage->rejoin_seconds = 5.1; }, FaultKind::kRestart},
       {"deadline", [](auto& record) { set_deadlines(record, 0, kHealSecond + 9); }},
       {"deadline", [](auto& record) { set_deadlines(record, 0, std::nullopt); }},
       {"deadline",

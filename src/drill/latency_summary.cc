@@ -40,6 +40,11 @@ bench::Statistics sum_period(const DrillRecord& record, const Period& period,
                                  from_seconds(period.end_seconds));
 }
 
+double get_untouched_p99_seconds(const DrillRecord& record, const Period& period) {
+  return to_seconds(
+      sum_period(record, period, kUntouched).get_combined_latency().get_quantile(0.99));
+}
+
 ordered_json describe_latencies(const DrillRecord& record) {
   ordered_json result;
   const auto add_period = [&](const char* name, const Period& period) {

@@ -56,9 +56,7 @@ Status LocalLoad::prepare(ExtraVolumes extra_volumes, DrillRecord& record) {
   }
   print_progress(record.description);
 
-  bench::Workload workload = options_.workload;
-  workload.block_window = std::max<Duration>(options_.fault_duration / 100, 100ms);
-  CATENA_ASSIGN_OR_RETURN(pool_, create_pool(volumes_, workload, true));
+  CATENA_ASSIGN_OR_RETURN(pool_, create_pool(volumes_, options_.workload, true));
   return prepare_extra_volumes(extra_volumes);
 }
 

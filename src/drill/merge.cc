@@ -68,7 +68,6 @@ void shift_report(bench::Report& report, Duration offset) {
     volume.longest_stall_start += offset;
   }
   report.duration += offset;
-  report.written_blocks.counts.clear();
 }
 
 // Returns the whole seconds in which every recorder ran.
@@ -129,7 +128,6 @@ Result<DrillRecord> merge_run_files(RunFiles files, const FaultTimes& times) {
   DrillRecord record{.scenario = zone.scenario,
                      .description = describe_run(files),
                      .error = check_completeness(files.loads),
-
                      .observations = std::move(zone.observations),
                      .initial_chains = std::move(zone.initial_chains),
                      .final_chains = zone.chains};
@@ -144,7 +142,7 @@ Result<DrillRecord> merge_run_files(RunFiles files, const FaultTimes& times) {
   }
   for (LoadRecord& load : files.loads) {
     const Duration offset = std::chrono::seconds(load.origin - zone.origin);
-    add_missed_bytes(record, load.report.written_blocks, offset);
+    add_missed_bytes(record, load.missed_blocks, offset);
     shift_report(load.report, offset);
     record.load.merge(load.report);
   }

@@ -29,7 +29,8 @@ ZoneRecord make_zone(const std::string& scenario) {
   return zone;
 }
 
-// Writes a new block every second until second 60, with a latency of that second's number in ms.
+// Writes a new block every second until second 60, with a latency of that second's number in ms. A
+// replica misses those before second 44.
 LoadRecord make_load(std::uint32_t shard, int first_second) {
   LoadRecord load{.shard = shard,
                   .shard_count = 2,
@@ -41,7 +42,7 @@ LoadRecord make_load(std::uint32_t shard, int first_second) {
   for (int second = first_second; second < 60; ++second) {
     load.report.timelines[0].emplace_back().write_latency.record(second * 1ms);
     std::uint32_t last_window = 0;
-    load.report.written_blocks.record(load.report.duration, 1, last_window);
+    load.missed_blocks.record(load.report.duration, second < 44 ? 1 : 0, last_window);
     load.report.duration += 1s;
   }
   return load;

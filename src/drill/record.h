@@ -68,6 +68,7 @@ struct Outage {
   // From the end of `period` until every victim had registered, and until no chain was changing.
   double registration_seconds = 0;
   double rejoin_seconds = 0;
+  NodeNames victims;  // Only in a local drill.
 };
 
 struct StoreAudit {

@@ -27,8 +27,10 @@ namespace catena::drill {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeSet, prefix, count, working_set_size, nbd_uris, request_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientState, cluster_id, shard, shard_count, volumes, models)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WrittenBlocks, window, counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadRecord, shard, shard_count, volumes, victims, rate,
-                                   read_fraction, origin, has_history, is_read_back, report)
+                                   read_fraction, origin, has_history, is_read_back, report,
+                                   missed_blocks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatusSample, seconds, status, lowest_free_fraction,
                                    unreachable_victim_count, down_count, inactive_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProbeSample, seconds, latency_seconds, is_answered,

@@ -10,6 +10,7 @@
 
 #include "bench/report.h"
 #include "drill/monitor.h"
+#include "drill/written_blocks.h"
 #include "drill/zone.h"
 
 namespace catena::drill {
@@ -36,6 +37,7 @@ struct LoadRecord {
   bool has_history = false;  // Reads were checked against the writes of all earlier runs.
   bool is_read_back = false;
   bench::Report report;
+  WrittenBlocks missed_blocks;
 };
 
 // What the observer measured.

@@ -86,13 +86,18 @@ Result<std::unique_ptr<bench::LoadGenerator>> connect_volumes(const ClientState&
       {std::move(targets), state.volumes.working_set_size, thread_count, timeout, 0s});
 }
 
+Result<std::vector<admin::VolumeInfo>> list_own_volumes(const VolumeSet& volumes,
+                                                        const ClusterConfig& cluster) {
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  return list_volumes(client, volumes.prefix);
+}
+
 Status label_volumes(bench::LoadGenerator& generator, const VolumeSet& volumes,
                      const NodeNames& victims, const ClusterConfig& cluster) {
   if (victims.empty()) {
     return {};
   }
-  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
-  CATENA_ASSIGN_OR_RETURN(const auto infos, list_volumes(client, volumes.prefix));
+  CATENA_ASSIGN_OR_RETURN(const auto infos, list_own_volumes(volumes, cluster));
   std::vector<bench::VolumeLabel> labels(volumes.count);
   update_labels(infos, volumes.prefix, victims, labels);
   generator.set_labels(labels);
@@ -102,6 +107,16 @@ Status label_volumes(bench::LoadGenerator& generator, const VolumeSet& volumes,
   print_progress(fmt::format("{} volumes untouched, {} touched, {} with every copy on a victim",
                              count(kUntouched), count(kTouched), count(kIsolated)));
   return {};
+}
+
+// Without the chains the record has no missed blocks, which fails the check that needs them.
+void record_missed_blocks(LoadRecord& record, const ClusterConfig& cluster) {
+  const auto volumes = list_own_volumes(record.volumes, cluster);
+  if (!volumes) {
+    print_progress("cannot count the missed blocks: " + volumes.error().message);
+  }
+  record.missed_blocks = take_missed_blocks(record.report, record.origin, 1s,
+                                            volumes ? *volumes : VolumeInfos(), record.victims);
 }
 
 std::string summarize_load(const bench::Report& report) {
@@ -159,6 +174,9 @@ Status record_load(const RecordOptions& options, const ClusterConfig& cluster) {
   std::ignore = wait_for_duration(options.duration);  // A signal is a regular end.
   record.report = generator->stop_load();
   print_progress(summarize_load(record.report));
+  if (!record.victims.empty()) {
+    record_missed_blocks(record, cluster);
+  }
 
   // Both files are valid already if the read-back is killed.
   state.models = generator->get_states();

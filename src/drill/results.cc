@@ -11,6 +11,29 @@
 namespace catena::drill {
 namespace {
 
+// Returns one entry for each second of the load.
+nlohmann::ordered_json describe_timeline(const DrillRecord& record) {
+  nlohmann::ordered_json timeline = nlohmann::ordered_json::array();
+  const std::vector<StatusSample>& samples = record.observations.statuses;
+  for (int second = 0; second + 1 <= to_seconds(record.load.duration); ++second) {
+    const Period period{second + 0.0, second + 1.0};
+    nlohmann::ordered_json& entry = timeline.emplace_back();
+    entry["seconds"] = second;
+    entry["untouched_p99_ms"] = 1000 * get_untouched_p99_seconds(record, period);
+    entry["copied_bytes"] =
+        record.observations.traffic.sum_bytes(period.begin_seconds, period.end_seconds);
+    const auto sample =
+        std::ranges::lower_bound(samples, period.end_seconds, {}, &StatusSample::seconds);
+    if (sample != samples.end()) {
+      entry["completed_chain_changes"] = sample->status.config().completed_chain_changes();
+      entry["running_chain_changes"] = sample->status.config().running_chain_changes();
+      entry["granted_bandwidth"] = sample->status.recovery().granted_bandwidth();
+      entry["healthy_volumes"] = sample->status.volumes().healthy();
+    }
+  }
+  return timeline;
+}
+
 std::string format_json_report(const DrillRecord& record, const std::vector<Check>& checks) {
   nlohmann::ordered_json result{{"scenario", record.scenario},
                                 {"description", record.description},
@@ -28,6 +51,7 @@ std::string format_json_report(const DrillRecord& record, const std::vector<Chec
   for (const Event& event : record.events) {
     result["events"].push_back({{"seconds", event.seconds}, {"description", event.description}});
   }
+  result["timeline"] = describe_timeline(record);
   return result.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 

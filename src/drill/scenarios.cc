@@ -26,11 +26,13 @@ Result<NodeNames> prepare_outage(Drill& drill, double fraction, VictimChoice cho
 // Call it before the baseline, so that listing the chains does not disturb the measurement.
 Result<Outage> describe_outage(Drill& drill, const NodeNames& victims, FaultKind kind) {
   CATENA_ASSIGN_OR_RETURN(drill.get_record().initial_chains, list_chains(drill.get_client()));
-  return Outage{.kind = kind, .victim_bytes = victims.size() * drill.get_load().get_server_bytes()};
+  return Outage{.kind = kind,
+                .victim_bytes = victims.size() * drill.get_load().get_server_bytes(),
+                .victims = victims};
 }
 
-Status finish_outage(Drill& drill, Outage outage) {
-  outage.period = {drill.get_record().baseline.end_seconds, drill.get_monitor().get_seconds()};
+Status finish_outage(Drill& drill, Outage outage, double begin_seconds) {
+  outage.period = {begin_seconds, drill.get_monitor().get_seconds()};
   drill.get_record().outage = outage;
   CATENA_RETURN_IF_ERROR(drill.wait_for_rejoin());
   return drill.wait_for_heal(outage.period.end_seconds);
@@ -53,13 +55,14 @@ Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
   }
   const double request_seconds = drill.get_monitor().get_seconds();
   CATENA_RETURN_IF_ERROR(drill.start_partition(nodes));
+  const double begin_seconds = drill.get_monitor().get_seconds();
   const TimePoint end_time = get_time() + drill.get_options().fault_duration;
   if (includes_leader) {
     CATENA_RETURN_IF_ERROR(drill.wait_for_new_leader(status.config().term(), request_seconds));
   }
   CATENA_RETURN_IF_ERROR(wait_for_duration(end_time - get_time()));
   CATENA_RETURN_IF_ERROR(drill.end_partition());
-  return finish_outage(drill, outage);
+  return finish_outage(drill, outage, begin_seconds);
 }
 
 Status run_restart(Drill& drill) {
@@ -68,10 +71,11 @@ Status run_restart(Drill& drill) {
   CATENA_ASSIGN_OR_RETURN(const Outage outage,
                           describe_outage(drill, victims, FaultKind::kRestart));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
+  const double begin_seconds = drill.get_monitor().get_seconds();
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
   CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill));
   CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
-  return finish_outage(drill, outage);
+  return finish_outage(drill, outage, begin_seconds);
 }
 
 // Kills and restarts a source and a destination of the running copies, and deletes volumes.

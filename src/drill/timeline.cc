@@ -145,13 +145,11 @@ void add_rejoin(DrillRecord& record) {
   record.outage->rejoin_seconds = add_event(rejoined.begin(), "rejoined");
 }
 
-void add_missed_bytes(DrillRecord& record, const bench::WrittenBlocks& blocks, Duration offset) {
+void add_missed_bytes(DrillRecord& record, const WrittenBlocks& blocks, Duration offset) {
   if (record.outage) {
     Outage& outage = *record.outage;
     outage.missed_bytes +=
-        kBlockSize * blocks.count_distinct(
-                         from_seconds(outage.period.begin_seconds) - offset,
-                         from_seconds(outage.period.end_seconds + outage.rejoin_seconds) - offset);
+        kBlockSize * blocks.count_distinct(from_seconds(outage.period.begin_seconds) - offset);
   }
 }
 

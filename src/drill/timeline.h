@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "drill/record.h"
+#include "drill/written_blocks.h"
 
 namespace catena::drill {
 
@@ -15,9 +16,8 @@ inline constexpr std::size_t kIdleSampleCount = 2;
 void derive_timeline(DrillRecord& record, FaultKind kind, const Period& load_period,
                      std::optional<double> begin_seconds, std::optional<double> end_seconds);
 
-// Both complete `record.outage` if there is one, and are called in this order. The times of
-// `blocks` count from `offset`.
+// Both complete `record.outage` if there is one. The times of `blocks` count from `offset`.
 void add_rejoin(DrillRecord& record);
-void add_missed_bytes(DrillRecord& record, const bench::WrittenBlocks& blocks, Duration offset);
+void add_missed_bytes(DrillRecord& record, const WrittenBlocks& blocks, Duration offset);
 
 }  // namespace catena::drill

@@ -1,5 +1,6 @@
 #include "drill/victims.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -76,18 +77,45 @@ void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames
                    std::vector<bench::VolumeLabel>& labels) {
   const std::set<std::string> names(victims.begin(), victims.end());
   for (const admin::VolumeInfo& volume : volumes) {
-    const std::size_t member_count = std::ranges::count_if(
+    const bool has_victim = std::ranges::any_of(
         volume.chain(),
         [&](const admin::ChainMemberInfo& member) { return is_victim(member, names); });
     if (const auto index = parse_index(volume.name(), prefix);
-        index && *index < labels.size() && member_count > 0) {
+        index && *index < labels.size() && has_victim) {
       bench::VolumeLabel& label = labels[*index];
       label.group = std::max<std::uint32_t>(label.group,
                                             loses_all_copies(volume, names) ? kIsolated : kTouched);
-      // A write is acknowledged only while one of the original members is in the chain.
-      label.block_weight = std::min(member_count, kCopyCount - 1);
+      label.logs_writes = true;
     }
   }
+}
+
+WrittenBlocks take_missed_blocks(bench::Report& load, std::int64_t origin, Duration window,
+                                 VolumeInfos volumes, const NodeNames& victims) {
+  const std::set<std::string> names(victims.begin(), victims.end());
+  absl::flat_hash_map<std::string, std::vector<Duration>> rejoin_times;
+  for (const admin::VolumeInfo& volume : volumes) {
+    for (const admin::ChainMemberInfo& member : volume.chain()) {
+      if (is_victim(member, names)) {
+        rejoin_times[volume.name()].push_back(
+            from_seconds(member.rejoin_time() - static_cast<double>(origin)));
+      }
+    }
+  }
+  WrittenBlocks missed_blocks{.window = window};
+  for (bench::VolumeReport& volume : load.volumes) {
+    const std::vector<Duration>& times = rejoin_times[volume.name];
+    absl::flat_hash_map<std::uint32_t, std::uint32_t> last_windows;
+    for (const bench::BlockWrite write : std::exchange(volume.write_log, {})) {
+      const Duration time = write.time_ms * 1ms;
+      if (const auto replica_count = std::ranges::count_if(
+              times, [&](Duration rejoin_time) { return time < rejoin_time; });
+          replica_count > 0) {
+        missed_blocks.record(time, replica_count, last_windows[write.block]);
+      }
+    }
+  }
+  return missed_blocks;
 }
 
 }  // namespace catena::drill

@@ -6,8 +6,10 @@
 #include <span>
 #include <vector>
 
+#include "bench/report.h"
 #include "config/admin.pb.h"
 #include "drill/options.h"
+#include "drill/written_blocks.h"
 
 namespace catena::drill {
 
@@ -27,8 +29,12 @@ Result<NodeNames> select_victims(const NodeNames& candidates, VolumeInfos volume
                                  std::size_t count, VictimChoice choice);
 // Updates label i for the failure of `victims`, which are servers or racks, if `volumes` includes
 // the volume that is named `prefix` and i. Temporary and partial members count too. The group only
-// rises, and the block weight becomes the number of replicas that will miss a write.
+// rises, and the writes of a volume with a failing member are logged.
 void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames& victims,
                    std::vector<bench::VolumeLabel>& labels);
+// Returns the writes in the logs of `load`, each counted once for every replica on `victims` that
+// rejoined its chain after it, and clears the logs. `load` started at Unix time `origin`.
+WrittenBlocks take_missed_blocks(bench::Report& load, std::int64_t origin, Duration window,
+                                 VolumeInfos volumes, const NodeNames& victims);
 
 }  // namespace catena::drill

@@ -29,11 +29,29 @@ TEST(VictimsTest, LabelsVolumesByTheirMembersOnFailingServersAndRacks) {
   std::vector<bench::VolumeLabel> labels(4);
   update_labels(volumes, "v", {"storage-1", "rack-2"}, labels);
   EXPECT_EQ(labels[0].group, kUntouched);
-  EXPECT_EQ(labels[0].block_weight, 0);
+  EXPECT_FALSE(labels[0].logs_writes);
   EXPECT_EQ(labels[1].group, kTouched);
-  EXPECT_EQ(labels[1].block_weight, 2);
+  EXPECT_TRUE(labels[1].logs_writes);
   EXPECT_EQ(labels[2].group, kTouched);
   EXPECT_EQ(labels[3].group, kIsolated);
+}
+
+TEST(VictimsTest, EachReplicaMissesTheDistinctBlocksUntilItsOwnRejoin) {
+  constexpr std::int64_t kOrigin = 1'800'000'000;
+  std::vector volumes = {make_volume("v0", {1, 2, 4}), make_volume("v1", {1, 4, 5})};
+  volumes[0].mutable_chain(0)->set_rejoin_time(kOrigin + 5);
+  volumes[0].mutable_chain(1)->set_rejoin_time(kOrigin + 8);
+  volumes[0].mutable_chain(2)->set_rejoin_time(kOrigin + 20);  // Not a victim.
+  bench::Report load;
+  load.volumes = {{.name = "v0",
+                   .write_log = {{500, 0}, {2000, 1}, {4000, 1}, {6000, 1}, {7000, 2}, {9000, 3}}},
+                  {.name = "v1", .write_log = {{3000, 0}}}};  // Its replica was never dropped.
+
+  const WrittenBlocks missed_blocks =
+      take_missed_blocks(load, kOrigin, 1s, volumes, {"storage-1", "rack-2"});
+
+  EXPECT_EQ(missed_blocks.count_distinct(1s), 3);  // Block 1 twice, and block 2 once.
+  EXPECT_TRUE(load.volumes[0].write_log.empty());
 }
 
 }  // namespace

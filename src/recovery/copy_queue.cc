@@ -16,19 +16,23 @@ constexpr Duration kReportTimeout = 10s;
 // A server's clock may run this much slower than the leader's over kGrantDuration.
 constexpr Duration kExpiryMargin =
     from_seconds(to_seconds(kGrantDuration) * 2 * kMaxClockDrift / (1 - kMaxClockDrift));
-// The time for which a grant holds its rate without using it: delivery, report and scheduling.
-constexpr Duration kGrantOverhead = 100ms;
+constexpr Duration kMinGrantOverhead = 2ms;
+constexpr Duration kInitialGrantOverhead = 10ms;
+constexpr Duration kMaxGrantOverhead = 100ms;
 constexpr Duration kMaxPreferredDuration = 4s;
 
 constexpr std::size_t kMaxZoneGrantCount = 4096;
 constexpr std::size_t kMaxServerGrantCount = 32;
 constexpr std::size_t kHeadScanCount = 256;
+constexpr std::size_t kReassignmentScanCount = 32;
 constexpr std::size_t kCursorScanCount = 1024;
 constexpr std::uint32_t kMaxFailureCount = 4;
 constexpr Duration kFailedReplicaExclusion = 30s;
 constexpr Duration kRefusalDuration = 10s;
 constexpr std::uint64_t kScrubShareDivisor = 10;
 constexpr double kSizePenaltyFactor = 4;
+
+constexpr std::pair<Priority, CopyKey> kQueueHead{{.virtual_time = TimePoint::min()}, {}};
 
 bool is_scrub(proto::Grant::Kind kind) { return kind == proto::Grant::SCRUB; }
 
@@ -52,7 +56,8 @@ CopyQueue::CopyQueue(Zone& zone, std::uint64_t term, TimePoint first_grant_time)
     : zone_(zone),
       ledger_(zone),
       next_grant_id_((term << 40U) + 1),
-      first_grant_time_(first_grant_time) {}
+      first_grant_time_(first_grant_time),
+      grant_overhead_(kInitialGrantOverhead) {}
 
 void CopyQueue::set_backfills(VolumeId volume_id, const ReplicaList& destinations) {
   const Volume* volume = zone_.find_volume(volume_id);
@@ -179,11 +184,7 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   const bool is_complete = is_finished && report.status().gaps().empty() && !is_scrub(key.kind);
   Copy& copy = copies_.at(key);
   if (is_complete) {
-    constexpr double kDecay = 0.99;
-    recent_copied_bytes_ =
-        (recent_copied_bytes_ * kDecay) + static_cast<double>(grant.copied_bytes);
-    recent_bound_bytes_ =
-        (recent_bound_bytes_ * kDecay) + static_cast<double>(grant.initial_remaining_bytes);
+    record_completion(grant);
   } else if (!is_scrub(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
     record_failure(grant, copy, report.state() == proto::GrantReport::OUT_OF_SPACE);
   }
@@ -206,6 +207,24 @@ void CopyQueue::confirm_cancellation(ServerIndex source, std::uint64_t grant_id)
   entry->second.has_source_stopped = true;
   if (entry->second.has_destination_stopped) {
     release_grant(grant_id);
+  }
+}
+
+void CopyQueue::record_completion(const Grant& grant) {
+  constexpr double kDecay = 0.99;
+  const auto copied_bytes = static_cast<double>(grant.copied_bytes);
+  recent_copied_bytes_ = (recent_copied_bytes_ * kDecay) + copied_bytes;
+  recent_bound_bytes_ =
+      (recent_bound_bytes_ * kDecay) + static_cast<double>(grant.initial_remaining_bytes);
+  if (grant.start_time) {
+    // Headers and late timers cost in proportion to the size. Counted as overhead, they would lower
+    // the rates, which raises that cost again.
+    constexpr double kTransferFactor = (1 + kMaxClockDrift) * 1.02;
+    const Duration transfer_time =
+        from_seconds(copied_bytes * kTransferFactor / static_cast<double>(grant.rate));
+    const Duration overhead = std::clamp(zone_.now - *grant.start_time - transfer_time,
+                                         kMinGrantOverhead, kMaxGrantOverhead);
+    grant_overhead_ += (overhead - grant_overhead_) / 16;
   }
 }
 
@@ -236,10 +255,11 @@ void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_sp
   }
 }
 
-std::vector<proto::Grant> CopyQueue::schedule() {
+std::vector<proto::Grant> CopyQueue::schedule(double required_share) {
+  required_share_ = required_share;
   renew_grants();
   is_zone_exhausted_ = true;
-  if (!zone_.settings.is_paused && zone_.now >= first_grant_time_) {
+  if (may_grant()) {
     raise_rates(false);
     start_grants();
     preempt_grants();
@@ -248,6 +268,18 @@ std::vector<proto::Grant> CopyQueue::schedule() {
     }
   }
   return std::exchange(messages_, {});
+}
+
+std::vector<proto::Grant> CopyQueue::reassign_bandwidth() {
+  if (may_grant()) {
+    WaitingEntry cursor = kQueueHead;
+    start_grants_from(cursor, kReassignmentScanCount);
+  }
+  return std::exchange(messages_, {});
+}
+
+bool CopyQueue::may_grant() const {
+  return !zone_.settings.is_paused && zone_.now >= first_grant_time_;
 }
 
 void CopyQueue::renew_grants() {
@@ -290,6 +322,7 @@ void CopyQueue::raise_rates(bool is_beyond_preferred) {
     scrub_rate_ += is_scrub(grant.key.kind) ? rate - grant.rate : 0;
     ledger_.remove_grant(grant.route, std::exchange(grant.rate, rate));
     ledger_.add_grant(grant.route, rate);
+    grant.start_time.reset();
     send_grant(id, grant);
   }
 }
@@ -343,7 +376,7 @@ void CopyQueue::preempt_grants() {
 // wait for one busy server do not leave the budgets of the other servers unused.
 void CopyQueue::start_grants() {
   is_scrub_share_used_ = false;
-  WaitingEntry head_cursor({.virtual_time = TimePoint::min()}, {});
+  WaitingEntry head_cursor = kQueueHead;
   is_zone_exhausted_ = !start_grants_from(head_cursor, kHeadScanCount);
   if (!is_zone_exhausted_ && waiting_.upper_bound(head_cursor) != waiting_.end()) {
     if (scan_cursor_ < head_cursor || waiting_.upper_bound(scan_cursor_) == waiting_.end()) {
@@ -426,7 +459,8 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
                                 .reserve_bytes = reserve_bytes,
                                 .reserve_floor_bytes = reserve_bytes > 0 ? floor_bytes : 0,
                                 .initial_remaining_bytes = copy.remaining_bytes,
-                                .report_time = zone_.now};
+                                .report_time = zone_.now,
+                                .start_time = zone_.now};
   send_grant(copy.grant_id, grant);
   return StartResult::kStarted;
 }
@@ -456,14 +490,14 @@ std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica
   return best_route;
 }
 
-// A grant of rate r for s bytes occupies r plus one block of burst, for s / r + kGrantOverhead. The
-// product is lowest at r = sqrt(s * block / overhead). See journal/recovery-grants.md.
+// A grant of rate r for s bytes occupies r plus one block of burst, for s / r + grant_overhead_.
+// The product is lowest at r = sqrt(s * block / overhead). See journal/recovery-grants.md.
 std::uint64_t CopyQueue::get_preferred_rate(const Key& key, std::uint64_t bytes) const {
   const RecoverySettings& settings = zone_.settings;
   const auto size = static_cast<double>(std::max(bytes, kBlockSize));
-  const auto efficient_rate =
-      static_cast<std::uint64_t>(std::max(std::sqrt(size * kBlockSize / to_seconds(kGrantOverhead)),
-                                          size / to_seconds(kMaxPreferredDuration)));
+  const auto efficient_rate = static_cast<std::uint64_t>(
+      std::max(std::sqrt(size * kBlockSize / to_seconds(grant_overhead_)),
+               size / to_seconds(kMaxPreferredDuration)));
   // Below this rate the limits on the number of grants would bind before any budget does.
   const std::uint64_t free_rate =
       std::min(settings.zone_bandwidth / kMaxZoneGrantCount,
@@ -483,6 +517,8 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
   if (!grant.is_cancelled) {
     grant.send_time = zone_.now;
     message.set_bytes_per_second(grant.rate);
+    message.set_optional_bytes_per_second(
+        static_cast<std::uint64_t>((1 - required_share_) * static_cast<double>(grant.rate)));
     message.set_reserve_bytes(grant.reserve_bytes);
     message.set_reserve_floor_bytes(grant.reserve_floor_bytes);
   }

@@ -54,8 +54,11 @@ class CopyQueue {
   void suspend_all();
   void handle_report(ServerIndex server, const proto::GrantReport& report);
   void confirm_cancellation(ServerIndex source, std::uint64_t grant_id);
-  // Returns the grants to start, renew and cancel.
-  std::vector<proto::Grant> schedule();
+  // Returns the grants to start, renew and cancel. Congested sources use only `required_share` of
+  // their rates.
+  std::vector<proto::Grant> schedule(double required_share);
+  // Starts grants for the head of the queue only, which is cheap enough for every report.
+  std::vector<proto::Grant> reassign_bandwidth();
 
   // Returns get_window_bytes summed over the copies that wait for the zone's budget and are at
   // least as urgent as `urgency`.
@@ -90,6 +93,7 @@ class CopyQueue {
     std::uint64_t copied_bytes = 0;
     TimePoint send_time;
     TimePoint report_time;
+    std::optional<TimePoint> start_time;  // Empty once the rate has changed.
 
     // A cancelled grant keeps its budget until it has expired, or both servers have stopped: the
     // source sends several batches for one request.
@@ -105,8 +109,10 @@ class CopyQueue {
   void remove_copy(const Key& key);
   void enqueue(const Key& key, Copy& copy);
   void dequeue(const Key& key, Copy& copy);
+  void record_completion(const Grant& grant);
   void record_failure(const Grant& grant, Copy& copy, bool is_out_of_space);
 
+  [[nodiscard]] bool may_grant() const;
   void renew_grants();
   void raise_rates(bool is_beyond_preferred);
   void preempt_grants();
@@ -134,6 +140,7 @@ class CopyQueue {
   WaitingEntry scan_cursor_;
   bool is_zone_exhausted_ = true;
   bool is_scrub_share_used_ = false;
+  double required_share_ = 1;
 
   std::array<std::uint64_t, kScrubUrgency + 1> waiting_window_bytes_{};
   std::size_t scrub_count_ = 0;
@@ -144,6 +151,8 @@ class CopyQueue {
   // Decaying sums over finished backfills. Overwrites make the upper bound exceed the bytes copied.
   double recent_copied_bytes_ = 1;
   double recent_bound_bytes_ = 1;
+  // The average time for which a grant holds its rate without using it: delivery and report.
+  Duration grant_overhead_;
 };
 
 }  // namespace catena::recovery

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration kFixedAllowance = 30s;
 constexpr double kTransferFactor = 1.25;
+// The parts of the two allowances above that sources may spend by yielding to guest I/O.
+constexpr Duration kYieldAllowance = 15s;
+constexpr double kYieldFactor = 1.1;
+constexpr double kShareWithoutDeadline = 0.1;  // For rebalancing and scrub.
 // The estimate waits for the statuses that follow a change of servers, but not for a quiet zone.
 constexpr Duration kSettleDelay = 1s;
 constexpr Duration kMaxSettleDelay = 5s;
@@ -25,6 +29,15 @@ bool HealDeadline::has_work() const {
 
 std::optional<TimePoint> HealDeadline::get_deadline() const {
   return has_work() && !zone_.settings.is_paused ? deadline_ : std::nullopt;
+}
+
+double HealDeadline::get_required_share() const {
+  if (zone_.settings.is_reflex_enabled) {
+    return 1;
+  }
+  return deadline_ ? transfer_seconds_ /
+                         ((kYieldFactor * transfer_seconds_) + to_seconds(kYieldAllowance))
+                   : kShareWithoutDeadline;
 }
 
 void HealDeadline::reset() {
@@ -67,8 +80,15 @@ void HealDeadline::update() {
     add_volume(*zone_.find_volume(*id), *estimate_);
   }
   if (id == volume_ids.end()) {
+    // One copy has one source, and the largest may start last.
+    const double largest_copy_seconds =
+        estimate_->largest_copy_bytes / static_cast<double>(get_smallest_budget(zone_.settings));
+    const double change_seconds = kChangeSeconds * static_cast<double>(estimate_->change_count) /
+                                  static_cast<double>(zone_.settings.max_chain_changes);
+    transfer_seconds_ = get_budget_seconds(*estimate_) + largest_copy_seconds;
     deadline_ = estimate_->hold_down_end + kFixedAllowance +
-                from_seconds(kTransferFactor * get_transfer_seconds(*estimate_));
+                from_seconds(kTransferFactor *
+                             std::max(transfer_seconds_, change_seconds + largest_copy_seconds));
     estimate_.reset();
   }
 }
@@ -131,14 +151,14 @@ void HealDeadline::spread_unplaced_bytes(Estimate& estimate) const {
   }
 }
 
-double HealDeadline::get_transfer_seconds(Estimate& estimate) const {
+// Returns the time at the binding budget.
+double HealDeadline::get_budget_seconds(Estimate& estimate) const {
   const RecoverySettings& settings = zone_.settings;
   spread_unplaced_bytes(estimate);
   const auto divide = [](double bytes, std::uint64_t rate) {
     return bytes / static_cast<double>(rate);
   };
-  double seconds = kChangeSeconds *
-                   divide(static_cast<double>(estimate.change_count), settings.max_chain_changes);
+  double seconds = 0;
   for (const std::vector<double>* server_bytes :
        {&estimate.outbound_bytes, &estimate.inbound_bytes}) {
     std::vector<double> rack_bytes(zone_.get_rack_count());
@@ -150,8 +170,7 @@ double HealDeadline::get_transfer_seconds(Estimate& estimate) const {
                           divide(zone_bytes += bytes, settings.zone_bandwidth)});
     }
   }
-  // One copy has one source, and the largest may start last.
-  return seconds + divide(estimate.largest_copy_bytes, get_smallest_budget(settings));
+  return seconds;
 }
 
 }  // namespace catena::recovery

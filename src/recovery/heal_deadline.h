@@ -26,6 +26,9 @@ class HealDeadline {
   void update();
   void reset();
   [[nodiscard]] std::optional<TimePoint> get_deadline() const;
+  // Returns the share of each grant that its source must use, even under congestion, for the
+  // deadline to be met.
+  [[nodiscard]] double get_required_share() const;
 
  private:
   struct Estimate {
@@ -42,7 +45,7 @@ class HealDeadline {
   [[nodiscard]] bool has_work() const;
   void add_volume(const Volume& volume, Estimate& estimate) const;
   void spread_unplaced_bytes(Estimate& estimate) const;
-  [[nodiscard]] double get_transfer_seconds(Estimate& estimate) const;
+  [[nodiscard]] double get_budget_seconds(Estimate& estimate) const;
 
   const Zone& zone_;
   const HoldDown& hold_down_;
@@ -50,6 +53,7 @@ class HealDeadline {
   const BlockedVolumes& blocked_volumes_;
 
   std::optional<TimePoint> deadline_;
+  double transfer_seconds_ = 0;  // Of the estimate behind deadline_.
   std::optional<Estimate> estimate_;
   bool is_outdated_ = false;
   std::uint64_t topology_version_ = 0;

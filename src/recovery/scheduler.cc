@@ -68,7 +68,7 @@ class RecoveryScheduler::Implementation {
       }
       apply_plan(id, decisions);
     }
-    decisions.grants = copies.schedule();
+    decisions.grants = copies.schedule(deadline.get_required_share());
     if (may_change_chains) {
       decisions.chain_requests = changes.schedule();
     }
@@ -302,6 +302,11 @@ RecoveryDecisions RecoveryScheduler::schedule(TimePoint now, bool may_change_cha
   return implementation_->schedule(may_change_chains);
 }
 
+std::vector<proto::Grant> RecoveryScheduler::reassign_bandwidth(TimePoint now) {
+  implementation_->zone.now = now;
+  return implementation_->copies.reassign_bandwidth();
+}
+
 RecoveryStatus RecoveryScheduler::get_status() const {
   RecoveryStatus status = implementation_->zone.get_counts();
   implementation_->copies.add_to_status(status);
@@ -318,6 +323,15 @@ void RecoveryScheduler::prefetch_volumes(std::span<const VolumeId> ids) const {
 bool RecoveryScheduler::is_healthy(VolumeId volume_id) const {
   const Volume* volume = implementation_->zone.find_volume(volume_id);
   return volume != nullptr && volume->is_healthy;
+}
+
+std::optional<TimePoint> RecoveryScheduler::find_rejoin_time(VolumeId volume_id,
+                                                             NodeId server) const {
+  const recovery::Zone& zone = implementation_->zone;
+  const Volume* volume = zone.find_volume(volume_id);
+  const Replica* replica =
+      volume != nullptr ? volume->find_replica(zone.find_server(server)) : nullptr;
+  return replica != nullptr ? replica->rejoin_time : std::nullopt;
 }
 
 std::vector<BlockedVolume> RecoveryScheduler::list_blocked_volumes(std::size_t max_count) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -64,11 +65,16 @@ class RecoveryScheduler {
   // Call it only while the leadership is certain. With `may_change_chains` false, for example while
   // urgent changes are queued, it returns no chain_requests.
   RecoveryDecisions schedule(TimePoint now, bool may_change_chains = true);
+  // Returns grants for the bandwidth that reports have released. Call it after such reports, under
+  // the conditions of `schedule`, so that the budget is not idle until that is next due.
+  std::vector<proto::Grant> reassign_bandwidth(TimePoint now);
 
   [[nodiscard]] RecoveryStatus get_status() const;
   // Starts to load the state of these volumes into the processor's cache.
   void prefetch_volumes(std::span<const VolumeId> ids) const;
   [[nodiscard]] bool is_healthy(VolumeId volume_id) const;
+  // Returns when the replica on `server` last changed from retained to a member.
+  [[nodiscard]] std::optional<TimePoint> find_rejoin_time(VolumeId volume_id, NodeId server) const;
   [[nodiscard]] std::vector<BlockedVolume> list_blocked_volumes(std::size_t max_count) const;
   // Returns one line about what recovery does or waits for, with the command that helps.
   [[nodiscard]] std::string explain_volume(VolumeId volume_id, TimePoint now) const;

@@ -144,7 +144,10 @@ void Zone::replace_replicas(Volume& volume, const proto::Volume& record) {
       servers_[server].volumes.insert(volume.id);
     }
     Replica& replica = volume.replicas.emplace_back(known != nullptr ? *known : Replica{server});
-    replica.role = role;
+    if (std::exchange(replica.role, role) == ReplicaRole::kRetained &&
+        role == ReplicaRole::kMember) {
+      replica.rejoin_time = now;
+    }
     replica.disk_id = disk_id;
     replica.is_recorded_full = is_full;
     replica.is_temporary = is_temporary;

@@ -11,6 +11,7 @@
 #include <limits>
 #include <memory>
 #include <span>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -76,6 +77,7 @@ struct Replica {
   bool has_status = false;
   std::uint64_t disk_id = 0;
   TimePoint exclusion_end;  // Until then its deletion is pending, or its copy has kept failing.
+  std::optional<TimePoint> rejoin_time;
   std::uint64_t inbound_bytes = 0;  // Its share of Server::inbound_bytes.
 
   std::uint64_t sequence = 0;

@@ -163,6 +163,10 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
     case MessageType::kChangeReply:
       dispatch_change_reply(table, sender, body);
       break;
+    case MessageType::kBackfillProbe:
+    case MessageType::kBackfillProbeReply:
+      table.get_block_server().get_window().handle_message(sender, type, body);
+      break;
     case MessageType::kWriteReply:
       relay_write_reply(table, std::move(body));
       break;

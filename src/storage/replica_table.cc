@@ -288,7 +288,8 @@ void ReplicaTable::measure_disk_delay() {
   disk_probe_time_ = context_.loop.get_time();
   context_.store.sync(lifetime_.guard([this] {
     const TimePoint start_time = *std::exchange(disk_probe_time_, std::nullopt);
-    block_server_.set_foreground_slow(context_.loop.get_time() - start_time > kSlowDiskDelay);
+    block_server_.get_window().set_disk_slow(context_.loop.get_time() - start_time >
+                                             kSlowDiskDelay);
   }));
 }
 

@@ -17,19 +17,21 @@ enum class MessageType : std::uint16_t {
   kChainUpdate = 5,   // proto::Volume; precedes kStaleEpoch, or ends a delegated change
 
   // Between storage servers.
-  kAppend = 16,         // Progress, then a record
-  kProgress = 17,       // Progress
-  kCommit = 18,         // Commit
-  kLeaseRequest = 19,   // Lease
-  kLeaseGrant = 20,     // Lease
-  kPing = 21,           // Empty
-  kPong = 22,           // Empty
-  kLogRequest = 23,     // LogRequest
-  kLogReply = 24,       // LogReply
-  kBlockRequest = 25,   // proto::BlockRequest
-  kBlockReply = 26,     // proto::BlockReply
-  kChangeRequest = 27,  // proto::ChangeRequest
-  kChangeReply = 28,    // proto::ChangeReply
+  kAppend = 16,              // Progress, then a record
+  kProgress = 17,            // Progress
+  kCommit = 18,              // Commit
+  kLeaseRequest = 19,        // Lease
+  kLeaseGrant = 20,          // Lease
+  kPing = 21,                // Empty
+  kPong = 22,                // Empty
+  kLogRequest = 23,          // LogRequest
+  kLogReply = 24,            // LogReply
+  kBlockRequest = 25,        // proto::BlockRequest
+  kBlockReply = 26,          // proto::BlockReply
+  kChangeRequest = 27,       // proto::ChangeRequest
+  kChangeReply = 28,         // proto::ChangeReply
+  kBackfillProbe = 30,       // proto::BackfillProbe
+  kBackfillProbeReply = 31,  // proto::BackfillProbe
 
   // Storage server and config service.
   kHeartbeat = 32,          // proto::Heartbeat

@@ -113,7 +113,8 @@ bool ChainMember::handle_tick(TimePoint now) {
                           is_recent(unanswered_probe_time_);
   const bool holds_credit =
       sequencer_ && replicator_.has_requested_credit() && log_.get_records().empty();
-  if (write_stall_.update(is_waiting, log_.get_commit_index(), now, context_.min_retry_interval)) {
+  if (write_stall_.update(is_waiting, log_.get_commit_index(), now, context_.min_retry_interval) &&
+      get_write_stall_duration(now) > 0ns) {
     replicator_.probe_chain();
   }
   // Chains that each hold part of the credit that they need would otherwise wait for each other.
@@ -132,7 +133,7 @@ bool ChainMember::handle_tick(TimePoint now) {
 }
 
 Duration ChainMember::get_stall_duration(TimePoint now) const {
-  return std::max(write_stall_.get_stall_duration(now), lease_stall_.get_stall_duration(now));
+  return std::max(get_write_stall_duration(now), lease_stall_.get_stall_duration(now));
 }
 
 bool ChainMember::has_waiting_writes() const {
@@ -142,6 +143,14 @@ bool ChainMember::has_waiting_writes() const {
   return sequencer_ && (sequencer_->has_queued_requests() ||
                         log_.get_activation().spec().attachment_sequence() >
                             log_.get_sessions().get_counters().attachment_sequence);
+}
+
+// Excludes the time that a commit may have spent in the CommitQueues of the later members.
+Duration ChainMember::get_write_stall_duration(TimePoint now) const {
+  const bool is_delayable =
+      !log_.get_records().empty() && replicator_.is_commit_delayable() && !is_out_of_space();
+  return std::max(0ns,
+                  write_stall_.get_stall_duration(now) - (is_delayable ? kMaxCommitDelay : 0ns));
 }
 
 void ChainMember::start_ticks() {

@@ -58,6 +58,7 @@ class ChainMember {
 
  private:
   [[nodiscard]] bool has_waiting_writes() const;
+  [[nodiscard]] Duration get_write_stall_duration(TimePoint now) const;
   void start_ticks();
 
   ChainContext& context_;

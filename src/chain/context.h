@@ -4,7 +4,9 @@
 
 #include "base/ids.h"
 #include "chain/block_client.h"
+#include "chain/commit_queue.h"
 #include "chain/contention_monitor.h"
+#include "chain/forwarding_policy.h"
 #include "chain/space_ledger.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
@@ -49,6 +51,8 @@ struct ChainContext {
   TimePoint start_time = loop.get_time();
   SpaceLedger ledger{store};
   BlockClient block_client{loop, transport};
+  CommitQueue commit_queue{loop, transport};
+  ForwardingPolicy forwarding{forward_after_sync};
   ContentionMonitor contention;
   ChainMetrics metrics;
   std::optional<Duration> longest_sync_duration;  // Of records, since the last heartbeat.

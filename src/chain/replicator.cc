@@ -4,12 +4,15 @@
 #include <bit>
 #include <limits>
 
+#include "base/arithmetic.h"
 #include "base/probe.h"
 
 namespace catena {
 namespace {
 
 constexpr std::uint64_t kMaxCreditDemand = 1U << 16U;
+// Bounds the memory that delayed commits pin, and the work of applying them at once.
+constexpr std::uint64_t kMaxDelayedBlockCount = 32;
 
 struct AppendHeader {
   Progress progress;
@@ -44,6 +47,7 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
   }
   probe_number_ = std::max(probe_number_, progress.probe_number);
   predecessor_durable_index_ = std::max(predecessor_durable_index_, progress.durable_index);
+  awaited_index_ = std::max(awaited_index_, progress.awaited_index);
   predecessor_contention_ = progress.contention;
 
   if (record && record->index == log_.get_last_index() + 1) {
@@ -52,11 +56,11 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
   if (progress.last_index > log_.get_last_index()) {
     count_probe("chain.record_missing");
     missing_record_resend_count_ = progress.resend_count;
-    must_send_commit_ = true;
+    request_commit_message(true);
   }
   if (progress.needs_reply != 0) {
     must_probe_successor_ = true;
-    must_send_commit_ = true;
+    request_commit_message(true);
   }
   schedule_flush();
 }
@@ -64,6 +68,10 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
 void Replicator::handle_commit(const Commit& commit) {
   if (commit.commit_index > forwarded_index_) {
     return;
+  }
+  if (sample_time_ && commit.is_urgent != 0) {
+    context_.forwarding.record_round_trip(context_.loop.get_time() - *sample_time_);
+    sample_time_.reset();
   }
   commit_through(commit.commit_index);
   if (commit.credit_round == credit_round_ &&
@@ -81,7 +89,7 @@ void Replicator::handle_commit(const Commit& commit) {
       }
     }
   }
-  must_send_commit_ = true;
+  request_commit_message(commit.is_urgent != 0);
   schedule_flush();
 }
 
@@ -95,6 +103,7 @@ void Replicator::wait_for_commit(LogIndex index, Callback callback) {
     callback();
   } else {
     commit_waiters_.emplace(index, std::move(callback));
+    await_commit(index);
   }
 }
 
@@ -105,13 +114,14 @@ void Replicator::append(Record record) {
   largest_unsynced_block_count_ =
       std::max<std::uint64_t>(largest_unsynced_block_count_, record.blocks.get_block_count());
   log_.append(std::move(record));
+  if (position_.is_head() && needs_prompt_commit(log_.get_records().back())) {
+    awaited_index_ = log_.get_last_index();
+  }
   schedule_flush();
 }
 
 bool Replicator::has_credit(std::uint64_t block_count) const {
-  return successor_state_ &&
-         (block_count == 0 || credit_.get_consumed() + block_count <=
-                                  std::min(credit_.get_limit(), successor_state_->credit_limit));
+  return successor_state_ && block_count <= get_remaining_credit();
 }
 
 void Replicator::request_credit(std::uint64_t queued_blocks) {
@@ -122,6 +132,7 @@ void Replicator::request_credit(std::uint64_t queued_blocks) {
     credit_demand_ = demand;
     probe_chain();
   }
+  await_commit(log_.get_last_index());
 }
 
 void Replicator::release_credit() {
@@ -149,6 +160,7 @@ Progress Replicator::make_progress() const {
           .epoch = position_.epoch,
           .last_index = forwarded_index_,
           .durable_index = std::min(local_durable_index_, predecessor_durable_index_),
+          .awaited_index = awaited_index_,
           .credit_round = credit_round_,
           .credit_demand = credit_demand_,
           .probe_number = probe_number_,
@@ -161,13 +173,34 @@ bool Replicator::is_temporary() const {
          log_.get_activation().members(static_cast<int>(position_.index)).is_temporary();
 }
 
+std::uint64_t Replicator::get_remaining_credit() const {
+  return subtract_saturating(
+      successor_state_ ? std::min(credit_.get_limit(), successor_state_->credit_limit) : 0,
+      credit_.get_consumed());
+}
+
+// Only the tail has to learn promptly that an ordinary write is committed. The other members need a
+// commit to answer the gateway, to release trimmed space, or to renew credit before it runs out.
+bool Replicator::needs_prompt_commit(const Record& record) const {
+  return get_tag(record).reply_server != position_.members.back() || record.blocks.data.empty() ||
+         log_.get_uncommitted_blocks() >= std::min(kMaxDelayedBlockCount, get_remaining_credit());
+}
+
+void Replicator::await_commit(LogIndex index) {
+  if (index > std::max(awaited_index_, log_.get_commit_index()) && !position_.is_tail()) {
+    count_probe("chain.delayed_commit_requested");
+    awaited_index_ = index;
+    probe_chain();
+  }
+}
+
 void Replicator::start_credit_round(std::uint32_t round) {
   credit_round_ = round;
   credit_demand_ = 0;
   credit_.start_round();
   successor_state_.reset();
   must_probe_successor_ = true;
-  must_send_commit_ = true;
+  request_commit_message(true);
 }
 
 void Replicator::start_sync() {
@@ -181,6 +214,7 @@ void Replicator::start_sync() {
       position_.volume, lifetime_.guard([this, index = syncing_index_, block_count, start_time] {
         const TimePoint now = context_.loop.get_time();
         context_.contention.record_sync(block_count * kBlockSize, now - start_time, now);
+        context_.forwarding.record_sync(now - start_time);
         local_contention_ = context_.contention.get_contention(now - start_time, now);
         context_.longest_sync_duration =
             std::max(context_.longest_sync_duration, std::optional(now - start_time));
@@ -189,12 +223,17 @@ void Replicator::start_sync() {
       }));
 }
 
-void Replicator::forward_new_records() {
+bool Replicator::forward_new_records() {
   const LogIndex last_index =
-      context_.forward_after_sync ? local_durable_index_ : log_.get_last_index();
+      context_.forwarding.forwards_after_sync() ? local_durable_index_ : log_.get_last_index();
+  if (forwarded_index_ >= last_index) {
+    return false;
+  }
   for (; forwarded_index_ < last_index; ++forwarded_index_) {
     forward(log_.get_records()[forwarded_index_ - log_.get_commit_index()]);
   }
+  context_.commit_queue.flush(position_.get_successor());
+  return true;
 }
 
 void Replicator::forward(const Record& record) {
@@ -220,8 +259,8 @@ void Replicator::commit_through(LogIndex index) {
                               get_object_bytes(reply));
     }
   }
+  request_commit_message(log_.get_commit_index() < awaited_index_);
   log_.commit_through(index);
-  must_send_commit_ = true;
   while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= index) {
     commit_waiters_.extract(commit_waiters_.begin()).mapped()();
   }
@@ -240,10 +279,14 @@ void Replicator::refill_credit() {
   } else if (!refill_timer_.is_running()) {
     count_probe("chain.credit_short");
     refill_timer_.start(refill_backoff_.take_delay(context_.loop.get_random()), [this] {
-      must_send_commit_ = true;
+      request_commit_message(true);
       flush();
     });
   }
+}
+
+void Replicator::request_commit_message(bool is_urgent) {
+  commit_need_ = std::max(commit_need_, is_urgent ? CommitNeed::kUrgent : CommitNeed::kDelayable);
 }
 
 void Replicator::schedule_flush() {
@@ -259,21 +302,26 @@ void Replicator::flush() {
   if (position_.is_tail()) {
     commit_through(std::min(local_durable_index_, predecessor_durable_index_));
   }
-  if (must_send_commit_ || must_probe_successor_) {
+  if (commit_need_ != CommitNeed::kNone || must_probe_successor_) {
     refill_credit();
     on_progress_();
   }
-  if (std::exchange(must_send_commit_, false) && !position_.is_head()) {
-    send_commit();
+  if (const CommitNeed need = std::exchange(commit_need_, CommitNeed::kNone);
+      need != CommitNeed::kNone && !position_.is_head()) {
+    send_commit(need == CommitNeed::kUrgent || !may_allocate());
   }
   if (syncing_index_ < log_.get_last_index()) {
     start_sync();
   }
-  const bool needs_reply = std::exchange(must_probe_successor_, false);
-  if (!position_.is_tail()) {
-    forward_new_records();
-    send_progress(needs_reply);
+  bool needs_reply = std::exchange(must_probe_successor_, false);
+  if (position_.is_tail()) {
+    return;
   }
+  if (forward_new_records() && context_.forwarding.take_sample(context_.loop.get_time())) {
+    sample_time_ = context_.loop.get_time();
+    needs_reply = true;
+  }
+  send_progress(needs_reply);
 }
 
 void Replicator::send_progress(bool needs_reply) {
@@ -286,7 +334,7 @@ void Replicator::send_progress(bool needs_reply) {
   }
 }
 
-void Replicator::send_commit() {
+void Replicator::send_commit(bool is_urgent) {
   // Silence until the successor has answered tells the head that the chain is not yet complete.
   if (!position_.is_tail() && !successor_state_) {
     return;
@@ -297,7 +345,8 @@ void Replicator::send_commit() {
                 .credit_limit = credit_.get_limit(),
                 .credit_round = credit_round_,
                 .probe_number = probe_number_,
-                .may_allocate = may_allocate() ? 1U : 0U};
+                .may_allocate = static_cast<std::uint16_t>(may_allocate()),
+                .is_urgent = static_cast<std::uint16_t>(is_urgent)};
   if (successor_state_) {
     commit.credit_limit = std::min(commit.credit_limit, successor_state_->credit_limit);
     commit.probe_number = successor_state_->probe_number;
@@ -306,8 +355,9 @@ void Replicator::send_commit() {
     commit.resend_index = log_.get_last_index() + 1;
     commit.resend_count = *resend_count;
   }
-  context_.transport.send(position_.get_predecessor(), Lane::kData, MessageType::kCommit,
-                          get_object_bytes(commit));
+  const auto hop_count = std::ssize(position_.members) - 1;
+  context_.commit_queue.add(position_.get_predecessor(), commit,
+                            is_urgent ? 0ns : kMaxCommitDelay / hop_count);
 }
 
 }  // namespace catena

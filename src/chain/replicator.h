@@ -15,8 +15,9 @@ namespace catena {
 
 // One member's part in cut-through replication during one epoch.
 //
-// A record is forwarded at once and persisted in parallel. `durable_index` follows it down the
-// chain, the tail commits up to that index, and the commit index and space credit return upwards.
+// A record is forwarded at once and persisted in parallel, unless the ForwardingPolicy prefers to
+// persist it first. `durable_index` follows it down the chain, the tail commits up to that index,
+// and the commit index and space credit return upwards, through the CommitQueue unless awaited.
 // Each loop iteration starts one sync and sends one message of each other kind, however many
 // records it handled.
 class Replicator {
@@ -31,6 +32,10 @@ class Replicator {
   void probe_chain();
   // Runs `callback` once `index` is committed, at once if it already is.
   void wait_for_commit(LogIndex index, Callback callback);
+  // Returns whether the later members may be delaying the commit of every uncommitted record.
+  [[nodiscard]] bool is_commit_delayable() const {
+    return awaited_index_ <= log_.get_commit_index() && !position_.is_tail();
+  }
   // Returns whether this member lacks the space for the credit that the head asks for.
   [[nodiscard]] bool is_short_of_space() const { return refill_timer_.is_running(); }
   // Tells the server's ContentionMonitor of a read or write of this volume.
@@ -57,21 +62,28 @@ class Replicator {
   [[nodiscard]] bool is_space_known(std::uint32_t probe_number);
 
  private:
+  enum class CommitNeed : std::uint8_t { kNone, kDelayable, kUrgent };
+
   [[nodiscard]] Progress make_progress() const;
   [[nodiscard]] Contention get_contention() const {
     return std::max(local_contention_, predecessor_contention_);
   }
   [[nodiscard]] bool is_temporary() const;
+  [[nodiscard]] std::uint64_t get_remaining_credit() const;
+  [[nodiscard]] bool needs_prompt_commit(const Record& record) const;
+  void await_commit(LogIndex index);
   void start_credit_round(std::uint32_t round);
   void start_sync();
-  void forward_new_records();
+  // Returns whether it forwarded a record.
+  bool forward_new_records();
   void forward(const Record& record);
   void commit_through(LogIndex index);
   void refill_credit();
+  void request_commit_message(bool is_urgent);
   void schedule_flush();
   void flush();
   void send_progress(bool needs_reply);
-  void send_commit();
+  void send_commit(bool is_urgent);
 
   ChainContext& context_;
   const ChainPosition& position_;
@@ -83,6 +95,7 @@ class Replicator {
   LogIndex local_durable_index_;
   LogIndex predecessor_durable_index_;
   LogIndex sent_durable_index_;
+  LogIndex awaited_index_ = 0;  // The last record whose commit this or an earlier member needs.
   std::multimap<LogIndex, Callback> commit_waiters_;
 
   std::uint64_t largest_unsynced_block_count_ = 0;
@@ -90,6 +103,7 @@ class Replicator {
   Contention local_contention_ = Contention::kNone;
   Contention predecessor_contention_ = Contention::kNone;
 
+  std::optional<TimePoint> sample_time_;  // Of the probe that measures a round trip.
   std::uint16_t resend_count_ = 0;
   // Set while the predecessor must be told to resend: the resend_count of its last message.
   std::optional<std::uint16_t> missing_record_resend_count_;
@@ -104,7 +118,7 @@ class Replicator {
 
   bool is_flush_scheduled_ = false;
   bool must_probe_successor_ = true;
-  bool must_send_commit_ = true;
+  CommitNeed commit_need_ = CommitNeed::kUrgent;
   Lifetime lifetime_;
 };
 

@@ -58,6 +58,7 @@ PeerConnection::PeerConnection(UringLoop& loop, FileDescriptor socket,
           std::make_unique<Stream>(loop, std::move(socket), static_cast<StreamHandler&>(*this))),
       timer_(loop) {
   set_dead_peer_timeout(stream_->get_socket(), kDeadPeerTimeout);
+  stream_->delay_acknowledgments();
 }
 
 void PeerConnection::start_client(const NodeIdentity& identity, NodeId server, Lane lane,

@@ -1,9 +1,11 @@
 #include "io/socket.h"
 
 #include <arpa/inet.h>
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
@@ -173,6 +175,15 @@ void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout) {
   // unanswered, so a long interval would let one lost packet end it.
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, std::clamp(static_cast<int>(timeout / 1s), 1, 5));
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+void delay_next_acknowledgment(const FileDescriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
+bool is_output_acknowledged(const FileDescriptor& socket) {
+  int byte_count = 0;
+  return ::ioctl(socket.get(), SIOCOUTQ, &byte_count) == 0 && byte_count == 0;
 }
 
 Result<std::unique_ptr<Listener>> Listener::create(UringLoop& loop, const SocketAddress& address,

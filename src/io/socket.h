@@ -54,6 +54,12 @@ Result<FileDescriptor> connect_socket(const SocketAddress& destination,
 // connection is probed every 20 s. Has no effect on a Unix socket.
 void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout);
 
+// Keeps the next read from sending an acknowledgment. The kernel resets this whenever a delayed
+// acknowledgment times out.
+void delay_next_acknowledgment(const FileDescriptor& socket);
+// Returns whether the peer's kernel has acknowledged every byte that was sent on `socket`.
+bool is_output_acknowledged(const FileDescriptor& socket);
+
 // Accepts connections. They are non-blocking and, for TCP, have TCP_NODELAY.
 class Listener {
  public:

@@ -27,7 +27,7 @@ constexpr double kMaxLogBurst = 20;
 using ConnectionPointer = std::shared_ptr<PeerConnection>;
 
 // The state of one lane to one peer. Simultaneous dials leave it with two connections; each node
-// then sends on the one that it authenticated first and receives on both.
+// then receives on both, and sends on the one that it authenticated first until share_connection.
 struct Link {
   Link(UringLoop& loop, NodeId peer, Lane lane) : peer(peer), lane(lane), timer(loop) {}
 
@@ -56,6 +56,17 @@ struct Link {
         sender = connection.get();
         sender->get_stream().write(unsent.take(unsent.size()));
       }
+    }
+  }
+
+  // Moves to the connection that the lower node dialed, so that TCP's acknowledgments share packets
+  // with the peer's messages. Waits until the peer's kernel has received every earlier message.
+  void share_connection(NodeId self) {
+    const ConnectionPointer& preferred = self < peer ? outgoing : incoming;
+    if (lane != Lane::kBulk && preferred && sender != preferred.get() &&
+        preferred->is_authenticated() && get_queued_bytes() == 0 &&
+        is_output_acknowledged(sender->get_stream().get_socket())) {
+      sender = preferred.get();
     }
   }
 
@@ -132,6 +143,7 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
     if (link.get_queued_bytes() + body_size > kMaxQueuedBytes) {
       close_overflowed_link(link);
     } else if (link.sender != nullptr) {
+      link.share_connection(identity_.node);
       Stream& stream = link.sender->get_stream();
       stream.write_copy(get_object_bytes(frame));
       stream.write_copy(header);

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/block.h"
+#include "io/socket.h"
 
 namespace catena {
 namespace {
@@ -232,6 +233,9 @@ bool Stream::read_into_large_buffer() {
 }
 
 std::size_t Stream::receive_bytes(std::span<std::byte> destination) {
+  if (delays_acknowledgments_) {
+    delay_next_acknowledgment(connection_.socket);
+  }
   const ssize_t length =
       ::recv(connection_.socket.get(), destination.data(), destination.size(), MSG_DONTWAIT);
   if (length > 0) {

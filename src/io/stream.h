@@ -60,6 +60,8 @@ class Stream {
   // handle_input is called if any input is buffered.
   void pause_reading() { is_paused_ = true; }
   void resume_reading();
+  // Lets TCP acknowledge input with later output, which saves packets on a sparse connection.
+  void delay_acknowledgments() { delays_acknowledgments_ = true; }
 
   // Queue output, which is sent with one system call at the end of the loop's iteration. The queue
   // is unbounded: limit it with get_queued_bytes.
@@ -113,6 +115,7 @@ class Stream {
   bool has_peer_closed_ = false;
   bool has_unreported_input_ = false;
   bool is_paused_ = false;
+  bool delays_acknowledgments_ = false;
   bool is_receive_scheduled_ = false;
   bool is_flush_scheduled_ = false;
   bool is_send_blocked_ = false;  // The socket's send buffer is full.

@@ -48,9 +48,9 @@ struct StorageSettings {
   // fills. Off because the first write of each block is slower, and because the server fails when
   // the file system fills. Turn it on for local clusters only (journal/local-clusters.md).
   bool sparse_file = false;
-  // Forwards a record only once it is durable, which saves two of a lone write's eight messages.
-  // Off because the three disk writes then run in series. Turn it on where CPU time or packets
-  // limit the cluster and the disks are fast (journal/lone-write-cost.md).
+  // Always forwards a record only once it is durable, which saves two of a lone write's six
+  // messages. Off because a server does so by itself while its syncs are faster than the network.
+  // Turn it on where CPU time limits a cluster with a fast network (journal/lone-write-cost.md).
   bool forward_after_sync = false;
 
   bool operator==(const StorageSettings&) const = default;

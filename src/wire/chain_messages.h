@@ -18,6 +18,7 @@ struct Progress {
   Epoch epoch = 0;
   LogIndex last_index = 0;     // The last record that the sender has forwarded.
   LogIndex durable_index = 0;  // Durable on the sender and on every member before it.
+  LogIndex awaited_index = 0;  // A member waits for its commit, which must not be delayed.
   // Space credit is counted from zero in each round. The head starts a round to release credit.
   std::uint32_t credit_round = 0;
   std::uint32_t credit_demand = 0;  // Blocks that the head asks to have in flight.
@@ -26,7 +27,7 @@ struct Progress {
   std::uint8_t needs_reply = 0;     // 1 asks every later member for a Commit.
   Contention contention = Contention::kNone;  // The highest of the sender and its predecessors.
 };
-static_assert(sizeof(Progress) == 48);
+static_assert(sizeof(Progress) == 56);
 
 // From a member to its predecessor, on Lane::kData. It speaks for all later members too.
 struct Commit {
@@ -38,7 +39,8 @@ struct Commit {
   std::uint32_t credit_round = 0;
   std::uint32_t probe_number = 0;
   std::uint32_t resend_count = 0;  // Of the Progress that revealed `resend_index`.
-  std::uint32_t may_allocate = 0;  // 0 if a member is full, so that only overwrites are admitted.
+  std::uint16_t may_allocate = 0;  // 0 if a member is full, so that only overwrites are admitted.
+  std::uint16_t is_urgent = 0;     // 1 if the receiver must pass it on without delay.
 };
 static_assert(sizeof(Commit) == 56);
 

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/clock.h"
+
+namespace catena {
+
+// Decides whether one server forwards a record at once or after its own sync.
+//
+// Forwarding after the sync saves the Progress message that would follow the record, but adds the
+// sync to the write's latency. It is chosen while syncs are faster than round trips to successors,
+// which is also when the network is the scarcer resource (journal/lone-write-cost.md).
+class ForwardingPolicy {
+ public:
+  // `is_forced` selects forwarding after the sync whatever is measured.
+  explicit ForwardingPolicy(bool is_forced) : is_forced_(is_forced) {}
+
+  [[nodiscard]] bool forwards_after_sync() const { return is_forced_ || score_ > kMaxScore / 2; }
+
+  // Returns whether the caller should measure a round trip now.
+  bool take_sample(TimePoint now) {
+    if (is_forced_ || now < next_sample_time_) {
+      return false;
+    }
+    next_sample_time_ = now + kSampleInterval;
+    return true;
+  }
+  void record_sync(Duration duration) { last_sync_duration_ = duration; }
+  // Each sample is one vote, so that a stall of the disk or of a peer has little weight.
+  void record_round_trip(Duration duration) {
+    score_ = std::clamp(score_ + (duration > last_sync_duration_ ? 1 : -1), 0, kMaxScore);
+  }
+
+ private:
+  static constexpr int kMaxScore = 8;
+  static constexpr Duration kSampleInterval = 250ms;
+
+  bool is_forced_;
+  int score_ = 0;
+  Duration last_sync_duration_ = Duration::max();
+  TimePoint next_sample_time_ = TimePoint::min();
+};
+
+}  // namespace catena

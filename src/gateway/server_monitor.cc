@@ -6,10 +6,6 @@ namespace catena {
 namespace {
 
 constexpr Duration kInterval = 200ms;
-constexpr int kIntervalsPerTimeout = 1s / kInterval;
-// Only a closed connection loses a ping, so one per timeout suffices. Other traffic that arrives
-// before this interval makes it unnecessary.
-constexpr int kPingIntervalIndex = 3;
 // A silent server is remembered for longer, because a new request must not wait for it again.
 constexpr int kSilentExpiryCount = 10s / kInterval;
 constexpr int kAnsweringExpiryCount = 1s / kInterval;
@@ -33,7 +29,7 @@ bool ServerMonitor::handle_connection_closed(NodeId server) {
 bool ServerMonitor::is_unreachable(NodeId server) {
   const auto entry = suspects_.find(server);
   if (entry == suspects_.end() ||
-      (!entry->second.is_closed && entry->second.silent_interval_count <= kIntervalsPerTimeout)) {
+      (!entry->second.is_closed && !entry->second.silence.has_timed_out())) {
     return false;
   }
   entry->second.intervals_since_query = 0;
@@ -43,7 +39,7 @@ bool ServerMonitor::is_unreachable(NodeId server) {
 void ServerMonitor::send_pings() {
   absl::erase_if(suspects_, [](const auto& entry) {
     const Suspect& suspect = entry.second;
-    const bool has_answered = !suspect.is_closed && suspect.silent_interval_count == 0;
+    const bool has_answered = !suspect.is_closed && suspect.silence.has_answered();
     return suspect.intervals_since_query >
            (has_answered ? kAnsweringExpiryCount : kSilentExpiryCount);
   });
@@ -51,8 +47,8 @@ void ServerMonitor::send_pings() {
     // Each ping of a closed server is a connection attempt, which only a waiting volume justifies.
     const bool is_needed =
         suspect.intervals_since_query++ < kIntervalsPerTimeout || !suspect.is_closed;
-    const int ping_index = suspect.is_closed ? 0 : kPingIntervalIndex;
-    if (suspect.silent_interval_count++ % kIntervalsPerTimeout == ping_index && is_needed) {
+    const bool is_due = suspect.is_closed ? suspect.silence.start_interval(0) : suspect.silence.start_interval();
+    if (is_due && is_needed) {
       // The data connection exists already. Opening another to every server of a large fault would
       // occupy this thread with handshakes.
       transport_.send(server, Lane::kData, MessageType::kPing, {});

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/ids.h"
+#include "base/silence_counter.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 
@@ -27,9 +28,10 @@ class ServerMonitor {
   bool is_unreachable(NodeId server);
 
  private:
-  // Silence is counted in intervals, not in time, so that a pause of this process accuses nobody.
+  static constexpr int kIntervalsPerTimeout = 5;
+
   struct Suspect {
-    int silent_interval_count = 0;
+    SilenceCounter<kIntervalsPerTimeout> silence;
     int intervals_since_query = 0;
     bool is_closed = false;
   };

@@ -3,14 +3,6 @@
 #include "wire/message_type.h"
 
 namespace catena {
-namespace {
-
-constexpr int kIntervalsPerTimeout = 4;
-// Only a closed connection loses a ping, so one per timeout suffices. It leaves half of the timeout
-// for other traffic to arrive, and the other half for its answer.
-constexpr int kPingIntervalIndex = kIntervalsPerTimeout / 2;
-
-}  // namespace
 
 bool PeerMonitor::update(const std::set<NodeId>& peers, TimePoint now) {
   std::erase_if(peers_, [&peers](const auto& entry) { return !peers.contains(entry.first); });
@@ -21,10 +13,11 @@ bool PeerMonitor::update(const std::set<NodeId>& peers, TimePoint now) {
       continue;
     }
     peer.interval_end = now + (failure_timeout_ / kIntervalsPerTimeout);
-    has_new_failure |= peer.silent_interval_count == kIntervalsPerTimeout;
-    if (peer.silent_interval_count++ % kIntervalsPerTimeout == kPingIntervalIndex) {
+    const bool had_timed_out = peer.silence.has_timed_out();
+    if (peer.silence.start_interval()) {
       transport_.send(node, Lane::kControl, MessageType::kPing, {});
     }
+    has_new_failure |= peer.silence.has_timed_out() && !had_timed_out;
   }
   return has_new_failure;
 }
@@ -32,13 +25,13 @@ bool PeerMonitor::update(const std::set<NodeId>& peers, TimePoint now) {
 void PeerMonitor::handle_message(NodeId sender, Lane lane) {
   // Backfill repeats its requests without an answer, which would hide a one-way partition.
   if (const auto entry = peers_.find(sender); entry != peers_.end() && lane != Lane::kBulk) {
-    entry->second.silent_interval_count = 0;
+    entry->second.silence.reset();
   }
 }
 
 bool PeerMonitor::is_unreachable(NodeId peer) const {
   const auto entry = peers_.find(peer);
-  return entry != peers_.end() && entry->second.silent_interval_count > kIntervalsPerTimeout;
+  return entry != peers_.end() && entry->second.silence.has_timed_out();
 }
 
 }  // namespace catena

@@ -3,14 +3,13 @@
 #include <map>
 #include <set>
 
+#include "base/silence_counter.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 
 namespace catena {
 
-// Tells which members of stalled chains are silent. Any message is a sign of life, so only silent
-// peers get pings. Silence is counted in intervals, not in time, so the timeout grows with this
-// process's own scheduling delay.
+// Tells which members of stalled chains are silent. Only silent peers get pings.
 class PeerMonitor {
  public:
   PeerMonitor(Transport& transport, Duration failure_timeout)
@@ -23,9 +22,11 @@ class PeerMonitor {
   [[nodiscard]] bool is_unreachable(NodeId peer) const;
 
  private:
+  static constexpr int kIntervalsPerTimeout = 4;
+
   struct Peer {
     TimePoint interval_end = TimePoint::min();
-    int silent_interval_count = 0;
+    SilenceCounter<kIntervalsPerTimeout> silence;
   };
 
   Transport& transport_;

@@ -10,7 +10,7 @@ The figures are in `docs/scale.md`. Each step found something that the previous 
   operations/s takes about 1 s for each (`config-failure-detection.md`). With the new rule the same test
   has a longest write of 1.6 s instead of 3.4 s. The rule was not what acted, though: the leader declared
   all five servers of that host unreachable by timeout within 1 s. Something in a server's event loop must
-  wait for the disk, perhaps a log line. That was not followed up.
+  wait for the disk. It was the timestamp update of ext4 (`slow-disk.md`).
 
 ## 900 servers on 32 machines
 

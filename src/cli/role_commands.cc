@@ -1,3 +1,6 @@
+#include <spdlog/async.h>
+#include <spdlog/spdlog.h>
+
 #include <array>
 #include <memory>
 
@@ -27,6 +30,22 @@ constexpr std::array<RoleCommand, 4> kRoleCommands = {{
     {"etcd", "Run the etcd member of a config replica", Role::kConfig, run_etcd},
 }};
 
+// A write to the log may wait for a slow disk, and heartbeats must not (I9). A full queue loses its
+// oldest lines.
+Status run_with_log_thread(const RoleCommand& command, const NodeConfig& config) {
+  constexpr std::size_t kMaxQueuedLineCount = 256;
+  const auto direct_logger = spdlog::default_logger();
+  const auto pool = std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1);
+  const auto logger = std::make_shared<spdlog::async_logger>(
+      direct_logger->name(), direct_logger->sinks().front(), pool,
+      spdlog::async_overflow_policy::overrun_oldest);
+  logger->set_level(direct_logger->level());
+  spdlog::set_default_logger(logger);
+  Status status = command.run(config);
+  spdlog::set_default_logger(direct_logger);
+  return status;
+}
+
 Status run_role(const RoleCommand& command, const std::filesystem::path& path) {
   if (path.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "`catena {}` requires --config FILE",
@@ -41,7 +60,7 @@ Status run_role(const RoleCommand& command, const std::filesystem::path& path) {
   if (command.run == run_config) {
     CATENA_RETURN_IF_ERROR(select_config_allocator(path));
   }
-  return command.run(config);
+  return command.run == run_etcd ? run_etcd(config) : run_with_log_thread(command, config);
 }
 
 }  // namespace

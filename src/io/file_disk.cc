@@ -17,6 +17,10 @@ namespace catena {
 namespace {
 
 constexpr std::size_t kFillSize = 4 * kMiB;
+// io_uring starts a request on the calling thread, where ext4 updates the file's timestamps and may
+// wait for its journal. Requests therefore start on a kernel thread, unless one that started within
+// this time has finished (journal/slow-disk.md).
+constexpr Duration kFastRequestAge = 50ms;
 
 bool is_on_tmpfs(const FileDescriptor& file) {
   struct stat status{};
@@ -62,9 +66,11 @@ struct FileDisk::File : std::enable_shared_from_this<File> {
 
   void transfer(Direction direction, std::uint64_t offset, Buffer buffer, Completion completion) {
     const std::span<std::byte> bytes = buffer.get_bytes();
-    auto finish = [file = shared_from_this(), direction, offset, buffer = std::move(buffer),
+    const TimePoint now = is_in_memory ? TimePoint() : loop.get_time();
+    auto finish = [file = shared_from_this(), direction, offset, now, buffer = std::move(buffer),
                    completion = std::move(completion)](int result) mutable {
       if (file->is_open) {
+        file->get_finished_start_time(direction) = now;
         file->finish_transfer(direction, offset, std::move(buffer), std::move(completion), result);
       }
     };
@@ -78,7 +84,13 @@ struct FileDisk::File : std::enable_shared_from_this<File> {
     io_uring_prep_rw(direction == Direction::kRead ? IORING_OP_READ : IORING_OP_WRITE, &request,
                      descriptor.get(), bytes.data(), bytes.size(), offset);
     request.rw_flags = direction == Direction::kDurableWrite ? RWF_DSYNC : 0;
+    request.flags |= now < get_finished_start_time(direction) + kFastRequestAge ? 0 : IOSQE_ASYNC;
     loop.start_operation(request, std::move(finish));
+  }
+
+  // A read from the page cache is no evidence that the device is fast.
+  TimePoint& get_finished_start_time(Direction direction) {
+    return direction == Direction::kRead ? finished_read_start_time : finished_write_start_time;
   }
 
   // Returns the number of bytes or a negated error number.
@@ -130,6 +142,8 @@ struct FileDisk::File : std::enable_shared_from_this<File> {
   // A file on tmpfs never waits for a device, but io_uring would pass each request to a thread.
   bool is_in_memory;
   bool is_open = true;
+  TimePoint finished_read_start_time = TimePoint::min();
+  TimePoint finished_write_start_time = TimePoint::min();
 };
 
 Status FileDisk::create_file(const std::filesystem::path& path, std::uint64_t size,

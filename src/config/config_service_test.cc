@@ -125,6 +125,27 @@ TEST_P(MemberFaultTest, HungDiskIsEvictedFromAChainThatWasIdle) {
 
 INSTANTIATE_TEST_SUITE_P(EachPosition, MemberFaultTest, ::testing::Range(0, 3));
 
+TEST(SlowRackTest, SlowServersOfOneRackAreEvictedTogether) {
+  World world(1);
+  Cluster cluster(world, {.server_count = 12, .rack_count = 3});
+  Workload workload(cluster);
+  world.run_for(2s);
+  for (int count = 0; count < 12; ++count) {
+    workload.create_volume(4, {kGateway}, {});
+    workload.wait_until_idle("volume creation");
+  }
+  for (std::uint32_t number = 0; number < 12; number += 3) {
+    MemoryDiskFaults& faults = cluster.get_node(make_node_id(Role::kStorage, number)).disk->get_faults();
+    faults.min_latency = 1h;
+    faults.max_latency = 1h;
+  }
+  for (Guest& guest : workload.get_guests()) {
+    guest.write(kSectors);
+  }
+  world.run_for(6s);
+  EXPECT_TRUE(workload.is_idle());
+}
+
 TEST_F(ConfigServiceTest, SlownessOfEveryMemberEvictsNone) {
   const Epoch epoch = get_volume().epoch();
   for (const NodeId member : chain_) {
@@ -219,6 +240,44 @@ TEST_F(ConfigServiceTest, GatewayLearnsOfADeletionThatItMissedBeforeARebuild) {
   guest.write(kSectors);
   workload_.wait_until_idle("write to a deleted volume");
   EXPECT_EQ(guest.get_last_status(), IoStatus::kDeleted);
+}
+
+TEST_F(ConfigServiceTest, GatewayLearnsOfTheDeletionOfAVolumeThatTheRebuiltStoreNeverKnew) {
+  Guest& guest = workload_.get_guests().front();
+  get_network().isolate(kGateway);
+  workload_.delete_volume(guest.get_volume());
+  world_.run_for(10s);
+  workload_.create_volume(4, {make_node_id(Role::kGateway, 1)}, {});
+  world_.run_for(10s);
+  cluster_.roll_back_metadata({});
+  world_.run_for(5s);
+  ASSERT_TRUE(execute_request("rebuild {}"));
+  get_network().heal();
+  guest.write(kSectors);
+  workload_.wait_until_idle("write to a deleted volume", 30s);
+  EXPECT_EQ(guest.get_last_status(), IoStatus::kDeleted);
+}
+
+TEST_F(ConfigServiceTest, GatewayHoldsIoForAVolumeWhoseServersARebuildMissed) {
+  for (const NodeId member : chain_) {
+    for (const NodeId replica : cluster_.list_nodes(Role::kConfig)) {
+      get_network().partition(member, replica);
+    }
+    cluster_.stop_node(member, StopMode::kCrash);
+    cluster_.start_node(member);
+  }
+  cluster_.roll_back_metadata({});
+  world_.run_for(5s);
+  ASSERT_TRUE(execute_request("rebuild { force: true }"));
+  Guest& guest = workload_.get_guests().front();
+  guest.write(kSectors);
+  world_.run_for(60s);
+  get_network().heal();
+  world_.run_for(60s);
+  EXPECT_FALSE(guest.is_idle());
+  ASSERT_TRUE(execute_request("rebuild {}"));
+  workload_.wait_until_idle("write after the second rebuild");
+  EXPECT_EQ(guest.get_last_status(), IoStatus::kOk);
 }
 
 TEST_F(ConfigServiceTest, WriteThatOvertakesTheActivationIsNotRefused) {

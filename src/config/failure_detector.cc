@@ -257,18 +257,57 @@ bool FailureDetector::evict_if_slow(ServerState& server, std::span<const NodeId>
         return member == server.id || disk_delay > (kSlowDiskOutlierRatio * peer.peak_disk_delay) +
                                                        (is_fast ? 0ns : kHungDiskDelay);
       });
-  if (!is_outlier || (!server.is_held_down && !eviction_tokens_.try_consume(1, zone_.get_time()))) {
+  if (!is_outlier || (!server.is_held_down && !admit_slow_disk_eviction(server))) {
     return false;
   }
   evict_server(server, "its disk is slow");
   return true;
 }
 
+// Servers that share a disk or a host become slow together, and a chain has one member per rack.
+bool FailureDetector::admit_slow_disk_eviction(const ServerState& server) {
+  const TimePoint now = zone_.get_time();
+  if (server.record.rack() == slow_rack_ && now < slow_rack_end_time_) {
+    return true;
+  }
+  if (!eviction_tokens_.try_consume(1, now)) {
+    return false;
+  }
+  slow_rack_ = server.record.rack();
+  slow_rack_end_time_ = now + from_seconds(1 / kEvictionsPerSecond);
+  return true;
+}
+
+// A volume that the store lacks after a rebuild may be on servers that the rebuild did not reach.
+// It was deleted if the members that a gateway knows have their disks and no server has a replica.
+void FailureDetector::purge_if_deleted(const proto::StalledVolume& report) {
+  const VolumeId id = report.volume_id();
+  const auto is_intact = [&](const proto::Member& member) {
+    const auto entry = zone_.servers.find(NodeId{member.server()});
+    return entry != zone_.servers.end() && is_commandable(entry->second) &&
+           !is_disk_lost(entry->second, member.disk_id());
+  };
+  const auto is_missing = [](const auto& entry) {
+    return !entry.second.is_registered && entry.second.record.mode() != proto::ServerRecord::REMOVED;
+  };
+  const proto::ClusterRecord& cluster = zone_.committer.get_cluster();
+  if (!report.members().empty() && zone_.phase == LeaderPhase::kActive &&
+      id <= cluster.last_rebuilt_volume_id() && std::ranges::count(cluster.purged_volume_ids(), id) == 0 &&
+      !zone_.unknown_volumes.contains(id) && std::ranges::all_of(report.members(), is_intact) &&
+      std::cmp_less(std::ranges::count_if(zone_.servers, is_missing), kMinMemberCount)) {
+    count_probe("config.unknown_volume_purged");
+    zone_.committer.erase_volume(id);
+  }
+}
+
 void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledVolume& report) {
   VolumeState* volume = zone_.find_volume(report.volume_id());
   const TimePoint now = zone_.get_time();
-  if (volume == nullptr || extend_queued_stall(*volume, report, now) ||
-      volume->record.volume().is_deleted()) {
+  if (volume == nullptr) {
+    purge_if_deleted(report);
+    return;
+  }
+  if (extend_queued_stall(*volume, report, now) || volume->record.volume().is_deleted()) {
     return;
   }
   const proto::Volume& record = volume->record.volume();

@@ -47,6 +47,8 @@ class FailureDetector {
   // The server's heartbeat timeout ends `advance` earlier than usual.
   void check_server(ServerState& server, TimePoint now, Duration advance);
   bool admit_evaluation(const VolumeState& volume, TimePoint now);
+  bool admit_slow_disk_eviction(const ServerState& server);
+  void purge_if_deleted(const proto::StalledVolume& report);
   void update_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
   void count_disturbance();
   void count_failure(ServerState& server);
@@ -56,6 +58,8 @@ class FailureDetector {
   Duration recent_delay_{};
   TokenBucket evaluation_tokens_;
   TokenBucket eviction_tokens_;
+  std::string slow_rack_;  // Of the last eviction that took a token.
+  TimePoint slow_rack_end_time_ = kDistantPast;
   TokenBucket stability_tokens_;  // Lacks one token for each recent disturbance.
 };
 

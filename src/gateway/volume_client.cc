@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kStallThreshold = 150ms;
 constexpr Duration kStallReportInterval = 300ms;
+constexpr Duration kUnexplainedStallAge = 10s;
 
 }  // namespace
 
@@ -350,6 +351,9 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
   report.set_stalled_ns(age.count());
   report.set_waiting_request_count(waiting_reads_.size() + waiting_writes_.size() +
                                    sent_requests_.size());
+  if (age >= kUnexplainedStallAge && unreachable_members == 0) {
+    *report.mutable_members() = record_.members();
+  }
   config_.report_stall(std::move(report));
 }
 

@@ -79,6 +79,7 @@ struct Link {
   Backoff backoff = kReconnectBackoff;
   TimePoint next_dial_time;
   TimePoint next_probe_time;
+  std::optional<ErrorCode> logged_failure;  // Since the last authenticated connection.
   Timer timer;  // Runs until the next dial.
 };
 
@@ -285,6 +286,7 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
       link.incoming = connection.shared_from_this();
     }
     link.select_sender();
+    link.logged_failure.reset();
     reset_backoff(peer);
     // A new connection may follow a partition in which the peer gave up the others too.
     for (const auto& other : peer.links) {
@@ -292,7 +294,7 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
         other->sender->send_probe();
       }
     }
-    for (const Link* closed_link : closed_links) {
+    for (Link* closed_link : closed_links) {
       count_probe("transport.connection_superseded");
       report_closed(*closed_link, {ErrorCode::kUnavailable, "replaced by a new connection"});
     }
@@ -343,14 +345,15 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
     link.close_all();
     overflowed_links_.push_back(&link);
     report_timer_.start(0ns, [this] {
-      for (const Link* overflowed_link : std::exchange(overflowed_links_, {})) {
+      for (Link* overflowed_link : std::exchange(overflowed_links_, {})) {
         report_closed(*overflowed_link, {ErrorCode::kUnavailable, "the send queue is full"});
       }
     });
   }
 
-  void report_closed(const Link& link, const Error& reason) {
-    if (has_log_budget()) {
+  void report_closed(Link& link, const Error& reason) {
+    if (link.logged_failure != reason.code && has_log_budget()) {
+      link.logged_failure = reason.code;
       spdlog::log(
           reason.code == ErrorCode::kPermissionDenied ? spdlog::level::warn : spdlog::level::info,
           "no connection with {} on lane {}: {}", link.peer, std::to_underlying(link.lane),

@@ -21,4 +21,9 @@ void prefetch_objects(const Object* objects, std::size_t count = 1) {
   asm volatile("");
 }
 
+template <typename Container>
+void prefetch_elements(const Container& container) {
+  prefetch_objects(container.data(), container.size());
+}
+
 }  // namespace catena

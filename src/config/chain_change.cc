@@ -121,20 +121,18 @@ void send_phase_commands(Zone& zone, VolumeState& volume) {
     return;
   }
   const ChainChange& change = *volume.change;
-  proto::ServerCommands commands;
-  if (change.reconciliation) {
-    *commands.add_prepares() = make_prepare(zone, volume, *change.reconciliation);
-  }
   for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
     if (!is_awaited(change, index)) {
       continue;
     }
     ServerState& server = zone.get_server(change.outcomes[index].server);
-    if (!change.reconciliation) {
-      commands.clear_seals();
-      *commands.add_seals() = make_seal(volume, server);
+    if (change.reconciliation) {
+      zone.queue_command(server, proto::ServerCommands::kPreparesFieldNumber,
+                         make_prepare(zone, volume, *change.reconciliation));
+    } else {
+      zone.queue_command(server, proto::ServerCommands::kSealsFieldNumber,
+                         make_seal(volume, server));
     }
-    zone.queue_commands(server, commands);
   }
 }
 

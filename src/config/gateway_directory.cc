@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/record_prefetch.h"
 #include "wire/codec.h"
 
 namespace catena::config {
@@ -19,30 +20,30 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
     entry.subscription_id = loop_.get_random() | 1U;
     known_gateways_.insert(strip_shard(gateway));
   }
-  proto::GatewayUpdate update;
+  Update update;
   apply_subscriptions(gateway, request, update);
   for (const std::string& name : request.lookup_names()) {
     const auto named = state_.get_volume_names().find(name);
     // A volume exists for gateways from its first activation.
     if (named == state_.get_volume_names().end() ||
         state_.find_volume(named->second)->volume().epoch() == 0) {
-      update.add_unknown_names(name);
+      update.message.add_unknown_names(name);
     } else {
       add_volume(gateway, named->second, 0, update);
     }
   }
   const std::size_t listed_count =
-      request.has_listing() ? add_listing(request.listing(), update) : 0;
+      request.has_listing() ? add_listing(request.listing(), update.message) : 0;
   entry.credentials_revision = request.credentials_revision();
-  add_credentials(entry, update);
-  update.set_request_id(request.request_id());
+  add_credentials(entry, update.message);
+  update.message.set_request_id(request.request_id());
   send_update(gateway, update);
   return listed_count + request.lookup_names_size() + request.subscriptions_size() +
-         update.credentials().credentials_size();
+         update.message.credentials().credentials_size();
 }
 
 void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request,
-                                           proto::GatewayUpdate& update) {
+                                           Update& update) {
   for (const VolumeId volume : request.detached_volume_ids()) {
     if (gateways_[gateway].volumes.contains(volume)) {
       subscribe(gateway, volume).is_attached = false;
@@ -64,9 +65,9 @@ void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayR
 
 void GatewayDirectory::reject_request(NodeId gateway, std::uint64_t request_id,
                                       Duration retry_after) {
-  proto::GatewayUpdate update;
-  update.set_request_id(request_id);
-  update.set_retry_after_ns(retry_after.count());
+  Update update;
+  update.message.set_request_id(request_id);
+  update.message.set_retry_after_ns(retry_after.count());
   send_update(gateway, update);
 }
 
@@ -79,18 +80,24 @@ void GatewayDirectory::remove_gateway(NodeId gateway) {
 }
 
 void GatewayDirectory::publish_changes(std::span<const VolumeId> volumes) {
-  std::map<NodeId, proto::GatewayUpdate> updates;
-  for (const VolumeId volume : volumes) {
+  std::map<NodeId, Update> updates;
+  const auto prefetch = [this](std::span<const VolumeId> ids) {
+    for (const VolumeId volume : ids) {
+      subscribers_.prefetch(volume);
+    }
+    state_.prefetch_volumes(ids);
+  };
+  for_each_prefetched(volumes, std::identity(), prefetch, [&](VolumeId volume) {
     if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
       for (const Subscriber& subscriber : entry->second) {
         add_volume(subscriber.gateway, volume, 0, updates[subscriber.gateway]);
       }
     }
-  }
+  });
   const std::uint64_t revision = state_.get_cluster().credentials_revision();
   if (std::exchange(published_credentials_revision_, revision) != revision) {
     for (auto& [id, gateway] : gateways_) {
-      add_credentials(gateway, updates[id]);
+      add_credentials(gateway, updates[id].message);
     }
   }
   for (auto& [gateway, update] : updates) {
@@ -114,7 +121,7 @@ void GatewayDirectory::publish_leader(NodeId leader) {
     return;
   }
   for (const auto& [id, gateway] : gateways_) {
-    proto::GatewayUpdate update;
+    Update update;
     send_update(id, update);
   }
 }
@@ -149,21 +156,26 @@ void GatewayDirectory::unsubscribe(NodeId gateway, VolumeId volume) {
 }
 
 void GatewayDirectory::add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision,
-                                  proto::GatewayUpdate& update) {
-  if (update.volumes_size() >= kMaxVolumesPerUpdate) {
-    proto::GatewayUpdate part;
-    part.mutable_volumes()->Swap(update.mutable_volumes());
+                                  Update& update) {
+  if (update.volume_count >= kMaxVolumesPerUpdate) {
+    Update part{.volume_bytes = std::exchange(update.volume_bytes, {})};
+    update.volume_count = 0;
     send_update(gateway, part);
   }
+  const auto append_volume = [&](const proto::Volume& record) {
+    append_message_field(update.volume_bytes, proto::GatewayUpdate::kVolumesFieldNumber, record);
+    ++update.volume_count;
+  };
   if (const proto::VolumeRecord* record = state_.find_volume(volume)) {
     if (record->volume().revision() > known_revision) {
-      *update.add_volumes() = record->volume();
+      append_volume(record->volume());
     }
   } else if (state_.is_purged(volume)) {
-    proto::Volume& deleted = *update.add_volumes();
+    proto::Volume deleted;
     deleted.mutable_spec()->set_id(volume);
     deleted.set_is_deleted(true);
     deleted.set_revision(state_.get_cluster().revision());
+    append_volume(deleted);
   }
 }
 
@@ -198,14 +210,15 @@ void GatewayDirectory::add_credentials(Gateway& gateway, proto::GatewayUpdate& u
   }
 }
 
-void GatewayDirectory::send_update(NodeId gateway, proto::GatewayUpdate& update) {
-  update.set_leader(std::to_underlying(leader_));
-  update.set_is_backlogged(is_backlogged_);
-  update.set_is_plain_retry_enabled(is_plain_retry_enabled_);
+void GatewayDirectory::send_update(NodeId gateway, Update& update) {
+  update.message.set_leader(std::to_underlying(leader_));
+  update.message.set_is_backlogged(is_backlogged_);
+  update.message.set_is_plain_retry_enabled(is_plain_retry_enabled_);
   if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) {
-    update.set_subscription_id(entry->second.subscription_id);
+    update.message.set_subscription_id(entry->second.subscription_id);
   }
-  send_protobuf(transport_, gateway, Lane::kBulk, MessageType::kGatewayUpdate, update);
+  update.message.AppendToString(&update.volume_bytes);
+  transport_.send(gateway, Lane::kBulk, MessageType::kGatewayUpdate, to_bytes(update.volume_bytes));
 }
 
 }  // namespace catena::config

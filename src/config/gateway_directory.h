@@ -52,16 +52,21 @@ class GatewayDirectory {
     bool is_attached = false;
   };
 
+  // A GatewayUpdate whose `volumes` are serialized as they are added, which saves their copies.
+  struct Update {
+    proto::GatewayUpdate message;
+    std::string volume_bytes;
+    int volume_count = 0;
+  };
+
   Subscriber& subscribe(NodeId gateway, VolumeId volume);
   void unsubscribe(NodeId gateway, VolumeId volume);
-  void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request,
-                           proto::GatewayUpdate& update);
-  void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision,
-                  proto::GatewayUpdate& update);
+  void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request, Update& update);
+  void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision, Update& update);
   std::size_t add_listing(const proto::GatewayRequest::Listing& listing,
                           proto::GatewayUpdate& update) const;
   void add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const;
-  void send_update(NodeId gateway, proto::GatewayUpdate& update);
+  void send_update(NodeId gateway, Update& update);
 
   EventLoop& loop_;
   Transport& transport_;

@@ -98,9 +98,14 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
          return other.prepared_epoch == replica->active_epoch && other.active_epoch == 0;
        }));
   // A running change reads its own reports, and the volume is evaluated when it ends.
-  if (!volume->change &&
-      (has_activity_changed || get_chain_state(previous) != get_chain_state(*replica))) {
+  if (volume->change) {
+    return volume;
+  }
+  if (get_chain_state(previous) != get_chain_state(*replica) ||
+      (has_activity_changed && replica->active_epoch == 0)) {
     zone.queue.push(*volume);
+  } else if (has_activity_changed) {
+    zone.queue.push_background(*volume);
   }
   return volume;
 }
@@ -174,7 +179,7 @@ void prefetch_reported_volumes(Zone& zone, const proto::ServerReports& reports) 
   for (const proto::ReplicaStatus& status : reports.statuses()) {
     ids.push_back(status.volume_id());
   }
-  prefetch_volumes(zone, ids, PrefetchDepth::kChange);
+  make_prefetcher(zone, PrefetchPurpose::kServerReport)(ids);
 }
 
 }  // namespace

@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kSmallRequestMemory = 400ms;  // More than a heartbeat interval.
 // A leader that has found no rollback in this time refuses a rebuild.
 constexpr Duration kRollbackDetectionTime = 3s;
+constexpr Duration kMaxScheduleDelay = 250ms;
 constexpr Duration kAnnouncementInterval = 1s;
 
 }  // namespace
@@ -130,7 +131,8 @@ void Leader::handle_gateway_stalls(
 void Leader::handle_stalls(NodeId reporter,
                            const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
   for_each_prefetched(
-      zone_, stalls, PrefetchDepth::kMembers, &proto::StalledVolume::volume_id,
+      stalls, &proto::StalledVolume::volume_id,
+      make_prefetcher(zone_, PrefetchPurpose::kStallReport),
       [&](const proto::StalledVolume& stall) { detector_.handle_stall_report(reporter, stall); });
 }
 
@@ -186,25 +188,31 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
     host_.request_resignation();
     return;
   }
-  for_each_prefetched(zone_, host_.apply_commit(*batch), PrefetchDepth::kMembers, std::identity(),
-                      [&](VolumeId id) {
-                        VolumeState* volume = zone_.find_volume(id);
-                        const proto::VolumeRecord* record = zone_.committed.find_volume(id);
-                        if (volume != nullptr && record != nullptr) {
-                          volume->committed_revision = record->volume().revision();
-                          volume->committed_epoch = record->volume().epoch();
-                          if (!volume->change) {
-                            reset_resend_timer(*volume);
-                          }
-                          zone_.queue.push(*volume);
-                        }
-                        if (volume == nullptr || is_activation_committed(*volume)) {
-                          zone_.activating_volumes.erase(id);
-                        }
-                      });
+  const auto prefetch = [this](std::span<const VolumeId> ids) {
+    zone_.committed.prefetch_volumes(ids);
+    make_prefetcher(zone_, PrefetchPurpose::kStallReport)(ids);
+  };
+  for_each_prefetched(host_.apply_commit(*batch), std::identity(), prefetch,
+                      [this](VolumeId id) { handle_volume_commit(id); });
   if (zone_.phase == LeaderPhase::kStarting) {
     zone_.phase = LeaderPhase::kActive;
     zone_.queue.start();
+  }
+}
+
+void Leader::handle_volume_commit(VolumeId id) {
+  VolumeState* volume = zone_.find_volume(id);
+  const proto::VolumeRecord* record = zone_.committed.find_volume(id);
+  if (volume != nullptr && record != nullptr) {
+    volume->committed_revision = record->volume().revision();
+    volume->committed_epoch = record->volume().epoch();
+    if (!volume->change) {
+      reset_resend_timer(*volume);
+    }
+    zone_.queue.push(*volume);
+  }
+  if (volume == nullptr || is_activation_committed(*volume)) {
+    zone_.activating_volumes.erase(id);
   }
 }
 
@@ -225,7 +233,10 @@ void Leader::handle_tick() {
                entry.second.failure_time == kDistantPast;
       });
   // A change of a working chain would stall its I/O until the store commits again.
-  if (is_scheduling() && !zone_.committer.is_stalled()) {
+  // Planning waits for a backlog of stalls, but never so long that grants expire.
+  if (is_scheduling() && !zone_.committer.is_stalled() &&
+      (!zone_.queue.is_backlogged() || now - schedule_time_ >= kMaxScheduleDelay)) {
+    schedule_time_ = now;
     recovery_.run_scheduler();
   }
 }

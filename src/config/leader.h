@@ -47,6 +47,7 @@ class Leader {
   void handle_stalls(NodeId reporter,
                      const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   void handle_commit(Result<MetadataBatch> batch);
+  void handle_volume_commit(VolumeId id);
   void handle_tick();
   [[nodiscard]] bool is_scheduling() const;
   void announce_revision();
@@ -67,6 +68,7 @@ class Leader {
   std::unique_ptr<Rebuild> rebuild_;
   AdminDispatcher admin_;
   TimePoint small_request_time_ = TimePoint::min();  // When a heartbeat last reported any.
+  TimePoint schedule_time_ = kDistantPast;
   TimePoint tick_time_;
   PeriodicTask tick_task_;
   PeriodicTask announcement_task_;

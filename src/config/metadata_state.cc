@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "config/record_prefetch.h"
 
 namespace catena {
 namespace {
@@ -70,25 +71,45 @@ std::vector<VolumeId> MetadataState::load_snapshot(const MetadataBatch& entries)
 
 std::vector<VolumeId> MetadataState::apply_changes(const MetadataBatch& changes) {
   std::vector<VolumeId> changed;
-  for (const MetadataChange& change : changes) {
-    if (change.key.starts_with(kVolumePrefix)) {
-      changed.push_back(parse_key_number(change.key, kVolumePrefix));
-      apply_volume_change(changed.back(), change);
-    } else if (change.key.starts_with(kServerPrefix)) {
-      apply_map_change(servers_, static_cast<NodeId>(parse_key_number(change.key, kServerPrefix)),
-                       change);
-    } else if (change.key.starts_with(kTenantPrefix)) {
-      apply_map_change(tenants_, change.key.substr(kTenantPrefix.size()), change);
-    } else if (change.key.starts_with(kRevocationPrefix)) {
-      apply_map_change(revocations_, change.key.substr(kRevocationPrefix.size()), change);
-    } else if (change.key == kClusterKey) {
-      parse_record(change, cluster_);
-      CATENA_CHECK(cluster_.format_version() <= kMetadataFormatVersion,
-                   "metadata has format_version={}, expected at most {}", cluster_.format_version(),
-                   kMetadataFormatVersion);
+  const auto get_volume_id = [](const MetadataChange& change) {
+    return change.key.starts_with(kVolumePrefix) ? parse_key_number(change.key, kVolumePrefix) : 0;
+  };
+  config::for_each_prefetched(changes, get_volume_id,
+                              std::bind_front(&MetadataState::prefetch_volumes, this),
+                              [&](const MetadataChange& change) { apply_change(change, changed); });
+  return changed;
+}
+
+void MetadataState::apply_change(const MetadataChange& change, std::vector<VolumeId>& changed) {
+  if (change.key.starts_with(kVolumePrefix)) {
+    changed.push_back(parse_key_number(change.key, kVolumePrefix));
+    apply_volume_change(changed.back(), change);
+  } else if (change.key.starts_with(kServerPrefix)) {
+    apply_map_change(servers_, static_cast<NodeId>(parse_key_number(change.key, kServerPrefix)),
+                     change);
+  } else if (change.key.starts_with(kTenantPrefix)) {
+    apply_map_change(tenants_, change.key.substr(kTenantPrefix.size()), change);
+  } else if (change.key.starts_with(kRevocationPrefix)) {
+    apply_map_change(revocations_, change.key.substr(kRevocationPrefix.size()), change);
+  } else if (change.key == kClusterKey) {
+    parse_record(change, cluster_);
+    CATENA_CHECK(cluster_.format_version() <= kMetadataFormatVersion,
+                 "metadata has format_version={}, expected at most {}", cluster_.format_version(),
+                 kMetadataFormatVersion);
+  }
+}
+
+void MetadataState::prefetch_volumes(std::span<const VolumeId> volumes) const {
+  for (const VolumeId volume : volumes) {
+    volumes_.prefetch(volume);
+  }
+  config::RecordBatch records;
+  for (const VolumeId volume : volumes) {
+    if (const proto::VolumeRecord* record = find_volume(volume)) {
+      records.push_back(record);
     }
   }
-  return changed;
+  config::prefetch_records(records);
 }
 
 void MetadataState::apply_volume_change(VolumeId volume, const MetadataChange& change) {

@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,10 +40,12 @@ class MetadataState {
   // Excludes deleted volumes.
   [[nodiscard]] const auto& get_volume_names() const { return volume_names_; }
   [[nodiscard]] const proto::VolumeRecord* find_volume(VolumeId volume) const;
+  void prefetch_volumes(std::span<const VolumeId> volumes) const;
   // Returns whether `volume`, which has no record, is known to have been deleted.
   [[nodiscard]] bool is_purged(VolumeId volume) const;
 
  private:
+  void apply_change(const MetadataChange& change, std::vector<VolumeId>& changed);
   void apply_volume_change(VolumeId volume, const MetadataChange& change);
 
   proto::ClusterRecord cluster_;

@@ -105,9 +105,7 @@ void RecoveryExecutor::send_grants() {
   for (AddressedGrant& queued : std::exchange(queued_grants_, {})) {
     ServerState& server = zone_.get_server(queued.receiver);
     if (is_commandable(server) && server.heartbeat.incarnation() == queued.incarnation) {
-      proto::ServerCommands commands;
-      *commands.add_grants() = std::move(queued.grant);
-      zone_.queue_commands(server, commands);
+      zone_.queue_command(server, proto::ServerCommands::kGrantsFieldNumber, queued.grant);
     }
   }
 }

@@ -111,15 +111,13 @@ void deliver_record(Zone& zone, VolumeState& volume) {
   if (!check_resend_timer(zone, volume)) {
     return;
   }
-  proto::ServerCommands commands;
-  *commands.add_activations() = record;
   for (const NodeId member : members) {
-    zone.queue_commands(zone.get_server(member), commands);
+    zone.queue_command(zone.get_server(member), proto::ServerCommands::kActivationsFieldNumber,
+                       record);
   }
   for (const proto::DeleteOrder& order : orders) {
-    commands.Clear();
-    *commands.add_delete_orders() = order;
-    zone.queue_commands(zone.get_server(NodeId{order.server()}), commands);
+    zone.queue_command(zone.get_server(NodeId{order.server()}),
+                       proto::ServerCommands::kDeleteOrdersFieldNumber, order);
   }
 }
 

@@ -44,6 +44,10 @@ void VolumeQueue::push(VolumeState& volume) {
   } else if (is_stalled(volume, loop_.get_time())) {
     priority = VolumePriority::kStalled;
   }
+  enqueue(volume, priority);
+}
+
+void VolumeQueue::enqueue(VolumeState& volume, VolumePriority priority) {
   if (priority >= volume.queued_priority) {
     return;
   }
@@ -92,7 +96,8 @@ void VolumeQueue::evaluate_volumes() {
     }
     started_count += evaluate_batch(ids, VolumePriority::kStalled);
   }
-  evaluate_queue(background_, VolumePriority::kBackground, kMaxBackgroundCount);
+  evaluate_queue(background_, VolumePriority::kBackground,
+                 is_backlogged() ? kPrefetchBatchSize : kMaxBackgroundCount);
   if (!changing_.empty() || !stalled_.empty() || !background_.empty()) {
     evaluation_task_.schedule();
   }

@@ -6,13 +6,11 @@
 #include <functional>
 #include <span>
 
+#include "config/record_prefetch.h"
 #include "config/task.h"
 #include "config/zone_state.h"
 
 namespace catena::config {
-
-inline constexpr std::size_t kPrefetchBatchSize = 32;
-using VolumeBatch = absl::InlinedVector<VolumeId, kPrefetchBatchSize>;
 
 // The volumes that the leader must evaluate, now or at a later time. Volumes in the middle of a
 // change go first. Those with waiting I/O are next, the older and the busier stalls first.
@@ -30,6 +28,8 @@ class VolumeQueue {
   void stop() { is_started_ = false; }
 
   void push(VolumeState& volume);
+  // For an evaluation that no I/O waits for.
+  void push_background(VolumeState& volume) { enqueue(volume, VolumePriority::kBackground); }
   // Has no effect if an earlier wakeup is pending, whose evaluation must ask again.
   void push_at(VolumeState& volume, TimePoint time);
 
@@ -40,6 +40,7 @@ class VolumeQueue {
   [[nodiscard]] bool is_backlogged() const;
 
  private:
+  void enqueue(VolumeState& volume, VolumePriority priority);
   void evaluate_volumes();
   std::size_t evaluate_batch(const VolumeBatch& ids, VolumePriority priority);
   bool evaluate_entry(VolumeId id, VolumePriority priority);

@@ -85,10 +85,7 @@ Zone::Zone(const ReplicaContext& context, Committer::Listener commit_listener,
                 term == 1 ? start_time : start_time + kGrantAuthorityDuration),
       queue(
           loop, [this](VolumeId id) { return find_volume(id); },
-          [this](std::span<const VolumeId> ids) {
-            prefetch_volumes(*this, ids, PrefetchDepth::kAll);
-          },
-          std::move(volume_handler)),
+          make_prefetcher(*this, PrefetchPurpose::kEvaluation), std::move(volume_handler)),
       send_task_(loop, [this] { send_commands(); }) {
   committer.get_cluster().set_term(term);
   for (const auto& [id, record] : committed.get_servers()) {
@@ -226,8 +223,8 @@ void Zone::publish_server(const ServerState& server) {
 void Zone::handle_server_change(const ServerState& server) {
   publish_server(server);
   const bool is_available = is_commandable(server);
-  for_each_prefetched(*this, server.volumes, PrefetchDepth::kState, std::identity(),
-                      [&](VolumeId id) {
+  for_each_prefetched(server.volumes, std::identity(),
+                      make_prefetcher(*this, PrefetchPurpose::kQueueing), [&](VolumeId id) {
                         VolumeState& volume = get_volume(id);
                         volume.retry_time = kDistantPast;
                         if (is_available) {
@@ -240,11 +237,20 @@ void Zone::handle_server_change(const ServerState& server) {
 
 // Concatenated Protobuf messages parse as one, with their repeated fields joined.
 void Zone::queue_commands(ServerState& server, const proto::ServerCommands& commands) {
+  commands.AppendToString(&get_command_bytes(server));
+}
+
+void Zone::queue_command(ServerState& server, int field_number,
+                         const google::protobuf::MessageLite& command) {
+  append_message_field(get_command_bytes(server), field_number, command);
+}
+
+std::string& Zone::get_command_bytes(ServerState& server) {
   if (!std::exchange(server.has_commands, true)) {
     commanded_servers_.push_back(server.id);
     send_task_.schedule();
   }
-  commands.AppendToString(&server.commands);
+  return server.commands;
 }
 
 void Zone::request_status(NodeId server, VolumeId volume) {

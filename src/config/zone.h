@@ -81,6 +81,9 @@ struct Zone : ReplicaContext {
 
   // Adds `commands` to the message that `server` is sent in the next iteration of the event loop.
   void queue_commands(ServerState& server, const proto::ServerCommands& commands);
+  // The same for one element of the field of ServerCommands with `field_number`, without a copy.
+  void queue_command(ServerState& server, int field_number,
+                     const google::protobuf::MessageLite& command);
   void request_status(NodeId server, VolumeId volume);
 
   [[nodiscard]] RecoverySettings get_settings() const;
@@ -110,6 +113,7 @@ struct Zone : ReplicaContext {
   bool needs_new_term = false;  // A volume has used up the epochs of this term.
 
  private:
+  std::string& get_command_bytes(ServerState& server);
   void send_commands();
 
   absl::flat_hash_map<NodeId, ServerState*> server_index_;

@@ -1,5 +1,7 @@
 #include "wire/codec.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
 namespace catena {
 
 void send_protobuf(Transport& transport, NodeId peer, Lane lane, MessageType type,
@@ -7,6 +9,20 @@ void send_protobuf(Transport& transport, NodeId peer, Lane lane, MessageType typ
   const Buffer body = Buffer::allocate(message.ByteSizeLong());
   message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(body.data()));
   transport.send(peer, lane, type, {}, body);
+}
+
+void append_message_field(std::string& bytes, int field_number,
+                          const google::protobuf::MessageLite& element) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr std::uint32_t kLengthDelimited = 2;
+  const std::uint32_t tag = (static_cast<std::uint32_t>(field_number) << 3U) | kLengthDelimited;
+  const std::uint32_t size = element.ByteSizeLong();
+  const std::size_t offset = bytes.size();
+  bytes.resize(offset + CodedOutputStream::VarintSize32(tag) +
+               CodedOutputStream::VarintSize32(size) + size);
+  auto* output = reinterpret_cast<std::uint8_t*>(&bytes[offset]);
+  output = CodedOutputStream::WriteTagToArray(tag, output);
+  element.SerializeWithCachedSizesToArray(CodedOutputStream::WriteVarint32ToArray(size, output));
 }
 
 IntervalSet decode_intervals(const IndexIntervals& intervals) {

@@ -3,6 +3,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <optional>
+#include <string>
 
 #include "base/buffer.h"
 #include "base/ids.h"
@@ -19,6 +20,10 @@ inline constexpr int kMaxChainLength = 8;
 
 void send_protobuf(Transport& transport, NodeId peer, Lane lane, MessageType type,
                    const google::protobuf::MessageLite& message);
+
+// Adds `element` to the field with `field_number` of the serialized message `bytes`.
+void append_message_field(std::string& bytes, int field_number,
+                          const google::protobuf::MessageLite& element);
 
 template <typename Message>
 std::optional<Message> parse_protobuf(const Buffer& body) {

@@ -1,7 +1,6 @@
 #include "admin/admin_client.h"
 
 #include <absl/random/random.h>
-#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <thread>
@@ -9,6 +8,7 @@
 
 #include "admin/admin_token.h"
 #include "admin/api_routes.h"
+#include "admin/hedged_query.h"
 #include "base/assign_or_return.h"
 #include "base/backoff.h"
 
@@ -17,13 +17,20 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// The service answers a read within 2 s.
-constexpr Duration kReadAttemptTimeout = 3s;
-constexpr Duration kUnreachableTimeout = 5s;
+// A read returns within 2 s. An unconfirmed leader must answer before the client decides.
+constexpr Duration kStaleDelay = 1500ms;
+constexpr Duration kLeaderStaleDelay = 1s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 
 std::uint64_t get_random() { return absl::Uniform<std::uint64_t>(absl::BitGen()); }
+
+Error make_unavailable_error(const Error& cause, bool may_have_taken_effect) {
+  return make_error(may_have_taken_effect ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
+                    "the config service is unavailable{}: {}",
+                    may_have_taken_effect ? " and may have applied the request" : "", cause.message)
+      .error();
+}
 
 }  // namespace
 
@@ -33,75 +40,86 @@ Result<AdminClient> AdminClient::create(const ClusterConfig& cluster) {
   }
   CATENA_ASSIGN_OR_RETURN(std::string token, load_admin_token(cluster.admin_token_file));
   CATENA_ASSIGN_OR_RETURN(HttpClient http, HttpClient::create({cluster.ca_file}));
-  return AdminClient(std::move(http), cluster.admin_addresses, std::move(token));
+  return AdminClient(std::move(http), cluster, std::move(token));
 }
 
-AdminClient::AdminClient(HttpClient http, std::vector<std::string> addresses, std::string token)
-    : http_(std::move(http)),
-      addresses_(std::move(addresses)),
+AdminClient::AdminClient(HttpClient http, const ClusterConfig& cluster, std::string token)
+    : tls_{cluster.ca_file},
+      addresses_(cluster.admin_addresses),
       token_(std::move(token)),
-      current_address_(addresses_.front()) {}
+      connection_{std::move(http), addresses_.front()} {}
+
+HttpRequest AdminClient::encode_request(const admin::Request& request) const {
+  HttpRequest encoded = encode_api_request(request);
+  encoded.headers["authorization"] = "Bearer " + token_;
+  return encoded;
+}
 
 Result<admin::Response> AdminClient::call(admin::Request request, Duration timeout) {
   if (request.has_create_volume() && request.create_volume().request_id() == 0) {
     request.mutable_create_volume()->set_request_id(get_random());
   }
-  HttpRequest encoded = encode_api_request(request);
-  encoded.headers["authorization"] = "Bearer " + token_;
-  // A change may wait for storage servers, but leaves time for an attempt at the next leader.
-  const Duration attempt_timeout =
-      encoded.method == "GET" ? std::min(timeout, kReadAttemptTimeout) : timeout / 2;
+  HttpRequest encoded = encode_request(request);
+  return encoded.method == "GET" ? send_query(std::move(encoded), timeout, timeout)
+                                 : send_change(encoded, timeout);
+}
 
+Result<admin::Response> AdminClient::read(admin::Request request, Duration timeout) {
+  if (request.list_volumes().after_name().empty()) {
+    staleness_.reset();
+  }
+  HttpRequest encoded = encode_request(request);
+  if (encoded.method != "GET") {
+    return call(std::move(request), timeout);
+  }
+  // After a stale page the list is stale anyway, so the other pages do not wait.
+  encode_stale_timeout(staleness_ ? 0s : kLeaderStaleDelay, encoded.headers);
+  return send_query(std::move(encoded), staleness_ ? 0s : kStaleDelay, timeout);
+}
+
+AdminResult AdminClient::send_query(HttpRequest request, Duration stale_delay, Duration timeout) {
+  const auto now = Clock::now();
+  HedgedQuery::Outcome outcome = HedgedQuery(tls_, addresses_, std::move(request))
+                                     .run(connection_, now + stale_delay, now + timeout);
+  retry_after_count_ += outcome.retry_after_count;
+  if (outcome.attempt.staleness) {
+    staleness_ = std::move(outcome.attempt.staleness);
+  }
+  if (is_retryable(outcome.attempt.result)) {
+    return std::unexpected(make_unavailable_error(outcome.attempt.result.error(), false));
+  }
+  return std::move(outcome.attempt.result);
+}
+
+AdminResult AdminClient::send_change(const HttpRequest& request, Duration timeout) {
   const auto deadline = Clock::now() + timeout;
   auto last_contact_time = Clock::now();
   Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
   bool may_have_taken_effect = false;
   for (bool is_first = true;; is_first = false) {
-    Attempt attempt = send_request(encoded, attempt_timeout);
+    // A change may wait for storage servers, but leaves time for an attempt at the next leader.
+    AdminAttempt attempt = connection_.send_request(request, timeout / 2);
     if (!is_retryable(attempt.result)) {
-      const bool is_deleted = may_have_taken_effect && encoded.method == "DELETE" &&
+      const bool is_deleted = may_have_taken_effect && request.method == "DELETE" &&
                               !attempt.result &&
                               attempt.result.error().code == ErrorCode::kNotFound;
       return is_deleted ? admin::Response() : std::move(attempt.result);
     }
-    const Error& error = attempt.result.error();
-    may_have_taken_effect |= error.code == ErrorCode::kTimeout && encoded.method != "GET";
+    may_have_taken_effect |= attempt.result.error().code == ErrorCode::kTimeout;
+    retry_after_count_ += attempt.retry_after > 0s ? 1 : 0;
     if (attempt.has_reached_replica) {
       last_contact_time = Clock::now();
     }
-    const Duration delay = is_first && attempt.is_redirected
-                               ? 0s
-                               : attempt.retry_after + backoff.take_delay(get_random());
+    const bool is_redirected = !attempt.leader_address.empty();
+    connection_.address =
+        is_redirected ? attempt.leader_address : addresses_[++failure_count_ % addresses_.size()];
+    const Duration delay =
+        is_first && is_redirected ? 0s : attempt.retry_after + backoff.take_delay(get_random());
     if (Clock::now() + delay >= std::min(deadline, last_contact_time + kUnreachableTimeout)) {
-      return make_error(may_have_taken_effect ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
-                        "the config service is unavailable{}: {}",
-                        may_have_taken_effect ? " and may have applied the request" : "",
-                        error.message);
+      return std::unexpected(make_unavailable_error(attempt.result.error(), may_have_taken_effect));
     }
     std::this_thread::sleep_for(delay);
   }
-}
-
-AdminClient::Attempt AdminClient::send_request(const HttpRequest& request, Duration timeout) {
-  const Result<HttpResponse> response = http_.send(current_address_, request, timeout);
-  Attempt attempt{response ? decode_api_response(*response) : std::unexpected(response.error()),
-                  response || response.error().code == ErrorCode::kTimeout};
-  if (!is_retryable(attempt.result)) {
-    return attempt;
-  }
-  const HttpHeaders headers = response ? response->headers : HttpHeaders();
-  if (unsigned seconds = 0; absl::SimpleAtoi(get_header(headers, "retry-after"), &seconds)) {
-    attempt.retry_after = std::chrono::seconds(seconds);
-    ++retry_after_count_;
-  }
-  constexpr std::string_view kScheme = "https://";
-  const std::string location = get_header(headers, "location");
-  attempt.is_redirected = location.starts_with(kScheme);
-  current_address_ =
-      attempt.is_redirected
-          ? location.substr(kScheme.size(), location.find('/', kScheme.size()) - kScheme.size())
-          : addresses_[++failure_count_ % addresses_.size()];
-  return attempt;
 }
 
 }  // namespace catena

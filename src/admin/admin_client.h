@@ -1,13 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "admin/replica_connection.h"
 #include "base/clock.h"
 #include "base/error.h"
 #include "config/admin.pb.h"
-#include "http/client.h"
 #include "settings/cluster_config.h"
 
 namespace catena {
@@ -22,29 +23,29 @@ class AdminClient {
   // Follows redirects, obeys Retry-After and tries the other replicas, and starts no attempt after
   // `timeout`. A repeated attempt does not fail because an earlier one took effect. Gives up early
   // if every replica keeps refusing connections. kUnavailable means that the request had no effect,
-  // and kTimeout that it may have had one.
+  // and kTimeout that it may have had one. A request that only reads is hedged; see HedgedQuery.
   Result<admin::Response> call(admin::Request request, Duration timeout = kDefaultTimeout);
 
+  // As `call`, but a request that only reads takes a stale answer after 1.5 s.
+  Result<admin::Response> read(admin::Request request, Duration timeout = kDefaultTimeout);
+
+  // Is set if the last `read` was stale, or an earlier page of the same list.
+  [[nodiscard]] const std::optional<Staleness>& get_staleness() const { return staleness_; }
   // Returns how many responses have carried a Retry-After header.
   [[nodiscard]] std::size_t get_retry_after_count() const { return retry_after_count_; }
 
  private:
-  struct Attempt {
-    Result<admin::Response> result;
-    bool has_reached_replica = false;
-    bool is_redirected = false;
-    Duration retry_after{};
-  };
+  AdminClient(HttpClient http, const ClusterConfig& cluster, std::string token);
 
-  AdminClient(HttpClient http, std::vector<std::string> addresses, std::string token);
+  [[nodiscard]] HttpRequest encode_request(const admin::Request& request) const;
+  AdminResult send_query(HttpRequest request, Duration stale_delay, Duration timeout);
+  AdminResult send_change(const HttpRequest& request, Duration timeout);
 
-  // Sends `request` once. After a failure that calls for a retry, selects the next address.
-  Attempt send_request(const HttpRequest& request, Duration timeout);
-
-  HttpClient http_;
+  TlsFiles tls_;
   std::vector<std::string> addresses_;
   std::string token_;
-  std::string current_address_;
+  ReplicaConnection connection_;
+  std::optional<Staleness> staleness_;
   std::size_t failure_count_ = 0;
   std::size_t retry_after_count_ = 0;
 };

@@ -21,6 +21,7 @@ class AdminClientTest : public testing::Test {
  protected:
   std::string start_replica(std::deque<AdminOutcome> outcomes) {
     const auto backend = [this, outcomes](admin::Request request,
+                                          std::optional<Duration> /*stale_timeout*/,
                                           ApiHandler::OutcomeCallback callback) mutable {
       const std::lock_guard lock(mutex_);
       requests_.push_back(std::move(request));
@@ -33,6 +34,21 @@ class AdminClientTest : public testing::Test {
         HttpServer::start("127.0.0.1:0", tls_.get_files(), ApiHandler(token_file_, backend))
             .value());
     return servers_.back()->get_address();
+  }
+
+  std::string start_silent_replica() {
+    const auto handler = [this](const HttpRequest&, HttpServer::Responder respond) {
+      const std::lock_guard lock(mutex_);
+      responders_.push_back(std::move(respond));
+    };
+    servers_.push_back(HttpServer::start("127.0.0.1:0", tls_.get_files(), handler).value());
+    return servers_.back()->get_address();
+  }
+
+  static AdminOutcome make_stale(std::uint64_t term, bool is_leader) {
+    return {.staleness =
+                Staleness{term, is_leader, 1,
+                          fmt::format("term {} of a {}", term, is_leader ? "leader" : "follower")}};
   }
 
   AdminClient create_client(std::vector<std::string> addresses, const std::string& token = kToken) {
@@ -57,6 +73,7 @@ class AdminClientTest : public testing::Test {
   std::mutex mutex_;
   std::vector<admin::Request> requests_;
   std::vector<std::unique_ptr<HttpServer>> servers_;
+  std::vector<HttpServer::Responder> responders_;
 };
 
 TEST_F(AdminClientTest, SkipsAStoppedReplicaFollowsARedirectAndRemembersTheLeader) {
@@ -67,8 +84,25 @@ TEST_F(AdminClientTest, SkipsAStoppedReplicaFollowsARedirectAndRemembersTheLeade
   AdminClient client = create_client({stopped, follower});
   request_.mutable_get_status();
   EXPECT_TRUE(client.call(request_));
+  servers_.pop_back();  // The follower, without which the client could not find the leader again.
   EXPECT_TRUE(client.call(request_));
-  EXPECT_EQ(get_requests().size(), 3);
+}
+
+TEST_F(AdminClientTest, ReadPrefersACurrentAnswerToASilentReplicaAndAStaleOne) {
+  AdminClient client = create_client({start_silent_replica(), start_replica({make_stale(1, false)}),
+                                      start_replica({make_stale(1, true), {}})});
+  request_.mutable_get_status();
+  EXPECT_TRUE(client.read(request_));
+  EXPECT_FALSE(client.get_staleness());
+}
+
+TEST_F(AdminClientTest, ReadTakesTheStaleAnswerOfTheLeaderOfTheHighestTerm) {
+  AdminClient client =
+      create_client({start_replica({make_stale(1, true)}), start_replica({make_stale(2, true)}),
+                     start_replica({make_stale(2, false)}), start_silent_replica()});
+  request_.mutable_get_status();
+  EXPECT_TRUE(client.read(request_));
+  EXPECT_EQ(client.get_staleness().value_or(Staleness()).reason, "term 2 of a leader");
 }
 
 TEST_F(AdminClientTest, WaitsForRetryAfter) {

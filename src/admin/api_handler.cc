@@ -33,12 +33,15 @@ HttpResponse encode_outcome(const AdminOutcome& outcome, const HttpRequest& requ
   if (is_dashboard_page(request) && outcome.leader_address.empty()) {
     return serve_file("text/html; charset=utf-8", kDashboardHtml);
   }
-  if (outcome.result) {
-    return encode_api_response(*outcome.result, get_header(request.headers, "accept"));
+  HttpResponse response =
+      outcome.result ? encode_api_response(*outcome.result, get_header(request.headers, "accept"))
+                     : encode_api_error(outcome.result.error());
+  if (outcome.staleness) {
+    encode_staleness(*outcome.staleness, response.headers);
   }
-  HttpResponse response = encode_api_error(outcome.result.error());
-  if (outcome.result.error().code == ErrorCode::kUnavailable && !outcome.leader_address.empty()) {
-    response.status = 307;
+  const bool is_refused = !outcome.result && outcome.result.error().code == ErrorCode::kUnavailable;
+  if (!outcome.leader_address.empty() && (is_refused || outcome.staleness)) {
+    response.status = is_refused ? 307 : response.status;
     response.headers.erase("retry-after");
     response.headers["location"] = "https://" + outcome.leader_address + request.target;
   }
@@ -59,10 +62,14 @@ void ApiHandler::operator()(const HttpRequest& request, HttpServer::Responder re
     respond([error = decoded.error()] { return encode_api_error(error); });
     return;
   }
-  backend_(std::move(*decoded), [request,
-                                 respond = std::move(respond)](AdminOutcome outcome) mutable {
-    respond([request, outcome = std::move(outcome)] { return encode_outcome(outcome, request); });
-  });
+  const std::optional<Duration> stale_timeout =
+      request.method == "GET" ? decode_stale_timeout(request.headers) : std::nullopt;
+  backend_(std::move(*decoded), stale_timeout,
+           [request, respond = std::move(respond)](AdminOutcome outcome) mutable {
+             respond([request, outcome = std::move(outcome)] {
+               return encode_outcome(outcome, request);
+             });
+           });
 }
 
 // A browser sends the token as a Basic password, also with requests that another site causes. So

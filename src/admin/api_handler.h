@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "admin/staleness.h"
 #include "config/admin.pb.h"
 #include "http/server.h"
 
@@ -14,14 +15,17 @@ namespace catena {
 struct AdminOutcome {
   Result<admin::Response> result;
   std::string leader_address;  // The admin address of the leader, if that is another replica.
+  std::optional<Staleness> staleness;
 };
 
 // Answers the admin API and serves the dashboard. Runs on the HTTP server's thread.
 class ApiHandler {
  public:
   using OutcomeCallback = std::move_only_function<void(AdminOutcome)>;
-  // Must call the callback once, on any thread.
-  using Backend = std::function<void(admin::Request, OutcomeCallback)>;
+  // Must call the callback once, on any thread. `stale_timeout` is set for a request that only
+  // reads and allows a stale answer.
+  using Backend =
+      std::function<void(admin::Request, std::optional<Duration> stale_timeout, OutcomeCallback)>;
 
   // Reads `admin_token_file` for every request, so that a new token needs no restart.
   ApiHandler(std::filesystem::path admin_token_file, Backend backend)

@@ -35,7 +35,7 @@ AdminCommand::AdminCommand(CLI::App& parent, const std::string& name,
 void AdminCommand::set_printer(Printer print, Duration timeout) const {
   set_action([print = std::move(print), timeout](const CommandContext& context,
                                                  admin::Request& parsed) -> Status {
-    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(parsed, timeout));
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(parsed, timeout));
     if (context.is_json) {
       print_json(convert_selected_field(response));
     } else {
@@ -50,7 +50,14 @@ void AdminCommand::set_action(
   set_cluster_action(
       app, [command = *this, action = std::move(action)](const ClusterConfig& cluster) -> Status {
         CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
-        return action({client, command.app.count("--json") > 0}, *command.request);
+        Status status = action({client, command.app.count("--json") > 0}, *command.request);
+        if (const std::optional<Staleness>& staleness = client.get_staleness();
+            staleness && !is_retryable(status)) {
+          throw StaleAnswerError(fmt::format("{}this answer may be out of date: {}",
+                                             status ? "" : status.error().message + ", but ",
+                                             staleness->reason));
+        }
+        return status;
       });
 }
 

@@ -24,7 +24,6 @@
 namespace catena {
 namespace {
 
-constexpr Duration kConfirmationTimeout = 1500ms;
 constexpr Duration kConfirmationPollInterval = 5ms;
 
 Result<ConfigOptions> make_service_options(const NodeConfig& config) {
@@ -55,6 +54,13 @@ std::string get_leader_address(const NodeConfig& config, NodeId leader) {
   return {};
 }
 
+struct ArrivedRequest {
+  admin::Request request;
+  std::optional<Duration> stale_timeout;
+  ApiHandler::OutcomeCallback callback;
+  TimePoint time;
+};
+
 // Passes requests to the service, on its loop, and adds what only this process knows.
 struct AdminBackend {
   void handle_request(const admin::Request& request, ApiHandler::OutcomeCallback callback) const {
@@ -63,27 +69,55 @@ struct AdminBackend {
           if (result && result->has_status()) {
             monitor.extend_status(*result->mutable_status());
           } else if (!result && service.get_leader() == NodeId::kNone) {
-            // They are the usual cause, and `catena status` cannot list them without a leader.
+            // They are the usual cause.
             result.error().message += monitor.describe_problems();
           }
           callback({std::move(result), get_leader_address(config, service.get_leader())});
         });
   }
 
+  [[nodiscard]] AdminOutcome answer_stale_query(const admin::Request& request) const {
+    const NodeId leader = service.get_leader();
+    AdminOutcome outcome{service.answer_stale_query(request), get_leader_address(config, leader)};
+    if (is_retryable(outcome.result)) {
+      outcome.result.error().message += monitor.describe_problems();
+      return outcome;
+    }
+    const bool is_leader = leader == config.id;
+    const std::string reason =
+        is_leader ? fmt::format("{} has not been able to confirm its leadership in etcd", config.id)
+                  : fmt::format(
+                        "{} is not the config leader and does not know the health of "
+                        "volumes and servers",
+                        config.id);
+    const proto::ClusterRecord& cluster = service.get_committed_cluster();
+    outcome.staleness = {cluster.term(), is_leader, cluster.revision(),
+                         reason + monitor.describe_problems()};
+    if (outcome.result && outcome.result->has_status()) {
+      outcome.result->mutable_status()->set_stale_reason(reason);
+      outcome.result->mutable_status()->add_problems()->set_reason(reason);
+      monitor.extend_status(*outcome.result->mutable_status());
+    }
+    return outcome;
+  }
+
   // A leader that was paused or cut off may have a successor without knowing it, and would answer
   // without the successor's changes.
-  void handle_request_if_current(admin::Request request, ApiHandler::OutcomeCallback callback,
-                                 TimePoint arrival_time) const {
-    if (service.get_leader() != config.id || store.has_led_until(arrival_time)) {
-      handle_request(request, std::move(callback));
-    } else if (loop.get_time() > arrival_time + kConfirmationTimeout) {
-      callback({make_error(ErrorCode::kUnavailable, "{} cannot commit to etcd", config.id), ""});
+  void handle_request_if_current(ArrivedRequest arrived) const {
+    const bool is_leader = service.get_leader() == config.id;
+    const bool is_overdue =
+        loop.get_time() >= arrived.time + arrived.stale_timeout.value_or(kMaxConfirmationTimeout);
+    if (is_leader ? store.has_led_until(arrived.time) : !arrived.stale_timeout) {
+      handle_request(arrived.request, std::move(arrived.callback));
+    } else if (is_leader && !is_overdue) {
+      loop.start_timer(kConfirmationPollInterval, [this, arrived = std::move(arrived)]() mutable {
+        handle_request_if_current(std::move(arrived));
+      });
+    } else if (arrived.stale_timeout) {
+      arrived.callback(answer_stale_query(arrived.request));
     } else {
-      loop.start_timer(
-          kConfirmationPollInterval, [this, request = std::move(request),
-                                      callback = std::move(callback), arrival_time]() mutable {
-            handle_request_if_current(std::move(request), std::move(callback), arrival_time);
-          });
+      arrived.callback({make_error(ErrorCode::kUnavailable, "{} cannot commit to etcd{}", config.id,
+                                   monitor.describe_problems())});
     }
   }
 
@@ -111,12 +145,13 @@ Result<std::unique_ptr<HttpServer>> start_admin_api(const AdminBackend& backend)
   const NodeConfig& config = backend.config;
   const std::filesystem::path& token_file = config.credentials.admin_token_file;
   CATENA_RETURN_IF_ERROR(load_admin_token(token_file));
-  const auto post_request = [&](admin::Request request, ApiHandler::OutcomeCallback callback) {
-    backend.loop.post(
-        [&backend, request = std::move(request), callback = std::move(callback)]() mutable {
-          backend.handle_request_if_current(std::move(request), std::move(callback),
-                                            backend.loop.get_time());
-        });
+  const auto post_request = [&](admin::Request request, std::optional<Duration> stale_timeout,
+                                ApiHandler::OutcomeCallback callback) {
+    ArrivedRequest arrived{std::move(request), stale_timeout, std::move(callback)};
+    backend.loop.post([&backend, arrived = std::move(arrived)]() mutable {
+      arrived.time = backend.loop.get_time();
+      backend.handle_request_if_current(std::move(arrived));
+    });
   };
   return HttpServer::start(config.get_own_replica().admin_address, get_tls_files(config),
                            ApiHandler(token_file, post_request));

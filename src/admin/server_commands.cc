@@ -12,14 +12,16 @@ constexpr const char* kServerHelp = "Node id, for example storage-3";
 constexpr Duration kDrainPollInterval = 500ms;
 
 Status list_servers(const CommandContext& context, admin::Request& request) {
-  CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
   JsonListPrinter json;
   std::vector<TableRow> rows{
       {"ID", "RACK", "ADDRESS", "STATE", "MODE", "REPLICAS", "USED", "CAPACITY"}};
   for (const admin::ServerInfo& server : response.server_list().servers()) {
     json.add_element(server);
+    const bool is_known = server.state() != kUnknownState;
     rows.push_back({server.id(), server.rack(), server.address(), server.state(), server.mode(),
-                    std::to_string(server.replica_count()), format_size(server.used_bytes()),
+                    is_known ? std::to_string(server.replica_count()) : "?",
+                    is_known ? format_size(server.used_bytes()) : "?",
                     format_size(server.capacity_bytes())});
   }
   context.is_json ? json.print() : print_table(rows);

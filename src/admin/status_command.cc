@@ -96,12 +96,21 @@ std::string describe_recovery(const ClusterStatus& status) {
   return recovery.correlated_fault() ? text + " (correlated fault)" : text;
 }
 
-void print_status(const ClusterStatus& status) {
+// Only a leader knows the health, the usage and the progress of recovery.
+std::vector<TableRow> describe_records(const ClusterStatus& status) {
+  return {{"Data:", "UNKNOWN: no config leader answers"},
+          {"Volumes:", fmt::format("{} of unknown health", status.volumes().total())},
+          {"Servers:", fmt::format("{} in an unknown state", status.servers().total())},
+          {"Config:", fmt::format("no leader answers; last term {}", status.config().term())}};
+}
+
+std::vector<TableRow> describe_live_state(const ClusterStatus& status) {
   const ClusterStatus::Volumes& volumes = status.volumes();
   const ClusterStatus::Servers& servers = status.servers();
   const ClusterStatus::Recovery& recovery = status.recovery();
   std::vector<TableRow> rows{
-      {"Data:", describe_safety(status)},
+      {"Data:", (status.stale_reason().empty() ? "" : "UNCONFIRMED, last seen as ") +
+                    describe_safety(status)},
       {"Volumes:", format_counts({{volumes.healthy(), "healthy"},
                                   {volumes.degraded(), "degraded"},
                                   {volumes.unavailable(), "unavailable"},
@@ -124,6 +133,13 @@ void print_status(const ClusterStatus& status) {
   }
   rows.push_back({"Config:", fmt::format("leader {}, term {}", status.config().leader(),
                                          status.config().term())});
+  return rows;
+}
+
+void print_status(const ClusterStatus& status) {
+  const ClusterStatus::Volumes& volumes = status.volumes();
+  std::vector<TableRow> rows =
+      status.config().leader().empty() ? describe_records(status) : describe_live_state(status);
   for (const ClusterStatus::Problem& problem : status.problems()) {
     rows.push_back(
         {"Problem:", (problem.volume().empty() ? "" : problem.volume() + ": ") + problem.reason()});
@@ -201,7 +217,7 @@ void add_status_command(CLI::App& program) {
     if (options->is_enabled) {
       CATENA_RETURN_IF_ERROR(wait_until_healthy(context.client, request, *options));
     }
-    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
     context.is_json ? print_json(convert_selected_field(response))
                     : print_status(response.status());
     return {};

@@ -23,11 +23,12 @@ std::string format_quota(const admin::TenantInfo& tenant) {
   return tenant.quota_bytes() == 0 ? "unlimited" : format_size(tenant.quota_bytes());
 }
 
-Status list_tenants(const CommandContext& context, admin::Request& /*request*/) {
-  CATENA_ASSIGN_OR_RETURN(const admin::TenantList list, fetch_tenants(context.client));
+Status list_tenants(const CommandContext& context, admin::Request& request) {
+  request.mutable_list_tenants();
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
   JsonListPrinter json;
   std::vector<TableRow> rows{{"NAME", "VOLUMES", "PROVISIONED", "QUOTA", "CREDENTIALS"}};
-  for (const admin::TenantInfo& tenant : list.tenants()) {
+  for (const admin::TenantInfo& tenant : response.tenant_list().tenants()) {
     json.add_element(tenant);
     rows.push_back({tenant.name(), std::to_string(tenant.volume_count()),
                     format_size(tenant.provisioned_bytes()), format_quota(tenant),
@@ -122,11 +123,12 @@ void add_create_credential_command(CLI::App& group) {
   });
 }
 
-Status list_credentials(const CommandContext& context, admin::Request& /*request*/) {
-  CATENA_ASSIGN_OR_RETURN(const admin::TenantList list, fetch_tenants(context.client));
+Status list_credentials(const CommandContext& context, admin::Request& request) {
+  request.mutable_list_tenants();
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
   Json json = Json::array();
   std::vector<TableRow> rows{{"IDENTITY", "TENANT"}};
-  for (const admin::TenantInfo& tenant : list.tenants()) {
+  for (const admin::TenantInfo& tenant : response.tenant_list().tenants()) {
     for (const std::string& identity : tenant.credentials()) {
       json.push_back({{"identity", identity}, {"tenant", tenant.name()}});
       rows.push_back({identity, tenant.name()});

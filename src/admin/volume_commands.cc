@@ -10,18 +10,26 @@ namespace {
 constexpr Duration kTimeoutPerVolume = 5ms;
 constexpr const char* kNameHelp = "Name of the volume";
 
-std::string format_member(const admin::ChainMemberInfo& member) {
+std::string format_member(const admin::ChainMemberInfo& member, bool is_health_known) {
   std::string text = member.server();
   if (member.state() != "full") {
     text += member.temporary() ? "(temporary)" : "(partial)";
   }
-  return member.reachable() ? text : text + "(unreachable)";
+  return member.reachable() || !is_health_known ? text : text + "(unreachable)";
 }
 
 std::string format_chain(const admin::VolumeInfo& volume) {
-  return absl::StrJoin(volume.chain(), " > ", [](std::string* text, const auto& member) {
-    *text += format_member(member);
+  return absl::StrJoin(volume.chain(), " > ", [&](std::string* text, const auto& member) {
+    *text += format_member(member, volume.health() != kUnknownState);
   });
+}
+
+std::string format_used_size(const admin::VolumeInfo& volume) {
+  return volume.health() == kUnknownState ? "?" : format_size(volume.used_bytes());
+}
+
+std::string format_copy_count(const admin::VolumeInfo& volume) {
+  return volume.health() == kUnknownState ? "?" : std::to_string(volume.copy_count());
 }
 
 std::string format_limits(const admin::VolumeInfo& volume) {
@@ -43,10 +51,10 @@ void print_volume(const admin::Request& /*request*/, const admin::Response& resp
   print_table({
       {"Name:", volume.name()},
       {"Tenant:", volume.tenant()},
-      {"Size:",
-       fmt::format("{}, {} used{}", format_size(volume.size_bytes()),
-                   format_size(volume.used_bytes()), volume.read_only() ? ", read-only" : "")},
-      {"Health:", fmt::format("{}, reachable copies: {}", volume.health(), volume.copy_count())},
+      {"Size:", fmt::format("{}, {} used{}", format_size(volume.size_bytes()),
+                            format_used_size(volume), volume.read_only() ? ", read-only" : "")},
+      {"Health:",
+       fmt::format("{}, reachable copies: {}", volume.health(), format_copy_count(volume))},
       {"Chain:", fmt::format("{} (epoch {})", format_chain(volume), volume.epoch())},
       {"Retained:", join_names(volume.retained())},
       {"Limits:", format_limits(volume)},
@@ -114,14 +122,14 @@ Status list_volumes(const CommandContext& context, admin::Request& request) {
   JsonListPrinter json;
   std::vector<TableRow> rows{{"NAME", "TENANT", "SIZE", "USED", "HEALTH", "COPIES", "CHAIN"}};
   do {
-    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
     for (const admin::VolumeInfo& volume : response.volume_list().volumes()) {
       if (context.is_json) {
         json.add_element(volume);
       } else {
         rows.push_back({volume.name(), volume.tenant(), format_size(volume.size_bytes()),
-                        format_size(volume.used_bytes()), volume.health(),
-                        std::to_string(volume.copy_count()), format_chain(volume)});
+                        format_used_size(volume), volume.health(), format_copy_count(volume),
+                        format_chain(volume)});
       }
     }
     request.mutable_list_volumes()->set_after_name(response.volume_list().next_after_name());

@@ -13,6 +13,7 @@ namespace {
 
 constexpr int kFailureStatus = 1;
 constexpr int kUsageStatus = 2;
+constexpr int kStaleStatus = 3;
 
 void print_error(const std::string& message) {
   std::fflush(stdout);
@@ -64,6 +65,9 @@ int main(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     print_error(describe_usage_error(program, error));
     return kUsageStatus;
+  } catch (const catena::StaleAnswerError& error) {
+    print_error(error.what());
+    return kStaleStatus;
   } catch (const std::exception& error) {
     print_error(error.what());
     return kFailureStatus;

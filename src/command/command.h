@@ -19,6 +19,12 @@ class CommandError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The command has printed an answer that may be out of date. main() exits with status 3.
+class StaleAnswerError : public CommandError {
+ public:
+  using CommandError::CommandError;
+};
+
 // Returns the subcommand `name` of `parent`, which only groups other subcommands, and adds it if
 // it does not exist.
 CLI::App& get_command_group(CLI::App& parent, const std::string& name,

@@ -46,9 +46,9 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
     case admin::Request::kListServers:
       return list_servers(zone_);
     case admin::Request::kListTenants:
-      return list_tenants(zone_);
+      return list_tenants(zone_.tenants);
     case admin::Request::kGetSettings:
-      return list_settings(zone_);
+      return list_settings(zone_.get_settings());
     case admin::Request::kGetStatus:
       return get_status(zone_, request.get_status());
     default:

@@ -14,6 +14,9 @@ using AdminCallback = std::move_only_function<void(AdminResult)>;
 // An operator request that takes several steps. It is called until it returns a result.
 using AdminOperation = std::move_only_function<std::optional<AdminResult>()>;
 
+// The health of a volume and the state of a server at a replica that does not lead.
+inline constexpr const char* kUnknownState = "unknown";
+
 inline admin::Response make_empty_response() {
   admin::Response response;
   response.mutable_empty();

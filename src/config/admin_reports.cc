@@ -70,22 +70,17 @@ void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
   admin::ClusterStatus::Space& space = *status.mutable_space();
   space.set_lowest_free_fraction(1);
   const auto add_space = [](auto& total, const ServerState& server) {
-    total.set_capacity_bytes(total.capacity_bytes() + server.record.capacity_bytes());
     total.set_used_bytes(total.used_bytes() + server.heartbeat.space().used_bytes());
     total.set_reserved_bytes(total.reserved_bytes() + server.heartbeat.space().reserved_bytes());
   };
   std::map<std::string_view, admin::ClusterStatus::Rack> racks;
   for (const auto& [id, server] : zone.servers) {
-    const proto::ServerRecord::Mode mode = server.record.mode();
-    if (mode == proto::ServerRecord::REMOVED) {
+    if (server.record.mode() == proto::ServerRecord::REMOVED) {
       continue;
     }
     const bool is_up = is_commandable(server);
-    counts.set_total(counts.total() + 1);
+    count_server_record(server.record, status);
     counts.set_up(counts.up() + (is_up ? 1 : 0));
-    counts.set_draining(counts.draining() + (mode == proto::ServerRecord::DRAINING ? 1 : 0));
-    counts.set_maintenance(counts.maintenance() +
-                           (mode == proto::ServerRecord::MAINTENANCE ? 1 : 0));
     add_space(space, server);
     if (is_up && server.record.capacity_bytes() != 0) {
       const double used = static_cast<double>(server.heartbeat.space().used_bytes()) /
@@ -96,6 +91,7 @@ void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
     rack.set_name(server.record.rack());
     rack.set_server_count(rack.server_count() + 1);
     rack.set_unreachable_count(rack.unreachable_count() + (is_up ? 0 : 1));
+    rack.set_capacity_bytes(rack.capacity_bytes() + server.record.capacity_bytes());
     add_space(rack, server);
     rack.set_sent_recovery_bytes(rack.sent_recovery_bytes() +
                                  server.heartbeat.sent_recovery_bytes());
@@ -135,23 +131,17 @@ void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
 }
 
 void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus& status) {
-  const RecoverySettings settings = zone.get_settings();
   admin::ClusterStatus::Recovery& recovery = *status.mutable_recovery();
-  recovery.set_copied_bytes(zone.committer.get_cluster().copied_bytes());
-  recovery.set_new_copies_started(zone.committer.get_cluster().new_copies_started());
+  describe_recovery_settings(zone.get_settings(), zone.committer.get_cluster(), recovery);
   if (source.heal_deadline) {
     // Rounded so that clock jitter does not make a fixed deadline appear to move.
     recovery.set_heal_deadline(
         std::round(status.time() + to_seconds(*source.heal_deadline - zone.get_time())));
   }
-  recovery.set_paused(settings.is_paused);
   recovery.set_correlated_fault(source.is_correlated_fault);
   recovery.set_remaining_bytes(source.remaining_bytes);
   recovery.set_active_grants(source.running_grant_count);
   recovery.set_granted_bandwidth(source.granted_bytes_per_second);
-  recovery.set_zone_bandwidth(settings.zone_bandwidth);
-  recovery.set_rack_bandwidth(settings.rack_bandwidth);
-  recovery.set_server_bandwidth(settings.server_bandwidth);
   recovery.set_volumes_blocked_on_space(source.blocked_volume_count);
   recovery.set_needed_capacity_bytes(source.blocked_bytes);
 }
@@ -207,12 +197,38 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
 
 }  // namespace
 
-Result<VolumeState*> find_named_volume(Zone& zone, const std::string& name) {
-  const auto named = zone.volume_names.find(name);
-  if (named == zone.volume_names.end()) {
+Result<VolumeId> find_volume_id(const VolumeNames& names, const std::string& name) {
+  const auto named = names.find(name);
+  if (named == names.end()) {
     return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(name));
   }
-  return zone.find_volume(named->second);
+  return named->second;
+}
+
+Result<VolumeState*> find_named_volume(Zone& zone, const std::string& name) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeId id, find_volume_id(zone.volume_names, name));
+  return zone.find_volume(id);
+}
+
+void count_server_record(const proto::ServerRecord& record, admin::ClusterStatus& status) {
+  admin::ClusterStatus::Servers& counts = *status.mutable_servers();
+  counts.set_total(counts.total() + 1);
+  counts.set_draining(counts.draining() + (record.mode() == proto::ServerRecord::DRAINING ? 1 : 0));
+  counts.set_maintenance(counts.maintenance() +
+                         (record.mode() == proto::ServerRecord::MAINTENANCE ? 1 : 0));
+  status.mutable_space()->set_capacity_bytes(status.space().capacity_bytes() +
+                                             record.capacity_bytes());
+}
+
+void describe_recovery_settings(const RecoverySettings& settings,
+                                const proto::ClusterRecord& cluster,
+                                admin::ClusterStatus::Recovery& recovery) {
+  recovery.set_copied_bytes(cluster.copied_bytes());
+  recovery.set_new_copies_started(cluster.new_copies_started());
+  recovery.set_paused(settings.is_paused);
+  recovery.set_zone_bandwidth(settings.zone_bandwidth);
+  recovery.set_rack_bandwidth(settings.rack_bandwidth);
+  recovery.set_server_bandwidth(settings.server_bandwidth);
 }
 
 std::size_t count_copies(Zone& zone, const VolumeState& volume) {
@@ -221,28 +237,43 @@ std::size_t count_copies(Zone& zone, const VolumeState& volume) {
   });
 }
 
-admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume) {
-  const proto::Volume& record = volume.record.volume();
+admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
+                                         const proto::Volume& record) {
   admin::VolumeInfo info;
   info.set_name(record.spec().name());
-  info.set_id(volume.id);
+  info.set_id(record.spec().id());
   info.set_tenant(record.spec().tenant());
   info.set_size_bytes(record.spec().size_bytes());
   info.set_epoch(record.epoch());
-  info.set_health(std::string(get_health(zone, volume)));
-  info.set_copy_count(count_copies(zone, volume));
   info.set_read_only(record.spec().is_read_only());
   info.set_iops_limit(record.spec().iops_limit());
   info.set_bandwidth_limit(record.spec().bandwidth_limit());
   info.set_burst_seconds(record.spec().burst_seconds());
   for (const proto::Member& member : record.members()) {
-    const ServerState& server = zone.get_server(NodeId{member.server()});
     admin::ChainMemberInfo& entry = *info.add_chain();
-    entry.set_server(format_node_id(server.id));
+    entry.set_server(format_node_id(NodeId{member.server()}));
     entry.set_state(member.is_full() ? "full" : "partial");
+    entry.set_temporary(member.is_temporary());
+  }
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    info.add_retained(format_node_id(NodeId{retained.server()}));
+  }
+  for (const NodeId gateway : replica.gateways.get_attached_gateways(info.id())) {
+    info.add_attached_gateways(format_node_id(gateway));
+  }
+  return info;
+}
+
+admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  admin::VolumeInfo info = describe_volume_record(zone, record);
+  info.set_health(std::string(get_health(zone, volume)));
+  info.set_copy_count(count_copies(zone, volume));
+  for (int index = 0; index < record.members_size(); ++index) {
+    const ServerState& server = zone.get_server(NodeId{record.members(index).server()});
+    admin::ChainMemberInfo& entry = *info.mutable_chain(index);
     entry.set_rack(server.record.rack());
     entry.set_reachable(is_commandable(server));
-    entry.set_temporary(member.is_temporary());
     if (const auto time = zone.scheduler.find_rejoin_time(volume.id, server.id)) {
       entry.set_rejoin_time(zone.options.get_unix_time() - to_seconds(zone.get_time() - *time));
     }
@@ -252,24 +283,23 @@ admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume) {
       info.set_used_bytes(std::max(info.used_bytes(), replica->used_bytes));
     }
   }
-  for (const proto::RetainedReplica& retained : record.retained()) {
-    info.add_retained(format_node_id(NodeId{retained.server()}));
-  }
-  for (const NodeId gateway : zone.gateways.get_attached_gateways(volume.id)) {
-    info.add_attached_gateways(format_node_id(gateway));
-  }
+  return info;
+}
+
+admin::ServerInfo describe_server_record(const proto::ServerRecord& record) {
+  admin::ServerInfo info;
+  info.set_id(format_node_id(NodeId{record.id()}));
+  info.set_address(record.address());
+  info.set_rack(record.rack());
+  info.set_mode(absl::AsciiStrToLower(proto::ServerRecord::Mode_Name(record.mode())));
+  info.set_capacity_bytes(record.capacity_bytes());
   return info;
 }
 
 admin::ServerInfo describe_server(Zone& zone, const ServerState& server) {
   const proto::Heartbeat& heartbeat = server.heartbeat;
-  admin::ServerInfo info;
-  info.set_id(format_node_id(server.id));
-  info.set_address(server.record.address());
-  info.set_rack(server.record.rack());
+  admin::ServerInfo info = describe_server_record(server.record);
   info.set_state(std::string(get_server_state(server)));
-  info.set_mode(absl::AsciiStrToLower(proto::ServerRecord::Mode_Name(server.record.mode())));
-  info.set_capacity_bytes(server.record.capacity_bytes());
   info.set_used_bytes(heartbeat.space().used_bytes());
   info.set_reserved_bytes(heartbeat.space().reserved_bytes());
   info.set_replica_count(server.volumes.size());
@@ -302,24 +332,37 @@ AdminResult explain_volume(Zone& zone, const admin::VolumeName& request) {
   return response;
 }
 
-admin::Response list_volumes(Zone& zone, const admin::ListVolumesRequest& request) {
+admin::Response list_volume_page(
+    const VolumeNames& names, const admin::ListVolumesRequest& request,
+    const std::function<const proto::VolumeSpec*(VolumeId)>& select_spec,
+    const std::function<admin::VolumeInfo(VolumeId)>& describe_entry) {
   const std::uint64_t limit =
       request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize);
   admin::Response response;
   admin::VolumeList& list = *response.mutable_volume_list();
-  auto named = zone.volume_names.upper_bound(request.after_name());
-  for (std::size_t scanned_count = 0; named != zone.volume_names.end(); ++named, ++scanned_count) {
+  auto named = names.upper_bound(request.after_name());
+  for (std::size_t scanned_count = 0; named != names.end(); ++named, ++scanned_count) {
     if (scanned_count == kMaxScannedPerPage || std::cmp_equal(list.volumes_size(), limit)) {
       list.set_next_after_name(std::prev(named)->first);
       break;
     }
-    const VolumeState& volume = zone.get_volume(named->second);
-    if ((request.tenant().empty() || request.tenant() == volume.record.volume().spec().tenant()) &&
-        !(request.unhealthy_only() && zone.scheduler.is_healthy(volume.id))) {
-      *list.add_volumes() = describe_volume(zone, volume);
+    const proto::VolumeSpec* spec = select_spec(named->second);
+    if (spec != nullptr && (request.tenant().empty() || request.tenant() == spec->tenant())) {
+      *list.add_volumes() = describe_entry(named->second);
     }
   }
   return response;
+}
+
+admin::Response list_volumes(Zone& zone, const admin::ListVolumesRequest& request) {
+  return list_volume_page(
+      zone.volume_names, request,
+      [&](VolumeId id) {
+        return request.unhealthy_only() && zone.scheduler.is_healthy(id)
+                   ? nullptr
+                   : &zone.get_volume(id).record.volume().spec();
+      },
+      [&](VolumeId id) { return describe_volume(zone, zone.get_volume(id)); });
 }
 
 admin::Response list_servers(Zone& zone) {

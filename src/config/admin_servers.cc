@@ -123,10 +123,10 @@ AdminResult set_maintenance(Zone& zone, const admin::SetMaintenanceRequest& requ
       request.enabled() ? proto::ServerRecord::MAINTENANCE : proto::ServerRecord::ACTIVE);
 }
 
-admin::Response list_settings(const Zone& zone) {
+admin::Response list_settings(const RecoverySettings& values) {
   admin::Response response;
   auto& settings = *response.mutable_settings()->mutable_settings();
-  for (const RecoverySettingEntry& entry : list_recovery_settings(zone.get_settings())) {
+  for (const RecoverySettingEntry& entry : list_recovery_settings(values)) {
     settings[std::string(entry.key)] = entry.value;
   }
   return response;
@@ -144,7 +144,7 @@ AdminResult set_setting(Zone& zone, const std::string& key, const std::string& v
   }
   zone.committer.write_cluster();
   zone.scheduler.set_settings(zone.get_settings());
-  return list_settings(zone);
+  return list_settings(zone.get_settings());
 }
 
 AdminResult set_recovery_paused(Zone& zone, bool is_paused) {

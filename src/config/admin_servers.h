@@ -12,7 +12,7 @@ AdminResult drain_server(Zone& zone, const admin::ServerName& request);
 AdminResult remove_server(Zone& zone, const admin::ServerName& request);
 AdminResult set_maintenance(Zone& zone, const admin::SetMaintenanceRequest& request);
 
-admin::Response list_settings(const Zone& zone);
+admin::Response list_settings(const RecoverySettings& values);
 AdminResult set_setting(Zone& zone, const std::string& key, const std::string& value);
 AdminResult set_recovery_paused(Zone& zone, bool is_paused);
 

@@ -91,9 +91,9 @@ Status check_quota(Zone& zone, std::string_view tenant, std::uint64_t added_byte
   return {};
 }
 
-admin::Response list_tenants(const Zone& zone) {
+admin::Response list_tenants(const decltype(Zone::tenants)& tenants) {
   admin::Response response;
-  for (const auto& [name, tenant] : zone.tenants) {
+  for (const auto& [name, tenant] : tenants) {
     *response.mutable_tenant_list()->add_tenants() = describe_tenant(tenant);
   }
   return response;

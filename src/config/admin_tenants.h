@@ -17,7 +17,7 @@ Status check_credential_capacity(const decltype(Zone::tenants)& tenants,
 // Returns an error if `tenant` is unknown or may not provision `added_bytes` more.
 Status check_quota(Zone& zone, std::string_view tenant, std::uint64_t added_bytes);
 
-admin::Response list_tenants(const Zone& zone);
+admin::Response list_tenants(const decltype(Zone::tenants)& tenants);
 AdminResult set_tenant(Zone& zone, const admin::SetTenantRequest& request);
 AdminResult delete_tenant(Zone& zone, const admin::TenantName& request);
 AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& request);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "config/admin_committed.h"
 #include "config/gateway_directory.h"
 #include "config/leader.h"
 #include "config/reachability_monitor.h"
@@ -65,9 +66,27 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     }
   }
 
+  AdminResult answer_stale_query(const admin::Request& request) {
+    if (!has_snapshot_) {
+      return make_error(ErrorCode::kUnavailable, "{} has not loaded the config store",
+                        options_.self);
+    }
+    if (!leader_) {
+      return answer_from_committed_state(get_context(), request);
+    }
+    AdminResult result;  // The leader answers a query before it returns.
+    handle_admin_request(request, [&result](AdminResult value) { result = std::move(value); });
+    return result;
+  }
+
+  [[nodiscard]] const MetadataState& get_committed() const { return committed_; }
   [[nodiscard]] NodeId get_leader() const { return leader_id_; }
 
  private:
+  ReplicaContext get_context() {
+    return {loop_, transport_, store_, options_, committed_, gateways_, counters_};
+  }
+
   void handle_snapshot(MetadataBatch entries) override {
     if (!leader_) {
       publish_changes(committed_.load_snapshot(entries));
@@ -83,9 +102,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   }
 
   void handle_elected() override {
-    leader_ = std::make_unique<Leader>(
-        ReplicaContext{loop_, transport_, store_, options_, committed_, gateways_, counters_},
-        static_cast<Leader::Host&>(*this));
+    leader_ = std::make_unique<Leader>(get_context(), static_cast<Leader::Host&>(*this));
     reachability_.start_leadership();
     set_leader(options_.self);
     leader_->handle_peer_status(status_);
@@ -133,11 +150,27 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     } else if ((role == Role::kGateway || role == Role::kOperator) &&
                type == MessageType::kGatewayRequest) {
       handle_gateway_request(sender, body);
-    } else if (role == Role::kConfig && type == MessageType::kConfigPeer && leader_) {
+    } else if (role == Role::kConfig && type == MessageType::kConfigPeer) {
       if (const auto status = parse_protobuf<proto::PeerStatus>(body)) {
-        reachability_.record_peer_status(sender, status->heard_server_count(), loop_.get_time());
-        leader_->handle_peer_status(*status);
+        handle_peer_status(sender, *status);
       }
+    }
+  }
+
+  void handle_peer_status(NodeId sender, const proto::PeerStatus& status) {
+    if (status.is_leader_reply()) {
+      store_.record_leader_contact(sender);
+      return;
+    }
+    if (!leader_) {
+      return;
+    }
+    reachability_.record_peer_status(sender, status.heard_server_count(), loop_.get_time());
+    leader_->handle_peer_status(status);
+    if (status.stalled_volumes().empty()) {
+      proto::PeerStatus reply;
+      reply.set_is_leader_reply(true);
+      send_protobuf(transport_, sender, Lane::kControl, MessageType::kConfigPeer, reply);
     }
   }
 
@@ -328,6 +361,14 @@ ConfigService::~ConfigService() = default;
 
 void ConfigService::handle_admin_request(const admin::Request& request, AdminCallback callback) {
   implementation_->handle_admin_request(request, std::move(callback));
+}
+
+AdminResult ConfigService::answer_stale_query(const admin::Request& request) {
+  return implementation_->answer_stale_query(request);
+}
+
+const proto::ClusterRecord& ConfigService::get_committed_cluster() const {
+  return implementation_->get_committed().get_cluster();
 }
 
 NodeId ConfigService::get_leader() const { return implementation_->get_leader(); }

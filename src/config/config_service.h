@@ -7,6 +7,7 @@
 #include "config/admin_operation.h"
 #include "config/config_options.h"
 #include "config/metadata_store.h"
+#include "config/records.pb.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 
@@ -27,6 +28,11 @@ class ConfigService {
   // - kTimeout: the request may have taken effect.
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
 
+  // Answers a request that only reads from this replica's memory, which may be out of date. Fails
+  // with kUnavailable until the replica has loaded the store.
+  AdminResult answer_stale_query(const admin::Request& request);
+
+  [[nodiscard]] const proto::ClusterRecord& get_committed_cluster() const;
   // Returns the leader as far as this replica knows, or kNone.
   [[nodiscard]] NodeId get_leader() const;
 

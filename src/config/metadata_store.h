@@ -60,8 +60,8 @@ class MetadataStore {
   virtual void start(MetadataObserver* observer) = 0;
 
   // Applies `changes` atomically, provided that the leadership of the last handle_elected still
-  // lasts. At most one commit per leadership is in flight. `callback` always runs, within a few
-  // seconds. After an error the commit may or may not take effect, and the caller resigns.
+  // lasts. At most one commit per leadership is in flight. `callback` always runs, within about
+  // 15 s. After an error the commit may or may not take effect, and the caller resigns.
   virtual void commit(const MetadataBatch& changes, CommitCallback callback) = 0;
 
   // Ends the leadership, fences its commits and campaigns again. The observer then gets a new
@@ -73,6 +73,8 @@ class MetadataStore {
   // Hints that the connection to `leader` was closed or refused, so that the store may start an
   // election without waiting for a timeout.
   virtual void suspect_leader(NodeId /*leader*/) {}
+  // Hints that `leader` runs and still leads, so that the store may postpone an election.
+  virtual void record_leader_contact(NodeId /*leader*/) {}
 };
 
 }  // namespace catena

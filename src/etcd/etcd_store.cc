@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -22,18 +21,20 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kRenewInterval = 250ms;
-// How long the leader key must be unchanged before a replica campaigns.
-constexpr Duration kLeaderTimeout = 1200ms;
+// How long the leader key must be unchanged, and the leader silent, before a replica campaigns.
+constexpr Duration kLeaderTimeout = 800ms;
 constexpr Duration kSuspectedLeaderTimeout = 400ms;
 // After a commit starts, no other replica campaigns for this long. Has a margin for clock drift.
 constexpr Duration kLeaseDuration = kSuspectedLeaderTimeout * 9 / 10;
 constexpr Duration kCampaignStagger = 40ms;  // Per replica, so that campaigns seldom collide.
 constexpr Duration kCampaignRetryDelay = 100ms;
 
-// The first attempts are short so that a hung member costs less than kLeaderTimeout.
-constexpr std::array<Duration, 8> kCommitTimeouts{200ms, 200ms, 200ms, 200ms, 200ms, 500ms, 1s, 2s};
+// The first attempts are short, because etcd loses a proposal when its Raft leader changes. On a
+// slow disk an attempt must outlast a sync, so the timeout follows the duration of commits.
+constexpr Duration kMinCommitTimeout = 200ms;
+constexpr Duration kMaxCommitTimeout = 5s;
 constexpr Duration kTimeoutPerByte = 500ns;
-constexpr Duration kCommitDeadline = 4s;
+constexpr Duration kCommitDeadline = 10s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kMinReadTimeout = 600ms;
 constexpr Duration kMaxReadTimeout = 5s;
@@ -92,6 +93,14 @@ class EtcdStore::Implementation {
     }
   }
 
+  void record_leader_contact(NodeId leader) {
+    const std::lock_guard lock(mutex_);
+    if (attempt_ && parse_leader(attempt_->leader.value) == leader) {
+      attempt_->leader_contact_time = Clock::now();
+      attempt_->is_leader_suspected = false;
+    }
+  }
+
   bool has_led_until(TimePoint time) {
     const std::lock_guard lock(mutex_);
     return attempt_ && attempt_->phase == Phase::kLeading && time < attempt_->lease_expiry;
@@ -114,7 +123,7 @@ class EtcdStore::Implementation {
     Phase phase = Phase::kLoading;
     bool is_abandoned = false;  // Only the observer's thread writes it.
     EtcdEntry leader;
-    Clock::time_point leader_change_time;
+    Clock::time_point leader_contact_time;  // Of its last commit or message.
     Clock::time_point last_write_time;
     Clock::time_point first_campaign_time;
     Clock::time_point lease_expiry;
@@ -125,6 +134,7 @@ class EtcdStore::Implementation {
     // Only the writer thread uses these.
     std::uint64_t commit_count = 0;
     std::size_t last_change_count = 0;
+    Duration last_commit_duration{};
   };
   using AttemptPointer = std::shared_ptr<Attempt>;
 
@@ -279,7 +289,7 @@ class EtcdStore::Implementation {
     }
     attempt->leader = leader_;
     attempt->log_budget = log_budget_;
-    attempt->leader_change_time = Clock::now();
+    attempt->leader_contact_time = Clock::now();
     attempt->is_leader_suspected = false;
     changed_.notify_all();
     if (leader_.value == attempt->get_campaign_value()) {
@@ -313,7 +323,7 @@ class EtcdStore::Implementation {
     if (leader == NodeId::kNone || leader == self_) {
       timeout = 0s;
     }
-    return std::max({attempt.leader_change_time + timeout + stagger_,
+    return std::max({attempt.leader_contact_time + timeout + stagger_,
                      attempt.last_write_time + kCampaignRetryDelay, attempt.first_campaign_time});
   }
 
@@ -340,7 +350,7 @@ class EtcdStore::Implementation {
     const EtcdCondition condition{kLeaderKey, std::nullopt, attempt.leader.mod_revision};
     lock.unlock();
     const Result<std::string> result = writer_.transact(
-        condition, {{kLeaderKey, attempt.get_campaign_value()}}, kCommitTimeouts.front());
+        condition, {{kLeaderKey, attempt.get_campaign_value()}}, kMinCommitTimeout);
     if (!result && Clock::now() >= next_campaign_log_time_) {
       next_campaign_log_time_ = Clock::now() + kLogInterval;
       spdlog::warn("cannot campaign for the leadership: {}", result.error().message);
@@ -409,12 +419,15 @@ class EtcdStore::Implementation {
       transfer_timeout += kTimeoutPerByte * write.value.size();
     }
     const auto start_time = Clock::now();
-    std::size_t timeout_index = 0;
     while (is_in_phase(attempt, Phase::kLeading)) {
-      const Duration timeout = kCommitTimeouts.at(timeout_index) + transfer_timeout;
       const auto send_time = Clock::now();
+      const Duration timeout =
+          transfer_timeout +
+          std::clamp(std::max(2 * attempt->last_commit_duration, (send_time - start_time) / 2),
+                     kMinCommitTimeout, kMaxCommitTimeout);
       const Result<std::string> value = writer_.transact(condition, writes, timeout);
       if (value == next_value) {
+        attempt->last_commit_duration = Clock::now() - start_time;
         return {};
       }
       if (value) {
@@ -422,9 +435,6 @@ class EtcdStore::Implementation {
       }
       if (Clock::now() >= start_time + kCommitDeadline) {
         return make_error(ErrorCode::kTimeout, "commit failed: {}", value.error().message);
-      }
-      if (Clock::now() >= send_time + timeout) {
-        timeout_index = std::min(timeout_index + 1, kCommitTimeouts.size() - 1);
       }
       std::this_thread::sleep_until(send_time + kRetryDelay);
     }
@@ -474,5 +484,8 @@ void EtcdStore::commit(const MetadataBatch& changes, CommitCallback callback) {
 bool EtcdStore::has_led_until(TimePoint time) const { return implementation_->has_led_until(time); }
 void EtcdStore::resign(Duration campaign_delay) { implementation_->resign(campaign_delay); }
 void EtcdStore::suspect_leader(NodeId leader) { implementation_->suspect_leader(leader); }
+void EtcdStore::record_leader_contact(NodeId leader) {
+  implementation_->record_leader_contact(leader);
+}
 
 }  // namespace catena

@@ -13,9 +13,9 @@ namespace catena {
 //
 // One key, "leader", holds "<replica> <nonce> <sequence> <change count>". Every commit compares
 // that value and advances the sequence, which fences earlier leaders and makes a commit safe to
-// repeat after a timeout. An idle leader commits empty batches, and a replica whose watch shows no
-// commit for a while replaces the value. See journal/etcd-store.md, and store_layout.h for the
-// other keys.
+// repeat after a timeout. An idle leader commits empty batches, and a replica that has neither seen
+// a commit nor heard from the leader for a while replaces the value. See journal/etcd-store.md, and
+// store_layout.h for the other keys.
 class EtcdStore final : public MetadataStore {
  public:
   // Runs a callback on the observer's thread. Must be thread-safe.
@@ -28,6 +28,7 @@ class EtcdStore final : public MetadataStore {
   void commit(const MetadataBatch& changes, CommitCallback callback) override;
   void resign(Duration campaign_delay) override;
   void suspect_leader(NodeId leader) override;
+  void record_leader_contact(NodeId leader) override;
 
   // Returns true only if this replica leads and no successor had been elected by `time`, a reading
   // of steady_clock. For a leader that can commit, it becomes true with the next commit at the

@@ -59,6 +59,13 @@ class HttpClient::Implementation {
     });
   }
 
+  void discard_interruption() {
+    context_.restart();
+    if (context_.poll() != 0) {
+      is_reusable_ = false;
+    }
+  }
+
  private:
   // Starts an asynchronous operation and waits until it completes or `timeout` passes.
   template <typename Operation>
@@ -178,5 +185,6 @@ Result<HttpResponse> HttpClient::send(const std::string& address, const HttpRequ
 }
 
 void HttpClient::interrupt() { implementation_->interrupt(); }
+void HttpClient::discard_interruption() { implementation_->discard_interruption(); }
 
 }  // namespace catena

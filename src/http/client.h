@@ -34,6 +34,8 @@ class HttpClient {
 
   // Makes the running `send`, or else the next one, fail.
   void interrupt();
+  // Closes the connection at once if an `interrupt` is pending, so that no later `send` fails.
+  void discard_interruption();
 
  private:
   class Implementation;

@@ -40,10 +40,10 @@ class AdminApi:
                                            timeout=TIMEOUT_SECONDS)
 
     def send(self, method: str, target: str, body: Any = None, address: str | None = None,
-             authorization: str | None = None) -> Response:
+             authorization: str | None = None, headers: dict[str, str] | None = None) -> Response:
         connection = self.connect(address)
         headers = {"Authorization": f"Bearer {self.token}" if authorization is None
-                   else authorization}
+                   else authorization, **(headers or {})}
         connection.request(method, target, None if body is None else json.dumps(body), headers)
         response = connection.getresponse()
         text = response.read().decode()

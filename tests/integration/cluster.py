@@ -18,6 +18,7 @@ KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
 # Bounds a hang. Tests do not assert speed, so this is far above any expected duration.
+STALE_STATUS = 3  # The exit status of a read that no confirmed config leader answered.
 TIMEOUT_SECONDS = 120.0
 
 Value = TypeVar("Value")
@@ -39,9 +40,14 @@ def run_program(*arguments: object, check: bool = True, timeout: float = TIMEOUT
     """Runs a program and captures its output. With `check`, asserts that it exits with 0."""
     result = subprocess.run([str(argument) for argument in arguments], capture_output=True,
                             text=True, timeout=timeout, **options)
-    assert not check or result.returncode == 0, (
-        f"{result.args} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
+    if check:
+        assert_success(result)
     return result
+
+
+def assert_success(result: subprocess.CompletedProcess[str]) -> None:
+    assert result.returncode == 0, (
+        f"{result.args} exited with {result.returncode}:\n{result.stdout}{result.stderr}")
 
 
 def get_error_line(result: subprocess.CompletedProcess[str]) -> str:
@@ -67,9 +73,20 @@ class Cluster:
         self.cluster_file = directory / "cluster.toml"
         self.environment = {**os.environ, "CATENA_CLUSTER": str(self.cluster_file)}
 
-    def run(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
-        """Runs `catena` against this cluster. `options` are those of run_program."""
-        return run_program(CATENA, *arguments, env=self.environment, **options)
+    def run(self, *arguments: object, check: bool = True,
+            **options: Any) -> subprocess.CompletedProcess[str]:
+        """Runs `catena` against this cluster, and repeats a read until its answer is current.
+
+        `check` and `options` are those of run_program.
+        """
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            result = run_program(CATENA, *arguments, env=self.environment, check=False, **options)
+            if result.returncode != STALE_STATUS or time.monotonic() > deadline:
+                break
+        if check:
+            assert_success(result)
+        return result
 
     def run_json(self, *arguments: object) -> Any:
         return json.loads(self.run(*arguments, "--json").stdout)

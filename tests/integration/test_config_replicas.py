@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from admin_api import AdminApi
-from cluster import wait_until
+from cluster import CATENA, STALE_STATUS, run_program, wait_until
 
 ETCD_MEMBERS = ("etcd-1", "etcd-2", "etcd-3")
 
@@ -27,6 +27,14 @@ def wait_until_etcd_states(cluster, expected):
     wait_until(lambda: [replica["etcd_state"]
                         for replica in cluster.get_status()["config"]["replicas"]] == expected,
                f"the etcd members are {expected}")
+
+
+def run_stale(cluster, *arguments):
+    """Runs a command once. It must print an answer and say that this may be out of date."""
+    result = run_program(CATENA, *arguments, env=cluster.environment, check=False)
+    assert result.returncode == STALE_STATUS, result
+    assert len(result.stderr.splitlines()) == 1 and "may be out of date" in result.stderr
+    return result
 
 
 def stop_third_member(cluster):
@@ -71,6 +79,52 @@ def test_resumed_leader_does_not_answer_without_its_successors_changes(cluster):
     connection.request("GET", "/v1/volumes/disk", headers={"Authorization": f"Bearer {api.token}"})
     cluster.resume(leader)
     assert connection.getresponse().status in (307, 503)
+
+
+def test_paused_etcd_delays_no_read_and_changes_no_leader(cluster):
+    cluster.create_volume("disk")
+    api = AdminApi(cluster)
+    leader_address = api.get_address()
+    before = cluster.get_status()["config"]
+    cluster.pause(*ETCD_MEMBERS)
+    wait_until(lambda: api.send("GET", "/v1/settings", address=leader_address).status == 503,
+               "the leader's lease expires")
+    response = api.send("PUT", "/v1/tenants/refused", address=leader_address)
+    assert (response.status, response.headers["Retry-After"]) == (503, "1")
+    text = run_stale(cluster, "status").stdout
+    cluster.resume(*ETCD_MEMBERS)
+
+    assert "UNCONFIRMED" in text and "1 healthy" in text
+    cluster.create_volume("after")
+    after = cluster.get_status()["config"]
+    assert (after["leader"], after["term"]) == (before["leader"], before["term"])
+    assert [tenant["name"] for tenant in cluster.run_json("tenant", "list")] == ["default"]
+
+
+def test_followers_answer_reads_without_etcd_and_with_a_silent_leader(cluster):
+    cluster.run("tenant", "create", "acme")
+    cluster.create_volume("disk", "1G", "--tenant", "acme")
+    chain = cluster.get_chain("disk")
+    api = AdminApi(cluster)
+    follower = api.get_address(is_leader=False)
+    wait_until(lambda: len(api.send("GET", "/v1/volumes/disk", address=follower,
+                                    headers={"Catena-Stale-After-Ms": "0"}
+                                    ).parse_json().get("chain", [])) == 3, "a follower has the chain")
+    cluster.pause(*ETCD_MEMBERS, cluster.get_status()["config"]["leader"])
+
+    def read_json(*arguments):
+        return json.loads(run_stale(cluster, *arguments, "--json").stdout)
+
+    assert "UNKNOWN" in run_stale(cluster, "status").stdout
+    status = read_json("status")
+    assert (status["volumes"]["healthy"], status["volumes"]["unknown"]) == (0, 1)
+    assert status["stale_reason"] and status["problems"] and not status["config"]["leader"]
+    (volume,) = read_json("volume", "list")
+    assert (volume["health"], [member["server"] for member in volume["chain"]]) == ("unknown", chain)
+    assert [server["state"] for server in read_json("server", "list")] == ["unknown"] * 4
+    assert read_json("tenant", "list")[0]["provisioned_bytes"] == 1 << 30
+    assert "does not exist, but" in run_stale(cluster, "volume", "show", "other").stderr
+    assert api.send("GET", "/v1/volumes/disk", address=follower).status in (307, 503)
 
 
 def test_member_with_an_empty_disk_is_replaced(cluster):
@@ -128,7 +182,7 @@ def test_quota_alarm_is_named_although_it_leaves_no_leader(cluster):
     call_etcd(cluster, "maintenance/alarm", {"action": "ACTIVATE", **alarm})
     wait_until(lambda: any("database space exceeded" in line and "cannot campaign" in line
                            for line in cluster.read_logs().splitlines()), "the cause is logged")
-    assert 'etcd-1 is in the state "alarm"' in cluster.run_failing("volume", "list")
+    assert 'etcd-1 is in the state "alarm"' in run_stale(cluster, "volume", "list").stderr
 
     call_etcd(cluster, "maintenance/alarm", {"action": "DEACTIVATE", **alarm})
     cluster.create_volume("disk")

@@ -75,10 +75,14 @@ Status TlsSession::decrypt(ByteSpan received, ByteQueue& plaintext, ByteQueue& o
     result = SSL_read(ssl_.get(), destination.data() + used,
                       static_cast<int>(destination.size() - used));
     used += std::max(result, 0);
+    // Another call would only allocate a record buffer and report that it needs input.
+    if (result > 0 && received_.empty() && SSL_has_pending(ssl_.get()) == 0) {
+      break;
+    }
   }
   plaintext.append(destination.slice(0, used));
   received_ = {};
-  return check_result(result);
+  return result > 0 ? Status() : check_result(result);
 }
 
 Status TlsSession::encrypt(ByteQueue& plaintext, ByteQueue& output) {

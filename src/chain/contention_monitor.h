@@ -48,15 +48,15 @@ class ContentionMonitor {
                         now);
   }
   [[nodiscard]] Contention get_read_contention(Duration latency, TimePoint now) const {
-    return rate_latency(latency, std::max(kMinReadTarget, 4 * large_read_latency_.get_value()),
+    return rate_latency(latency, std::max(kMinReadTarget, 2 * large_read_latency_.get_value()),
                         now);
   }
 
  private:
   static constexpr Duration kRequestMemory = 1s;
-  static constexpr Duration kMinSyncTarget = 2ms;
+  static constexpr Duration kMinSyncTarget = 1500us;
   // A read waits in the disk's queue once, and a sync twice: for its write and for its flush.
-  static constexpr Duration kMinReadTarget = 1ms;
+  static constexpr Duration kMinReadTarget = kMinSyncTarget / 2;
 
   // Scales `latency` to the largest transfer.
   static void add_large_sample(MinimumLatency& minimum, std::uint64_t byte_count, Duration latency,

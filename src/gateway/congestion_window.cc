@@ -5,11 +5,11 @@
 namespace catena {
 namespace {
 
-constexpr int kLatencyFactor = 2;
+constexpr int kLatencyFactor = 3;
 constexpr std::uint64_t kStepDivisor = 4;
 // The ratio of these two steps sets the share of congested replies at which the pause is stable.
-constexpr double kPauseIncrement = 1;
-constexpr double kPauseDecrement = 0.125;
+constexpr double kPauseIncrement = 1.0 / 4;
+constexpr double kPauseDecrement = 1.0 / 16;
 // These two guarantee large transfers a share of a disk that small requests keep congested.
 constexpr double kMaxPauseFactor = 8;
 constexpr Duration kMaxPause = 20ms;

@@ -34,11 +34,11 @@ std::size_t run_writes(Duration service_time, Duration delay) {
 }
 
 TEST(CongestionWindowTest, KeepsTheQueueOfASaturatedChainShort) {
-  EXPECT_LE(run_writes(1ms, 0ms), 3);
+  EXPECT_LE(run_writes(1ms, 0ms), 4);
 }
 
 TEST(CongestionWindowTest, FillsALongPathUpToTheMaximum) {
-  EXPECT_NEAR(run_writes(1ms, 3ms), 8, 2);
+  EXPECT_NEAR(run_writes(1ms, 3ms), 12, 2);
   EXPECT_EQ(run_writes(100us, 10ms), CongestionWindow::kMaxLimit / kWriteSize);
 }
 
@@ -51,7 +51,7 @@ TEST(CongestionWindowTest, PauseIsBoundedAndEndsWithTheCongestion) {
   };
   report(Contention::kCongested, 100);
   EXPECT_EQ(window.get_pause(), 8ms);
-  report(Contention::kShared, 100);
+  report(Contention::kShared, 128);
   EXPECT_EQ(window.get_pause(), 0ms);
   report(Contention::kCongested, 100);
   report(Contention::kNone, 1);

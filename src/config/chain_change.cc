@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "config/retry_policy.h"
 #include "wire/volume_record.h"
 
 namespace catena::config {
@@ -15,7 +16,6 @@ constexpr int kUnresponsiveFactor = 3;
 constexpr int kAbandonFactor = 20;
 
 constexpr Duration kWitnessRetryDelay = 2s;
-constexpr Duration kPlainRetryTimeout = 300ms;
 
 std::optional<std::size_t> find_participant(const ChainChange& change, NodeId server) {
   const auto outcome = std::ranges::find(change.outcomes, server, &SealOutcome::server);
@@ -298,13 +298,10 @@ void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) 
       count_probe("config.lease_wait");
       zone.queue.push_at(volume, lease_expiry);
     }
-  } else if (zone.scheduler.is_plain_retry_enabled() &&
-             now - change.phase_start_time > zone.options.failure_timeout) {
-    abandon_change(zone, volume, 0ns);
   } else if (avoid_unresponsive_servers(zone, detector, volume) ||
-             now - change.phase_start_time > kAbandonFactor * zone.failure_timeout) {
+             has_phase_timed_out(zone, change, kAbandonFactor * zone.failure_timeout)) {
     count_probe("config.change_timed_out");
-    abandon_change_with_backoff(zone, volume);
+    abandon_change(zone, volume, take_restart_delay(zone, volume));
   } else {
     send_phase_commands(zone, volume);
   }
@@ -427,11 +424,8 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
 bool check_resend_timer(Zone& zone, VolumeState& volume) {
   const TimePoint now = zone.get_time();
   const bool is_due = now >= volume.resend_time;
-  if (is_due && zone.scheduler.is_plain_retry_enabled()) {
-    volume.resend_time = now + kPlainRetryTimeout;
-  } else if (is_due) {
-    const Duration backlog = zone.failure_timeout - zone.options.failure_timeout;
-    volume.resend_time = now + backlog + volume.resend_backoff.take_delay(zone.loop.get_random());
+  if (is_due) {
+    volume.resend_time = now + take_resend_delay(zone, volume);
   }
   zone.queue.push_at(volume, volume.resend_time);
   return is_due;

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
+#include "config/retry_policy.h"
 
 namespace catena::config {
 namespace {
@@ -104,7 +105,7 @@ void advance_delegated_change(Zone& zone, const FailureDetector& detector, Volum
     count_probe("config.delegated_change_lost_participant");
     send_delegation(zone, volume, true);
     abandon_change(zone, volume, 0ns);
-  } else if (zone.get_time() - change.phase_start_time > timeout) {
+  } else if (has_phase_timed_out(zone, change, timeout)) {
     count_probe("config.delegated_change_taken_over");
     const PlannedChain members = change.members;
     abandon_change(zone, volume, 0ns);

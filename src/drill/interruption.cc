@@ -16,7 +16,7 @@ std::atomic<bool> is_interrupted = false;
 void install_interruption_handler() {
   struct sigaction action{};
   action.sa_handler = [](int) { is_interrupted = true; };
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
     sigaction(signal_number, &action, nullptr);
   }
 }

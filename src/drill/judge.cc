@@ -152,7 +152,7 @@ void check_restart(const DrillRecord& record, Checks& checks) {
 }
 
 // Returns the deadline that stood shortly after every server was up, or after the start of `period`
-// if some never were. Later ones do not count.
+// if some never were. A later one counts only if it is earlier.
 std::optional<double> find_deadline(const DrillRecord& record, const Period& period) {
   auto samples =
       record.observations.statuses | std::views::filter([&](const StatusSample& sample) {
@@ -163,7 +163,8 @@ std::optional<double> find_deadline(const DrillRecord& record, const Period& per
       (stable == samples.end() ? period.begin_seconds : stable->seconds) + kSettleSeconds;
   std::optional<double> deadline_seconds;
   for (const StatusSample& sample : samples) {
-    if (sample.get_deadline_seconds() && (!deadline_seconds || sample.seconds <= settled_seconds)) {
+    if (sample.get_deadline_seconds() && (!deadline_seconds || sample.seconds <= settled_seconds ||
+                                          sample.get_deadline_seconds() < deadline_seconds)) {
       deadline_seconds = sample.get_deadline_seconds();
     }
   }
@@ -204,6 +205,32 @@ void check_budgets(const DrillRecord& record, Checks& checks) {
                     fmt::format("zone {:.1f}% of {}/s, rack {:.1f}%, server {:.1f}%", 100 * zone,
                                 format_size(budgets.zone_bandwidth()), 100 * rack, 100 * server),
                     std::max({zone, rack, server}) <= 1});
+}
+
+// Returns the mean rate of recovery during the heals, without the time in which every remaining
+// volume was blocked on space.
+double get_unblocked_rate(const DrillRecord& record) {
+  const std::vector<StatusSample>& samples = record.observations.statuses;
+  double bytes = 0;
+  double seconds = 0;
+  for (const Heal& heal : record.heals) {
+    for (std::size_t index = 1; index < samples.size(); ++index) {
+      const Period period{std::max(samples[index - 1].seconds, heal.period.begin_seconds),
+                          std::min(samples[index].seconds, heal.period.end_seconds)};
+      if (period.get_seconds() > 0 && !samples[index].is_healed()) {
+        bytes += record.observations.traffic.sum_bytes(period.begin_seconds, period.end_seconds);
+        seconds += period.get_seconds();
+      }
+    }
+  }
+  return divide(bytes, seconds);
+}
+
+void check_budget_use(const DrillRecord& record, Checks& checks) {
+  if (!record.is_budget_binding) {
+    return;
+  }
+  const Observations& observed = record.observations;
   double bytes = 0;
   double seconds = 0;
   for (const Heal& heal : record.heals) {
@@ -217,11 +244,13 @@ void check_budgets(const DrillRecord& record, Checks& checks) {
     bytes += observed.traffic.sum_bytes(period.begin_seconds, period.end_seconds);
     seconds += period.get_seconds();
   }
-  if (record.is_budget_binding) {
-    const double share = divide(divide(bytes, seconds), budgets.zone_bandwidth());
-    checks.push_back({"budget_use", "At least 90% of the zone's budget is used while work remains",
-                      fmt::format("{:.1f}% over {:.1f} s", 100 * share, seconds), share >= 0.9});
-  }
+  const std::uint64_t budget = record.get_final_status().recovery().zone_bandwidth();
+  const double share = divide(divide(bytes, seconds), budget);
+  checks.push_back(
+      {"budget_use", "At least 90% of the zone's budget is used while work remains",
+       fmt::format("{:.1f}% over {:.1f} s; {:.1f}% while some copy had space", 100 * share, seconds,
+                   100 * divide(get_unblocked_rate(record), budget)),
+       share >= 0.9});
 }
 
 void check_free_space(const DrillRecord& record, Checks& checks) {
@@ -303,9 +332,9 @@ void check_leaks(const DrillRecord& record, Checks& checks) {
 
 std::vector<Check> judge_drill(const DrillRecord& record) {
   Checks checks;
-  for (const auto add_checks :
-       {check_correctness, check_latency, check_resume, check_outage, check_restart,
-        check_deadlines, check_budgets, check_free_space, check_config, check_leaks}) {
+  for (const auto add_checks : {check_correctness, check_latency, check_resume, check_outage,
+                                check_restart, check_deadlines, check_budgets, check_budget_use,
+                                check_free_space, check_config, check_leaks}) {
     add_checks(record, checks);
   }
   return checks;

@@ -125,6 +125,7 @@ std::vector<Violation> list_violations() {
          set_deadlines(record, 0, kHealSecond + 9);
          set_deadlines(record, kHealSecond + 5, 90);
        }},
+      {"deadline", [](auto& record) { set_deadlines(record, kHealSecond + 5, kHealSecond + 9); }},
       {"budget", [](auto& record) { ++record.observations.traffic.zone_peak; }},
       {"budget", [](auto& record) { ++record.observations.traffic.rack_peak; }},
       {"budget", [](auto& record) { ++record.observations.traffic.server_peak; }},

@@ -137,6 +137,11 @@ Status PeerConnection::finish_handshake() {
   const Hello peer_hello = std::exchange(handshake_, nullptr)->get_peer_hello();
   peer_ = peer_hello.sender;
   lane_ = peer_hello.lane;
+  // Between storage servers, this lane carries only backfill, scrub and repair.
+  if (lane_ == Lane::kBulk && get_role(peer_) == Role::kStorage &&
+      get_role(peer_hello.receiver) == Role::kStorage) {
+    set_background_priority(stream_->get_socket());
+  }
   timer_.cancel();
   handler_.handle_authenticated(*this, peer_hello);
   return {};

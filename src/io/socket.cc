@@ -1,8 +1,10 @@
 #include "io/socket.h"
 
 #include <arpa/inet.h>
+#include <linux/pkt_sched.h>
 #include <linux/sockios.h>
 #include <netdb.h>
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
@@ -166,6 +168,12 @@ Result<FileDescriptor> connect_socket(const SocketAddress& destination,
     return make_system_error("cannot connect to " + destination.to_string(), error_number);
   }
   return socket;
+}
+
+void set_background_priority(const FileDescriptor& socket) {
+  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS1);
+  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_CLASS_CS1);
+  set_option(socket, SOL_SOCKET, SO_PRIORITY, TC_PRIO_BULK);  // IP_TOS resets it.
 }
 
 void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout) {

@@ -54,6 +54,9 @@ Result<FileDescriptor> connect_socket(const SocketAddress& destination,
 // connection is probed every 20 s. Has no effect on a Unix socket.
 void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout);
 
+// Marks the packets of `socket` as background traffic, for the host's queues and for switches.
+void set_background_priority(const FileDescriptor& socket);
+
 // Keeps the next read from sending an acknowledgment. The kernel resets this whenever a delayed
 // acknowledgment times out.
 void delay_next_acknowledgment(const FileDescriptor& socket);

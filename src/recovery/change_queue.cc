@@ -76,6 +76,7 @@ void ChangeQueue::remove_volume(VolumeId id) {
 void ChangeQueue::finish_change(VolumeId id) {
   if (const auto node = in_flight_.extract(id)) {
     in_flight_window_bytes_ -= node.mapped().window_bytes;
+    window_.record_change(zone_.now - node.mapped().start_time);
   }
 }
 
@@ -123,6 +124,9 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
     in_flight_window_bytes_ -= is_expired ? entry.second.window_bytes : 0;
     return is_expired;
   });
+  if (in_flight_.empty() && !changes_.find_next(std::nullopt)) {
+    window_.reset();
+  }
   if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
     admit_new_copies();
   }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "recovery/change_window.h"
 #include "recovery/copy_queue.h"
 #include "recovery/heal_deadline.h"
 #include "recovery/hold_down.h"
@@ -71,15 +72,14 @@ class ChangeQueue {
                                        PlacementRequest request);
   void request_change(Volume& volume, PlannedChain members, ChangeReason reason);
   void set_blocked(VolumeId id, std::optional<std::uint64_t> bytes);
-  [[nodiscard]] bool has_capacity() const {
-    return in_flight_.size() < zone_.settings.max_chain_changes;
-  }
+  [[nodiscard]] bool has_capacity() const { return in_flight_.size() < window_.get_limit(); }
 
   Zone& zone_;
   Placement& placement_;
   HoldDown& hold_down_;
   const CopyQueue& copies_;
 
+  ChangeWindow window_{zone_};
   VolumeQueue changes_;
   VolumeQueue new_copies_;
   BlockedVolumes blocked_volumes_;

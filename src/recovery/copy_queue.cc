@@ -30,6 +30,9 @@ constexpr std::uint32_t kMaxFailureCount = 4;
 constexpr Duration kFailedReplicaExclusion = 30s;
 constexpr Duration kRefusalDuration = 10s;
 constexpr std::uint64_t kScrubShareDivisor = 10;
+// Tenants may allocate this fraction of a server between the placement of a new copy and its grant
+// without making the server refuse the copy.
+constexpr std::uint64_t kGrowthDivisor = 200;
 constexpr double kSizePenaltyFactor = 4;
 
 constexpr std::pair<Priority, CopyKey> kQueueHead{{.virtual_time = TimePoint::min()}, {}};
@@ -272,6 +275,8 @@ std::vector<proto::Grant> CopyQueue::schedule(double required_share) {
 
 std::vector<proto::Grant> CopyQueue::reassign_bandwidth() {
   if (may_grant()) {
+    // Otherwise each remainder of a budget would become a grant, with a burst of its own.
+    raise_rates(false);
     WaitingEntry cursor = kQueueHead;
     start_grants_from(cursor, kReassignmentScanCount);
   }
@@ -450,7 +455,9 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
     // The size is only an estimate, so the merge starts with whatever space there is.
     reserve_bytes = std::min(reserve_bytes, server.get_headroom(floor_percent));
   }
-  const std::uint64_t floor_bytes = server.get_floor_bytes(floor_percent);
+  const std::uint64_t floor_bytes = std::max(
+      server.get_floor_bytes(floor_percent) - (server.view.capacity_bytes / kGrowthDivisor),
+      server.get_floor_bytes(kSpaceReservePercent));
   Grant& grant =
       grants_[copy.grant_id] = {.key = key,
                                 .route = *route,

@@ -57,7 +57,7 @@ class CopyQueue {
   // Returns the grants to start, renew and cancel. Congested sources use only `required_share` of
   // their rates.
   std::vector<proto::Grant> schedule(double required_share);
-  // Starts grants for the head of the queue only, which is cheap enough for every report.
+  // Examines only the head of the queue, which is cheap enough for every report.
   std::vector<proto::Grant> reassign_bandwidth();
 
   // Returns get_window_bytes summed over the copies that wait for the zone's budget and are at

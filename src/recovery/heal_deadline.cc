@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "recovery/change_window.h"
 #include "recovery/planner.h"
 
 namespace catena::recovery {
@@ -11,14 +12,14 @@ namespace {
 constexpr Duration kFixedAllowance = 30s;
 constexpr double kTransferFactor = 1.25;
 // The parts of the two allowances above that sources may spend by yielding to guest I/O.
-constexpr Duration kYieldAllowance = 15s;
+constexpr Duration kYieldAllowance = 20s;
 constexpr double kYieldFactor = 1.1;
 constexpr double kShareWithoutDeadline = 0.1;  // For rebalancing and scrub.
 // The estimate waits for the statuses that follow a change of servers, but not for a quiet zone.
 constexpr Duration kSettleDelay = 1s;
 constexpr Duration kMaxSettleDelay = 5s;
 constexpr std::size_t kVolumesPerUpdate = 2000;
-// The time that a chain change occupies one of RecoverySettings::max_chain_changes.
+// The time that a chain change occupies a slot of the ChangeWindow.
 constexpr double kChangeSeconds = 0.5;
 
 }  // namespace
@@ -84,7 +85,7 @@ void HealDeadline::update() {
     const double largest_copy_seconds =
         estimate_->largest_copy_bytes / static_cast<double>(get_smallest_budget(zone_.settings));
     const double change_seconds = kChangeSeconds * static_cast<double>(estimate_->change_count) /
-                                  static_cast<double>(zone_.settings.max_chain_changes);
+                                  static_cast<double>(ChangeWindow::get_min_limit(zone_));
     transfer_seconds_ = get_budget_seconds(*estimate_) + largest_copy_seconds;
     deadline_ = estimate_->hold_down_end + kFixedAllowance +
                 from_seconds(kTransferFactor *

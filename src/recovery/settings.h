@@ -23,7 +23,7 @@ struct RecoverySettings {
   Duration single_copy_delay = 3min;
   Duration scrub_interval = 14 * 24h;  // 0 disables the periodic scrub.
 
-  std::uint64_t max_chain_changes = 1024;  // In flight, to chains without waiting I/O.
+  std::uint64_t max_chain_changes = 4096;  // In flight, to chains without waiting I/O.
   std::uint64_t max_neighbors = 64;
   bool is_paused = false;
   bool is_rebalance_enabled = true;

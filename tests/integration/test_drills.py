@@ -82,3 +82,13 @@ def test_interrupted_drill_removes_its_cluster(work_directory: Path) -> None:
         drill.send_signal(signal.SIGINT)
     assert drill.returncode == 1
     assert not directory.exists()
+
+
+def test_drill_removes_its_cluster_when_its_output_is_closed(work_directory: Path) -> None:
+    directory = work_directory / "cluster"
+    with subprocess.Popen([CATENA, "drill", "steady", *CLUSTER_OPTIONS, "--fault", "10m",
+                           "--dir", directory, *get_report_options(work_directory)],
+                          stdout=subprocess.PIPE) as drill:
+        assert drill.stdout is not None and drill.stdout.readline()
+    assert drill.returncode == 1
+    assert not directory.exists()

@@ -201,7 +201,8 @@ void ScriptedChain::delete_replica(std::uint32_t server, Epoch epoch) {
 
 proto::GrantReport ScriptedChain::run_grant(std::uint32_t source, std::uint32_t destination,
                                             std::uint64_t bytes_per_second, Duration duration,
-                                            proto::Grant::Kind kind) {
+                                            proto::Grant::Kind kind,
+                                            std::uint64_t optional_bytes_per_second) {
   proto::ServerCommands commands;
   proto::Grant& grant = *commands.add_grants();
   grant.set_id(++grant_count_);
@@ -211,6 +212,7 @@ proto::GrantReport ScriptedChain::run_grant(std::uint32_t source, std::uint32_t 
   grant.set_source_address(get_address(source));
   grant.set_destination(std::to_underlying(get_node(destination)));
   grant.set_bytes_per_second(bytes_per_second);
+  grant.set_optional_bytes_per_second(optional_bytes_per_second);
   for (const std::uint32_t server : {destination, source}) {
     const TimePoint expiry = servers_.at(server).process->get_loop().get_time() + duration;
     grant.set_expiry_clock_ns(expiry.time_since_epoch().count());

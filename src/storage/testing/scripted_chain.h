@@ -41,7 +41,8 @@ class ScriptedChain {
   // Sends a grant with a new id and waits for the destination to report its end.
   proto::GrantReport run_grant(std::uint32_t source, std::uint32_t destination,
                                std::uint64_t bytes_per_second, Duration duration,
-                               proto::Grant::Kind kind = proto::Grant::BACKFILL);
+                               proto::Grant::Kind kind = proto::Grant::BACKFILL,
+                               std::uint64_t optional_bytes_per_second = 0);
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 
   void open_session();

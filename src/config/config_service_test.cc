@@ -135,7 +135,8 @@ TEST(SlowRackTest, SlowServersOfOneRackAreEvictedTogether) {
     workload.wait_until_idle("volume creation");
   }
   for (std::uint32_t number = 0; number < 12; number += 3) {
-    MemoryDiskFaults& faults = cluster.get_node(make_node_id(Role::kStorage, number)).disk->get_faults();
+    MemoryDiskFaults& faults =
+        cluster.get_node(make_node_id(Role::kStorage, number)).disk->get_faults();
     faults.min_latency = 1h;
     faults.max_latency = 1h;
   }
@@ -360,6 +361,28 @@ TEST_F(ConfigServiceTest, IdentityOfARevokedCredentialIsNeverReused) {
   ASSERT_TRUE(execute_request("revoke_credential { identity: 'client' }").has_value());
   cluster_.stop_node(get_leader(), StopMode::kCrash);
   EXPECT_THAT(execute_request(addition).error().message, HasSubstr("was revoked"));
+}
+
+TEST_F(ConfigServiceTest, StatusCountsAChangeAsRunningUntilItIsCommitted) {
+  const std::uint64_t completed_count =
+      get_cluster_status(cluster_).config().completed_chain_changes();
+  const Epoch epoch = get_volume().epoch();
+  MetadataOptions& options = cluster_.get_metadata_cluster().get_options();
+  options.maximum_commit_latency = 800ms;
+  cluster_.stop_node(chain_[1], StopMode::kCrash);
+  workload_.get_guests().front().write(kSectors);
+
+  int uncommitted_sample_count = 0;
+  for (const Duration end = world_.get_time() + 10s; world_.get_time() < end; world_.run_for(1ms)) {
+    const admin::ClusterStatus::Config config = get_cluster_status(cluster_).config();
+    if (config.completed_chain_changes() > completed_count && get_volume().epoch() == epoch) {
+      ++uncommitted_sample_count;
+      ASSERT_EQ(config.running_chain_changes(), 1);
+    }
+  }
+  EXPECT_GT(uncommitted_sample_count, 0);
+  EXPECT_GT(get_volume().epoch(), epoch);
+  EXPECT_EQ(get_cluster_status(cluster_).config().running_chain_changes(), 0);
 }
 
 // Sends lookups to the leader as a gateway, and counts the replies.

@@ -32,7 +32,7 @@ void VolumeDriver::close() {
   if (client_.is_connected()) {
     client_.disconnect();
   } else {
-    timer_.start(0ns, [this] { handler_.handle_transition(*this, {}); });
+    timer_.start(0ns, [this] { handler_.handle_open_or_close(*this, {}); });
   }
 }
 
@@ -67,7 +67,7 @@ void VolumeDriver::handle_connected(std::uint64_t export_size) {
   if (state_ == State::kOpening) {
     state_ = State::kOpen;
     size_ = export_size;
-    handler_.handle_transition(*this, {});
+    handler_.handle_open_or_close(*this, {});
     return;
   }
   ++report_.reconnect_count;
@@ -101,10 +101,10 @@ void VolumeDriver::handle_reply(std::uint64_t cookie, nbd::ErrorNumber error, co
 
 void VolumeDriver::check_reply(const Access& access, nbd::ErrorNumber error, const Buffer& data) {
   if (error == nbd::ErrorNumber::kNoSpace) {
-    model_.finish(access);
+    model_.finish_access(access);
     ++report_.failures.no_space_count;
   } else if (error != nbd::ErrorNumber::kNone) {
-    model_.finish(access);
+    model_.finish_access(access);
     record_failure(report_.failures.error_count,
                    fmt::format("a {} of {} bytes at offset {} failed with NBD error {}",
                                kAccessNames[std::to_underlying(access.kind)], access.length,
@@ -118,10 +118,10 @@ void VolumeDriver::check_reply(const Access& access, nbd::ErrorNumber error, con
 
 void VolumeDriver::handle_disconnected(const Error& reason) {
   if (state_ == State::kOpening) {
-    handler_.handle_transition(
+    handler_.handle_open_or_close(
         *this, make_error(reason.code, "cannot open volume '{}': {}", name_, reason.message));
   } else if (state_ == State::kClosed) {
-    handler_.handle_transition(*this, {});
+    handler_.handle_open_or_close(*this, {});
   } else {
     if (reason.code == ErrorCode::kCorruption) {
       record_failure(report_.failures.error_count, reason.message);
@@ -140,7 +140,7 @@ void VolumeDriver::schedule_connect(Duration delay) {
 
 void VolumeDriver::send_request(Request& request) {
   Access& access = request.access;
-  model_.begin(access);
+  model_.begin_access(access);
   Buffer payload;
   if (access.kind == AccessKind::kWrite) {
     payload = Buffer::allocate(access.length);

@@ -19,7 +19,7 @@ class VolumeDriverHandler {
   virtual ~VolumeDriverHandler() = default;
 
   // Reports that VolumeDriver::open or VolumeDriver::close has finished.
-  virtual void handle_transition(VolumeDriver& driver, const Status& status) = 0;
+  virtual void handle_open_or_close(VolumeDriver& driver, const Status& status) = 0;
   virtual void handle_completion(VolumeDriver& driver, const Access& access,
                                  TimePoint arrival_time) = 0;
 };

@@ -81,7 +81,7 @@ VolumeState VolumeModel::get_state() const {
   return state;
 }
 
-void VolumeModel::begin(Access& access) {
+void VolumeModel::begin_access(Access& access) {
   const bool is_resend = std::exchange(access.begin_tick, ++tick_) != 0;
   if (access.kind == AccessKind::kRead) {
     access.version = newest_version_;
@@ -117,10 +117,10 @@ void VolumeModel::finish_write(const Access& access) {
       }
     }
   }
-  finish(access);
+  finish_access(access);
 }
 
-void VolumeModel::finish(const Access& access) {
+void VolumeModel::finish_access(const Access& access) {
   ++tick_;
   for (const std::uint64_t block : get_blocks(access)) {
     ActiveBlock& active = get_active_block(block);

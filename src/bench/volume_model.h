@@ -68,13 +68,13 @@ class VolumeModel {
 
   // Call before sending `access`, and again before each resend, writes before reads. A resent write
   // may take effect a second time.
-  void begin(Access& access);
+  void begin_access(Access& access);
   // Call for an acknowledged write or trim.
   void finish_write(const Access& access);
   // Fails if a sector of `data` holds a value that the read must not return.
   Status finish_read(const Access& access, ByteSpan data);
   // Call for an error reply, after which a write may or may not have taken effect.
-  void finish(const Access& access);
+  void finish_access(const Access& access);
 
   // Returns the first run of written or trimmed blocks at or after `block`, or a prefix of it.
   [[nodiscard]] std::optional<Interval> find_modified_blocks(std::uint64_t block) const;

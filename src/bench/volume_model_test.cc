@@ -12,7 +12,7 @@ class VolumeModelTest : public ::testing::Test {
  protected:
   Access begin(AccessKind kind, std::uint64_t offset = 0, std::uint32_t length = kBlockSize) {
     Access access{kind, offset, length};
-    model_.begin(access);
+    model_.begin_access(access);
     return access;
   }
   Access write(std::uint64_t offset = 0, std::uint32_t length = kBlockSize) {
@@ -84,7 +84,7 @@ TEST_F(VolumeModelTest, RejectsAWriteThatTakesEffectTwiceUnlessItWasResent) {
   EXPECT_FALSE(accepts(zeros_));
   write();
   EXPECT_FALSE(accepts(get_data(pending)));
-  model_.begin(pending);
+  model_.begin_access(pending);
   EXPECT_TRUE(accepts(get_data(pending)));
 }
 

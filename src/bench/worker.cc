@@ -57,7 +57,7 @@ void Worker::close_volumes(Finish finish) {
   begin_step(std::move(finish));
 }
 
-void Worker::handle_transition(VolumeDriver& driver, const Status& status) {
+void Worker::handle_open_or_close(VolumeDriver& driver, const Status& status) {
   if (outstanding_count_ == 0) {
     return;  // The step has timed out.
   }
@@ -72,7 +72,7 @@ void Worker::handle_transition(VolumeDriver& driver, const Status& status) {
     volumes_[next_open_position_++].driver->open();
   }
   --outstanding_count_;
-  note_progress();
+  record_progress();
 }
 
 void Worker::prefill(Finish finish) {
@@ -196,7 +196,7 @@ void Worker::handle_completion(VolumeDriver& driver, const Access& access, TimeP
     fill_depth(volume);
   }
   continue_pass();
-  note_progress();
+  record_progress();
 }
 
 void Worker::record_latency(Volume& volume, const Access& access, TimePoint arrival_time) {
@@ -237,10 +237,10 @@ void Worker::log_write(Volume& volume, const Access& access) {
 void Worker::begin_step(Finish finish) {
   finish_ = std::move(finish);
   timeout_timer_.start(timeout_, [this] { check_timeout(); });
-  note_progress();
+  record_progress();
 }
 
-void Worker::note_progress() {
+void Worker::record_progress() {
   if (!finish_) {
     return;
   }
@@ -275,7 +275,7 @@ void Worker::abandon_step() {
   }
   report_.failures.unanswered_count += std::exchange(outstanding_count_, 0);
   finish_ = std::move(finish);
-  note_progress();
+  record_progress();
 }
 
 Report Worker::take_report() {

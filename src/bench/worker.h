@@ -54,7 +54,7 @@ class Worker final : private VolumeDriverHandler {
   // Returns the next request of a pass over a volume, or nullopt at its end.
   using Pass = std::function<std::optional<Access>(Volume& volume)>;
 
-  void handle_transition(VolumeDriver& driver, const Status& status) override;
+  void handle_open_or_close(VolumeDriver& driver, const Status& status) override;
   void handle_completion(VolumeDriver& driver, const Access& access,
                          TimePoint arrival_time) override;
 
@@ -67,7 +67,7 @@ class Worker final : private VolumeDriverHandler {
   void record_latency(Volume& volume, const Access& access, TimePoint arrival_time);
   void log_write(Volume& volume, const Access& access);
   void begin_step(Finish finish);
-  void note_progress();
+  void record_progress();
   void check_timeout();
   void abandon_step();
 

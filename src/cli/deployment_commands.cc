@@ -4,7 +4,7 @@
 #include "base/assign_or_return.h"
 #include "cli/commands.h"
 #include "command/command.h"
-#include "deploy/cluster_secrets.h"
+#include "deploy/credential_files.h"
 #include "deploy/deployment.h"
 #include "deploy/local_cluster.h"
 #include "deploy/process.h"
@@ -129,7 +129,7 @@ void add_server_add_command(CLI::App& program) {
           ->excludes(id);
   for (CLI::Option* option :
        {command.add_option("--count", options->count, "Local cluster: servers to start; default 1")
-            ->check(CLI::Range(1, static_cast<int>(LocalCluster::kMaxNodeCount)).description("")),
+            ->check(CLI::Range(1, static_cast<int>(kMaxLocalNodeCount)).description("")),
         command.add_option("--rack", options->rack, "Local cluster: default the smallest rack"),
         add_size_option(command, "--capacity", options->capacity_bytes,
                         "Local cluster: default that of `dev up`")}) {

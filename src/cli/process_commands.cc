@@ -145,7 +145,7 @@ void add_cluster_commands(CLI::App& dev) {
   const auto directory = std::make_shared<std::string>();
   const auto options = std::make_shared<LocalClusterOptions>();
   const auto make_range = [](int minimum) {
-    return CLI::Range(minimum, static_cast<int>(LocalCluster::kMaxNodeCount)).description("");
+    return CLI::Range(minimum, static_cast<int>(kMaxLocalNodeCount)).description("");
   };
   CLI::App& up =
       *dev.add_subcommand("up", "Create or resume a cluster and wait until it serves I/O");

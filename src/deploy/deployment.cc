@@ -7,6 +7,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
+#include "deploy/credential_files.h"
 #include "settings/cluster_config.h"
 #include "settings/schema.h"
 

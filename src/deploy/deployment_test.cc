@@ -6,7 +6,7 @@
 #include "base/block.h"
 #include "base/file.h"
 #include "base/testing/temporary_directory.h"
-#include "deploy/cluster_secrets.h"
+#include "deploy/credential_files.h"
 
 namespace catena {
 namespace {

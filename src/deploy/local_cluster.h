@@ -6,19 +6,10 @@
 #include <vector>
 
 #include "base/error.h"
-#include "deploy/inventory.h"
+#include "deploy/local_inventory.h"
 #include "deploy/node_group.h"
 
 namespace catena {
-
-// Zero means the default for a new cluster, and no change for an existing one.
-struct LocalClusterOptions {
-  std::uint32_t server_count = 0;     // Default 6. An existing cluster grows to it.
-  std::uint32_t rack_count = 0;       // Default 3.
-  std::uint32_t gateway_count = 0;    // Default 1. An existing cluster grows to it.
-  std::uint64_t capacity_bytes = 0;   // Of each server. Default 8 GiB.
-  std::vector<std::string> settings;  // "KEY=VALUE"; they apply to nodes that start later.
-};
 
 // A cluster whose nodes are background processes on this machine, and whose files are all in one
 // directory. Each node has its own loopback address (NodeConfig::source_host), from which it also
@@ -28,8 +19,6 @@ struct LocalClusterOptions {
 // Start and stop single nodes with the functions of node_group.h.
 class LocalCluster {
  public:
-  static constexpr std::uint32_t kMaxNodeCount = 4000;
-
   // Writes the configuration of a new cluster, or updates that of an existing one. Starts nothing.
   static Result<LocalCluster> configure(const std::filesystem::path& directory,
                                         const LocalClusterOptions& options);
@@ -42,8 +31,8 @@ class LocalCluster {
   // Starts the stopped nodes and returns when the cluster serves I/O. On failure, stops them again.
   [[nodiscard]] Status start() const;
   [[nodiscard]] Status stop() const;
-  // Adds and starts storage servers, and returns their ids once they have registered. An empty
-  // `rack` selects the smallest rack for each, and a capacity of 0 the cluster's.
+  // Adds and starts storage servers, and returns their ids once they have registered. The
+  // parameters are those of add_local_servers.
   Result<std::vector<std::string>> add_servers(std::uint32_t count, const std::string& rack,
                                                std::uint64_t capacity_bytes);
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "deploy/cluster_secrets.h"
+#include "deploy/credential_files.h"
 #include "recovery/settings.h"
 
 namespace catena {
@@ -62,7 +62,7 @@ class NodePlanner {
     }
   }
 
-  Result<std::vector<PlannedNode>> plan() && {
+  Result<std::vector<PlannedNode>> plan_nodes() && {
     for (const Host& host : inventory_.hosts) {
       add_host(host, inventory_.resolve_options(host));
     }
@@ -192,7 +192,7 @@ Result<std::vector<PlannedNode>> plan_nodes(const Inventory& inventory,
   for (const auto& [key, value] : inventory.settings) {
     CATENA_RETURN_IF_ERROR(apply_setting(prototype, key.substr(kSettingsPrefix.size()), value));
   }
-  return NodePlanner(inventory, std::move(prototype), assignments).plan();
+  return NodePlanner(inventory, std::move(prototype), assignments).plan_nodes();
 }
 
 }  // namespace catena

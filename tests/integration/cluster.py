@@ -17,8 +17,8 @@ CATENA = Path(os.environ.get("CATENA_BINARY", REPOSITORY / "build" / "catena")).
 KIB = 1 << 10
 MIB = 1 << 20
 GIB = 1 << 30
-# Bounds a hang. Tests do not assert speed, so this is far above any expected duration.
 STALE_STATUS = 3  # The exit status of a read that no confirmed config leader answered.
+# Bounds a hang. Tests do not assert speed, so this is far above any expected duration.
 TIMEOUT_SECONDS = 120.0
 
 Value = TypeVar("Value")

@@ -1,0 +1,87 @@
+#include "deploy/credential_files.h"
+
+#include "base/assign_or_return.h"
+#include "base/file.h"
+
+namespace catena {
+namespace {
+
+std::string format_node_keys(const ClusterSecrets& secrets, NodeId node) {
+  std::string text = format_secret(issue_node_secret(secrets.cluster_secret, node)) + "\n";
+  if (secrets.rotation_step != RotationStep::kFinish) {
+    text += format_secret(issue_node_secret(secrets.alternate_cluster_secret, node)) + "\n";
+  }
+  return text;
+}
+
+// `trusted_authorities` starts with the certificate of `authority`.
+Status write_certificate_files(const CertificateAuthority& authority,
+                               const std::string& trusted_authorities,
+                               const CertificateSubject& subject, const CredentialFiles& files,
+                               const std::filesystem::path& directory) {
+  std::string private_key = read_file(directory / files.private_key_file).value_or("");
+  if (private_key.empty() ||
+      !read_file(directory / files.ca_file).value_or("").starts_with(authority.certificate)) {
+    private_key = generate_private_key();
+  }
+  CATENA_ASSIGN_OR_RETURN(const std::string certificate,
+                          issue_certificate(authority, subject, private_key));
+  CATENA_RETURN_IF_ERROR(
+      write_file(directory / files.private_key_file, private_key, kSecretFileMode));
+  CATENA_RETURN_IF_ERROR(
+      write_file(directory / files.certificate_file, certificate, kPublicFileMode));
+  return write_file(directory / files.ca_file, trusted_authorities + "\n", kPublicFileMode);
+}
+
+}  // namespace
+
+std::string format_control_authorities(const ClusterSecrets& secrets) {
+  const std::string& alternate = secrets.alternate_control_authority.certificate;
+  return secrets.control_authority.certificate + (alternate.empty() ? "" : "\n" + alternate);
+}
+
+CredentialFiles get_credential_files(Role role) {
+  CredentialFiles files{.node_key_file = "node.key"};
+  if (role != Role::kStorage) {
+    files.ca_file = "ca.pem";
+    files.certificate_file = "certificate.pem";
+    files.private_key_file = "private-key.pem";
+  }
+  if (role == Role::kConfig) {
+    files.admin_token_file = "admin.token";
+  }
+  return files;
+}
+
+Status write_node_credentials(const ClusterSecrets& secrets, NodeId node, const std::string& host,
+                              const std::filesystem::path& directory) {
+  const CredentialFiles files = get_credential_files(get_role(node));
+  CATENA_RETURN_IF_ERROR(write_file(directory / files.node_key_file,
+                                    format_node_keys(secrets, node), kSecretFileMode));
+  if (get_role(node) == Role::kStorage) {
+    return {};
+  }
+  CertificateSubject subject{.common_name = format_node_id(node), .hosts = {host}};
+  if (get_role(node) == Role::kGateway) {
+    return write_certificate_files(secrets.nbd_authority, secrets.nbd_authority.certificate,
+                                   subject, files, directory);
+  }
+  subject.is_client = true;
+  CATENA_RETURN_IF_ERROR(
+      write_file(directory / files.admin_token_file, secrets.admin_token + "\n", kSecretFileMode));
+  return write_certificate_files(secrets.control_authority, format_control_authorities(secrets),
+                                 subject, files, directory);
+}
+
+Status write_tenant_certificate(const ClusterSecrets& secrets, const std::string& identity,
+                                const std::filesystem::path& directory) {
+  CATENA_RETURN_IF_ERROR(create_private_directory(directory));
+  return write_certificate_files(secrets.nbd_authority, secrets.nbd_authority.certificate,
+                                 {.common_name = identity, .is_client = true},
+                                 {.ca_file = "ca-cert.pem",
+                                  .certificate_file = "client-cert.pem",
+                                  .private_key_file = "client-key.pem"},
+                                 directory);
+}
+
+}  // namespace catena

@@ -99,7 +99,7 @@ Status Drill::count_missed_bytes() {
 
 Result<admin::ClusterStatus> Drill::get_status() { return drill::get_status(client_); }
 
-std::size_t Drill::get_share(double fraction) const {
+std::size_t Drill::count_servers(double fraction) const {
   return std::max<std::size_t>(std::lround(fraction * static_cast<double>(server_count_)), 1);
 }
 
@@ -170,11 +170,11 @@ Status Drill::remove_servers(const NodeNames& servers) {
   return {};
 }
 
-Status Drill::wait_for_new_leader(std::uint64_t term, double begin_seconds) {
+Status Drill::wait_for_new_leader(std::uint64_t term) {
   CATENA_RETURN_IF_ERROR(monitor_->wait_for_status(
       [&](const admin::ClusterStatus& status) { return status.config().term() > term; },
       options_.heal_timeout, "the config service has a new leader"));
-  record_.elections.push_back({begin_seconds, record_event("new leader")});
+  record_event("new leader");
   return {};
 }
 

@@ -29,8 +29,8 @@ class Drill {
   // Stops the load and reads everything back.
   Status finish_load();
 
-  // Returns at least one server.
-  [[nodiscard]] std::size_t get_share(double fraction) const;
+  // Returns `fraction` of the initial number of servers, and at least 1.
+  [[nodiscard]] std::size_t count_servers(double fraction) const;
   // Chooses reachable servers, and marks them.
   Result<NodeNames> choose_victims(std::size_t count, VictimChoice choice);
   Result<admin::ClusterStatus> get_status();
@@ -44,8 +44,8 @@ class Drill {
   Status add_servers(std::uint32_t count);
   Status remove_servers(const NodeNames& servers);
 
-  // Records the time from `begin_seconds` until a leader later than `term` answers.
-  Status wait_for_new_leader(std::uint64_t term, double begin_seconds);
+  // Waits until a leader later than `term` answers.
+  Status wait_for_new_leader(std::uint64_t term);
   // Waits until all servers serve their chains, and no chain is changing.
   Status wait_for_rejoin();
   // Waits until no recovery work remains, and records it as a Heal from `begin_seconds`.

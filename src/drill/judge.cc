@@ -270,26 +270,15 @@ void check_config(const DrillRecord& record, Checks& checks) {
   std::size_t unanswered_count = 0;
   std::size_t retry_after_count = 0;
   for (const ProbeSample& probe : record.observations.probes) {
-    const bool overlaps_election = std::ranges::any_of(record.elections, [&](const Period& period) {
-      // Each probing client finds the new leader with its next request, within a second.
-      return probe.seconds < period.end_seconds + 1 &&
-             probe.seconds + probe.latency_seconds > period.begin_seconds;
-    });
-    if (!overlaps_election) {
-      latencies.push_back(probe.latency_seconds);
-      unanswered_count += probe.is_answered ? 0 : 1;
-      retry_after_count += probe.has_retry_after ? 1 : 0;
-    }
-  }
-  std::string elections;
-  for (const Period& election : record.elections) {
-    elections += fmt::format("; excludes an election of {:.1f} s", election.get_seconds());
+    latencies.push_back(probe.latency_seconds);
+    unanswered_count += probe.is_answered ? 0 : 1;
+    retry_after_count += probe.has_retry_after ? 1 : 0;
   }
   checks.push_back(
       {"config_latency", "The config service answers within 2 s, p99 within 200 ms",
-       fmt::format("longest {:.0f} ms, p99 {:.0f} ms, {} of {} unanswered{}",
+       fmt::format("longest {:.0f} ms, p99 {:.0f} ms, {} of {} unanswered",
                    1000 * get_quantile(latencies, 1), 1000 * get_quantile(latencies, 0.99),
-                   unanswered_count, latencies.size(), elections),
+                   unanswered_count, latencies.size()),
        !latencies.empty() && unanswered_count == 0 && get_quantile(latencies, 1) <= 2 &&
            get_quantile(latencies, 0.99) <= 0.2});
   if (record.outage) {

@@ -187,13 +187,5 @@ TEST(JudgeTest, AppliesOnlyTheDeadlineIfOverFivePercentWasMissed) {
   EXPECT_THAT(list_failed_keys(record), IsEmpty());
 }
 
-TEST(JudgeTest, ExcludesProbesThatOverlapAnElection) {
-  DrillRecord record = make_record(FaultKind::kLeaderPartition);
-  record.observations.probes.push_back({kFaultSecond, 2, false});
-  EXPECT_THAT(list_failed_keys(record), ElementsAre("config_latency"));
-  record.elections.push_back({kFaultSecond, kFaultSecond + 2});
-  EXPECT_THAT(list_failed_keys(record), IsEmpty());
-}
-
 }  // namespace
 }  // namespace catena::drill

@@ -13,8 +13,9 @@ namespace {
 constexpr Duration kStatusInterval = 200ms;
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kProbeInterval = 50ms;
-constexpr int kProbeThreadCount = 16;
 constexpr Duration kProbeTimeout = 2s;
+// No probe waits for an earlier one that is answered in time.
+constexpr int kProbeThreadCount = kProbeTimeout / kProbeInterval;
 
 }  // namespace
 
@@ -46,7 +47,6 @@ bool StatusSample::is_settled() const {
 Result<std::unique_ptr<Monitor>> Monitor::start(const ClusterConfig& cluster, TimePoint start_time,
                                                 const std::string& probed_volume) {
   CATENA_ASSIGN_OR_RETURN(AdminClient status_client, AdminClient::create(cluster));
-
   std::unique_ptr<Monitor> monitor(new Monitor(start_time));
   monitor->status_thread_ = start_background_thread(
       [&self = *monitor, client = std::move(status_client)](const std::stop_token& token) mutable {
@@ -145,8 +145,11 @@ void Monitor::probe_config(const std::stop_token& stop_token, AdminClient client
   request.mutable_show_volume()->set_name(volume);
   for (; !stop_token.stop_requested(); time += kProbeInterval * kProbeThreadCount) {
     std::this_thread::sleep_until(time);
+    if (stop_token.stop_requested()) {
+      break;
+    }
     const std::size_t retry_after_count = client.get_retry_after_count();
-    const bool is_answered = client.call(request, kProbeTimeout).has_value();
+    const bool is_answered = client.read(request, kProbeTimeout).has_value();
     const std::scoped_lock lock(mutex_);
     observations_.probes.push_back({to_seconds(time - start_time_), to_seconds(get_time() - time),
                                     is_answered,

@@ -58,7 +58,6 @@ struct Observations {
 class Monitor {
  public:
   using Condition = std::function<bool(const admin::ClusterStatus&)>;
-
   using SampleCondition = std::function<bool(const StatusSample&)>;
 
   static Result<std::unique_ptr<Monitor>> start(const ClusterConfig& cluster, TimePoint start_time,

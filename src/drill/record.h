@@ -54,7 +54,6 @@ struct Period {
 // From the end of a fault until no recovery work remained.
 struct Heal {
   Period period;
-
   bool is_finished = false;
   std::uint64_t blocked_volume_count = 0;
 };
@@ -90,7 +89,6 @@ struct DrillRecord {
   Period baseline;
   std::optional<Period> storm;  // From the fault to the end of the load.
   std::vector<Heal> heals;
-  std::vector<Period> elections;   // The config service had no leader.
   bool is_budget_binding = false;  // Every heal is limited by the zone's budget.
 
   std::optional<Outage> outage;

@@ -19,8 +19,8 @@ Status wait_for_fault_duration(Drill& drill, double fraction = 1) {
 
 // Chooses the victims first, so that the baseline covers the same untouched volumes as the fault.
 Result<NodeNames> prepare_outage(Drill& drill, double fraction, VictimChoice choice) {
-  CATENA_RETURN_IF_ERROR(drill.apply_settings(drill.get_share(fraction), {}));
-  return drill.choose_victims(drill.get_share(fraction), choice);
+  CATENA_RETURN_IF_ERROR(drill.apply_settings(drill.count_servers(fraction), {}));
+  return drill.choose_victims(drill.count_servers(fraction), choice);
 }
 
 // Call it before the baseline, so that listing the chains does not disturb the measurement.
@@ -53,12 +53,11 @@ Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
   if (includes_leader) {
     nodes.push_back(status.config().leader());
   }
-  const double request_seconds = drill.get_monitor().get_seconds();
   CATENA_RETURN_IF_ERROR(drill.start_partition(nodes));
   const double begin_seconds = drill.get_monitor().get_seconds();
   const TimePoint end_time = get_time() + drill.get_options().fault_duration;
   if (includes_leader) {
-    CATENA_RETURN_IF_ERROR(drill.wait_for_new_leader(status.config().term(), request_seconds));
+    CATENA_RETURN_IF_ERROR(drill.wait_for_new_leader(status.config().term()));
   }
   CATENA_RETURN_IF_ERROR(wait_for_duration(end_time - get_time()));
   CATENA_RETURN_IF_ERROR(drill.end_partition());
@@ -133,7 +132,7 @@ Status replace_until(Drill& drill, std::size_t victim_count, double fraction,
 }
 
 Status run_return(Drill& drill) {
-  const std::size_t victim_count = drill.get_share(0.02);
+  const std::size_t victim_count = drill.count_servers(0.02);
   CATENA_RETURN_IF_ERROR(
       drill.apply_settings(victim_count, {{"recovery.replace_delay", "3s"},
                                           {"recovery.correlated_replace_delay", "3s"},
@@ -153,7 +152,7 @@ Status lose_servers(Drill& drill, std::size_t count) {
 }
 
 Status run_loss(Drill& drill) {
-  const std::size_t count = drill.get_share(0.05);
+  const std::size_t count = drill.count_servers(0.05);
   drill.get_record().is_budget_binding = true;
   CATENA_RETURN_IF_ERROR(drill.apply_settings(count, {}));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
@@ -190,11 +189,11 @@ Status run_flapping(Drill& drill) {
       const admin::ClusterStatus status,
       drill.get_monitor().wait_for_status(is_fully_granted, drill.get_options().heal_timeout,
                                           "the budget is granted"));
-  const double kill_seconds = drill.record_event(fmt::format(
+  drill.record_event(fmt::format(
       "kill the leader with {}% of the budget granted",
       100 * status.recovery().granted_bandwidth() / status.recovery().zone_bandwidth()));
   CATENA_RETURN_IF_ERROR(drill.get_injector().kill_nodes({status.config().leader()}));
-  CATENA_RETURN_IF_ERROR(drill.wait_for_new_leader(status.config().term(), kill_seconds));
+  CATENA_RETURN_IF_ERROR(drill.wait_for_new_leader(status.config().term()));
   CATENA_RETURN_IF_ERROR(drill.get_injector().restart_nodes({status.config().leader()}));
   return drill.wait_for_heal(drill.get_monitor().get_seconds());
 }

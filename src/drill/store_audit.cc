@@ -18,6 +18,24 @@ using nlohmann::json;
 
 constexpr Duration kFsckTimeout = 1h;
 
+// An error message may replace the JSON array or follow it.
+Result<json> read_fsck_output(const std::filesystem::path& path) {
+  std::ifstream output(path);
+  if (output.peek() != '[') {
+    std::string line;
+    std::getline(output, line);
+    return make_error(ErrorCode::kCorruption, "fsck failed: {}", line);
+  }
+  try {
+    json entries;
+    output >> entries;
+    return entries;
+  } catch (const json::exception& error) {
+    return make_error(ErrorCode::kCorruption, "the output of fsck in '{}' is incomplete: {}",
+                      path.string(), error.what());
+  }
+}
+
 }  // namespace
 
 Result<std::vector<json>> run_fsck(std::span<const LocalNode> servers,
@@ -40,14 +58,7 @@ Result<std::vector<json>> run_fsck(std::span<const LocalNode> servers,
   for (std::size_t process = 0; process < process_count; ++process) {
     CATENA_RETURN_IF_ERROR(wait_for_condition(
         [&] { return !find_process(get_file(process, "pid")); }, kFsckTimeout, "fsck has ended"));
-    std::ifstream output(get_file(process, "json"));
-    if (output.peek() != '[') {
-      std::string line;
-      std::getline(output, line);
-      return make_error(ErrorCode::kCorruption, "fsck failed: {}", line);
-    }
-    json entries;
-    output >> entries;
+    CATENA_ASSIGN_OR_RETURN(json entries, read_fsck_output(get_file(process, "json")));
     std::ranges::move(entries, std::back_inserter(stores));
   }
   return stores;

@@ -23,15 +23,11 @@ Samples drop_before(Samples samples, double seconds) {
   return {std::ranges::lower_bound(samples, seconds, {}, &StatusSample::seconds), samples.end()};
 }
 
-void add_elections(DrillRecord& record, FaultKind kind) {
+void add_elections(DrillRecord& record) {
   const Samples samples = record.observations.statuses;
   for (std::size_t index = 1; index < samples.size(); ++index) {
     if (samples[index].status.config().term() > samples[index - 1].status.config().term()) {
       record.events.push_back({samples[index].seconds, "new leader"});
-      // In the other scenarios, an election is a failure of the config service.
-      if (kind == FaultKind::kLeaderPartition || kind == FaultKind::kFlapping) {
-        record.elections.push_back({samples[index - 1].seconds, samples[index].seconds});
-      }
     }
   }
 }
@@ -117,7 +113,7 @@ void derive_timeline(DrillRecord& record, FaultKind kind, const Period& load_per
   record.baseline = load_period;
   record.events.push_back({load_period.begin_seconds, "baseline"});
   record.events.push_back({load_period.end_seconds, "end of load"});
-  add_elections(record, kind);
+  add_elections(record);
   if (kind != FaultKind::kNone) {
     add_fault(record, kind, load_period, begin_seconds, end_seconds);
   }

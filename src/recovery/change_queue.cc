@@ -24,31 +24,6 @@ Urgency get_urgency(const Volume& volume, const VolumePlan& plan) {
 
 }  // namespace
 
-void VolumeQueue::insert(VolumeId id, Priority priority) {
-  const auto known = priorities_.find(id);
-  if (known == priorities_.end() || known->second.urgency != priority.urgency) {
-    erase(id);
-    priorities_.emplace(id, priority);
-    entries_.emplace(priority, id);
-  }
-}
-
-void VolumeQueue::erase(VolumeId id) {
-  if (const auto node = priorities_.extract(id)) {
-    entries_.erase({node.mapped(), id});
-  }
-}
-
-std::optional<VolumeQueue::Entry> VolumeQueue::find_next(const std::optional<Entry>& cursor) const {
-  const auto next = cursor ? entries_.upper_bound(*cursor) : entries_.begin();
-  return next == entries_.end() ? std::nullopt : std::optional(*next);
-}
-
-bool VolumeQueue::contains(VolumeId id, Urgency urgency) const {
-  const auto known = priorities_.find(id);
-  return known != priorities_.end() && known->second.urgency == urgency;
-}
-
 void ChangeQueue::update_volume(const Volume& volume, const VolumePlan& plan) {
   if (plan.change) {
     changes_.insert(volume.id, make_priority(zone_, volume.get_urgency(volume.copy_count), 0));
@@ -310,7 +285,6 @@ void ChangeQueue::request_change(Volume& volume, PlannedChain members, ChangeRea
 void ChangeQueue::add_to_status(RecoveryStatus& status) const {
   status.blocked_volume_count = blocked_volumes_.size();
   status.blocked_bytes = blocked_bytes_;
-
   status.new_copies_started = new_copy_count_;
 }
 

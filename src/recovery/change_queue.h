@@ -1,8 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
 #include <optional>
@@ -14,27 +12,10 @@
 #include "recovery/hold_down.h"
 #include "recovery/placement.h"
 #include "recovery/planner.h"
+#include "recovery/priority.h"
 #include "recovery/zone.h"
 
 namespace catena::recovery {
-
-// A set of volumes in priority order.
-class VolumeQueue {
- public:
-  using Entry = std::pair<Priority, VolumeId>;
-
-  // A queued volume keeps its position unless its urgency changes.
-  void insert(VolumeId id, Priority priority);
-  void erase(VolumeId id);
-  // Returns the first entry, or the first one after `cursor`.
-  [[nodiscard]] std::optional<Entry> find_next(const std::optional<Entry>& cursor) const;
-  [[nodiscard]] bool contains(VolumeId id) const { return priorities_.contains(id); }
-  [[nodiscard]] bool contains(VolumeId id, Urgency urgency) const;
-
- private:
-  absl::btree_set<Entry> entries_;
-  absl::flat_hash_map<VolumeId, Priority> priorities_;
-};
 
 // Requests the chain changes that plans call for, within the in-flight limit. A new copy is placed
 // only shortly before there is bandwidth for it.

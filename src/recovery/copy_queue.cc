@@ -1,7 +1,6 @@
 #include "recovery/copy_queue.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
 #include "base/probe.h"
@@ -16,15 +15,20 @@ constexpr Duration kReportTimeout = 10s;
 // A server's clock may run this much slower than the leader's over kGrantDuration.
 constexpr Duration kExpiryMargin =
     from_seconds(to_seconds(kGrantDuration) * 2 * kMaxClockDrift / (1 - kMaxClockDrift));
-constexpr Duration kMinGrantOverhead = 2ms;
-constexpr Duration kInitialGrantOverhead = 10ms;
-constexpr Duration kMaxGrantOverhead = 100ms;
-constexpr Duration kMaxPreferredDuration = 4s;
+// A raise must add this fraction to the rate, and a new grant needs this fraction of a budget
+// unless it prefers less.
+constexpr std::uint64_t kMinRaiseDivisor = 32;
+constexpr std::uint64_t kMinRateDivisor = 16;
+// A copy that needs longer is suspended for a more urgent one, or one this many times smaller.
+constexpr Duration kLongCopyDuration = 4 * kGrantDuration;
+constexpr std::uint64_t kPreemptionSizeRatio = 64;
+constexpr Duration kInitialRetryDelay = 250ms;
+constexpr std::uint32_t kMaxRetryDoublings = 5;
 
 constexpr std::size_t kMaxZoneGrantCount = 4096;
 constexpr std::size_t kMaxServerGrantCount = 32;
 constexpr std::size_t kHeadScanCount = 256;
-constexpr std::size_t kReassignmentScanCount = 32;
+constexpr std::size_t kShortScanCount = 32;
 constexpr std::size_t kCursorScanCount = 1024;
 constexpr std::uint32_t kMaxFailureCount = 4;
 constexpr Duration kFailedReplicaExclusion = 30s;
@@ -33,22 +37,12 @@ constexpr std::uint64_t kScrubShareDivisor = 10;
 // Tenants may allocate this fraction of a server between the placement of a new copy and its grant
 // without making the server refuse the copy.
 constexpr std::uint64_t kGrowthDivisor = 200;
-constexpr double kSizePenaltyFactor = 4;
 
 constexpr std::pair<Priority, CopyKey> kQueueHead{{.virtual_time = TimePoint::min()}, {}};
 
 bool is_scrub(proto::Grant::Kind kind) { return kind == proto::Grant::SCRUB; }
 
 }  // namespace
-
-Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes) {
-  if (!zone.settings.is_priority_enabled) {
-    return {std::max<Urgency>(urgency, kCopyCount), zone.now};
-  }
-  const double seconds =
-      static_cast<double>(bytes) / static_cast<double>(get_smallest_budget(zone.settings));
-  return {urgency, zone.now + from_seconds(kSizePenaltyFactor * seconds)};
-}
 
 std::uint64_t get_window_bytes(const RecoverySettings& settings, std::uint64_t bytes) {
   return std::min<std::uint64_t>(std::max(bytes, kBlockSize),
@@ -59,8 +53,7 @@ CopyQueue::CopyQueue(Zone& zone, std::uint64_t term, TimePoint first_grant_time)
     : zone_(zone),
       ledger_(zone),
       next_grant_id_((term << 40U) + 1),
-      first_grant_time_(first_grant_time),
-      grant_overhead_(kInitialGrantOverhead) {}
+      first_grant_time_(first_grant_time) {}
 
 void CopyQueue::set_backfills(VolumeId volume_id, const ReplicaList& destinations) {
   const Volume* volume = zone_.find_volume(volume_id);
@@ -110,9 +103,8 @@ void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume, const R
   } else {
     const std::uint64_t bytes = volume.get_remaining_bytes(destination);
     remaining_bytes_ += bytes - std::exchange(copy.remaining_bytes, bytes);
-    const double ratio = std::min(recent_copied_bytes_ / recent_bound_bytes_, 1.0);
-    copy.expected_bytes = std::max(volume.get_allocation_bytes(destination),
-                                   static_cast<std::uint64_t>(ratio * static_cast<double>(bytes)));
+    copy.expected_bytes =
+        std::max(volume.get_allocation_bytes(destination), estimator_.estimate_bytes(bytes));
   }
   const Priority priority = make_priority(zone_, urgency, copy.expected_bytes);
   if (!is_new && priority.urgency == copy.priority.urgency) {
@@ -214,20 +206,9 @@ void CopyQueue::confirm_cancellation(ServerIndex source, std::uint64_t grant_id)
 }
 
 void CopyQueue::record_completion(const Grant& grant) {
-  constexpr double kDecay = 0.99;
-  const auto copied_bytes = static_cast<double>(grant.copied_bytes);
-  recent_copied_bytes_ = (recent_copied_bytes_ * kDecay) + copied_bytes;
-  recent_bound_bytes_ =
-      (recent_bound_bytes_ * kDecay) + static_cast<double>(grant.initial_remaining_bytes);
+  estimator_.record_size(grant.copied_bytes, grant.initial_remaining_bytes);
   if (grant.start_time) {
-    // Headers and late timers cost in proportion to the size. Counted as overhead, they would lower
-    // the rates, which raises that cost again.
-    constexpr double kTransferFactor = (1 + kMaxClockDrift) * 1.02;
-    const Duration transfer_time =
-        from_seconds(copied_bytes * kTransferFactor / static_cast<double>(grant.rate));
-    const Duration overhead = std::clamp(zone_.now - *grant.start_time - transfer_time,
-                                         kMinGrantOverhead, kMaxGrantOverhead);
-    grant_overhead_ += (overhead - grant_overhead_) / 16;
+    estimator_.record_duration(grant.copied_bytes, grant.rate, zone_.now - *grant.start_time);
   }
 }
 
@@ -239,7 +220,8 @@ void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_sp
   if (is_out_of_space) {
     zone_.get_server(grant.route.destination).refusal_end = zone_.now + kRefusalDuration;
   }
-  copy.retry_time = zone_.now + (125ms * (1U << std::min(copy.failure_count, 6U)));
+  copy.retry_time = zone_.now + (kInitialRetryDelay *
+                                 (1U << std::min(copy.failure_count - 1, kMaxRetryDoublings)));
   // A destination that keeps failing is replaced. Running out of space is the less likely to pass.
   Volume* volume = zone_.find_volume(grant.key.volume_id);
   Replica* replica = volume != nullptr ? volume->find_replica(grant.key.destination) : nullptr;
@@ -278,7 +260,7 @@ std::vector<proto::Grant> CopyQueue::reassign_bandwidth() {
     // Otherwise each remainder of a budget would become a grant, with a burst of its own.
     raise_rates(false);
     WaitingEntry cursor = kQueueHead;
-    start_grants_from(cursor, kReassignmentScanCount);
+    start_grants_from(cursor, kShortScanCount);
   }
   return std::exchange(messages_, {});
 }
@@ -319,7 +301,7 @@ void CopyQueue::raise_rates(bool is_beyond_preferred) {
       continue;
     }
     const std::uint64_t spare_rate = ledger_.get_available_rate(grant.route);
-    if (spare_rate < std::max(grant.rate / 32, kBlockSize)) {
+    if (spare_rate < std::max(grant.rate / kMinRaiseDivisor, kBlockSize)) {
       continue;
     }
     const std::uint64_t rate = is_limited ? std::min(grant.rate + spare_rate, grant.preferred_rate)
@@ -332,6 +314,17 @@ void CopyQueue::raise_rates(bool is_beyond_preferred) {
   }
 }
 
+std::vector<std::uint64_t> CopyQueue::list_long_grants() const {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [id, grant] : grants_) {
+    if (!grant.is_cancelled &&
+        copies_.at(grant.key).expected_bytes / grant.rate > kLongCopyDuration / 1s) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
 // Suspends long copies that hold a budget for which a more urgent or much smaller copy waits.
 void CopyQueue::preempt_grants() {
   if (waiting_.empty() || zone_.now < next_preemption_time_ ||
@@ -342,17 +335,11 @@ void CopyQueue::preempt_grants() {
   const auto is_outranked = [&](const Copy& running, const Copy& waiting) {
     return waiting.priority.urgency < running.priority.urgency ||
            (waiting.priority.urgency == running.priority.urgency &&
-            waiting.expected_bytes < running.expected_bytes / 64);
+            waiting.expected_bytes < running.expected_bytes / kPreemptionSizeRatio);
   };
-  std::vector<std::uint64_t> long_grant_ids;
-  for (const auto& [id, grant] : grants_) {
-    if (!grant.is_cancelled &&
-        copies_.at(grant.key).expected_bytes / grant.rate > 4 * (kGrantDuration / 1s)) {
-      long_grant_ids.push_back(id);
-    }
-  }
+  std::vector<std::uint64_t> long_grant_ids = list_long_grants();
   std::size_t scan_count = 0;
-  for (auto entry = waiting_.begin(); entry != waiting_.end() && scan_count < kHeadScanCount / 8;
+  for (auto entry = waiting_.begin(); entry != waiting_.end() && scan_count < kShortScanCount;
        ++entry, ++scan_count) {
     const Copy& waiting = copies_.at(entry->second);
     const Volume* volume = zone_.find_volume(entry->second.volume_id);
@@ -416,7 +403,8 @@ bool CopyQueue::start_grants_from(WaitingEntry& cursor, std::size_t max_count) {
 CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   const RecoverySettings& settings = zone_.settings;
   const std::uint64_t preferred_rate = get_preferred_rate(key, copy.expected_bytes);
-  const std::uint64_t min_rate = std::min(preferred_rate, get_smallest_budget(settings) / 16);
+  const std::uint64_t min_rate =
+      std::min(preferred_rate, get_smallest_budget(settings) / kMinRateDivisor);
   if (ledger_.get_available_zone_rate() < min_rate ||
       (grants_.size() >= kMaxZoneGrantCount && !settings.is_reflex_enabled)) {
     return StartResult::kZoneExhausted;
@@ -443,15 +431,21 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   if (!route || rate < min_rate) {
     return StartResult::kSkipped;
   }
+  issue_grant(key, copy, *volume, *route, rate);
+  return StartResult::kStarted;
+}
 
+void CopyQueue::issue_grant(const Key& key, Copy& copy, const Volume& volume, const Route& route,
+                            std::uint64_t rate) {
+  const Replica& destination = *volume.find_replica(key.destination);
   dequeue(key, copy);
   copy.grant_id = next_grant_id_++;
-  ledger_.add_grant(*route, rate);
+  ledger_.add_grant(route, rate);
   scrub_rate_ += is_scrub(key.kind) ? rate : 0;
   const Server& server = zone_.get_server(key.destination);
-  const std::uint64_t floor_percent = volume->get_floor_percent(*destination);
-  std::uint64_t reserve_bytes = is_scrub(key.kind) ? 0 : volume->get_allocation_bytes(*destination);
-  if (volume->copy_count == 0) {
+  const std::uint64_t floor_percent = volume.get_floor_percent(destination);
+  std::uint64_t reserve_bytes = is_scrub(key.kind) ? 0 : volume.get_allocation_bytes(destination);
+  if (volume.copy_count == 0) {
     // The size is only an estimate, so the merge starts with whatever space there is.
     reserve_bytes = std::min(reserve_bytes, server.get_headroom(floor_percent));
   }
@@ -460,16 +454,15 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
       server.get_floor_bytes(kSpaceReservePercent));
   Grant& grant =
       grants_[copy.grant_id] = {.key = key,
-                                .route = *route,
+                                .route = route,
                                 .rate = rate,
-                                .preferred_rate = preferred_rate,
+                                .preferred_rate = get_preferred_rate(key, copy.expected_bytes),
                                 .reserve_bytes = reserve_bytes,
                                 .reserve_floor_bytes = reserve_bytes > 0 ? floor_bytes : 0,
                                 .initial_remaining_bytes = copy.remaining_bytes,
                                 .report_time = zone_.now,
                                 .start_time = zone_.now};
   send_grant(copy.grant_id, grant);
-  return StartResult::kStarted;
 }
 
 // Prefers the source with the most spare bandwidth, and avoids the one that failed last. The
@@ -497,20 +490,14 @@ std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica
   return best_route;
 }
 
-// A grant of rate r for s bytes occupies r plus one block of burst, for s / r + grant_overhead_.
-// The product is lowest at r = sqrt(s * block / overhead). See journal/recovery-grants.md.
 std::uint64_t CopyQueue::get_preferred_rate(const Key& key, std::uint64_t bytes) const {
   const RecoverySettings& settings = zone_.settings;
-  const auto size = static_cast<double>(std::max(bytes, kBlockSize));
-  const auto efficient_rate = static_cast<std::uint64_t>(
-      std::max(std::sqrt(size * kBlockSize / to_seconds(grant_overhead_)),
-               size / to_seconds(kMaxPreferredDuration)));
   // Below this rate the limits on the number of grants would bind before any budget does.
   const std::uint64_t free_rate =
       std::min(settings.zone_bandwidth / kMaxZoneGrantCount,
                get_smallest_budget(settings) / (2 * kMaxServerGrantCount));
   const std::uint64_t budget = get_smallest_budget(settings);
-  return std::min(std::max(efficient_rate, free_rate),
+  return std::min(std::max(estimator_.get_efficient_rate(bytes), free_rate),
                   is_scrub(key.kind) ? budget / kScrubShareDivisor : budget);
 }
 
@@ -574,7 +561,6 @@ std::optional<std::pair<ServerIndex, std::uint64_t>> CopyQueue::find_grant(
 void CopyQueue::add_to_status(RecoveryStatus& status) const {
   status.running_grant_count = copies_.size() - waiting_.size();
   status.granted_bytes_per_second = ledger_.get_zone_account().get_granted_rate();
-
   status.remaining_bytes += remaining_bytes_;
   status.copied_bytes = copied_bytes_;
 }

@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <compare>
@@ -11,24 +10,12 @@
 #include <vector>
 
 #include "recovery/budget.h"
+#include "recovery/grant_estimator.h"
 #include "recovery/planner.h"
+#include "recovery/priority.h"
 #include "recovery/zone.h"
 
 namespace catena::recovery {
-
-// Lower goes first: the number of full copies up to kCopyCount, or kScrubUrgency.
-using Urgency = std::uint8_t;
-inline constexpr Urgency kScrubUrgency = kCopyCount + 1;
-
-// Orders work by urgency, then by its arrival time plus a penalty in proportion to its size. Small
-// copies therefore go first, and a large one is passed only for a bounded time.
-struct Priority {
-  Urgency urgency = 0;
-  TimePoint virtual_time;
-
-  auto operator<=>(const Priority&) const = default;
-};
-Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes);
 
 // Returns the bytes that one copy of `bytes` can transfer within kAdmissionWindow.
 std::uint64_t get_window_bytes(const RecoverySettings& settings, std::uint64_t bytes);
@@ -116,9 +103,12 @@ class CopyQueue {
   void renew_grants();
   void raise_rates(bool is_beyond_preferred);
   void preempt_grants();
+  [[nodiscard]] std::vector<std::uint64_t> list_long_grants() const;
   void start_grants();
   bool start_grants_from(WaitingEntry& cursor, std::size_t max_count);
   StartResult start_grant(const Key& key, Copy& copy);
+  void issue_grant(const Key& key, Copy& copy, const Volume& volume, const Route& route,
+                   std::uint64_t rate);
   std::optional<Route> choose_route(const Volume& volume, const Replica& destination,
                                     const Key& key, const Copy& copy);
   [[nodiscard]] std::uint64_t get_preferred_rate(const Key& key, std::uint64_t bytes) const;
@@ -129,6 +119,7 @@ class CopyQueue {
 
   Zone& zone_;
   BandwidthLedger ledger_;
+  GrantEstimator estimator_;
   std::uint64_t next_grant_id_;
   TimePoint first_grant_time_;
   TimePoint next_preemption_time_;
@@ -147,12 +138,6 @@ class CopyQueue {
   std::uint64_t scrub_rate_ = 0;
   std::uint64_t remaining_bytes_ = 0;
   std::uint64_t copied_bytes_ = 0;
-
-  // Decaying sums over finished backfills. Overwrites make the upper bound exceed the bytes copied.
-  double recent_copied_bytes_ = 1;
-  double recent_bound_bytes_ = 1;
-  // The average time for which a grant holds its rate without using it: delivery and report.
-  Duration grant_overhead_;
 };
 
 }  // namespace catena::recovery

@@ -46,7 +46,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"recovery.scrub_interval", &RecoverySettings::scrub_interval,
      "Time in which every volume is scrubbed once; 0 disables the periodic scrub"},
     {"recovery.max_chain_changes", &RecoverySettings::max_chain_changes,
-     "Concurrent changes to chains that have no waiting I/O"},
+     "Most concurrent changes to chains that have no waiting I/O"},
     {"recovery.max_neighbors", &RecoverySettings::max_neighbors,
      "Number of servers with which one server should share chains"},
     {"recovery.paused", &RecoverySettings::is_paused, "Stops all copies and scrubs"},

@@ -1,0 +1,49 @@
+#include "recovery/priority.h"
+
+#include <algorithm>
+
+#include "recovery/budget.h"
+
+namespace catena::recovery {
+namespace {
+
+// A copy is passed by later, smaller ones for this many times its own duration.
+constexpr double kSizePenaltyFactor = 4;
+
+}  // namespace
+
+Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes) {
+  if (!zone.settings.is_priority_enabled) {
+    return {std::max<Urgency>(urgency, kCopyCount), zone.now};
+  }
+  const double seconds =
+      static_cast<double>(bytes) / static_cast<double>(get_smallest_budget(zone.settings));
+  return {urgency, zone.now + from_seconds(kSizePenaltyFactor * seconds)};
+}
+
+void VolumeQueue::insert(VolumeId id, Priority priority) {
+  const auto known = priorities_.find(id);
+  if (known == priorities_.end() || known->second.urgency != priority.urgency) {
+    erase(id);
+    priorities_.emplace(id, priority);
+    entries_.emplace(priority, id);
+  }
+}
+
+void VolumeQueue::erase(VolumeId id) {
+  if (const auto node = priorities_.extract(id)) {
+    entries_.erase({node.mapped(), id});
+  }
+}
+
+std::optional<VolumeQueue::Entry> VolumeQueue::find_next(const std::optional<Entry>& cursor) const {
+  const auto next = cursor ? entries_.upper_bound(*cursor) : entries_.begin();
+  return next == entries_.end() ? std::nullopt : std::optional(*next);
+}
+
+bool VolumeQueue::contains(VolumeId id, Urgency urgency) const {
+  const auto known = priorities_.find(id);
+  return known != priorities_.end() && known->second.urgency == urgency;
+}
+
+}  // namespace catena::recovery

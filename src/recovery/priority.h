@@ -1,0 +1,47 @@
+// The order in which copies and chain changes start.
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+
+#include "recovery/zone.h"
+
+namespace catena::recovery {
+
+// Lower goes first: the number of full copies up to kCopyCount, or kScrubUrgency.
+using Urgency = std::uint8_t;
+inline constexpr Urgency kScrubUrgency = kCopyCount + 1;
+
+// Orders work by urgency, then by its arrival time plus a penalty in proportion to its size. Small
+// copies therefore go first, and a large one is passed only for a bounded time.
+struct Priority {
+  Urgency urgency = 0;
+  TimePoint virtual_time;
+
+  auto operator<=>(const Priority&) const = default;
+};
+Priority make_priority(const Zone& zone, Urgency urgency, std::uint64_t bytes);
+
+// A set of volumes in priority order.
+class VolumeQueue {
+ public:
+  using Entry = std::pair<Priority, VolumeId>;
+
+  // A queued volume keeps its position unless its urgency changes.
+  void insert(VolumeId id, Priority priority);
+  void erase(VolumeId id);
+  // Returns the first entry, or the first one after `cursor`.
+  [[nodiscard]] std::optional<Entry> find_next(const std::optional<Entry>& cursor) const;
+  [[nodiscard]] bool contains(VolumeId id) const { return priorities_.contains(id); }
+  [[nodiscard]] bool contains(VolumeId id, Urgency urgency) const;
+
+ private:
+  absl::btree_set<Entry> entries_;
+  absl::flat_hash_map<VolumeId, Priority> priorities_;
+};
+
+}  // namespace catena::recovery

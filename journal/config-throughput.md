@@ -70,5 +70,52 @@ the smaller virtual machines. Only `catena config` uses mimalloc: it executes it
 preloaded. Linking it would have changed the storage servers, which rely on `malloc_trim` to meet their
 idle memory. A second executable would have ended the single binary.
 
-In the full zone the same build decides about 11,000 changes a second, and commits about 5,000
+In the full zone the same build decided about 11,000 changes a second, and committed about 5,000
 (`separate-machines.md`).
+
+## From 9,600 to 20,000 a second
+
+The target of 3 s leaves under 2 s for 38,000 changes. The earlier conclusion was that this needs several
+leaders or threads, each with a share of the volumes. It did not.
+
+The same 32 machines, 288 of 900 servers cut off, one run each:
+
+| Version | Decided per second | All committed, after the verdict |
+|---|---|---|
+| Before | 9,600 | 5.4 s |
+| Sockets and TLS on a second thread | 15,600 | 6.0 s |
+| That, prefetching, and packed commits (`etcd-store.md`) | 19,000 | 1.8 s |
+
+**The second thread** took the quarter of the leader's time that was in the kernel and OpenSSL, and gained
+more than that, probably because those also evicted the leader's state from the cache. The leader's thread
+needs 14% of a core for heartbeats instead of 23%; the process needs 42% instead of 27%. Two things had to
+be rebuilt across the threads. Input is bounded by blocking the I/O thread, so TCP still slows a flood down.
+And the failure timeout grows with the time that a callback takes through that thread: it is saturated for
+1.5 s by the TLS handshakes after a cut, while the leader's own timers are punctual.
+
+**Prefetching.** The rest of the profile was flat because it was nearly all memory stalls. Finding a volume
+in a hash map took 840 ns. A volume's state is about 15 small objects on as many pages, a change visits it
+a dozen times, and a TLB miss in a virtual machine walks two page tables.
+
+| Option | Outcome |
+|---|---|
+| Several leaders or threads | Not needed. Placement, budgets and failure detection all span volumes |
+| Change volumes in the order of their ids, so that neighbors share pages | Rejected: the busiest and oldest stalls must go first |
+| A Protobuf arena per volume | Rejected: an arena never frees, and records change for years |
+| A table indexed by volume id | Rejected: ids are never reused, so it grows without bound |
+| Load each level of the tree for 32 volumes before using any | Kept |
+
+`config_storm` was written for this. It runs the real leader against models of the servers, and stalls all
+39,000 volumes at once. Its figures are seconds from the verdict to the 99th percentile of the resumptions.
+Versions alternated, three runs each, on a host whose other tenants changed the time by up to 2x.
+
+| Change | Before | After |
+|---|---|---|
+| Prefetch for evaluations and reports | 2.28, 3.10, 2.32 | 1.99, 1.21, 1.15 |
+| The same, with all cores busy | 1.78, 2.88, 2.05 | 1.84, 2.11, 2.01 |
+| Prefetch committed records; serialize commands and updates without a copy; postpone planning and confirmations during a backlog (together) | 1.83, 2.02, 2.17 | 1.54, 1.66, 1.57 |
+| Remove the shortcut for reports of queued stalls (kept) | 1.77, 1.35, 1.24 | 1.42, 0.86, 1.40 |
+| Also remove the rate limit on repeated evaluations (not kept) | 1.42, 0.86, 1.40 | 1.39, 1.60, 1.58 |
+
+A first single run showed a gain of 2.2x for prefetching. That was the host. What remains is flat again:
+prefetching itself 19%, allocation 7%, the neighbor counts 4%, the timer set 4%.

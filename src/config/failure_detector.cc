@@ -59,18 +59,6 @@ void record_disk_delay(ServerState& server, const proto::Heartbeat& heartbeat) {
       kHeartbeatWeight * ((heartbeat.has_synced_records() ? 1 : 0) - server.sync_fraction);
 }
 
-// Returns whether `volume` waits in the queue of stalls, where a further report changes nothing.
-// Tens of thousands do after a large fault, and their reports would otherwise occupy the leader.
-bool extend_queued_stall(VolumeState& volume, const proto::StalledVolume& report, TimePoint now) {
-  if (volume.queued_priority != VolumePriority::kStalled ||
-      report.epoch() != volume.committed_epoch || !is_stalled(volume, now) ||
-      volume.stall.report_time - volume.stall.start_time < 2 * kStallEvaluationInterval) {
-    return false;
-  }
-  volume.stall.report_time = now;
-  return true;
-}
-
 bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
   return now - link.confirmation_time < age;
 }
@@ -288,11 +276,13 @@ void FailureDetector::purge_if_deleted(const proto::StalledVolume& report) {
            !is_disk_lost(entry->second, member.disk_id());
   };
   const auto is_missing = [](const auto& entry) {
-    return !entry.second.is_registered && entry.second.record.mode() != proto::ServerRecord::REMOVED;
+    return !entry.second.is_registered &&
+           entry.second.record.mode() != proto::ServerRecord::REMOVED;
   };
   const proto::ClusterRecord& cluster = zone_.committer.get_cluster();
   if (!report.members().empty() && zone_.phase == LeaderPhase::kActive &&
-      id <= cluster.last_rebuilt_volume_id() && std::ranges::count(cluster.purged_volume_ids(), id) == 0 &&
+      id <= cluster.last_rebuilt_volume_id() &&
+      std::ranges::count(cluster.purged_volume_ids(), id) == 0 &&
       !zone_.unknown_volumes.contains(id) && std::ranges::all_of(report.members(), is_intact) &&
       std::cmp_less(std::ranges::count_if(zone_.servers, is_missing), kMinMemberCount)) {
     count_probe("config.unknown_volume_purged");
@@ -307,7 +297,7 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
     purge_if_deleted(report);
     return;
   }
-  if (extend_queued_stall(*volume, report, now) || volume->record.volume().is_deleted()) {
+  if (volume->record.volume().is_deleted()) {
     return;
   }
   const proto::Volume& record = volume->record.volume();

@@ -127,7 +127,6 @@ struct AvoidedServer {
 enum class VolumePriority : std::uint8_t { kChanging, kStalled, kBackground, kNotQueued };
 
 struct VolumeState {
-  // A repeated stall report reads only these, which therefore share a cache line.
   VolumeId id = 0;
   Epoch committed_epoch = 0;
   std::unique_ptr<ChainChange> change;

@@ -25,7 +25,8 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
       : state_(state),
         result_{.blocks = {collect_checksums(blocks),
                            Buffer::allocate_aligned(blocks.size() * kBlockSize)}},
-        callback_(std::move(callback)) {
+        callback_(std::move(callback)),
+        protection_(state.releases.protect_blocks()) {
     for (std::uint32_t index = 0; index < blocks.size(); ++index) {
       const Location location = blocks[index].location;
       if (location == kNoLocation) {
@@ -41,10 +42,11 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
 
   void start() {
     if (sources_.empty()) {
-      state_.io.defer([load = shared_from_this()] { load->callback_(std::move(load->result_)); });
-      return;
+      state_.io.defer([load = shared_from_this()] {
+        load->state_.io.request_progress();  // A mutation may be waiting for the protected blocks.
+        load->finish_load();
+      });
     }
-    protection_ = state_.releases.protect_blocks();
     start_requests(sources_, kMaxGapBlocks);
   }
 
@@ -113,10 +115,14 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
       store_blocks(sources, data, status);
     }
     if (--pending_count_ == 0) {
-      protection_.reset();
-      std::ranges::sort(result_.damaged_indexes);
-      callback_(std::move(result_));
+      finish_load();
     }
+  }
+
+  void finish_load() {
+    protection_.reset();
+    std::ranges::sort(result_.damaged_indexes);
+    callback_(std::move(result_));
   }
 
   void store_blocks(Sources sources, const Buffer& data, const Status& status) {

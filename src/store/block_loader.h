@@ -20,7 +20,8 @@ using LoadCallback = std::move_only_function<void(LoadedBlocks)>;
 // Returns the checksums of `blocks`. Those without a location are zero blocks.
 Buffer collect_checksums(const StoredBlocks& blocks);
 
-// Reads and verifies the content of `blocks`. Those without a location are zero.
+// Reads and verifies the content of `blocks`. Those without a location are zero. No location is
+// reused before `callback` runs.
 void load_blocks(StoreState& state, const StoredBlocks& blocks, LoadCallback callback);
 
 }  // namespace catena

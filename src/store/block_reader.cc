@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/probe.h"
+
 namespace catena {
 namespace {
 
@@ -114,20 +116,36 @@ void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
     complete_later(state_.io, std::move(completion), ReadResult{});
     return;
   }
+  auto finish = [range, completion = std::move(completion)](LoadedBlocks loaded) mutable {
+    ReadResult result{std::move(loaded.blocks), {}};
+    for (const std::size_t index : loaded.damaged_indexes) {
+      result.damaged_blocks.push_back(range.begin + index);
+    }
+    completion(std::move(result));
+  };
   StoredBlocks blocks(range.end - range.begin);
   for (const MapEntry& entry : lookup.entries) {
     if (entry.is_data()) {
       blocks[entry.get_begin() - range.begin] = entry.get_stored_block();
     }
   }
-  load_blocks(state_, blocks,
-              [range, completion = std::move(completion)](LoadedBlocks loaded) mutable {
-                ReadResult result{std::move(loaded.blocks), {}};
-                for (const std::size_t index : loaded.damaged_indexes) {
-                  result.damaged_blocks.push_back(range.begin + index);
-                }
-                completion(std::move(result));
-              });
+  blocks.size() == 1 ? load_single_block(blocks.front(), std::move(finish))
+                     : load_blocks(state_, blocks, std::move(finish));
+}
+
+void BlockReader::load_single_block(StoredBlock block, LoadCallback callback) {
+  auto& callbacks = pending_loads_[block.location];
+  callbacks.push_back(std::move(callback));
+  if (callbacks.size() > 1) {
+    count_probe("store.read_joined");
+    return;
+  }
+  load_blocks(state_, {block}, [this, location = block.location](const LoadedBlocks& loaded) {
+    auto pending = pending_loads_.extract(location);
+    for (LoadCallback& waiter : pending.mapped()) {
+      waiter(loaded);
+    }
+  });
 }
 
 void BlockReader::scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& request,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -32,7 +34,12 @@ class BlockReader {
   bool require_complete(BlockMap& map, const MapLookup& lookup,
                         Store::Completion<Value>& completion, Retry retry);
 
+  // Like load_blocks, but joins a pending load of the same block.
+  void load_single_block(StoredBlock block, LoadCallback callback);
+
   StoreState& state_;
+  // A location keeps its content while it is being loaded, because the load delays its reuse.
+  absl::flat_hash_map<Location, absl::InlinedVector<LoadCallback, 1>> pending_loads_;
 };
 
 // Returns kNotFound if `map` was removed, and kCorruption if `lookup` met a damaged page.

@@ -174,6 +174,30 @@ TEST(StoreDamageTest, DamagedCheckpointIsCorruption) {
   EXPECT_THAT(test.restart(), FailsWith(ErrorCode::kCorruption, "checkpoint"));
 }
 
+TEST(StoreTest, ConcurrentReadsShareARequestOnlyForTheSameVersion) {
+  TestStore test;
+  test.write({5, 6});
+  test.wait_until_idle();
+  const std::uint64_t start_count = test.disk->get_counters().read_count;
+  std::map<int, std::uint32_t> checksums;
+  const auto start_read = [&](int read_index) {
+    test.store->read(kVolume, {5, 6}, [&, read_index](const Result<ReadResult>& result) {
+      checksums[read_index] = compute_crc32c(result->blocks.get_block(0));
+    });
+  };
+  start_read(0);
+  start_read(1);
+  test.write({5, 6});
+  start_read(2);  // The new version is still in memory.
+  test.wait_until_idle();
+  const auto get_checksum = [](LogIndex version) {
+    return make_test_blocks({5, 6}, version).get_checksum(0);
+  };
+  EXPECT_THAT(checksums, ElementsAre(FieldsAre(0, get_checksum(1)), FieldsAre(1, get_checksum(1)),
+                                     FieldsAre(2, get_checksum(2))));
+  EXPECT_EQ(test.disk->get_counters().read_count, start_count + 1);
+}
+
 TEST(StoreDamageTest, DamagedBlockIsReportedAndRepairedByAnEqualVersion) {
   TestStore test;
   test.write({10, 13});

@@ -36,9 +36,9 @@ Status run_with_log_thread(const RoleCommand& command, const NodeConfig& config)
   constexpr std::size_t kMaxQueuedLineCount = 256;
   const auto direct_logger = spdlog::default_logger();
   const auto pool = std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1);
-  const auto logger = std::make_shared<spdlog::async_logger>(
-      direct_logger->name(), direct_logger->sinks().front(), pool,
-      spdlog::async_overflow_policy::overrun_oldest);
+  const auto logger =
+      std::make_shared<spdlog::async_logger>(direct_logger->name(), direct_logger->sinks().front(),
+                                             pool, spdlog::async_overflow_policy::overrun_oldest);
   logger->set_level(direct_logger->level());
   spdlog::set_default_logger(logger);
   Status status = command.run(config);

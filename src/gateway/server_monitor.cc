@@ -47,7 +47,8 @@ void ServerMonitor::send_pings() {
     // Each ping of a closed server is a connection attempt, which only a waiting volume justifies.
     const bool is_needed =
         suspect.intervals_since_query++ < kIntervalsPerTimeout || !suspect.is_closed;
-    const bool is_due = suspect.is_closed ? suspect.silence.start_interval(0) : suspect.silence.start_interval();
+    const bool is_due =
+        suspect.is_closed ? suspect.silence.start_interval(0) : suspect.silence.start_interval();
     if (is_due && is_needed) {
       // The data connection exists already. Opening another to every server of a large fault would
       // occupy this thread with handshakes.

@@ -80,7 +80,7 @@ struct Link {
   TimePoint next_dial_time;
   TimePoint next_probe_time;
   std::optional<ErrorCode> logged_failure;  // Since the last authenticated connection.
-  Timer timer;  // Runs until the next dial.
+  Timer timer;                              // Runs until the next dial.
 };
 
 struct Peer {

@@ -10,8 +10,8 @@
 #include <deque>
 #include <limits>
 #include <memory>
-#include <span>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 

@@ -109,7 +109,8 @@ def test_followers_answer_reads_without_etcd_and_with_a_silent_leader(cluster):
     follower = api.get_address(is_leader=False)
     wait_until(lambda: len(api.send("GET", "/v1/volumes/disk", address=follower,
                                     headers={"Catena-Stale-After-Ms": "0"}
-                                    ).parse_json().get("chain", [])) == 3, "a follower has the chain")
+                                    ).parse_json().get("chain", [])) == 3,
+               "a follower has the chain")
     cluster.pause(*ETCD_MEMBERS, cluster.get_status()["config"]["leader"])
 
     def read_json(*arguments):
@@ -120,7 +121,8 @@ def test_followers_answer_reads_without_etcd_and_with_a_silent_leader(cluster):
     assert (status["volumes"]["healthy"], status["volumes"]["unknown"]) == (0, 1)
     assert status["stale_reason"] and status["problems"] and not status["config"]["leader"]
     (volume,) = read_json("volume", "list")
-    assert (volume["health"], [member["server"] for member in volume["chain"]]) == ("unknown", chain)
+    assert volume["health"] == "unknown"
+    assert [member["server"] for member in volume["chain"]] == chain
     assert [server["state"] for server in read_json("server", "list")] == ["unknown"] * 4
     assert read_json("tenant", "list")[0]["provisioned_bytes"] == 1 << 30
     assert "does not exist, but" in run_stale(cluster, "volume", "show", "other").stderr

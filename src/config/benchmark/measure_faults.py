@@ -72,7 +72,8 @@ def measure_fault(cluster: LocalCluster, name: str, fault: AbstractContextManage
                   seconds: float) -> None:
     def take_sample(due_seconds: float) -> Sample:
         exit_status, config = cluster.run_status()
-        return Sample(due_seconds, time.monotonic() - start_time, exit_status, config.get("term", 0))
+        return Sample(due_seconds, time.monotonic() - start_time, exit_status,
+                      config.get("term", 0))
 
     term = cluster.run_status()[1]["term"]
     futures = []

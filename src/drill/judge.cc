@@ -274,12 +274,16 @@ void check_config(const DrillRecord& record, Checks& checks) {
     unanswered_count += probe.is_answered ? 0 : 1;
     retry_after_count += probe.has_retry_after ? 1 : 0;
   }
+  // Unless the scenario removes the leader, a period without one is a failure of the service.
+  const auto stale_count =
+      std::ranges::count_if(record.observations.probes, &ProbeSample::is_stale);
   checks.push_back(
       {"config_latency", "The config service answers within 2 s, p99 within 200 ms",
-       fmt::format("longest {:.0f} ms, p99 {:.0f} ms, {} of {} unanswered",
+       fmt::format("longest {:.0f} ms, p99 {:.0f} ms, {} of {} unanswered, {} stale",
                    1000 * get_quantile(latencies, 1), 1000 * get_quantile(latencies, 0.99),
-                   unanswered_count, latencies.size()),
-       !latencies.empty() && unanswered_count == 0 && get_quantile(latencies, 1) <= 2 &&
+                   unanswered_count, latencies.size(), stale_count),
+       !latencies.empty() && unanswered_count == 0 &&
+           (stale_count == 0 || record.is_leader_removed) && get_quantile(latencies, 1) <= 2 &&
            get_quantile(latencies, 0.99) <= 0.2});
   if (record.outage) {
     const Observations& observed = record.observations;

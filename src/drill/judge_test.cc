@@ -141,6 +141,7 @@ std::vector<Violation> list_violations() {
       {"config_latency", [](auto& record) { record.observations.probes[9].is_answered = false; }},
       {"config_latency",
        [](auto& record) { record.observations.probes.resize(204, {50, 0.21, true}); }},
+      {"config_latency", [](auto& record) { record.observations.probes[9].is_stale = true; }},
       {"config_latency", [](auto& record) { record.observations.probes.clear(); }},
       {"retry_afters", [](auto& record) { ++record.observations.shed_request_count; }},
       {"retry_afters",
@@ -184,6 +185,13 @@ TEST(JudgeTest, AppliesOnlyTheDeadlineIfOverFivePercentWasMissed) {
   record.is_budget_binding = false;
   record.heals[0].period.end_seconds = kHealSecond + 61;
   ++record.outage.value().missed_bytes;
+  EXPECT_THAT(list_failed_keys(record), IsEmpty());
+}
+
+TEST(JudgeTest, AcceptsAStaleAnswerIfTheScenarioRemovesTheLeader) {
+  DrillRecord record = make_record(FaultKind::kLeaderPartition);
+  record.is_leader_removed = true;
+  record.observations.probes[9].is_stale = true;
   EXPECT_THAT(list_failed_keys(record), IsEmpty());
 }
 

@@ -152,8 +152,8 @@ void Monitor::probe_config(const std::stop_token& stop_token, AdminClient client
     const bool is_answered = client.read(request, kProbeTimeout).has_value();
     const std::scoped_lock lock(mutex_);
     observations_.probes.push_back({to_seconds(time - start_time_), to_seconds(get_time() - time),
-                                    is_answered,
-                                    client.get_retry_after_count() > retry_after_count});
+                                    is_answered, client.get_retry_after_count() > retry_after_count,
+                                    is_answered && client.get_staleness().has_value()});
   }
 }
 

@@ -39,6 +39,7 @@ struct ProbeSample {
   double latency_seconds = 0;
   bool is_answered = false;
   bool has_retry_after = false;
+  bool is_stale = false;  // No confirmed leader answered.
 };
 
 struct Observations {

@@ -35,6 +35,10 @@ inline bool is_outage(FaultKind kind) {
          kind == FaultKind::kRestart;
 }
 
+inline bool removes_leader(FaultKind kind) {
+  return kind == FaultKind::kLeaderPartition || kind == FaultKind::kFlapping;
+}
+
 struct Event {
   [[nodiscard]] std::string to_string() const {
     return fmt::format("{:7.1f} s  {}", seconds, description);
@@ -89,6 +93,7 @@ struct DrillRecord {
   Period baseline;
   std::optional<Period> storm;  // From the fault to the end of the load.
   std::vector<Heal> heals;
+  bool is_leader_removed = false;
   bool is_budget_binding = false;  // Every heal is limited by the zone's budget.
 
   std::optional<Outage> outage;

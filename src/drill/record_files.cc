@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadRecord, shard, shard_count, volumes, vict
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatusSample, seconds, status, lowest_free_fraction,
                                    unreachable_victim_count, down_count, inactive_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProbeSample, seconds, latency_seconds, is_answered,
-                                                has_retry_after)
+                                                has_retry_after, is_stale)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, zone_bytes, zone_peak, rack_peak, server_peak)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Observations, statuses, probes, traffic, lowest_free_fraction,
                                    lowest_free_fraction_after_copy, new_copy_count,

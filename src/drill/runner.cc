@@ -42,6 +42,7 @@ void record_error(DrillRecord& record, const Status& status) {
 
 // Fails if there is nothing to report.
 Status run_scenario(const Scenario& scenario, Drill& drill) {
+  drill.get_record().is_leader_removed = removes_leader(scenario.fault_kind);
   CATENA_RETURN_IF_ERROR(drill.start_load(scenario.extra_volumes));
   record_error(drill.get_record(), scenario.run(drill));
   record_error(drill.get_record(), drill.finish_load());

@@ -113,6 +113,7 @@ void derive_timeline(DrillRecord& record, FaultKind kind, const Period& load_per
   record.baseline = load_period;
   record.events.push_back({load_period.begin_seconds, "baseline"});
   record.events.push_back({load_period.end_seconds, "end of load"});
+  record.is_leader_removed = removes_leader(kind);
   add_elections(record);
   if (kind != FaultKind::kNone) {
     add_fault(record, kind, load_period, begin_seconds, end_seconds);

@@ -51,7 +51,7 @@ void ChangeQueue::remove_volume(VolumeId id) {
 void ChangeQueue::finish_change(VolumeId id) {
   if (const auto node = in_flight_.extract(id)) {
     in_flight_window_bytes_ -= node.mapped().window_bytes;
-    window_.record_change(zone_.now - node.mapped().start_time);
+    window_.record_end(zone_.now - node.mapped().start_time);
   }
 }
 
@@ -99,9 +99,7 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
     in_flight_window_bytes_ -= is_expired ? entry.second.window_bytes : 0;
     return is_expired;
   });
-  if (in_flight_.empty() && !changes_.find_next(std::nullopt)) {
-    window_.reset();
-  }
+  window_.begin_round(in_flight_.empty() && !changes_.find_next(std::nullopt));
   if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
     admit_new_copies();
   }
@@ -279,6 +277,7 @@ void ChangeQueue::request_change(Volume& volume, PlannedChain members, ChangeRea
   changes_.erase(volume.id);
   finish_change(volume.id);
   in_flight_[volume.id] = {.start_time = zone_.now};
+  window_.record_start();
   zone_.set_changing(volume, true);
 }
 

@@ -53,7 +53,7 @@ class ChangeQueue {
                                        PlacementRequest request);
   void request_change(Volume& volume, PlannedChain members, ChangeReason reason);
   void set_blocked(VolumeId id, std::optional<std::uint64_t> bytes);
-  [[nodiscard]] bool has_capacity() const { return in_flight_.size() < window_.get_limit(); }
+  [[nodiscard]] bool has_capacity() const { return window_.has_capacity(in_flight_.size()); }
 
   Zone& zone_;
   Placement& placement_;

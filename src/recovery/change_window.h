@@ -3,48 +3,33 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/token_bucket.h"
 #include "recovery/zone.h"
 
 namespace catena::recovery {
 
-// Limits the concurrent changes of chains without waiting I/O. The limit rises while changes finish
-// quickly. Once they queue, more of them finish no sooner, and only delay guest I/O
-// (journal/storm-latency.md).
+// Paces the changes of chains without waiting I/O, whose messages and syncs compete with guests'.
+// It limits their rate, and how many run at once. The latter rises while changes finish quickly;
+// once they queue, more of them finish no sooner (journal/storm-latency.md).
 class ChangeWindow {
  public:
-  explicit ChangeWindow(const Zone& zone) : zone_(zone) {}
+  explicit ChangeWindow(const Zone& zone);
 
-  // Returns the limit that holds however slow the changes are.
-  static std::uint64_t get_min_limit(const Zone& zone) {
-    return zone.settings.is_reflex_enabled
-               ? zone.settings.max_chain_changes
-               : std::min(zone.settings.max_chain_changes,
-                          std::max<std::uint64_t>(zone.get_servers().size(), kSmallZoneLimit));
-  }
+  // Returns the number of changes that may run however slow they are.
+  static std::uint64_t get_min_limit(const Zone& zone);
+  [[nodiscard]] std::uint64_t get_limit() const;
+  [[nodiscard]] bool has_capacity(std::size_t running_count) const;
 
-  [[nodiscard]] std::uint64_t get_limit() const {
-    return std::min(get_min_limit(zone_) + extra_count_, zone_.settings.max_chain_changes);
-  }
-
-  void record_change(Duration duration) {
-    const std::uint64_t max_extra_count =
-        subtract_saturating(std::min(kMaxChangesPerServer * zone_.get_servers().size(),
-                                     zone_.settings.max_chain_changes),
-                            get_min_limit(zone_));
-    extra_count_ = duration <= kTargetDuration ? std::min(extra_count_ + 1, max_extra_count)
-                                               : subtract_saturating(extra_count_, 1);
-  }
-
-  // Call it when no change is running, because earlier durations say nothing about the next fault.
-  void reset() { extra_count_ = 0; }
+  // Call it before each round of starts. `is_idle` means that no change runs or waits, after which
+  // earlier durations say nothing.
+  void begin_round(bool is_idle);
+  void record_start() { starts_.consume(std::min(starts_.get_tokens(zone_.now), 1.0), zone_.now); }
+  void record_end(Duration duration);
 
  private:
-  static constexpr std::uint64_t kSmallZoneLimit = 64;
-  static constexpr std::uint64_t kMaxChangesPerServer = 5;
-  static constexpr Duration kTargetDuration = 300ms;
-
   const Zone& zone_;
-  std::uint64_t extra_count_ = 0;
+  TokenBucket starts_;
+  std::uint64_t extra_count_ = 0;  // Above get_min_limit.
 };
 
 }  // namespace catena::recovery

@@ -5,15 +5,32 @@
 namespace catena::recovery {
 namespace {
 
-TEST(ChangeWindowTest, LimitFollowsTheDurationOfChangesBetweenTheServerCountAndTheSetting) {
-  Zone zone({.max_chain_changes = 2000}, TimePoint());
-  for (std::uint32_t number = 1; number <= 900; ++number) {
+void add_servers(Zone& zone, std::uint32_t count) {
+  for (std::uint32_t number = 1; number <= count; ++number) {
     zone.update_server({.id = make_node_id(Role::kStorage, number)});
   }
+}
+
+TEST(ChangeWindowTest, StartsTwelveChangesPerServerAndSecond) {
+  Zone zone({}, TimePoint());
+  add_servers(zone, 100);
+  ChangeWindow window(zone);
+  int start_count = 0;
+  for (; zone.now <= TimePoint(1s); zone.now += 20ms) {
+    for (window.begin_round(false); window.has_capacity(0); window.record_start()) {
+      ++start_count;
+    }
+  }
+  EXPECT_NEAR(start_count, 1200 + 50, 1);  // With the initial burst.
+}
+
+TEST(ChangeWindowTest, LimitFollowsTheDurationOfChangesBetweenTheServerCountAndTheSetting) {
+  Zone zone({.max_chain_changes = 2000}, TimePoint());
+  add_servers(zone, 900);
   ChangeWindow window(zone);
   const auto record_changes = [&](int count, Duration duration) {
     for (int index = 0; index < count; ++index) {
-      window.record_change(duration);
+      window.record_end(duration);
     }
     return window.get_limit();
   };

@@ -12,6 +12,7 @@ from typing import Any, Iterator
 from local_cluster import LocalCluster
 from operator_client import wait_until
 from record import Event, append_line, get_time
+from recorder import VolumeClients
 
 HEAL_TIMEOUT_SECONDS = 300
 # The status lags a fault by up to the failure timeout, so one healthy reply proves nothing.
@@ -29,6 +30,8 @@ class AuditRun:
         self.outage_seconds: float = options.outage_seconds
         self.lone_member_seconds: float = options.lone_member_seconds
         self.writer_gateway, self.reader_gateway = cluster.list_nodes("gateway")
+        # The clients of a volume that only `write_scenarios` uses, and that is otherwise idle.
+        self.idle_clients: VolumeClients | None = None
 
     @contextlib.contextmanager
     def record_event(self, name: str, **details: Any) -> Iterator[dict[str, Any]]:

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, Iterator, NamedTuple
 
 import cluster_checks
+import config_checks
 from history_checks import VolumeResult, check_volume
 from record import Event, read_events, read_lines, read_operations
 
@@ -71,6 +72,28 @@ def judge_budget(check: str, transfers: list[cluster_checks.Transfer], final: An
                    max(uses)[1] if uses else "no traffic", is_timing=True)
 
 
+def judge_latencies(check: str, latencies: list[config_checks.Latency]) -> Verdict:
+    longest_seconds = max((latency.seconds for latency in latencies), default=0)
+    return Verdict(check, [str(latency) for latency in latencies
+                           if latency.seconds > config_checks.LATENCY_LIMIT_SECONDS],
+                   f"{len(latencies)} requests, longest {longest_seconds:.2f} s", is_timing=True)
+
+
+def judge_config_service(directory: Path, statuses: list[Any], events: list[Event],
+                         final: Any) -> Iterator[Verdict]:
+    creations = list(read_lines(directory / "tenant_creations.jsonl"))
+    tenant_lists = list(read_lines(directory / "tenant_lists.jsonl"))
+    replicas = {replica["id"] for replica in final["status"]["config"]["replicas"]}
+    reads = statuses + tenant_lists
+    yield judge_latencies("4: the config leader answers within 2 s",
+                          config_checks.list_leader_latencies(reads + creations, events))
+    yield judge_latencies("4: any reachable config replica answers within 2 s",
+                          config_checks.list_replica_latencies(reads, events, replicas))
+    yield Verdict("4: a confirmed answer includes every acknowledged change",
+                  list(config_checks.find_lost_tenants(creations, tenant_lists, events)),
+                  f"{len(creations)} changes, {len(tenant_lists)} lists")
+
+
 def judge_samples(directory: Path, events: list[Event], final: Any) -> Iterator[Verdict]:
     metrics = list(read_lines(directory / "metrics.jsonl"))
     statuses = list(read_lines(directory / "statuses.jsonl"))
@@ -84,12 +107,7 @@ def judge_samples(directory: Path, events: list[Event], final: Any) -> Iterator[
                   [f"{free:.1%} free on {text}" for free, text in fractions
                    if free < cluster_checks.MINIMUM_FREE_FRACTION],
                   f"lowest {min(fractions)[0]:.1%}")
-    latencies = cluster_checks.list_config_latencies(statuses, events)
-    yield Verdict("4: the config service answers within 2 s",
-                  [f"{seconds:.2f} s at {start_time:.3f}" for seconds, start_time in latencies
-                   if seconds > cluster_checks.CONFIG_LATENCY_LIMIT_SECONDS],
-                  f"{len(latencies)} requests, longest {max(latencies, default=[0])[0]:.2f} s",
-                  is_timing=True)
+    yield from judge_config_service(directory, statuses, events, final)
     heals = [event.details["healed_time"] - event.start_time
              for event in events if event.name == "heal"]
     yield Verdict("5: healing meets its deadline",
@@ -100,10 +118,13 @@ def judge_samples(directory: Path, events: list[Event], final: Any) -> Iterator[
 def judge_record(directory: Path) -> Iterator[Verdict]:
     events = read_events(directory)
     faults = collections.Counter(event.name for event in events if "nodes" in event.details)
+    moves = collections.Counter(event.details["kind"] for event in events
+                                if event.details.get("has_change_started"))
     yield Verdict("the run completed and no node crashed",
                   [f"{event.start_time:.3f}: {event.details['message']}"
                    for event in events if event.name == "failure"],
-                  f"{faults.total()} faults, {dict(faults.most_common())}")
+                  f"{faults.total()} faults, {dict(faults.most_common())}; "
+                  f"during moves: {dict(moves)}")
     paths = sorted((directory / "volumes").iterdir())
     with concurrent.futures.ProcessPoolExecutor(PROCESS_COUNT) as executor:
         results = dict(zip((path.stem for path in paths),

@@ -9,9 +9,6 @@ from record import BLOCK_BYTES, Event
 
 COPY_COUNT = 3
 MINIMUM_FREE_FRACTION = 0.05
-CONFIG_LATENCY_LIMIT_SECONDS = 2.0
-# After a fault of the config service ends, its replicas reconnect and elect a leader.
-ELECTION_SECONDS = 5.0
 # The heal deadline is computed again when a server returns, which takes up to this long.
 REGISTRATION_SECONDS = 3.0
 BUDGET_WINDOWS_SECONDS = (1, 5)
@@ -82,16 +79,6 @@ def list_free_fractions(samples: list[Any], events: list[Event]) -> list[tuple[f
              f"{sample['server']} at {sample['start_time']:.3f}") for sample in samples
             if sample["capacity_bytes"]
             and not any(fill.overlaps(sample["start_time"], sample["end_time"]) for fill in fills)]
-
-
-def list_config_latencies(statuses: list[Any], events: list[Event]) -> list[tuple[float, float]]:
-    """Return the latency and start time of each status outside faults of the config service."""
-    faults = [event for event in events if any(node.startswith(("config", "etcd"))
-                                               for node in event.details.get("nodes", []))]
-    return [(sample["end_time"] - sample["start_time"] if sample["status"] else float("inf"),
-             sample["start_time"]) for sample in statuses
-            if not any(fault.overlaps(sample["start_time"] - ELECTION_SECONDS, sample["end_time"])
-                       for fault in faults)]
 
 
 def find_missed_deadlines(statuses: list[Any], events: list[Event]) -> Iterator[str]:

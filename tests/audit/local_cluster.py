@@ -43,6 +43,12 @@ def copy_directory(source: Path, destination: Path) -> None:
     subprocess.run(["cp", "--archive", source, destination], check=True)
 
 
+def signal_processes(pids: Iterable[int], signal_number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
 class LocalCluster(OperatorClient):
     def __init__(self, binary: Path, directory: Path) -> None:
         super().__init__(binary, directory / "cluster.toml")
@@ -61,6 +67,10 @@ class LocalCluster(OperatorClient):
     def list_nodes(self, *roles: str) -> list[str]:
         return [node_id for node_id, node in self.nodes.items() if node["role"] in roles]
 
+    def list_uris(self) -> list[str]:
+        return [f"{self.nodes[gateway]['nbd_uri']}/{{volume}}"
+                for gateway in self.list_nodes("gateway")]
+
     def get_pids(self) -> dict[str, int]:
         return {node["id"]: node["pid"] for node in json.loads(self.run_dev("ps", "--json"))
                 if node["pid"]}
@@ -76,9 +86,7 @@ class LocalCluster(OperatorClient):
 
     def signal_nodes(self, node_ids: Iterable[str], signal_number: int) -> None:
         pids = self.get_pids()
-        for node_id in set(node_ids) & set(pids):
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pids[node_id], signal_number)
+        signal_processes((pids[node_id] for node_id in set(node_ids) & set(pids)), signal_number)
 
     def stop_nodes(self, node_ids: list[str], signal_number: int = signal.SIGKILL) -> None:
         self.stopped_nodes.update(set(node_ids) & set(self.get_pids()))

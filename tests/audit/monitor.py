@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-"""Sample the cluster's status and the servers' metrics until SIGTERM, then save its final state."""
+"""Sample status and metrics, and create and list tenants, until SIGTERM; save the final state."""
 
 import argparse
 import concurrent.futures
 import http.client
+import itertools
 import json
 import signal
 import threading
@@ -16,6 +17,9 @@ from record import append_line, get_time
 
 STATUS_INTERVAL_SECONDS = 0.5
 METRICS_INTERVAL_SECONDS = 0.2
+TENANT_INTERVAL_SECONDS = 1
+TENANT_PREFIX = "audit"
+TENANT_INDEXES = itertools.count()
 METRIC_PREFIX = "catena_storage_"
 METRIC_NAMES = ("recovery_sent_bytes_total", "recovery_received_bytes_total", "used_bytes",
                 "capacity_bytes")
@@ -24,7 +28,23 @@ IDLE_SECONDS = 3
 
 
 def fetch_status(operator: OperatorClient) -> dict[str, Any]:
-    return {"status": operator.get_status()}
+    result = operator.run_once("status", "--json")
+    return {"exit_status": result.returncode, "error": result.stderr,
+            "status": None if result.returncode else json.loads(result.stdout)}
+
+
+def create_tenant(operator: OperatorClient) -> dict[str, Any]:
+    index = next(TENANT_INDEXES)
+    result = operator.run_once("tenant", "create", f"{TENANT_PREFIX}{index}")
+    return {"exit_status": result.returncode, "error": result.stderr, "index": index}
+
+
+def fetch_tenants(operator: OperatorClient) -> dict[str, Any]:
+    result = operator.run_once("tenant", "list", "--json")
+    names = [] if result.returncode else [tenant["name"] for tenant in json.loads(result.stdout)]
+    return {"exit_status": result.returncode, "error": result.stderr,
+            "indexes": [int(name.removeprefix(TENANT_PREFIX)) for name in names
+                        if name.startswith(TENANT_PREFIX)]}
 
 
 def fetch_metrics(address: str) -> dict[str, Any] | None:
@@ -70,12 +90,16 @@ def main() -> None:
     operator = OperatorClient(options.binary, options.cluster)
     stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
-    with concurrent.futures.ThreadPoolExecutor(len(options.metrics_addresses) + 1) as executor:
-        samplers = [executor.submit(record_samples, directory / "statuses.jsonl",
-                                    STATUS_INTERVAL_SECONDS, stop_event, fetch_status, operator)]
-        samplers += [executor.submit(record_samples, directory / "metrics.jsonl",
-                                     METRICS_INTERVAL_SECONDS, stop_event, fetch_metrics, address)
-                     for address in options.metrics_addresses]
+    jobs: list[Any] = [
+        ("statuses.jsonl", STATUS_INTERVAL_SECONDS, fetch_status, operator),
+        ("tenant_creations.jsonl", TENANT_INTERVAL_SECONDS, create_tenant, operator),
+        ("tenant_lists.jsonl", TENANT_INTERVAL_SECONDS, fetch_tenants, operator),
+        *(("metrics.jsonl", METRICS_INTERVAL_SECONDS, fetch_metrics, address)
+          for address in options.metrics_addresses)]
+    with concurrent.futures.ThreadPoolExecutor(len(jobs)) as executor:
+        samplers = [executor.submit(record_samples, directory / name, interval_seconds, stop_event,
+                                    fetch_sample, source)
+                    for name, interval_seconds, fetch_sample, source in jobs]
         for sampler in samplers:
             sampler.result()
     save_final_state(operator, directory)

@@ -7,6 +7,10 @@ from pathlib import Path
 from typing import Any, Callable
 
 COMMAND_TIMEOUT_SECONDS = 300
+# A read-only command exits with this status if no leader has confirmed its output.
+STALE_EXIT_STATUS = 3
+# The time for which the other commands wait for a leader by themselves.
+LEADER_TIMEOUT_SECONDS = 30
 
 
 class AuditError(Exception):
@@ -26,20 +30,31 @@ class OperatorClient:
         self.binary = binary
         self.cluster_file = cluster_file
 
-    def run_command(self, *arguments: Any, check: bool = True) -> str:
+    def run_once(self, *arguments: Any) -> "subprocess.CompletedProcess[str]":
         command = [str(self.binary), "--cluster", str(self.cluster_file), *map(str, arguments)]
-        result = subprocess.run(command, text=True, capture_output=True,
-                                timeout=COMMAND_TIMEOUT_SECONDS)
+        return subprocess.run(command, text=True, capture_output=True,
+                              timeout=COMMAND_TIMEOUT_SECONDS)
+
+    def run_command(self, *arguments: Any, check: bool = True) -> str:
+        deadline = time.monotonic() + LEADER_TIMEOUT_SECONDS
+        result = self.run_once(*arguments)
+        while result.returncode == STALE_EXIT_STATUS and time.monotonic() < deadline:
+            time.sleep(0.1)
+            result = self.run_once(*arguments)
         if check and result.returncode:
-            raise AuditError(f"{command[3:]} exited with {result.returncode}: {result.stderr}")
+            raise AuditError(f"{arguments} exited with {result.returncode}: {result.stderr}")
         return result.stdout
 
     def get_json(self, *arguments: Any) -> Any:
         return json.loads(self.run_command(*arguments, "--json"))
 
     def get_status(self) -> Any:
-        """Return the status, or None if the config service does not answer."""
-        return json.loads(self.run_command("status", "--json", check=False) or "null")
+        """Return the status, or None if no config leader confirms it."""
+        result = self.run_once("status", "--json")
+        return None if result.returncode else json.loads(result.stdout)
+
+    def get_leader(self) -> str:
+        return str(self.get_json("status")["config"]["leader"])
 
     def get_chains(self) -> dict[str, list[str]]:
         return {volume["name"]: [member["server"] for member in volume["chain"]]

@@ -39,13 +39,14 @@ Request = Coroutine[Any, Any, None]
 class VolumeClients:
     """The clients of one volume. Only a volume with `has_trims` ever has unallocated blocks."""
 
-    def __init__(self, name: str, has_trims: bool, options: argparse.Namespace) -> None:
-        self.uris = [uri.replace("{volume}", name) for uri in options.uri]
+    def __init__(self, name: str, has_trims: bool, uris: list[str], client_rate: float, seed: int,
+                 record_directory: Path) -> None:
+        self.uris = [uri.replace("{volume}", name) for uri in uris]
         self.has_trims = has_trims
-        self.client_rate = options.rate / len(options.volumes) / (len(self.uris) + 1)
-        self.random = random.Random(f"{options.seed} {name}")
+        self.client_rate = client_rate
+        self.random = random.Random(f"{seed} {name}")
         self.codec = SectorCodec(name)
-        self.file = (options.record_directory / "volumes" / f"{name}.jsonl").open("x")
+        self.file = (record_directory / "volumes" / f"{name}.jsonl").open("x")
         self.connection_indexes = itertools.count()
         self.versions = itertools.count(1)
         self.writer_gateway = 0
@@ -184,13 +185,19 @@ class VolumeClients:
             await create_request(connection, range(first, connection.sector_count)[:LARGE_SECTORS])
         connection.close()
 
-    async def run_clients(self) -> None:
+    async def fill_volume(self) -> None:
         await self.access_volume(self.uris[0], lambda connection, sectors: self.write_range(
             connection, "write", sectors))
+
+    async def run_clients(self) -> None:
+        await self.fill_volume()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.run_writer(tasks))
             for uri in self.uris:
                 tasks.create_task(self.run_reader(tasks, uri))
+        await self.read_volume()
+
+    async def read_volume(self) -> None:
         for uri in self.uris:
             await self.access_volume(
                 uri, lambda connection, sectors: self.read_range(connection, uri, sectors))
@@ -207,7 +214,9 @@ async def publish_progress(volumes: list[VolumeClients], directory: Path) -> Non
 
 async def record_volumes(options: argparse.Namespace) -> None:
     (options.record_directory / "volumes").mkdir(parents=True)
-    volumes = [VolumeClients(name, index % 2 == 1, options)
+    client_count = len(options.volumes) * (len(options.uri) + 1)
+    volumes = [VolumeClients(name, index % 2 == 1, options.uri, options.rate / client_count,
+                             options.seed, options.record_directory)
                for index, name in enumerate(options.volumes)]
 
     def stop_clients() -> None:
@@ -223,7 +232,6 @@ async def record_volumes(options: argparse.Namespace) -> None:
             volume.reconnect_time = get_time()
 
     loop = asyncio.get_running_loop()
-    client_count = len(volumes) * (len(options.uri) + 1)
     loop.set_default_executor(concurrent.futures.ThreadPoolExecutor(client_count))
     loop.add_signal_handler(signal.SIGTERM, stop_clients)
     loop.add_signal_handler(signal.SIGUSR1, move_writers)

@@ -12,8 +12,11 @@ from pathlib import Path
 from typing import Any, Iterator
 
 import checker
+import metadata_scenarios
+import move_scenarios
 import scenarios
 import space_scenarios
+import write_scenarios
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from local_cluster import LocalCluster, enter_namespaces
 from operator_client import AuditError
@@ -37,7 +40,15 @@ SCENARIO_WEIGHTS = {
     scenarios.replace_etcd_disk: 1,
     scenarios.lose_config_store: 1,
     scenarios.stop_config_service: 1,
+    scenarios.fail_config_hosts: 1,
     scenarios.fence_gateway: 2,
+    metadata_scenarios.fail_config_during_checkpoints: 1,
+    move_scenarios.stop_config_during_rebalancing: 1,
+    move_scenarios.fail_config_during_moves: 2,
+    move_scenarios.fail_members_during_moves: 2,
+    move_scenarios.fail_members_after_uncommitted_change: 2,
+    move_scenarios.lose_config_store_during_moves: 1,
+    write_scenarios.fail_members_after_write: 2,
     space_scenarios.lose_servers_without_space: 1,
     space_scenarios.fail_full_servers: 1,
     space_scenarios.measure_recovery_traffic: 1,
@@ -87,8 +98,7 @@ def record_run(options: argparse.Namespace, record_directory: Path) -> None:
     cluster.run_command("volume", "create", "v", "--size", options.volume_size,
                         "--count", options.volumes)
     volumes = [f"v{index}" for index in range(options.volumes)]
-    uris = [f"--uri={cluster.nodes[gateway]['nbd_uri']}/{{volume}}"
-            for gateway in cluster.list_nodes("gateway")]
+    uris = [f"--uri={uri}" for uri in cluster.list_uris()]
     recorder = start_script("recorder.py", record_directory, *volumes, *uris,
                             "--rate", options.rate, "--seed", options.seed)
     servers = cluster.list_nodes("storage")
@@ -102,6 +112,10 @@ def record_run(options: argparse.Namespace, record_directory: Path) -> None:
             with run.record_event("scenario", function=scenario.__name__):
                 scenario(run)
             run.wait_for_healing()
+        write_scenarios.read_idle_volume(run)
+        # A move that began after the last status would leave a fourth replica in the stores.
+        cluster.run_command("recovery", "set", "recovery.rebalance", "false")
+        run.wait_for_healing()
     except AuditError as error:
         traceback.print_exc()
         run.record_failure(f"{error}\n{cluster.run_command('status', check=False)}"
@@ -127,7 +141,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--volumes", type=int, default=16, help="with recorded clients")
     parser.add_argument("--volume-size", default="4M", help="at least 1M")
     parser.add_argument("--rate", type=float, default=1500, help="requests per second")
-    parser.add_argument("--outage-seconds", type=float, default=8, help="of stop_config_service")
+    parser.add_argument("--outage-seconds", type=float, default=8, help="of long config outages")
     parser.add_argument("--lone-member-seconds", type=float, default=12, help="of run_lone_*")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                         help="a cluster-wide setting")

@@ -7,8 +7,9 @@ from typing import Callable
 
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from operator_client import AuditError, wait_until
-from transient_faults import (TRANSIENT_FAULTS, choose_victims, partition_nodes, pause_nodes,
-                              record_fault, stop_nodes)
+from transient_faults import (TRANSIENT_FAULTS, Fault, choose_victims, delay_flushes,
+                              inject_immediately, isolate_config_hosts, partition_nodes,
+                              pause_nodes, record_fault, stop_nodes)
 
 # Long enough for the disk requests of a paused process to complete.
 DISK_IDLE_SECONDS = 0.2
@@ -223,24 +224,27 @@ def replace_etcd_disk(run: AuditRun) -> None:
     change_chains(run)
 
 
-def serve_without_config(run: AuditRun) -> None:
+def serve_without_config(run: AuditRun, seconds: float) -> None:
     """Require service for every volume, also on a connection that replaces all earlier ones."""
     with run.record_event("config outage", untouched_volumes=run.volumes):
-        time.sleep(run.outage_seconds / 2)
+        time.sleep(seconds / 2)
         run.recorder.send_signal(signal.SIGUSR2)
-        time.sleep(run.outage_seconds / 2)
+        time.sleep(seconds / 2)
         run.wait_for_clients()
 
 
-def lose_config_store(run: AuditRun) -> None:
+def lose_config_store(run: AuditRun,
+                      start_move: Callable[[], dict[str, int]] | None = None) -> None:
     """Return every etcd member on an old or empty disk, and follow the runbook."""
     cluster = run.cluster
     members = cluster.list_nodes("etcd")
     server = run.choose_chain()[0]
     save_snapshots(run, [*members, server])
     change_chains(run)
+    victims = members + run.random.choice([[], cluster.list_nodes("config")])
+    pids = (start_move or cluster.get_pids)()
     with record_fault(run, "config store loss", members):
-        with stop_nodes(run, members + run.random.choice([[], cluster.list_nodes("config")])):
+        with inject_immediately(run, stop_nodes, victims, pids):
             run.random.choice([roll_back_nodes, roll_back_nodes, wipe_nodes])(run, members)
 
         def is_rollback_reported() -> bool:
@@ -254,7 +258,7 @@ def lose_config_store(run: AuditRun) -> None:
             return bool(status and not status["config"]["rolled_back"])
 
         wait_until(is_rollback_reported, HEAL_TIMEOUT_SECONDS, "the report of the rollback")
-        serve_without_config(run)
+        serve_without_config(run, run.outage_seconds)
         if run.random.random() < 0.5:
             # The rebuild must not adopt the activation of a server on an old or empty disk.
             replace_disk = run.random.choice([roll_back_nodes, wipe_nodes])
@@ -264,7 +268,22 @@ def lose_config_store(run: AuditRun) -> None:
 
 def stop_config_service(run: AuditRun) -> None:
     with stop_nodes(run, run.cluster.list_nodes("config", "etcd")):
-        serve_without_config(run)
+        serve_without_config(run, run.outage_seconds)
+
+
+def fail_config_hosts(run: AuditRun) -> None:
+    """Fail the leader, its host and random hosts in turn, and then slow down etcd's disks."""
+    def fail_nodes(inject_fault: Fault, node_ids: list[str], seconds: float) -> None:
+        with inject_fault(run, node_ids), run.record_event("config outage",
+                                                           untouched_volumes=run.volumes):
+            time.sleep(seconds)
+
+    cluster = run.cluster
+    fail_nodes(run.random.choice(TRANSIENT_FAULTS), [cluster.get_leader()], 4)
+    fail_nodes(isolate_config_hosts, [cluster.get_leader()], 4)
+    fail_nodes(isolate_config_hosts, run.choose_nodes(run.random.randint(1, 3), "config"), 4)
+    run.wait_for_healing()
+    fail_nodes(delay_flushes, run.choose_nodes(run.random.randint(1, 3), "etcd"), 8)
 
 
 def fence_gateway(run: AuditRun) -> None:

@@ -26,7 +26,8 @@ def run_audit(directory, scenarios):
 @pytest.mark.parametrize("scenarios", [
     ["overlap_faults", "isolate_tail_with_reader", "fence_gateway", "kill_cluster"],
     ["wipe_survivor", "run_lone_old_disk", "run_lone_empty_disk"],
-], ids=["transient", "disks"])
+    ["fail_members_after_write", "fail_members_after_uncommitted_change"],
+], ids=["transient", "disks", "moves"])
 def test_cluster_keeps_its_promises(tmp_path, scenarios):
     result = run_audit(tmp_path / "audit", scenarios)
     assert result.returncode == 0, result.stdout

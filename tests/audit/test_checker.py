@@ -1,8 +1,11 @@
 """The checker accepts legal records and rejects each kind of violation."""
 
+import math
+
 import pytest
 
 import cluster_checks
+import config_checks
 import history_checks
 from linearizability import find_violations
 from record import ABANDONED, DISCONNECTED, INVALID_VERSION, SUCCESS, Event, Operation
@@ -144,12 +147,40 @@ def test_free_space_is_judged_unless_tenants_fill_the_server():
     assert cluster_checks.list_free_fractions(samples, events) == [(0.25, "a at 1.000")]
 
 
-def test_config_latency_is_judged_during_faults_of_storage_servers():
-    statuses = [{"start_time": time, "end_time": time + 3, "status": {"time": time}}
-                for time in (1, 21)]
+def make_command(start_time, seconds=0.5, exit_status=0, **fields):
+    return {"start_time": start_time, "end_time": start_time + seconds, "exit_status": exit_status,
+            "error": "", **fields}
+
+
+def test_leader_latency_is_judged_during_faults_of_storage_servers():
+    commands = [make_command(1, 3), make_command(2, exit_status=3), make_command(21, 3)]
     events = [Event("kill", 0, 5, {"nodes": ["storage-1"]}),
               Event("kill", 20, 25, {"nodes": ["etcd-1", "etcd-2"]})]
-    assert cluster_checks.list_config_latencies(statuses, events) == [(3, 1)]
+    assert [latency.seconds for latency in config_checks.list_leader_latencies(commands, events)] \
+        == [3, math.inf]
+
+
+@pytest.mark.parametrize("details, seconds, exit_status, expected_seconds", [
+    ({"nodes": ["config-1"]}, 3, 0, [3]), ({"nodes": ["config-1"]}, 1, 3, [1]),
+    ({"nodes": ["config-1"]}, 1, 1, [math.inf]), ({"nodes": ["config-1", "config-2"]}, 5, 1, []),
+    ({"nodes": ["config-1", "config-2"], "rules": []}, 3, 3, [3])])
+def test_replica_latency_is_judged_while_one_replica_is_reachable(details, seconds, exit_status,
+                                                                  expected_seconds):
+    latencies = config_checks.list_replica_latencies(
+        [make_command(1, seconds, exit_status)], [Event("fault", 0, 5, details)],
+        {"config-1", "config-2"})
+    assert [latency.seconds for latency in latencies] == expected_seconds
+
+
+@pytest.mark.parametrize("tenant_list, events, expected_count", [
+    (make_command(4, indexes=[0]), [], 0), (make_command(4, indexes=[]), [], 1),
+    (make_command(1, indexes=[]), [], 0), (make_command(4, exit_status=3, indexes=[]), [], 0),
+    (make_command(4, indexes=[]), [Event("config store loss", 2, 3, {})], 0),
+    (make_command(4, indexes=[]), [Event("config store loss", 0, 0.5, {})], 1)])
+def test_confirmed_list_without_an_acknowledged_tenant_fails(tenant_list, events, expected_count):
+    creations = [make_command(1, index=0), make_command(2, exit_status=1, index=1)]
+    assert len(list(config_checks.find_lost_tenants(creations, [tenant_list], events))) \
+        == expected_count
 
 
 @pytest.mark.parametrize("deadlines, expected_count",

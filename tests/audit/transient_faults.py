@@ -3,12 +3,15 @@
 import contextlib
 import itertools
 import signal
+import subprocess
 from typing import Any, Callable, ContextManager, Iterator
 
 from audit_run import AuditRun
-from local_cluster import run_nft
+from local_cluster import run_nft, signal_processes
 
 TABLE_INDEXES = itertools.count()
+
+Fault = Callable[[AuditRun, list[str]], ContextManager[None]]
 
 
 def record_fault(run: AuditRun, name: str, node_ids: list[str],
@@ -37,12 +40,14 @@ def pause_nodes(run: AuditRun, node_ids: list[str]) -> Iterator[None]:
         run.cluster.signal_nodes(node_ids, signal.SIGCONT)
 
 
+def format_hosts(run: AuditRun, node_ids: list[str]) -> str:
+    """Return an nftables set. An etcd member shares the address of its config replica."""
+    hosts = sorted({run.cluster.nodes[node_id]["host"] for node_id in node_ids})
+    return f"{{ {', '.join(hosts)} }}"
+
+
 def match_packets(run: AuditRun, sources: list[str], destinations: list[str]) -> str:
-    """Return an nftables match. An etcd member shares the address of its config replica."""
-    source_hosts, destination_hosts = (
-        ", ".join(sorted({run.cluster.nodes[node_id]["host"] for node_id in node_ids}))
-        for node_ids in (sources, destinations))
-    return f"ip saddr {{ {source_hosts} }} ip daddr {{ {destination_hosts} }}"
+    return f"ip saddr {format_hosts(run, sources)} ip daddr {format_hosts(run, destinations)}"
 
 
 @contextlib.contextmanager
@@ -96,6 +101,46 @@ def reset_connections(run: AuditRun, node_ids: list[str]) -> ContextManager[None
                         "ip protocol tcp numgen random mod 100 < 2 reject with tcp reset")
 
 
+@contextlib.contextmanager
+def isolate_config_hosts(run: AuditRun, replicas: list[str]) -> Iterator[None]:
+    """Cut off the hosts of `replicas` from the other nodes, from each other and from operators."""
+    hosts = format_hosts(run, replicas)
+    rules = [f"ip saddr . ip daddr {{ {host} . {host} }} accept"
+             for host in (run.cluster.nodes[replica]["host"] for replica in replicas)]
+    with (record_fault(run, "isolation", replicas),
+          install_rules([*rules, f"ip saddr {hosts} drop", f"ip daddr {hosts} drop"])):
+        yield
+
+
+@contextlib.contextmanager
+def delay_flushes(run: AuditRun, members: list[str]) -> Iterator[None]:
+    """Slow down the disks of the etcd `members`."""
+    delay_ms = run.random.choice([200, 700, 1500, 4000, 12000])
+    pids = run.cluster.get_pids()
+    with record_fault(run, "slow disk", members, delay_ms=delay_ms):
+        tracer = subprocess.Popen(
+            ["strace", "--follow-forks", "--quiet=all", "--output=/dev/null",
+             "--trace=fsync,fdatasync", f"--inject=fsync,fdatasync:delay_enter={delay_ms}ms",
+             *(f"--attach={pids[member]}" for member in members)])
+        yield
+        if tracer.poll() is not None:
+            run.record_failure(f"strace exited with {tracer.returncode}")
+        tracer.terminate()
+        tracer.wait()
+
+
+@contextlib.contextmanager
+def inject_immediately(run: AuditRun, inject_fault: Fault, node_ids: list[str],
+                       pids: dict[str, int]) -> Iterator[None]:
+    """Pause `node_ids` within microseconds, so that the fault meets their present state."""
+    victim_pids = [pids[node_id] for node_id in node_ids]
+    signal_processes(victim_pids, signal.SIGSTOP)
+    with inject_fault(run, node_ids):
+        if inject_fault is not pause_nodes:
+            signal_processes(victim_pids, signal.SIGCONT)
+        yield
+
+
 def choose_victims(run: AuditRun) -> list[str]:
     draw = run.random
     replica_index = draw.randint(1, 3)
@@ -113,6 +158,6 @@ def choose_victims(run: AuditRun) -> list[str]:
     ])
 
 
-TRANSIENT_FAULTS: list[Callable[[AuditRun, list[str]], ContextManager[None]]] = [
+TRANSIENT_FAULTS: list[Fault] = [
     stop_nodes, stop_nodes, terminate_nodes, pause_nodes, pause_nodes, partition_nodes,
     partition_nodes, partition_one_way, partition_partially, drop_packets, reset_connections]

@@ -296,6 +296,18 @@ TEST_F(StorageServerTest, UnreadableDiskDoesNotReportABlockAsLostWhileAPeerHasIt
   EXPECT_TRUE(result->has_value() || result->error() == ReplyStatus::kRetryLater);
 }
 
+// The epoch of a new leader's order exceeds that of a change which its predecessor has delegated.
+TEST_F(StorageServerTest, DeleteOrderOfALeaderThatHasMissedAnActivationIsVoid) {
+  write_blocks(0, 10, 'a');
+  const Epoch committed_epoch = get_epoch();
+  change_chain({0, 1, 3});
+
+  delete_replica(3, get_epoch() + 1, committed_epoch);
+
+  EXPECT_EQ(get_status(3).active_epoch(), get_epoch());
+  EXPECT_EQ(write_block(0, 'b'), ReplyStatus::kOk);
+}
+
 TEST_F(StorageServerTest, DeleteOrderForAnOlderEpochIsVoid) {
   write_blocks(0, 10, 'a');
 

@@ -188,12 +188,13 @@ proto::ReplicaStatus ScriptedChain::get_status(std::uint32_t server) {
       .statuses(0);
 }
 
-void ScriptedChain::delete_replica(std::uint32_t server, Epoch epoch) {
+void ScriptedChain::delete_replica(std::uint32_t server, Epoch epoch,
+                                   std::optional<Epoch> record_epoch) {
   proto::ServerCommands commands;
   proto::DeleteOrder& order = *commands.add_delete_orders();
   order.set_volume_id(kVolume);
   order.set_epoch(epoch);
-  order.set_record_epoch(epoch);
+  order.set_record_epoch(record_epoch.value_or(epoch));
   send_commands(server, commands);
   wait_for_reports(server,
                    [](const auto& reports) { return reports.completed_delete_orders_size() > 0; });

@@ -37,7 +37,8 @@ class ScriptedChain {
   void change_chain(const std::vector<std::uint32_t>& members);
   proto::SealReport seal(std::uint32_t server, Epoch epoch);
   proto::ReplicaStatus get_status(std::uint32_t server);
-  void delete_replica(std::uint32_t server, Epoch epoch);
+  // `record_epoch` defaults to `epoch`.
+  void delete_replica(std::uint32_t server, Epoch epoch, std::optional<Epoch> record_epoch = {});
   // Sends a grant with a new id and waits for the destination to report its end.
   proto::GrantReport run_grant(std::uint32_t source, std::uint32_t destination,
                                std::uint64_t bytes_per_second, Duration duration,

@@ -34,6 +34,7 @@ constexpr std::size_t kMaxBytesPerGateway = 64 * kKiB;
 constexpr Duration kRequestExpiry = 1s;
 constexpr Duration kMinRetryAfter = 100ms;
 constexpr Duration kRetryAfterSpread = 900ms;
+constexpr Duration kFloodLimitDuration = 2s;
 
 }  // namespace
 
@@ -205,6 +206,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     // retry-after gets no second one (journal/config-overload.md).
     if (!gateway_requests_.has_free_space(sender) && loop_.get_time() < retry_times_[sender]) {
       ++counters_.shed_request_count;
+      limit_flooding_gateway(sender);
       return;
     }
     auto request = parse_protobuf<proto::GatewayRequest>(body);
@@ -224,6 +226,15 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     if (!enqueue(gateway_requests_, sender, std::move(*request), body.size())) {
       retry_times_[sender] = loop_.get_time() + kMinRetryAfter;
       gateways_.reject_request(sender, request_id, shed_request());
+    }
+  }
+
+  // Even dropping a request here costs this thread too much at ten times its capacity.
+  void limit_flooding_gateway(NodeId gateway) {
+    const TimePoint now = loop_.get_time();
+    if (TimePoint& renewal_time = limit_renewal_times_[gateway]; now >= renewal_time) {
+      renewal_time = now + kFloodLimitDuration / 2;
+      transport_.limit_input(gateway, Lane::kBulk, kMaxBytesPerGateway, kFloodLimitDuration);
     }
   }
 
@@ -345,6 +356,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   RequestLane<Buffer> registrations_{kMaxServerLaneBytes, kMaxBytesPerServer};
   RequestLane<proto::GatewayRequest> gateway_requests_{kMaxGatewayLaneBytes, kMaxBytesPerGateway};
   absl::flat_hash_map<NodeId, TimePoint> retry_times_;  // No retry-after has ended earlier.
+  absl::flat_hash_map<NodeId, TimePoint> limit_renewal_times_;
   proto::ServerReports parsed_reports_;  // Reused, so that parsing allocates nothing.
   Task lane_task_;
   Timer resignation_timer_;

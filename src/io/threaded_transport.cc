@@ -1,7 +1,9 @@
 #include "io/threaded_transport.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -29,6 +31,12 @@ struct LinkState {
 };
 
 using LinkStates = absl::flat_hash_map<LinkKey, LinkState>;
+
+struct InputLimit {
+  std::size_t max_bytes = 0;
+  std::size_t request_count = 0;               // Calls of limit_input whose duration has not ended.
+  std::atomic<std::size_t> pending_bytes = 0;  // The owner's thread subtracts what it handles.
+};
 
 // Passes the callbacks of one iteration of `source` to `target`, in order and with one wakeup.
 class CallbackChannel {
@@ -123,6 +131,15 @@ class ThreadedTransport final : public Transport, private TransportHandler {
     return std::max(probe_duration_, now - *probe_time_);
   }
 
+  void limit_input(NodeId peer, Lane lane, std::size_t max_bytes, Duration duration) override {
+    requests_.push([this, peer, lane, max_bytes, duration] {
+      InputLimit& limit = input_limits_[{peer, lane}];
+      limit.max_bytes = max_bytes;
+      ++limit.request_count;
+      io_loop_->start_timer(duration, [&limit] { --limit.request_count; });
+    });
+  }
+
  private:
   void run_io_thread(const std::stop_token& stop_token) {
     stop_token_ = stop_token;
@@ -133,14 +150,26 @@ class ThreadedTransport final : public Transport, private TransportHandler {
   }
 
   void handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) override {
+    const auto entry = input_limits_.find(LinkKey{sender, lane});
+    InputLimit* limit = entry == input_limits_.end() ? nullptr : &entry->second;
+    if (limit != nullptr) {
+      if (limit->request_count > 0 && limit->pending_bytes >= limit->max_bytes) {
+        return;
+      }
+      limit->pending_bytes += body.size() + kMessageOverheadBytes;
+    }
     reserve_input(body.size() + kMessageOverheadBytes);
     publish_link(sender, lane, true);
-    events_.push([this, sender, lane, type, bytes = std::string(to_string_view(body.get_bytes()))] {
-      if (handler_ != nullptr) {
-        handler_->handle_message(sender, lane, type, Buffer::copy_from(to_bytes(bytes)));
-      }
-      release_input(bytes.size() + kMessageOverheadBytes);
-    });
+    events_.push(
+        [this, sender, lane, type, limit, bytes = std::string(to_string_view(body.get_bytes()))] {
+          if (handler_ != nullptr) {
+            handler_->handle_message(sender, lane, type, Buffer::copy_from(to_bytes(bytes)));
+          }
+          release_input(bytes.size() + kMessageOverheadBytes);
+          if (limit != nullptr) {
+            limit->pending_bytes -= bytes.size() + kMessageOverheadBytes;
+          }
+        });
   }
 
   void handle_connection_closed(NodeId peer, Lane lane) override {
@@ -192,6 +221,7 @@ class ThreadedTransport final : public Transport, private TransportHandler {
   std::unique_ptr<UringLoop> io_loop_;
   std::unique_ptr<Transport> inner_;
   LinkStates published_links_;
+  absl::node_hash_map<LinkKey, InputLimit> input_limits_;  // Never erased.
   std::stop_token stop_token_;
 
   CallbackChannel requests_;  // To the I/O thread.

@@ -125,6 +125,22 @@ TEST_F(ThreadedTransportTest, StopsReadingWhileItsOwnerIsBehind) {
   EXPECT_TRUE(run_both_until([&] { return server_handler_.messages.size() == kFillMessageCount; }));
 }
 
+TEST_F(ThreadedTransportTest, DropsTheExcessOfALimitedPeerWhileItsOwnerIsBehind) {
+  server_->limit_input(kGateway, Lane::kBulk, 2 * kMiB, 1h);
+  client_->connect(kConfig, Lane::kBulk);
+  ASSERT_TRUE(run_both_until([&] { return server_->connect(kGateway, Lane::kBulk); }));
+  fill_server_input();
+  ASSERT_TRUE(run_until(*client_loop_,
+                        [&] { return client_->get_queued_bytes(kConfig, Lane::kBulk) == 0; }));
+  ASSERT_TRUE(run_both_until([&] {
+    client_->send(kConfig, Lane::kBulk, kType, to_bytes("later"));
+    return !server_handler_.messages.empty() && server_handler_.messages.back() == "later";
+  }));
+  std::erase(server_handler_.messages, "later");
+  EXPECT_GE(server_handler_.messages.size(), 2);
+  EXPECT_LT(server_handler_.messages.size(), kFillMessageCount / 2);
+}
+
 TEST_F(ThreadedTransportTest, DeliversNothingAfterItsDestruction) {
   fill_server_input();
   server_.reset();

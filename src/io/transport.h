@@ -63,6 +63,10 @@ class Transport {
   [[nodiscard]] virtual std::size_t get_queued_bytes(NodeId peer, Lane lane) const = 0;
   // Returns how long received messages currently wait outside of the caller's event loop.
   virtual Duration measure_receive_delay() { return 0ns; }
+  // For `duration`, allows the transport to drop the messages of a flooding `peer` that arrive
+  // while `max_bytes` of its earlier ones wait outside of the caller's event loop.
+  virtual void limit_input(NodeId /*peer*/, Lane /*lane*/, std::size_t /*max_bytes*/,
+                           Duration /*duration*/) {}
 };
 
 }  // namespace catena

@@ -8,6 +8,7 @@ from admin_connection import AdminConnection
 from audit_run import AuditRun
 from scenarios import (lose_config_store, restart_on_disk, roll_back_nodes, save_snapshots,
                        serve_without_config, wipe_nodes)
+from space_scenarios import create_fillers, fill_volume
 from transient_faults import (TRANSIENT_FAULTS, inject_immediately, isolate_config_hosts,
                               partition_nodes, pause_nodes, record_fault, stop_nodes)
 
@@ -15,6 +16,7 @@ CHANGE_TIMEOUT_SECONDS = 6
 POLL_INTERVAL_SECONDS = 0.0005
 # Half of it exceeds the latency at which a request to an untouched volume fails the check.
 SHORT_OUTAGE_SECONDS = 3
+FILLER_COUNT = 8
 
 # A move prepares a server, and returns the function that makes its chains change.
 Move = Callable[[AuditRun, str], Callable[[], object]]
@@ -166,6 +168,29 @@ def fail_members_after_uncommitted_change(run: AuditRun) -> None:
                     config_outage.close()
                 run.sleep_randomly(0, 5)
         finish_move(run)
+
+
+def run_commands_during_moves(run: AuditRun) -> None:
+    """Delete volumes in the middle of a move, and contradict the move with another command."""
+    cluster = run.cluster
+    with create_fillers(run) as create_filler:
+        for _ in range(FILLER_COUNT):
+            fill_volume(run, create_filler(1 / 64))
+        server, other_server = run.choose_chain()[:2]
+        leader = cluster.get_leader()
+        pids = start_move(run, run.random.choice(MOVES), server)
+        if run.random.random() < 0.5:
+            with inject_immediately(run, stop_nodes, [leader], pids):
+                pass
+        command = run.random.choice([["server", "add", server], ["server", "drain", other_server],
+                                     ["server", "remove", server],
+                                     ["server", "remove", other_server], ["recovery", "pause"]])
+        with record_fault(run, " ".join(command[:2]), command[2:]):
+            cluster.run_command(*command)
+    cluster.run_command("recovery", "resume")
+    if command[1] == "remove":
+        cluster.run_command("server", "add", command[2])
+    finish_move(run)
 
 
 def lose_config_store_during_moves(run: AuditRun) -> None:

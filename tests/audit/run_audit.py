@@ -47,6 +47,7 @@ SCENARIO_WEIGHTS = {
     move_scenarios.fail_config_during_moves: 2,
     move_scenarios.fail_members_during_moves: 2,
     move_scenarios.fail_members_after_uncommitted_change: 2,
+    move_scenarios.run_commands_during_moves: 1,
     move_scenarios.lose_config_store_during_moves: 1,
     write_scenarios.fail_members_after_write: 2,
     space_scenarios.lose_servers_without_space: 1,

@@ -80,12 +80,57 @@ volume had a p50 of 0.77 ms and a p99 of 1.7 ms.
 
 A target of 1.5 ms was chosen first, and had a trap. Pauses let the threads sleep, a transfer between
 sleeping threads alone takes nearly 1.5 ms, and so the marks never stopped: a single writer got 29 to 167 MiB/s
-in four of five rounds, against 140 to 197 with 2 ms. The target is now the highest of 2 ms, 4 times the fastest
+in four of five rounds, against 140 to 197 with 2 ms. The target became the highest of 2 ms, 4 times the fastest
 sync, and twice the fastest sync of a full transfer. The last two terms are for disks slower than this one, and
 only unit tests cover them.
 
+## Finer steps, a larger window, and a target for reads
+
+Three faults remained. Reads were rated against the target for syncs, whose last term an unpaced prefill
+raises and reads never lower. A step of one whole latency overshot, and left the disk idle. And a window of
+twice the minimum latency did not fill the chain of a single writer.
+
+An idle machine, [huge pages](disk-io.md#huge-pages), no trims, three alternating rounds. Alone, the quiet
+volume had a p99 of 1.4 to 2.0 ms. Without it, eight volumes wrote 940 to 1,160 MiB/s and read 2,510.
+
+| Bulk load | Target, ms | Pause steps, up and down | Window, in minimum latencies | Quiet p99, ms | Bulk MiB/s |
+|---|---|---|---|---|---|
+| 7 writers | 2 | 1, 1/8 | 2 | 3.3-3.6 | 517-733 |
+| | 2 | 1/4, 1/8 | 2 | 3.3-5.8 | 677-796 |
+| | 2 | 1/4, 1/8 | 3 | 3.8-4.2 | 709-765 |
+| | 2 | 1/4, 1/16 | 3 | 3.5-3.6 | 697-765 |
+| | 1.5 | 1/4, 1/8 | 3 | 3.1-5.8 | 595-807 |
+| 1 writer | 2 | 1, 1/8 | 2 | 1.8-2.4 | 477-538 |
+| | 2 | 1/4, 1/8 | 2 | 1.8-2.0 | 448-542 |
+| | 2 | 1/4, 1/8 | 3 | 2.2-2.9 | 662-766 |
+| | 1.5 | 1/4, 1/8 | 3 | 2.2-2.4 | 603-868 |
+| 7 readers | 1 | 1, 1/8 | 2 | 4.8-5.4 | 1,636-1,732 |
+| | 1 | 1/4, 1/8 | 2 | 4.9-6.0 | 1,817-1,910 |
+| | 0.6 | 1/4, 1/8 | 2 | 2.8-3.4 | 1,584-2,013 |
+| | 0.6 | 1/4, 1/16 | 2 | 2.9-3.8 | 1,586-2,462 |
+| | 0.6 | 1/4, 1/8 | 3 | 3.1-4.0 | 1,390-2,544 |
+
+Chosen: steps of 1/4 and 1/16, a window of 3, and 1.5 ms for syncs, whose trap no longer appears. Reads get
+half of that, or twice the fastest large read. 0.6 ms was too close to the estimated time that one fully fragmented
+transfer needs on an idle disk.
+
+The whole change against commit `1faff9f`, including the huge pages, with the trims of `bench/compare.py` and
+`capacity=1G`. Median and worst of three alternating rounds:
+
+| Beside | Quiet p99 before, ms | After | Bulk MiB/s before | After |
+|---|---|---|---|---|
+| Nothing | 1.7 (2.0) | 1.9 (2.1) | | |
+| Seven writers | 7.5 (36.7) | 3.6 (6.8) | 345 (296) | 460 (291) |
+| One writer | 2.5 (2.8) | 2.7 (3.4) | 382 (327) | 543 (526) |
+| Seven readers | 7.9 (8.1) | 3.3 (3.7) | 1,893 (1,712) | 2,045 (2,019) |
+| Eight writers without a quiet volume | | | 700 (685) | 1,039 (1,006) |
+
 ## The price
 
-Large transfers lose half or more of their bandwidth on this disk while any volume sends small requests,
-and more if small requests alone keep a disk congested. A volume's writes leave the gateway in order, so its
-own small writes wait behind its paused large ones.
+While any volume sends small requests, large reads lose about 30% of their bandwidth on this disk, and large
+writes 30 to 55%. They lose more if small requests alone keep a disk congested. The last two tables bound what
+tuning can do: no setting gave seven writers more than 810 MiB/s, and a higher target of 3 ms, in a disturbed run,
+gave 7% more bandwidth than 1.5 ms for a p99 that was half as high again. A short queue means a flush for every one or two
+transfers instead of one for several MiB, and three copies share that disk.
+
+A volume's writes leave the gateway in order, so its own small writes wait behind its paused large ones.

@@ -36,23 +36,19 @@ as missed.
 between 63,000 and 132,000 writes/s, without the log's own write. The servers' CPU is not the limit: the same
 load reaches 374,000 on tmpfs. The [trade-offs](data-path-trade-offs.md#commits-in-flight) list what was tried.
 
-## 4 KiB reads: 70% of plain files, target 90%
+## 4 KiB reads: 88% of plain files, target 90%
 
-Not explained. The servers need 6 µs per read on tmpfs, so CPU is not the limit, and Vitastor is within 6%.
-Single rounds reached 152,000, the rate of the plain files. Two attempts to submit larger batches gained
-nothing ([polling](adaptive-polling.md#polling-and-reads-from-the-disk)).
+The disk's queue is always full, and the store alone is within 7% of plain files on average. But this virtual disk
+becomes 6 to 23% slower while 18 other threads are busy, for plain files too, and the cluster and its load
+generator are that many. Tried: no polling and [larger batches](adaptive-polling.md#polling-and-reads-from-the-disk)
+(no gain), and one request for concurrent reads of a block (80 to 88%, under skew only).
+[The disk's entry](disk-io.md#small-reads) has the figures.
 
-## 1 MiB writes and reads: 68% and 52% of plain files, target 85%
+## 1 MiB writes and reads
 
-The writes match the limit for 2 MiB requests that `bench/roofline.py` measured some minutes earlier (607
-against 571 MiB/s), but not the plain files that alternated with them. The same load reaches 1,600 MiB/s on
-tmpfs. Catena splits a request into 256 KiB pieces, and each of its commits also writes the log.
-
-An earlier run gave 94% for reads, but against random reads of one large file, not against these files. To
-rule out the pacing of large transfers, commit `3e1df86`, which has none for reads, ran alternately with the
-current code for two rounds. Reads were equal (1,237 and 916 against 1,287 and 974 MiB/s). Writes were lower
-with the current code (554 and 525 against 472 and 202), but the host slowed the disk during the last of those,
-so a loss is possible and not established. The reads were not profiled.
+These reached 68% and 52% of plain files until the buffers moved to [huge pages](disk-io.md#huge-pages). The
+targets are met for data that was written sequentially. [Overwritten data](store-ageing.md#large-reads-of-overwritten-data)
+is bound by the disk's request rate.
 
 ## Open loop at half of peak: p99 11x the median at depth 1, target 3x
 
@@ -62,12 +58,9 @@ of 1.1 ms is less than the median that results. Fewer groups in flight and large
 lowered the p99 from 4.7 to 3.6 ms in one run; four groups, or no inline data, did not. On tmpfs, in a disturbed
 run, the p99 was 1.5 ms at 77,000 requests/s, also 12x that system's median at depth 1.
 
-## A quiet volume beside bulk readers: 6x
+## Large transfers beside a quiet volume
 
-No target covers this. With a fixed congestion target of 1 ms the p99 was 5.3 ms, and it is now 12.6. The likely
-cause is that the target follows the fastest large sync, which after an unpaced prefill is several milliseconds,
-and which reads never lower ([flow control](gateway-flow-control.md)). Rating reads without that term is the
-next thing to try.
+No target covers their bandwidth. [Flow control](gateway-flow-control.md#the-price) has what they lose, and why.
 
 ## Aged store
 

@@ -42,6 +42,45 @@ for each new one, or about 15 µs of disk time against 8 µs for filling holes. 
 writing it back with its holes filled costs the same. Both also add a background task that can fall
 behind.
 
+## Other attempts
+
+Through NBD at 90% full, uniform, on an idle machine, three alternating rounds:
+
+| | Writes/s | p99, ms |
+|---|---|---|
+| One group in flight (kept) | 46k to 47k | 7.8 to 8.1 |
+| Two groups | 45k to 46k | 8.7 to 8.9 |
+| Four groups | 42k to 45k | 9.4 to 10.0 |
+| Up to 128 inline blocks, so that the holes are filled in the background | 38k to 44k | 9.2 to 10.7 |
+
+The disk is the limit in every row. On a slower host its counters showed 50,000 to 72,000 write requests and
+about 1,000 flushes per second, 0.66 to 0.74 requests per block and copy, and 120 requests queued. Plain random
+writes without any flush reached 77,000 to 83,000 there.
+
+A cleaner might be cheap if reads and writes used separate resources of the disk. They do not: fio got 77,000
+writes per second alone, and 40,000 each when mixed with reads.
+
+Keeping hot blocks only in the log until a checkpoint was estimated, not built. At 9.5 µs per request and
+1.7 µs per block it would take a Zipf write from between 6.6 and 7.9 µs of disk time to 5.8. It needs a new
+kind of group, and does nothing for uniform writes.
+
+More spare space is the only lever that works for every distribution. It was not taken: an average server of
+the zone receives 1,300 writes per second, under 2% of what an aged store sustains, and the 12% of disk computed
+below would be paid on every server. An operator gets the same effect by filling the stores less.
+
+## Large reads of overwritten data
+
+Each small overwrite moves one block out of a contiguous range and cuts the range in two. After about one
+overwrite per six blocks, 1 MiB reads arrived at the disk as requests of 15 KiB. A request costs about as much
+as four blocks, so the loader now sorts the blocks by location and reads across gaps of up to three. That gave
+requests of 27 KiB, and 1,395 and 1,130 MiB/s against 979 and 1,075 on a busy machine. On an idle one, together
+with huge pages, it gave 1,304 (worst 1,282) against 1,003 (973). A failed request is repeated without its gaps,
+so that a bad sector in unused space damages no block.
+
+A volume whose blocks have all been overwritten at random has no such ranges, and reads sequentially at about
+the rate of random 4 KiB reads: 385 MiB/s at 90% full on the busy machine. Large writes to that store reached
+186 MiB/s for three copies, at 85,000 requests per second.
+
 ## Result
 
 The target of half the empty store's throughput at 90% full is **missed** for a single saturated store

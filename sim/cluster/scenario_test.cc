@@ -356,6 +356,19 @@ TEST_F(ScenarioTest, HealthyVolumeServesThroughFiveMinutesWithoutConfigService) 
   EXPECT_EQ(get_guest().get_success_count(), 601);
 }
 
+TEST_F(ScenarioTest, RecordLostOnAClosedConnectionIsResentWithoutATimeout) {
+  const std::vector<NodeId> chain = start_with_volume();
+  for (const std::size_t index : {0, 1}) {
+    complete_write(kFirstBlock);
+    get_guest().write(kFirstBlock);
+    wait_for_message([&](const Message& message) {
+      return message.type == MessageType::kAppend && message.sender == chain[index];
+    });
+    cluster_->get_node(chain[index]).process->get_transport().reset_connections(chain[index + 1], Lane::kData);
+    workload_->wait_until_idle("write after a reset", 40ms);
+  }
+}
+
 // The parameter is the number of messages of chain changes that precede the outage.
 class DrainOutageTest : public ScenarioTest, public ::testing::WithParamInterface<int> {};
 

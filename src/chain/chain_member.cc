@@ -105,6 +105,16 @@ void ChainMember::handle_volume_update() {
   }
 }
 
+void ChainMember::handle_connection_closed(NodeId peer, Lane lane) {
+  if (lane == Lane::kData && peer == position_.get_successor() &&
+      (is_ticking_ || !replicator_.has_credit(0))) {
+    count_probe("chain.probe_after_close");
+    replicator_.probe_chain();
+  } else if (lane == Lane::kControl && reader_.is_waiting_for_lease() && position_.has_member(peer)) {
+    reader_.request_lease(peer, context_.loop.get_time());
+  }
+}
+
 bool ChainMember::handle_tick(TimePoint now) {
   const auto is_recent = [now](const std::optional<TimePoint>& time) {
     return time && now - *time < kForwardingMemory;

@@ -48,6 +48,9 @@ class ChainMember {
   void handle_lease_grant(NodeId sender, const Lease& lease);
   // Reports that the log's activation was replaced by a later record of the same epoch.
   void handle_volume_update();
+  // Repeats what the connection may have lost. Only `peer` is sent anything, so while it stays
+  // unreachable the messages never leave this server.
+  void handle_connection_closed(NodeId peer, Lane lane);
 
   // Retries stalled work and releases idle credit. Returns whether more ticks are needed.
   bool handle_tick(TimePoint now);

@@ -89,7 +89,13 @@ proto::ChangeRequest ChangeCoordinator::make_request(const Participant& particip
   request.set_epoch(change_.epoch());
   request.set_step(step_);
   request.set_incarnation(participant.identity.incarnation());
-  if (step_ == Request::SEAL && participant.identity.has_retained()) {
+  if (step_ == Request::PROBE && !participant.is_old_member) {
+    for (const Participant& peer : participants_) {
+      if (peer.is_new_member && &peer != &participant) {
+        *request.add_peers() = peer.identity.member();
+      }
+    }
+  } else if (step_ == Request::SEAL && participant.identity.has_retained()) {
     *request.mutable_retained() = participant.identity.retained();
   } else if (step_ == Request::PREPARE) {
     proto::Prepare& prepare = *request.mutable_prepare();

@@ -80,13 +80,16 @@ void Reader::handle_lease_grant(NodeId sender, const Lease& lease) {
 void Reader::request_leases() {
   const TimePoint now = context_.loop.get_time();
   renewal_time_ = now + (context_.lease_duration / 2);
-  const Lease lease{position_.volume, position_.epoch, now.time_since_epoch().count()};
   for (const NodeId member : position_.members) {
     if (member != context_.self) {
-      context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest,
-                              get_object_bytes(lease));
+      request_lease(member, now);
     }
   }
+}
+
+void Reader::request_lease(NodeId member, TimePoint now) {
+  const Lease lease{position_.volume, position_.epoch, now.time_since_epoch().count()};
+  context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest, get_object_bytes(lease));
 }
 
 void Reader::fetch_data(Read read) {

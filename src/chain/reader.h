@@ -20,6 +20,7 @@ class Reader {
   void handle_request(NodeId gateway, const ReadRequest& request);
   void handle_lease_grant(NodeId sender, const Lease& lease);
   void request_leases();
+  void request_lease(NodeId member, TimePoint now);
 
   [[nodiscard]] bool is_waiting_for_lease() const { return !fetched_reads_.empty(); }
   [[nodiscard]] std::uint64_t get_answered_count() const { return answered_count_; }

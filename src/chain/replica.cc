@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kCommandMemory = 120s;
 constexpr Duration kRefusalMemory = 1s;
 constexpr Duration kMinReportedStall = 100ms;
+constexpr Duration kConnectionPollInterval = 10ms;
+constexpr int kMaxConnectionPollCount = 25;  // The head then repeats its probe.
 constexpr std::size_t kMaxHeldRequestCount = 2 * kRequestWindow;
 
 std::optional<ChainPosition> find_position(const proto::Volume& volume, NodeId self) {
@@ -35,7 +37,7 @@ bool has_error(const Status& status, ErrorCode code) {
 }  // namespace
 
 Replica::Replica(ChainContext& context, VolumeId volume, std::optional<ReplicaLog> log)
-    : context_(context), volume_(volume), last_command_time_(context.loop.get_time()) {
+    : context_(context), volume_(volume), last_command_time_(context.loop.get_time()), probe_timer_(context.loop) {
   if (log) {
     create_log(std::move(*log));
   }
@@ -182,6 +184,9 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
   auto send_reply = [this, sender, epoch = request.epoch(), step = request.step()](
                         const Status& status) { send_change_reply(sender, epoch, step, status); };
   switch (request.step()) {
+    case proto::ChangeRequest::PROBE:
+      answer_probe(sender, request, kMaxConnectionPollCount);
+      return;
     case proto::ChangeRequest::SEAL:
       apply_seal(request.epoch(), request.retained());
       break;
@@ -296,6 +301,12 @@ void Replica::handle_map_damage() {
   context_.host.report_status(volume_);
 }
 
+void Replica::handle_connection_closed(NodeId peer, Lane lane) {
+  if (member_) {
+    member_->handle_connection_closed(peer, lane);
+  }
+}
+
 bool Replica::can_hold_request(Epoch epoch) const {
   return !member_ && log_ && epoch == sealed_epoch_ && epoch == get_prepared_epoch() &&
          held_requests_.size() < kMaxHeldRequestCount;
@@ -383,6 +394,23 @@ void Replica::complete_prepare(Epoch epoch) {
   log_->set_prepared_epoch(epoch);
   if (first_prepared_epoch_ == 0) {
     first_prepared_epoch_ = epoch;
+  }
+}
+
+// After a partition, a connection may take seconds to return, for which the new chain would stall.
+void Replica::answer_probe(NodeId head, proto::ChangeRequest probe, int remaining_poll_count) {
+  bool is_connected = true;
+  for (const proto::Member& peer : probe.peers()) {
+    context_.transport.set_address(NodeId{peer.server()}, peer.address());
+    is_connected &= context_.transport.connect(NodeId{peer.server()}, Lane::kData);
+  }
+  if (is_connected) {
+    probe_timer_.cancel();
+    send_change_reply(head, probe.epoch(), probe.step(), {});
+  } else if (remaining_poll_count > 0) {
+    probe_timer_.start(kConnectionPollInterval, [=, this, probe = std::move(probe)]() mutable {
+      answer_probe(head, std::move(probe), remaining_poll_count - 1);
+    });
   }
 }
 

@@ -37,6 +37,7 @@ class Replica {
   void handle_log_reply(NodeId sender, const LogReply& reply, Buffer body);
   void handle_lease_request(NodeId sender, Lease lease);
   void handle_map_damage();
+  void handle_connection_closed(NodeId peer, Lane lane);
 
   // Returns whether `epoch` is prepared, is not active yet, and has space for another held request.
   // A gateway learns of an epoch at the same time as its members, which must first persist it.
@@ -75,6 +76,7 @@ class Replica {
   void apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision);
   void complete_prepare(Epoch epoch);
   [[nodiscard]] Epoch get_prepared_epoch() const { return log_ ? log_->get_prepared_epoch() : 0; }
+  void answer_probe(NodeId head, proto::ChangeRequest probe, int remaining_poll_count);
   void send_change_reply(NodeId head, Epoch epoch, proto::ChangeRequest::Step step,
                          const Status& status);
   void report_prepare(Epoch epoch, const Status& status);
@@ -98,6 +100,7 @@ class Replica {
   std::unique_ptr<ChangeCoordinator> coordinator_;
   std::unique_ptr<GrantedTask> task_;
   std::vector<Callback> held_requests_;
+  Timer probe_timer_;
   Lifetime seal_lifetime_;  // Ends with the next seal or deletion.
 };
 

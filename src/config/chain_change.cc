@@ -242,7 +242,7 @@ bool is_activation_committed(const VolumeState& volume) {
 }
 
 bool can_start_change(const Zone& zone, const VolumeState& volume) {
-  return !volume.change && is_activation_committed(volume) &&
+  return !volume.change && !volume.decision && is_activation_committed(volume) &&
          !volume.record.volume().is_deleted() && zone.get_time() >= volume.retry_time &&
          !zone.needs_new_term;
 }

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kConnectTimeout = 2s;
 // Long, because a peer whose kernel accepted the connection is alive and may only be overloaded.
 constexpr Duration kHandshakeTimeout = 10s;
+// A client that awaits the server's hello sends nothing, so it would miss that the server gave up.
+constexpr Duration kHandshakeKeepaliveDelay = 1s;
 // Short, because TCP's retransmission backoff would otherwise outlast a healed partition.
 constexpr Duration kDeadPeerTimeout = 3s;
 
@@ -65,6 +67,7 @@ void PeerConnection::start_client(const NodeIdentity& identity, NodeId server, L
                                   bool requires_tls) {
   peer_ = server;
   lane_ = lane;
+  set_keepalive_delay(stream_->get_socket(), kHandshakeKeepaliveDelay);
   ByteQueue output;
   handshake_ = std::make_unique<Handshake>(
       Handshake::start_client(identity, server, lane, requires_tls, output));
@@ -142,6 +145,7 @@ Status PeerConnection::finish_handshake() {
       get_role(peer_hello.receiver) == Role::kStorage) {
     set_background_priority(stream_->get_socket());
   }
+  set_keepalive_delay(stream_->get_socket(), kIdleKeepaliveDelay);
   timer_.cancel();
   handler_.handle_authenticated(*this, peer_hello);
   return {};

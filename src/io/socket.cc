@@ -24,7 +24,6 @@ namespace {
 
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr Duration kAcceptRetryDelay = 100ms;
-constexpr int kKeepaliveIdleSeconds = 20;
 
 template <typename Address>
 const Address& cast_address(const sockaddr_storage& storage) {
@@ -178,11 +177,15 @@ void set_background_priority(const FileDescriptor& socket) {
 
 void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_keepalive_delay(socket, kIdleKeepaliveDelay);
   // The kernel ends the connection at the first check after `timeout` that finds a probe
   // unanswered, so a long interval would let one lost packet end it.
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, std::clamp(static_cast<int>(timeout / 1s), 1, 5));
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+void set_keepalive_delay(const FileDescriptor& socket, Duration delay) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(delay / 1s));
 }
 
 void delay_next_acknowledgment(const FileDescriptor& socket) {

@@ -50,9 +50,13 @@ class SocketAddress {
 Result<FileDescriptor> connect_socket(const SocketAddress& destination,
                                       const std::optional<SocketAddress>& source = std::nullopt);
 
+inline constexpr Duration kIdleKeepaliveDelay = 20s;
+
 // Makes a TCP connection fail when its peer has acknowledged nothing for `timeout`. An idle
-// connection is probed every 20 s. Has no effect on a Unix socket.
+// connection is probed after kIdleKeepaliveDelay. Has no effect on a Unix socket.
 void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout);
+// Replaces kIdleKeepaliveDelay. `delay` is a whole number of seconds.
+void set_keepalive_delay(const FileDescriptor& socket, Duration delay);
 
 // Marks the packets of `socket` as background traffic, for the host's queues and for switches.
 void set_background_priority(const FileDescriptor& socket);

@@ -163,8 +163,9 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
     if (link.sender == nullptr) {
       schedule_dial(link);
     } else if (const TimePoint now = loop_.get_time(); now >= link.next_probe_time) {
-      link.next_probe_time = now + kProbeInterval;
-      if (!link.sender->take_activity()) {
+      // After a long pause, the activity may predate a partition in which the peer gave up.
+      const bool has_paused = now - std::exchange(link.next_probe_time, now + kProbeInterval) > kProbeInterval;
+      if (!link.sender->take_activity() || has_paused) {
         link.sender->send_probe();
       }
     }

@@ -106,6 +106,17 @@ void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeReque
   }
 }
 
+void ReplicaTable::handle_connection_closed(NodeId peer, Lane lane) {
+  if (get_role(peer) == Role::kConfig && lane == Lane::kBulk) {
+    // Nobody asks again for a lost unrequested status, so the next maintenance repeats them all.
+    may_have_lost_reports_ = true;
+  } else if (get_role(peer) == Role::kStorage && lane != Lane::kBulk) {
+    for (const auto& [volume, replica] : owned_replicas_) {
+      replica->handle_connection_closed(peer, lane);
+    }
+  }
+}
+
 void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   const TimePoint now = context_.loop.get_time();
   const Duration disk_delay = disk_probe_time_ ? now - *disk_probe_time_ : 0ns;

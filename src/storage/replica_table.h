@@ -27,8 +27,7 @@ class ReplicaTable final : public ReplicaHost {
 
   void handle_commands(NodeId sender, const proto::ServerCommands& commands);
   void handle_change_request(NodeId sender, const proto::ChangeRequest& request);
-  // Nobody asks again for a lost unrequested status, so the next maintenance repeats them all.
-  void handle_lost_reports() { may_have_lost_reports_ = true; }
+  void handle_connection_closed(NodeId peer, Lane lane);
   void fill_heartbeat(proto::Heartbeat& heartbeat);
   // Adds the inventory and sends `registration` once that is durable.
   void send_registration(proto::Registration registration, bool include_activations);

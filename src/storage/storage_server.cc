@@ -64,8 +64,8 @@ void StorageServer::handle_message(NodeId sender, Lane lane, MessageType type, B
 
 void StorageServer::handle_connection_closed(NodeId peer, Lane lane) {
   config_link_.handle_connection_closed(peer, lane);
-  if (replicas_ && get_role(peer) == Role::kConfig && lane == Lane::kBulk) {
-    replicas_->handle_lost_reports();
+  if (replicas_) {
+    replicas_->handle_connection_closed(peer, lane);
   }
 }
 

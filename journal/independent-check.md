@@ -28,7 +28,7 @@ was lost. A store that is rolled back or not yet verified now answers with a ret
 30-minute run lost the store four times and passed, because the rebuild followed within seconds and
 refused connections were not judged. The scenario now waits, and makes every client reconnect.
 
-**A background move can stall a healthy volume for a whole config outage. Not fixed.** Rebalancing
+**A background move can stall a healthy volume for a whole config outage.** This is fixed (`delegated-change.md`). Rebalancing
 started seven moves 0.4 s before all etcd members were killed and rolled back. Seven volumes stopped
 within 0.6 s and stayed stalled until the run gave up after 300 s; the other nine kept serving. The
 likely cause is that a move seals the chain, and only the config service can activate the next epoch.

@@ -75,6 +75,32 @@ healthy 37 s after the heal. Touched volumes still waited for up to 15 s, for tw
 
 The full zone evicted no server in three cuts, a power loss of 400 servers, and 2.4 times its load.
 
-**The price.** A message that a closed connection loses between two servers is noticed only by a probe,
-which now comes later in a large fault. One run with 30 servers had a stall of 2.6 s during its catch-up that
-the first version did not have. This may be the cause; probing at once when a connection closes was not tried.
+## The price: stalls during the catch-up
+
+A message that a closed connection loses is noticed only by a probe, which now comes later in a large fault.
+One run with 30 servers on separate machines had a stall of 2.6 s during its catch-up that the first version
+did not have. The guess was a lost message between two servers.
+
+That stall did not recur on one machine, with 30 servers, 2,000 volumes, 6,000 writes/s and a third of the
+servers cut off for 6 to 30 s. Shorter ones did, and resets of random connections just after the heal made
+them longer. The machine was busy and each figure is one run, so only the largest differences mean anything.
+
+| Code | Longest write after the heal | With resets |
+|---|---|---|
+| Before | 0.24, 0.58, 0.60, 0.47 s | 0.77, 0.63 s |
+| A closed connection makes its chains probe at once | 0.94 s | 1.05 s |
+| A joining server also connects to every new member first | 0.55, 1.15 s | 10.1, 11.2, 1.2, 10.2, 10.8 s |
+| Also the two changes below | 0.19 s | 1.2, 0.70, 1.1 s |
+
+So the guess explained none of it. The probe stays, because it repairs a lost record within a round trip instead
+of a retry interval. Two faults of the transport showed instead:
+
+- **A connection that only the peer has given up.** A gateway named the returned server as the one that replies,
+  because its connection looked established. The check of an idle connection skipped its probe if any frame had
+  arrived since the previous check, which was before the cut. The write then waited for the next check after
+  1 s, or for the gateway's timeout, which grows with the stalled volumes: 2.6 s for 260 of them. This is the
+  likeliest cause of the original stall. A check after a pause now always sends its probe.
+- **A handshake that only the server has given up.** The client sent nothing more, so it waited for the 10 s of
+  the handshake timeout, and the link could not dial again. The client now sends TCP keepalives after 1 s until it
+  is authenticated. The resets hit more handshakes once joining servers dialed, and four of those five runs also
+  had three times the rate of resets.

@@ -10,6 +10,8 @@
  *   waits for them. Reads are not steps: the monitor checks every server that could answer one.
  * - The members of an epoch are ordered by server index.
  * - A change of config leader abandons the proposal, as does a change of its servers.
+ * - With MAX_DELEGATIONS 1, the head may run one change, concurrently with any later proposal. The
+ *   config service adopts its decision at any time, or never unless a seal report carries it.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
  */
@@ -26,6 +28,7 @@ typedef Replica {
   byte prepared_epoch;
   byte commit_index;
   byte last_index;
+  bool has_decision;
   byte records[MAX_INDEX]
 }
 
@@ -69,6 +72,25 @@ byte base_index;
 byte last_index;
 byte source;
 byte prepared_servers;
+bool is_decision_reported;
+
+/* The change that the head runs. */
+mtype = { RECORDING, ACTIVATING };
+typedef Delegation {
+  mtype step = IDLE;
+  byte head;
+  byte previous_epoch;        /* 0 until the change starts. */
+  byte old_members;
+  byte epoch;
+  bool may_revert;            /* The next epoch is reserved for a return to the old members. */
+  byte members;
+  byte awaited_servers;
+  byte restarted_servers;     /* They ignore the head's requests. */
+  byte new_disks;
+  byte base_index;
+  byte last_index
+}
+Delegation delegation;
 
 /* History and bounds, which the protocol does not read. */
 byte committed_records[MAX_INDEX];
@@ -86,11 +108,14 @@ hidden byte is_readable;
 #define IS_TAIL ((SELF.members >> (self + 1)) == 0)
 #define SERVES(server, epoch) \
   (servers[server].active_epoch == (epoch) && servers[server].sealed_epoch <= (epoch))
+#define IS_DECISION_PENDING(server) \
+  (servers[server].replica.has_decision && delegation.previous_epoch == active_epoch)
 
 inline copy_replica(destination, origin) {
   destination.prepared_epoch = origin.prepared_epoch;
   destination.commit_index = origin.commit_index;
   destination.last_index = origin.last_index;
+  destination.has_decision = origin.has_decision;
   FOR_INDEXES(i) { RECORD(destination, i) = RECORD(origin, i) }
 }
 
@@ -128,6 +153,8 @@ inline restart_process() {
   sync_store();
   SELF.sealed_epoch = 0;
   SELF.first_prepared_epoch = 0;
+  delegation.restarted_servers =
+      (delegation.step == IDLE -> 0 : delegation.restarted_servers | BIT(self));
 #ifndef MISTAKE_RESTART_RESUMES_EPOCH
   SELF.active_epoch = 0;
   SELF.members = 0
@@ -137,6 +164,7 @@ inline restart_process() {
 inline delete_replica(server) {
   servers[server].replica.prepared_epoch = 0;
   servers[server].replica.commit_index = 0;
+  servers[server].replica.has_decision = false;
   truncate_log(servers[server].replica, 0);
   servers[server].durable_index = 0;
   servers[server].durable_commit_index = 0;
@@ -207,8 +235,8 @@ inline backfill_index() {
   skip
 }
 
-inline handle_seal() {
-  SELF.sealed_epoch = proposed_epoch;
+inline seal_replica(new_epoch) {
+  SELF.sealed_epoch = new_epoch;
   if
   :: SELF.dropped_from_epoch != 0 && MINE.prepared_epoch >= SELF.dropped_from_epoch ->
 #ifdef MISTAKE_RETURNING_REPLICA_KEEPS_SUFFIX
@@ -217,9 +245,16 @@ inline handle_seal() {
      commit_through(SELF.retained_base_index)
   :: else
   fi;
-  sync_store();
+  sync_store()
+}
+
+inline handle_seal() {
+  seal_replica(proposed_epoch);
 
   /* The config service merges the report into the proposal. */
+#ifndef MISTAKE_REPORTED_DECISION_IGNORED
+  is_decision_reported = is_decision_reported || IS_DECISION_PENDING(self);
+#endif
   sealed_servers = sealed_servers | BIT(self);
   if
   :: CONTAINS(active_members & ~new_disks, self) ->
@@ -241,43 +276,110 @@ inline handle_seal() {
   fi
 }
 
-inline handle_prepare() {
+inline prepare_replica(new_epoch, old_epoch, new_base, new_last, log_source) {
 #if MAX_DISK_FAULTS > 0
   copy_replica(SELF.old_replica, MINE);
 #endif
   if
 #ifndef MISTAKE_LONGEST_LOG_IGNORES_EPOCH
-  :: MINE.prepared_epoch < active_epoch -> truncate_log(MINE, MINE.commit_index)
+  :: MINE.prepared_epoch < old_epoch -> truncate_log(MINE, MINE.commit_index)
 #endif
   :: else
   fi;
-  commit_through(base_index);
+  commit_through(new_base);
   FOR_INDEXES(j) {
     if
-    :: j > base_index && j <= last_index -> RECORD(MINE, j) = RECORD(servers[source].replica, j)
+    :: j > new_base && j <= new_last -> RECORD(MINE, j) = RECORD(servers[log_source].replica, j)
     :: else
     fi
   }
-  truncate_log(MINE, last_index);
-  MINE.prepared_epoch = proposed_epoch;
+  truncate_log(MINE, new_last);
+  MINE.prepared_epoch = new_epoch;
   SELF.first_prepared_epoch =
-      (SELF.first_prepared_epoch == 0 -> proposed_epoch : SELF.first_prepared_epoch);
+      (SELF.first_prepared_epoch == 0 -> new_epoch : SELF.first_prepared_epoch);
   SELF.active_epoch = 0;
   SELF.members = 0;
-  sync_store();
+  sync_store()
+}
+
+inline handle_prepare() {
+  prepare_replica(proposed_epoch, active_epoch, base_index, last_index, source);
   prepared_servers = prepared_servers | BIT(self)
 }
 
-inline handle_activation() {
-  commit_through(active_last_index);
+inline activate_replica(new_epoch, new_members, new_last) {
+  commit_through(new_last);
   sync_store();
-  SELF.active_epoch = active_epoch;
-  SELF.members = active_members;
+  SELF.active_epoch = new_epoch;
+  SELF.members = new_members;
   FOR_SERVERS(j) {
-    SELF.lease_epochs[j] = (CONTAINS(active_members, j) -> active_epoch : SELF.lease_epochs[j])
+    SELF.lease_epochs[j] = (CONTAINS(new_members, j) -> new_epoch : SELF.lease_epochs[j])
   }
   skip
 }
+
+inline handle_activation() {
+  MINE.has_decision = false;
+  activate_replica(active_epoch, active_members, active_last_index)
+}
+
+/* A request that the head has sent may arrive after the head has failed. */
+inline handle_change_request() {
+  if
+  :: delegation.step == SEALING ->
+     seal_replica(delegation.epoch);
+     delegation.base_index =
+         (MINE.commit_index > delegation.base_index -> MINE.commit_index : delegation.base_index)
+  :: delegation.step == PREPARING ->
+     prepare_replica(delegation.epoch, delegation.previous_epoch, delegation.base_index,
+                     delegation.last_index, delegation.head)
+  :: delegation.step == RECORDING ->
+#ifndef MISTAKE_LEAVING_MEMBER_FORGETS_DECISION
+     MINE.has_decision = true
+#else
+     skip
+#endif
+  :: delegation.step == ACTIVATING && SELF.active_epoch == 0 ->
+     MINE.has_decision = true;
+     activate_replica(delegation.epoch, delegation.members, delegation.last_index)
+  :: else
+  fi;
+  delegation.awaited_servers = delegation.awaited_servers & ~BIT(self)
+}
+
+inline start_next_step() {
+  if
+  :: delegation.step == SEALING ->
+     delegation.step = PREPARING;
+     delegation.last_index = MINE.last_index;
+     delegation.awaited_servers = delegation.members
+  :: delegation.step == PREPARING ->
+     delegation.step = RECORDING;
+     delegation.awaited_servers = delegation.old_members & ~delegation.members
+  :: else ->
+     delegation.step = ACTIVATING;
+     delegation.awaited_servers = delegation.members
+  fi
+}
+
+inline revert_delegation() {
+  delegation.may_revert = false;
+  delegation.epoch++;
+  delegation.step = SEALING;
+  delegation.members = delegation.old_members;
+  seal_replica(delegation.epoch);
+  delegation.base_index = MINE.commit_index;
+  delegation.awaited_servers = delegation.old_members & ~BIT(self)
+}
+
+#define IS_COORDINATOR (self == delegation.head && SELF.sealed_epoch == delegation.epoch && \
+                        delegation.step != IDLE && delegation.step != ACTIVATING)
+#define ACCEPTS_CHANGE_REQUEST \
+  (CONTAINS(delegation.awaited_servers & ~delegation.restarted_servers, self) && \
+   (delegation.step == SEALING -> SELF.sealed_epoch < delegation.epoch && \
+                                  MINE.prepared_epoch < delegation.epoch \
+                                : SELF.sealed_epoch == delegation.epoch) && \
+   (delegation.step != PREPARING || servers[delegation.head].sealed_epoch == delegation.epoch))
 
 /* A crash keeps the commit index and the log at some point since the last sync. */
 inline lose_unsynced_state() {
@@ -330,6 +432,12 @@ end:
        SELF.sealed_epoch == active_epoch && SELF.first_prepared_epoch != 0 ->
        handle_activation()
      }
+  :: d_step { ACCEPTS_CHANGE_REQUEST -> handle_change_request() }
+  :: d_step { IS_COORDINATOR && delegation.awaited_servers == 0 -> start_next_step() }
+  :: d_step {
+       IS_COORDINATOR && delegation.may_revert && delegation.step != RECORDING ->
+       revert_delegation()
+     }
   :: atomic {
        restart_count < MAX_RESTARTS ->
        restart_count++;
@@ -344,7 +452,8 @@ end:
        :: d_step {
             delete_replica(self);
             SELF.dropped_from_epoch = 0;
-            new_disks = new_disks | BIT(self)
+            new_disks = new_disks | BIT(self);
+            delegation.new_disks = (delegation.step == IDLE -> 0 : delegation.new_disks | BIT(self))
           }
        fi;
        d_step { restart_process() }
@@ -361,7 +470,67 @@ inline clear_proposal() {
   base_index = 0;
   last_index = 0;
   source = 0;
-  prepared_servers = 0
+  prepared_servers = 0;
+  is_decision_reported = false
+}
+
+inline commit_epoch(new_epoch, new_members, new_base, new_last) {
+  FOR_SERVERS(j) {
+    if
+    :: CONTAINS(new_members, j) ->
+       servers[j].dropped_from_epoch = 0;
+       servers[j].retained_base_index = 0
+    :: CONTAINS(active_members & ~new_members & ~new_disks, j) ->
+       servers[j].dropped_from_epoch = active_epoch;
+       servers[j].retained_base_index = new_base
+    :: else
+    fi
+  }
+  active_epoch = new_epoch;
+  active_members = new_members;
+  active_last_index = new_last
+}
+
+/* Starts if the head serves the last active epoch and no member has restarted since. */
+inline delegate_proposal(reserves_epoch) {
+  count = 0;
+  FOR_SERVERS(i) {
+    j = SERVER_COUNT - 1 - i;
+    if
+    :: CONTAINS(active_members, j) ->
+       value = j;
+       count = count + (servers[j].first_prepared_epoch == 0 ||
+                        servers[j].first_prepared_epoch > active_epoch)
+    :: else
+    fi
+  }
+  if
+  :: count == 0 && SERVES(value, active_epoch) ->
+     delegation.step = SEALING;
+     delegation.head = value;
+     delegation.previous_epoch = active_epoch;
+     delegation.old_members = active_members;
+     delegation.epoch = proposed_epoch;
+     delegation.members = proposed_members;
+     delegation.awaited_servers = active_members | proposed_members;
+     delegation.may_revert = reserves_epoch && proposed_epoch < MAX_EPOCH;
+     proposed_epoch = proposed_epoch + delegation.may_revert;
+     clear_proposal()
+  :: else
+  fi
+}
+
+inline adopt_decision() {
+  count = 0;
+  FOR_SERVERS(j) { count = count + IS_DECISION_PENDING(j) }
+  if
+  :: count != 0 || is_decision_reported ->
+     commit_epoch(delegation.epoch, delegation.members, delegation.base_index,
+                  delegation.last_index);
+     new_disks = (new_disks & ~active_members) | delegation.new_disks;
+     clear_proposal()
+  :: else
+  fi
 }
 
 inline activate_proposal() {
@@ -376,20 +545,7 @@ inline activate_proposal() {
     servers[j].lease_epochs[i] = (CONTAINS(sealed_servers, i) -> servers[j].lease_epochs[i] : 0)
   }
 #endif
-  FOR_SERVERS(j) {
-    if
-    :: CONTAINS(proposed_members, j) ->
-       servers[j].dropped_from_epoch = 0;
-       servers[j].retained_base_index = 0
-    :: CONTAINS(active_members & ~proposed_members & ~new_disks, j) ->
-       servers[j].dropped_from_epoch = active_epoch;
-       servers[j].retained_base_index = base_index
-    :: else
-    fi
-  }
-  active_epoch = proposed_epoch;
-  active_members = proposed_members;
-  active_last_index = last_index;
+  commit_epoch(proposed_epoch, proposed_members, base_index, last_index);
   /* A member is recorded with the disk identity that it had when it was sealed. */
   FOR_SERVERS(j) {
     new_disks = (servers[j].replica.prepared_epoch == active_epoch -> new_disks & ~BIT(j) : new_disks)
@@ -411,7 +567,10 @@ inline delete_retained_replicas() {
   }
   FOR_SERVERS(j) {
     if
-    :: count >= 2 && servers[j].dropped_from_epoch != 0 && servers[j].sealed_epoch <= active_epoch ->
+    :: count >= 2 && servers[j].dropped_from_epoch != 0 &&
+       (servers[j].sealed_epoch <= active_epoch ||
+        (servers[j].sealed_epoch == delegation.epoch &&
+         servers[j].replica.prepared_epoch <= active_epoch)) ->
        delete_replica(j);
        servers[j].dropped_from_epoch = 0;
        servers[j].retained_base_index = 0
@@ -446,10 +605,17 @@ end:
        select(proposed_members : 1 .. ALL_SERVERS);
        proposed_members = (IS_VALID_CHAIN(proposed_members) -> proposed_members : active_members);
        proposed_epoch++;
-       phase = SEALING
+       phase = SEALING;
+       if
+       :: d_step { MAX_DELEGATIONS > 0 && delegation.step == IDLE -> delegate_proposal(false) }
+       :: d_step { MAX_DELEGATIONS > 0 && delegation.step == IDLE -> delegate_proposal(true) }
+       :: skip
+       fi
      }
+  :: d_step { delegation.previous_epoch == active_epoch -> adopt_decision() }
   :: d_step {
-       phase == SEALING && (proposed_members & ~sealed_servers) == 0 && HAS_WITNESSES ->
+       phase == SEALING && (proposed_members & ~sealed_servers) == 0 && HAS_WITNESSES &&
+       !is_decision_reported ->
        phase = PREPARING
      }
   :: d_step { phase == PREPARING && prepared_servers == proposed_members -> activate_proposal() }
@@ -488,8 +654,9 @@ inline check_readers() {
       is_readable = is_readable && (i == j || !CONTAINS(servers[j].members, i) ||
                                     servers[i].lease_epochs[j] == servers[j].active_epoch)
     }
-    assert(!is_readable || (servers[j].active_epoch == active_epoch &&
-                            servers[j].replica.commit_index >= acknowledged_index))
+    value = servers[j].active_epoch == active_epoch ||
+            (servers[j].active_epoch == delegation.epoch && delegation.previous_epoch == active_epoch);
+    assert(!is_readable || (value && servers[j].replica.commit_index >= acknowledged_index))
   }
 }
 

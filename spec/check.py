@@ -23,20 +23,27 @@ class Bounds:
     max_epoch: int = 3
     max_restarts: int = 0
     max_disk_faults: int = 0
+    max_delegations: int = 0
 
 
 FAST_BOUNDS = [
     Bounds(max_restarts=1),
     Bounds(initial_members=0b11, max_disk_faults=1),
     Bounds(max_index=2, max_epoch=2, max_restarts=1, max_disk_faults=1),
+    Bounds(max_restarts=1, max_delegations=1),
 ]
 FULL_BOUNDS = [
     Bounds(max_index=2, max_restarts=1),
     Bounds(max_restarts=2, max_disk_faults=1),
     Bounds(max_epoch=4, max_restarts=1),
     Bounds(server_count=4, max_restarts=1),
+    Bounds(initial_members=0b11, max_disk_faults=1, max_delegations=1),
+    Bounds(max_disk_faults=1, max_delegations=1),
+    Bounds(max_index=2, max_delegations=1),
+    Bounds(initial_members=0b11, max_epoch=4, max_delegations=1),
 ]
 MISTAKES = {
+    "LEAVING_MEMBER_FORGETS_DECISION": Bounds(server_count=4, max_delegations=1),
     "LONE_RESTARTED_WITNESS": Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=1),
     "LONGEST_LOG_IGNORES_EPOCH": Bounds(),
     "NO_LEASE_WAIT": Bounds(max_epoch=2),
@@ -44,6 +51,7 @@ MISTAKES = {
     "ONE_MEMBER_EPOCH": Bounds(max_epoch=2),
     "PARTIAL_MEMBER_COUNTS_AS_COPY": Bounds(initial_members=0b11, max_epoch=2),
     "READ_SKIPS_COMMIT_WAIT": Bounds(max_epoch=1),
+    "REPORTED_DECISION_IGNORED": Bounds(server_count=4, max_delegations=1),
     "RESTART_RESUMES_EPOCH": Bounds(max_epoch=2, max_restarts=1),
     "RETURNING_REPLICA_KEEPS_SUFFIX": Bounds(),
     "SEALED_MEMBER_READS": Bounds(max_epoch=2),

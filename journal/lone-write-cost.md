@@ -94,7 +94,8 @@ once the old one has nothing in transit. The other stays open, because closing i
 
 Linux acknowledges a small segment when it is read, unless it takes the connection for interactive, and it
 forgets that whenever a delayed acknowledgment times out. Clearing `TCP_QUICKACK` before each read saves
-0.55 packets per write. Clearing it after each send as well saved nothing more.
+0.55 packets per write. Clearing it after each send as well saved nothing more. Plain loopback
+connections skip it.
 
 ### Forwarding after the sync
 
@@ -102,7 +103,8 @@ It saves both progress messages and costs two syncs of latency, so neither choic
 times a second a server compares a round trip to a successor with its last sync, and it forwards after the
 sync while the round trip wins most votes. In the zone a sync took 0.5 to 1.8 ms and a round trip 1.3 to
 15 ms. A congested network thus gets fewer packets. TCP's own estimate cannot be used, because it includes
-the delay of acknowledgments.
+the delay of acknowledgments. A saturated tmpfs cluster also has round trips above its syncs, and lost 7% of its
+throughput, so a batch of more than four records is always forwarded at once.
 
 ### Not built
 

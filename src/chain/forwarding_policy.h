@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "base/clock.h"
 
@@ -16,7 +17,10 @@ class ForwardingPolicy {
   // `is_forced` selects forwarding after the sync whatever is measured.
   explicit ForwardingPolicy(bool is_forced) : is_forced_(is_forced) {}
 
-  [[nodiscard]] bool forwards_after_sync() const { return is_forced_ || score_ > kMaxScore / 2; }
+  // A larger batch of `record_count` unforwarded records shares one Progress message anyway.
+  [[nodiscard]] bool forwards_after_sync(std::uint64_t record_count) const {
+    return is_forced_ || (score_ > kMaxScore / 2 && record_count <= kMaxHeldRecordCount);
+  }
 
   // Returns whether the caller should measure a round trip now.
   bool take_sample(TimePoint now) {
@@ -33,6 +37,7 @@ class ForwardingPolicy {
   }
 
  private:
+  static constexpr std::uint64_t kMaxHeldRecordCount = 4;
   static constexpr int kMaxScore = 8;
   static constexpr Duration kSampleInterval = 250ms;
 

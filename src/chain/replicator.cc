@@ -225,7 +225,9 @@ void Replicator::start_sync() {
 
 bool Replicator::forward_new_records() {
   const LogIndex last_index =
-      context_.forwarding.forwards_after_sync() ? local_durable_index_ : log_.get_last_index();
+      context_.forwarding.forwards_after_sync(log_.get_last_index() - forwarded_index_)
+          ? local_durable_index_
+          : log_.get_last_index();
   if (forwarded_index_ >= last_index) {
     return false;
   }

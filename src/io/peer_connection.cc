@@ -60,7 +60,6 @@ PeerConnection::PeerConnection(UringLoop& loop, FileDescriptor socket,
           std::make_unique<Stream>(loop, std::move(socket), static_cast<StreamHandler&>(*this))),
       timer_(loop) {
   set_dead_peer_timeout(stream_->get_socket(), kDeadPeerTimeout);
-  stream_->delay_acknowledgments();
 }
 
 void PeerConnection::start_client(const NodeIdentity& identity, NodeId server, Lane lane,
@@ -165,6 +164,8 @@ Status PeerConnection::start_tls(bool is_client) {
     SSL_set_accept_state(ssl.get());
   }
   stream_->start_tls(std::move(ssl));
+  // A connection without TLS is on loopback, where a packet costs about as much as this option.
+  stream_->delay_acknowledgments();
   return {};
 }
 

@@ -27,7 +27,8 @@ bool is_valid(const proto::BlockRequest& request) {
 }
 
 double get_burst_bytes(const proto::Grant& grant) {
-  return static_cast<double>(get_grant_burst_bytes(grant.bytes_per_second()));
+  return static_cast<double>(
+      get_grant_burst_bytes(grant.bytes_per_second(), grant.preferred_burst_bytes()));
 }
 
 std::uint64_t get_required_rate(const proto::Grant& grant) {
@@ -66,9 +67,9 @@ void keep_first_extents(ScanResult& result, std::size_t count) {
 }  // namespace
 
 BlockServer::ReplyLimits::ReplyLimits(std::uint64_t max_bytes)
-    // Half of the bucket per batch lets tokens accrue while a batch is in flight.
+    // Three quarters of the bucket per batch lets tokens accrue while a batch is in flight.
     : block_count(
-          std::clamp<std::uint64_t>(max_bytes / 2 / kBlockSize, 1, kMaxTransferBlockCount)) {
+          std::clamp<std::uint64_t>(max_bytes * 3 / 4 / kBlockSize, 1, kMaxTransferBlockCount)) {
   const std::uint64_t list_bytes =
       max_bytes - kFixedReplyBytes - (block_count * (kBlockSize + kChecksumSize));
   interval_count = list_bytes / 2 / kIntervalBytes;
@@ -155,8 +156,12 @@ void BlockServer::serve(Stream& stream, Request request) {
 // A guest's message waits for at most one reply, so a reply is no larger than the window or the
 // required rate calls for.
 BlockServer::ReplyLimits BlockServer::get_reply_limits(const proto::Grant& grant) const {
-  return ReplyLimits(std::clamp(window_.get_size(), get_grant_burst_bytes(get_required_rate(grant)),
-                                get_grant_burst_bytes(grant.bytes_per_second())));
+  const std::uint64_t rate = grant.bytes_per_second();
+  const auto get_burst = [&](std::uint64_t bytes_per_second) {
+    return get_grant_burst_bytes(std::min(bytes_per_second, rate), grant.preferred_burst_bytes());
+  };
+  return ReplyLimits(
+      std::clamp(window_.get_size(), get_burst(2 * get_required_rate(grant)), get_burst(rate)));
 }
 
 void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback callback) {

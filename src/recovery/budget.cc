@@ -18,22 +18,25 @@ std::uint64_t get_smallest_budget(const RecoverySettings& settings) {
   return std::min({settings.zone_bandwidth, settings.rack_bandwidth, settings.server_bandwidth});
 }
 
-std::uint64_t BudgetAccount::get_available_rate(std::uint64_t budget, TimePoint now) const {
+std::uint64_t BudgetAccount::get_available_rate(std::uint64_t budget,
+                                                std::uint64_t preferred_burst_bytes,
+                                                TimePoint now) const {
   const std::int64_t age = get_second(now) - peak_second_;
   const std::uint64_t recent_burst_bytes =
       std::max(age <= 1 ? peak_burst_bytes_[0] : 0, age == 0 ? peak_burst_bytes_[1] : 0);
   const std::uint64_t unused = subtract_saturating(budget, rate_ + burst_bytes_);
-  return std::min(subtract_saturating(unused, get_grant_burst_bytes(unused)),
+  return std::min(subtract_saturating(unused, get_grant_burst_bytes(unused, preferred_burst_bytes)),
                   subtract_saturating(budget, rate_ + recent_burst_bytes));
 }
 
-void BudgetAccount::add_grant(std::uint64_t rate) {
+void BudgetAccount::add_grant(std::uint64_t rate, std::uint64_t preferred_burst_bytes) {
   rate_ += rate;
-  burst_bytes_ += get_grant_burst_bytes(rate);
+  burst_bytes_ += get_grant_burst_bytes(rate, preferred_burst_bytes);
   ++grant_count_;
 }
 
-void BudgetAccount::remove_grant(std::uint64_t rate, TimePoint now) {
+void BudgetAccount::remove_grant(std::uint64_t rate, std::uint64_t preferred_burst_bytes,
+                                 TimePoint now) {
   const std::int64_t second = get_second(now);
   if (second != peak_second_) {
     peak_burst_bytes_ = {0, second == peak_second_ + 1 ? peak_burst_bytes_[0] : 0};
@@ -41,12 +44,14 @@ void BudgetAccount::remove_grant(std::uint64_t rate, TimePoint now) {
   }
   peak_burst_bytes_[0] = std::max(peak_burst_bytes_[0], burst_bytes_);
   rate_ -= rate;
-  burst_bytes_ -= get_grant_burst_bytes(rate);
+  burst_bytes_ -= get_grant_burst_bytes(rate, preferred_burst_bytes);
   --grant_count_;
 }
 
-Route BandwidthLedger::make_route(ServerIndex source, ServerIndex destination) const {
-  return {source, destination, zone_.get_server(source).rack, zone_.get_server(destination).rack};
+Route BandwidthLedger::make_route(ServerIndex source, ServerIndex destination,
+                                  std::uint64_t preferred_burst_bytes) const {
+  return {source, destination, zone_.get_server(source).rack, zone_.get_server(destination).rack,
+          preferred_burst_bytes};
 }
 
 std::array<BandwidthLedger::Charge, 5> BandwidthLedger::list_charges(const Route& route) {
@@ -63,13 +68,15 @@ std::array<BandwidthLedger::Charge, 5> BandwidthLedger::list_charges(const Route
 std::uint64_t BandwidthLedger::get_available_rate(const Route& route) {
   std::uint64_t rate = zone_.settings.zone_bandwidth;
   for (const auto [account, budget] : list_charges(route)) {
-    rate = std::min(rate, account->get_available_rate(budget, zone_.now));
+    rate =
+        std::min(rate, account->get_available_rate(budget, route.preferred_burst_bytes, zone_.now));
   }
   return rate;
 }
 
-std::uint64_t BandwidthLedger::get_available_zone_rate() const {
-  return zone_account_.get_available_rate(zone_.settings.zone_bandwidth, zone_.now);
+std::uint64_t BandwidthLedger::get_available_zone_rate(std::uint64_t preferred_burst_bytes) const {
+  return zone_account_.get_available_rate(zone_.settings.zone_bandwidth, preferred_burst_bytes,
+                                          zone_.now);
 }
 
 std::size_t BandwidthLedger::get_server_grant_count(const Route& route) {
@@ -80,13 +87,13 @@ std::size_t BandwidthLedger::get_server_grant_count(const Route& route) {
 
 void BandwidthLedger::add_grant(const Route& route, std::uint64_t rate) {
   for (const Charge& charge : list_charges(route)) {
-    charge.account->add_grant(rate);
+    charge.account->add_grant(rate, route.preferred_burst_bytes);
   }
 }
 
 void BandwidthLedger::remove_grant(const Route& route, std::uint64_t rate) {
   for (const Charge& charge : list_charges(route)) {
-    charge.account->remove_grant(rate, zone_.now);
+    charge.account->remove_grant(rate, route.preferred_burst_bytes, zone_.now);
   }
 }
 

@@ -14,9 +14,11 @@ namespace catena::recovery {
 class BudgetAccount {
  public:
   // Returns the highest rate of one more grant.
-  [[nodiscard]] std::uint64_t get_available_rate(std::uint64_t budget, TimePoint now) const;
-  void add_grant(std::uint64_t rate);
-  void remove_grant(std::uint64_t rate, TimePoint now);
+  [[nodiscard]] std::uint64_t get_available_rate(std::uint64_t budget,
+                                                 std::uint64_t preferred_burst_bytes,
+                                                 TimePoint now) const;
+  void add_grant(std::uint64_t rate, std::uint64_t preferred_burst_bytes);
+  void remove_grant(std::uint64_t rate, std::uint64_t preferred_burst_bytes, TimePoint now);
 
   [[nodiscard]] std::uint64_t get_granted_rate() const { return rate_; }
   [[nodiscard]] std::size_t get_grant_count() const { return grant_count_; }
@@ -30,12 +32,13 @@ class BudgetAccount {
   std::int64_t peak_second_ = 0;
 };
 
-// The racks are recorded so that a grant is released from the accounts that it was charged to.
+// The racks and the burst are recorded so that a grant releases exactly what it was charged.
 struct Route {
   ServerIndex source = kNoServer;
   ServerIndex destination = kNoServer;
   RackIndex source_rack = 0;
   RackIndex destination_rack = 0;
+  std::uint64_t preferred_burst_bytes = 0;
 };
 
 // The budgets of the zone, and of each rack and server in each direction.
@@ -43,9 +46,10 @@ class BandwidthLedger {
  public:
   explicit BandwidthLedger(const Zone& zone) : zone_(zone) {}
 
-  [[nodiscard]] Route make_route(ServerIndex source, ServerIndex destination) const;
+  [[nodiscard]] Route make_route(ServerIndex source, ServerIndex destination,
+                                 std::uint64_t preferred_burst_bytes) const;
   [[nodiscard]] std::uint64_t get_available_rate(const Route& route);
-  [[nodiscard]] std::uint64_t get_available_zone_rate() const;
+  [[nodiscard]] std::uint64_t get_available_zone_rate(std::uint64_t preferred_burst_bytes) const;
   // Returns the higher of the grant counts of the route's two servers.
   [[nodiscard]] std::size_t get_server_grant_count(const Route& route);
   void add_grant(const Route& route, std::uint64_t rate);

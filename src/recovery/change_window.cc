@@ -6,6 +6,7 @@ namespace catena::recovery {
 namespace {
 
 constexpr std::uint64_t kSmallZoneLimit = 64;
+constexpr std::uint64_t kMinChangesPerServer = 2;
 constexpr std::uint64_t kMaxChangesPerServer = 5;
 constexpr Duration kTargetDuration = 300ms;
 
@@ -26,7 +27,7 @@ std::uint64_t ChangeWindow::get_min_limit(const Zone& zone) {
   const std::uint64_t max_limit = zone.settings.max_chain_changes;
   return zone.settings.is_reflex_enabled
              ? max_limit
-             : std::min(std::max<std::uint64_t>(zone.get_servers().size(), kSmallZoneLimit),
+             : std::min(std::max(kMinChangesPerServer * zone.get_servers().size(), kSmallZoneLimit),
                         max_limit);
 }
 

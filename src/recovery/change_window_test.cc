@@ -24,9 +24,9 @@ TEST(ChangeWindowTest, StartsTwelveChangesPerServerAndSecond) {
   EXPECT_NEAR(start_count, 1200 + 50, 1);  // With the initial burst.
 }
 
-TEST(ChangeWindowTest, LimitFollowsTheDurationOfChangesBetweenTheServerCountAndTheSetting) {
+TEST(ChangeWindowTest, LimitFollowsTheDurationOfChangesBetweenTwoPerServerAndTheSetting) {
   Zone zone({.max_chain_changes = 2000}, TimePoint());
-  add_servers(zone, 900);
+  add_servers(zone, 450);
   ChangeWindow window(zone);
   const auto record_changes = [&](int count, Duration duration) {
     for (int index = 0; index < count; ++index) {

@@ -405,7 +405,7 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   const std::uint64_t preferred_rate = get_preferred_rate(key, copy.expected_bytes);
   const std::uint64_t min_rate =
       std::min(preferred_rate, get_smallest_budget(settings) / kMinRateDivisor);
-  if (ledger_.get_available_zone_rate() < min_rate ||
+  if (ledger_.get_available_zone_rate(get_preferred_burst_bytes(copy.expected_bytes)) < min_rate ||
       (grants_.size() >= kMaxZoneGrantCount && !settings.is_reflex_enabled)) {
     return StartResult::kZoneExhausted;
   }
@@ -476,7 +476,8 @@ std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica
   std::optional<Route> best_route;
   std::uint64_t best_rate = 0;
   for (const Replica* source : sources) {
-    const Route route = ledger_.make_route(source->server, key.destination);
+    const Route route = ledger_.make_route(source->server, key.destination,
+                                           get_preferred_burst_bytes(copy.expected_bytes));
     if ((source->server == copy.failed_source && sources.size() > 1) ||
         (ledger_.get_server_grant_count(route) >= kMaxServerGrantCount &&
          !zone_.settings.is_reflex_enabled)) {
@@ -513,6 +514,7 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
     message.set_bytes_per_second(grant.rate);
     message.set_optional_bytes_per_second(
         static_cast<std::uint64_t>((1 - required_share_) * static_cast<double>(grant.rate)));
+    message.set_preferred_burst_bytes(grant.route.preferred_burst_bytes);
     message.set_reserve_bytes(grant.reserve_bytes);
     message.set_reserve_floor_bytes(grant.reserve_floor_bytes);
   }

@@ -19,6 +19,15 @@ constexpr Duration kMaxTransferDuration = 4s;
 
 }  // namespace
 
+std::uint64_t get_preferred_burst_bytes(std::uint64_t bytes) {
+  constexpr std::uint64_t kBurstsPerCopy = 24;
+  constexpr std::uint64_t kMaxBytes = 64 * kKiB;
+  // A smaller burst has room for only one block in each reply.
+  constexpr std::uint64_t kMinUsefulBytes = 3 * kBlockSize;
+  const std::uint64_t burst_bytes = std::min(bytes / kBurstsPerCopy, kMaxBytes);
+  return burst_bytes >= kMinUsefulBytes ? burst_bytes : kBlockSize;
+}
+
 void GrantEstimator::record_size(std::uint64_t copied_bytes, std::uint64_t bound_bytes) {
   copied_bytes_ = (copied_bytes_ * kSizeDecay) + static_cast<double>(copied_bytes);
   bound_bytes_ = (bound_bytes_ * kSizeDecay) + static_cast<double>(bound_bytes);
@@ -37,11 +46,12 @@ std::uint64_t GrantEstimator::estimate_bytes(std::uint64_t bound_bytes) const {
                                     static_cast<double>(bound_bytes));
 }
 
-// A grant of rate r for s bytes occupies r plus one block of burst, for s / r + overhead. The
-// product is lowest at r = sqrt(s * block / overhead).
+// A grant of rate r for s bytes occupies r plus its burst b, for s / r + overhead. The
+// product is lowest at r = sqrt(s * b / overhead).
 std::uint64_t GrantEstimator::get_efficient_rate(std::uint64_t bytes) const {
   const auto size = static_cast<double>(std::max(bytes, kBlockSize));
-  return static_cast<std::uint64_t>(std::max(std::sqrt(size * kBlockSize / to_seconds(overhead_)),
+  const auto burst = static_cast<double>(get_preferred_burst_bytes(bytes));
+  return static_cast<std::uint64_t>(std::max(std::sqrt(size * burst / to_seconds(overhead_)),
                                              size / to_seconds(kMaxTransferDuration)));
 }
 

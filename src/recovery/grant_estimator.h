@@ -6,6 +6,10 @@
 
 namespace catena::recovery {
 
+// Returns the burst for a copy of `bytes`. A larger one needs fewer messages, and reserves more of
+// the budget.
+std::uint64_t get_preferred_burst_bytes(std::uint64_t bytes);
+
 // Learns from finished backfills how large the next ones are, and at which rate they waste the
 // least budget (journal/recovery-grants.md).
 class GrantEstimator {

@@ -247,7 +247,7 @@ TEST_F(StorageServerTest, NoReplyExceedsTheBurstAndTheRateLeavesAMarginForClockD
   std::uint64_t sent_bytes = 0;
   get_network().set_send_observer([&](const sim::Message& message) {
     if (message.type == MessageType::kBlockReply) {
-      EXPECT_LE(message.body.size(), get_grant_burst_bytes(kRate));
+      EXPECT_LE(message.body.size(), get_grant_burst_bytes(kRate, 0));
       sent_bytes += message.body.size();
     }
   });

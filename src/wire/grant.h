@@ -15,8 +15,11 @@ inline constexpr std::uint64_t kMinGrantBurstBytes = kBlockSize + 512;
 
 // Returns the capacity of a grant's token bucket, which no reply exceeds. In any interval of real
 // time a grant sends at most its rate times the interval, plus this many bytes.
-constexpr std::uint64_t get_grant_burst_bytes(std::uint64_t bytes_per_second) {
-  return std::max<std::uint64_t>(kMinGrantBurstBytes, bytes_per_second / 100);
+// `preferred_bytes` raises it above 10 ms of the rate, so that a slow copy needs fewer messages.
+constexpr std::uint64_t get_grant_burst_bytes(std::uint64_t bytes_per_second,
+                                              std::uint64_t preferred_bytes) {
+  return std::max({kMinGrantBurstBytes, bytes_per_second / 100,
+                   std::min(preferred_bytes, bytes_per_second / 12)});
 }
 
 }  // namespace catena

@@ -4,6 +4,7 @@
 #include <ctime>
 #include <numeric>
 
+#include "base/arithmetic.h"
 #include "base/check.h"
 #include "wire/grant.h"
 
@@ -263,6 +264,12 @@ void FlowSimulation::apply_decisions(RecoveryDecisions decisions) {
 
 void FlowSimulation::apply_change(Volume& volume, const PlannedChain& chain) {
   ++volume.epoch;
+  // A chain without a full member serves no writes, so nobody misses any.
+  if (std::ranges::any_of(volume.replicas, [](const Replica& replica) {
+        return replica.is_member && replica.is_full;
+      })) {
+    volume.last_writable_time = now_;
+  }
   auto others = volume.replicas;
   volume.replicas.clear();
   for (const PlannedMember& member : chain) {
@@ -275,8 +282,9 @@ void FlowSimulation::apply_change(Volume& volume, const PlannedChain& chain) {
       server_volumes_[index].push_back(volume.id);
     }
     if (!replica.is_member) {
-      const auto written_bytes = static_cast<double>(get_written_bytes(volume, now_) -
-                                                     get_written_bytes(volume, replica.drop_time));
+      const auto written_bytes = static_cast<double>(
+          subtract_saturating(get_written_bytes(volume, volume.last_writable_time),
+                              get_written_bytes(volume, replica.drop_time)));
       const std::uint64_t missed_bytes = std::min(
           volume.bytes - replica.missing_bytes,
           kBlockSize *
@@ -339,7 +347,7 @@ void FlowSimulation::measure_budgets() {
   for (const auto& [id, flow] : flows_) {
     const std::uint64_t rate = flow.grant.bytes_per_second();
     const auto charge = [&](std::uint64_t& bytes, std::uint64_t budget) {
-      bytes += rate + get_grant_burst_bytes(rate);
+      bytes += rate + get_grant_burst_bytes(rate, flow.grant.preferred_burst_bytes());
       measurements_.highest_budget_fraction =
           std::max(measurements_.highest_budget_fraction,
                    static_cast<double>(bytes) / static_cast<double>(budget));

@@ -94,6 +94,7 @@ class FlowSimulation {
     Epoch epoch = 1;
     std::uint64_t bytes = 0;
     double write_rate = 0;
+    TimePoint last_writable_time;  // Of the latest change of a chain that had a full member.
     bool is_deleted = false;
     absl::InlinedVector<Replica, kCopyCount> replicas;  // Members first.
   };

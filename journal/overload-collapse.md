@@ -102,5 +102,4 @@ of a retry interval. Two faults of the transport showed instead:
   likeliest cause of the original stall. A check after a pause now always sends its probe.
 - **A handshake that only the server has given up.** The client sent nothing more, so it waited for the 10 s of
   the handshake timeout, and the link could not dial again. The client now sends TCP keepalives after 1 s until it
-  is authenticated. The resets hit more handshakes once joining servers dialed, and four of those five runs also
-  had three times the rate of resets.
+  is authenticated. The last seven runs with resets had three times as many as the earlier ones.

@@ -160,7 +160,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=5, help="length of one measurement")
     parser.add_argument("--prefills", type=int, default=1,
-                        help="use 4 on tmpfs, so that every page of the stores is allocated")
+                        help="use 7 on tmpfs, so that every page of the stores is allocated")
     return parser.parse_args()
 
 

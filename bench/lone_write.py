@@ -68,7 +68,7 @@ def measure_cluster(cluster: CatenaCluster, arguments: argparse.Namespace) -> di
     write_count = WRITES_PER_SECOND * (time.monotonic() - start_time)
     last = read_counters(list(system.server_pids), gateway_pids)
     latency = load.wait_for_report()["total"]["all"]
-    return {**{name: (last[name] - first[name]) / write_count for name in last},
+    return {**{name: (last[name] - first[name]) / write_count for name in sorted(last)},
             **{name: latency[name] for name in ("p50_us", "p99_us")}}
 
 

@@ -9,7 +9,7 @@ disk with a single queue, so most bounds below are that disk's, and would differ
 |---|---|
 | Network hops on the critical path | 6: client, gateway, head, middle, tail, gateway, client |
 | Disk requests | One durable write per server, in parallel, shared by the whole batch |
-| Further messages | Progress down the chain and commit up it, two each, shared by a volume's batch |
+| Further messages | Two progress messages, shared by a volume's batch, and [delayed](lone-write-cost.md#delayed-commits) commits |
 | Copies per server | Socket to user space, into the aligned commit buffer, to the next socket; one more for a small receive |
 | Checksums | Computed once, and verified on each server |
 
@@ -19,7 +19,8 @@ Three concurrent durable writes take 277 µs on this disk, where one takes 157 �
 two flushes per replicated write, since the three copies arrive too far apart to share one. That alone is
 1.25x nbdkit's 221 µs. The whole path on tmpfs takes 95 µs, and the target leaves it 55. Tried: polling (754
 to 352 µs), one write per commit (467 to 352 µs), three ways to flush (no difference), and batches of 8 to 256
-inline blocks (no lower p99). Left: a shared-memory transport to the VM, which would remove two hops.
+inline blocks (no lower p99), delayed commit messages, and Reno instead of BBR (both within the 10% by which
+rounds differ). Left: a shared-memory transport to the VM, which would remove two hops.
 
 ## One volume at depth 16: 22,200 writes/s, target 25,000
 
@@ -34,7 +35,26 @@ as missed.
 7x would be 114,000 writes/s. At this load the disk completes about 3,000 flushes per second, against up to
 9,000 under small commits, and a commit holds about 40 blocks. For batches of that size the disk's limit lies
 between 63,000 and 132,000 writes/s, without the log's own write. The servers' CPU is not the limit: the same
-load reaches 374,000 on tmpfs. The [trade-offs](data-path-trade-offs.md#commits-in-flight) list what was tried.
+load reaches 374,000 on tmpfs. The [trade-offs](data-path-trade-offs.md#commits-in-flight) list what was tried first.
+
+A trace of one server showed that a commit is usually four requests: the log, and two or three data runs,
+because hot and cold blocks are kept apart and their regions interleave. These variants were switched on
+one running cluster, in alternating rounds of 0.7 s on two idle machines:
+
+| Thousands of Zipf writes/s, median and range | First machine | Second machine |
+|---|---|---|
+| Default | 85 (83 to 90) | 91 (59 to 108) |
+| A group below the average size waits 20% of the last commit's time | 96 (93 to 103) | 96 (63 to 107) |
+| The same with 50% | 90 (89 to 97) | |
+| Hot and cold blocks in one run | | 98 (94 to 120) |
+| One run, the 20% wait, and one shared flush | | 106 (89 to 126) |
+| The hot cursor far from the cold one | | 91 (62 to 94) |
+| 64 inline blocks | 81 (76 to 82) | |
+| Reno instead of BBR | 90 (86 to 95) | |
+
+None was kept. The wait pays only because other servers use the disk meanwhile, and it gave uniform writes
+nothing (90 against 99). Mixing helps a young store, and [costs an aged one](store-ageing.md) three quarters
+more requests. Together they still stay below 7x.
 
 ## 4 KiB reads: 88% of plain files, target 90%
 
@@ -55,8 +75,26 @@ is bound by the disk's request rate.
 Group commit keeps the disk busy at any load: half the rate only halves the batches. A write waits for the
 group in flight and then for its own, on three servers, while six servers take turns at one device. The target
 of 1.1 ms is less than the median that results. Fewer groups in flight and larger batches of inline data
-lowered the p99 from 4.7 to 3.6 ms in one run; four groups, or no inline data, did not. On tmpfs, in a disturbed
-run, the p99 was 1.5 ms at 77,000 requests/s, also 12x that system's median at depth 1.
+lowered the p99 from 4.7 to 3.6 ms in one run; four groups, or no inline data, did not.
+
+The target is below this disk's limit. A throwaway program replayed the same writes with six threads, no
+network, no reads, and one durable request per group. Its p50 was 0.71 to 0.78 ms and its p99 1.24 to 1.42 ms,
+which is 3.2x to 3.6x Catena's median at depth 1 on that machine. Catena's were 1.54 and 3.6 ms. The rest is
+its further requests: the log apart from the data, and the reads.
+
+| At 23,500 requests/s, on one machine | p50, ms | p99, ms |
+|---|---|---|
+| The mixed sizes | 1.0 to 1.1 | 2.5 to 3.0 |
+| Without 512-byte writes, which must read first | 1.1 | 2.5 to 2.7 |
+| Only 4 KiB | 0.7 to 0.8 | 1.6 to 1.7 |
+| The mixed sizes on tmpfs | 0.16 | 0.53 to 0.57 |
+
+A scheduler trace found about ten waits above 0.4 ms in 0.7 s, so waking is not the cause. The one run and the 20%
+wait of the previous section together lowered the p99 from 3.3 to 2.5 ms, and neither did alone. Two groups in
+flight at any load raised it to 4.1 ms.
+
+A wrong guess: tmpfs first showed a p99 of 3 to 9 ms, which looked like a stall in the servers. It disappeared
+after seven prefills, so the likely cause is the virtual machine's first access to each page.
 
 ## Large transfers beside a quiet volume
 

@@ -213,6 +213,20 @@ TEST_F(VolumeClientTest, DeletionFailsSentAndWaitingRequests) {
   EXPECT_EQ(gateway_.attach_volume(kVolume), nullptr);
 }
 
+TEST_F(VolumeClientTest, NewEpochWithAnOutdatedSpecDoesNotShrinkTheVolume) {
+  const auto attachment = attach_with_session();
+  record_.mutable_spec()->set_size_bytes(2 * kGiB);
+  push_record();
+  record_.mutable_spec()->set_size_bytes(kGiB);
+  record_.set_revision(record_.revision() - 1);
+  set_chain({kHead, kMiddle});
+  transport_.handler->handle_message(kHead, Lane::kData, MessageType::kChainUpdate,
+                                     Buffer::copy_from(to_bytes(record_.SerializeAsString())));
+
+  attachment->read(kGiB, kBlockSize, record_result());
+  EXPECT_EQ(take_read().epoch, record_.epoch());
+}
+
 TEST_F(VolumeClientTest, IopsLimitAllowsABurstAndThenItsRate) {
   record_.mutable_spec()->set_iops_limit(10);
   record_.mutable_spec()->set_burst_seconds(2);

@@ -35,13 +35,13 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
   verify(block);
 }
 
-void BlockRepairer::read_repairing(Interval range, Store::Completion<BlockData> completion) {
+void BlockRepairer::read_repairing(Interval range, Store::Completion<ReadResult> completion) {
   auto handle_read = [this, range,
                       completion = std::move(completion)](Result<ReadResult> result) mutable {
     if (!result) {
       completion(make_error(ErrorCode::kUnavailable, "{}", result.error().message));
     } else if (result->damaged_blocks.empty()) {
-      completion(std::move(result->blocks));
+      completion(std::move(result));
     } else {
       repair(result->damaged_blocks.front(),
              [this, range, completion = std::move(completion)](const Status& status) mutable {

@@ -22,7 +22,7 @@ class BlockRepairer {
 
   void repair(std::uint64_t block, Completion completion);
   // Like Store::read, but repairs damaged blocks first. Fails like repair.
-  void read_repairing(Interval range, Store::Completion<BlockData> completion);
+  void read_repairing(Interval range, Store::Completion<ReadResult> completion);
 
  private:
   struct Repair {

@@ -47,8 +47,11 @@ class ContentionMonitor {
                                   2 * large_sync_latency_.get_value()}),
                         now);
   }
-  [[nodiscard]] Contention get_read_contention(Duration latency, TimePoint now) const {
-    return rate_latency(latency, std::max(kMinReadTarget, 2 * large_read_latency_.get_value()),
+  [[nodiscard]] Contention get_read_contention(Duration latency, std::uint32_t disk_request_count,
+                                               TimePoint now) const {
+    const Duration target = std::max(kMinReadTarget, 2 * large_read_latency_.get_value());
+    // A fragmented read also waits for its own requests, so its target is up to twice as high.
+    return rate_latency(latency, target + (target * disk_request_count / kMaxTransferBlockCount),
                         now);
   }
 

@@ -40,12 +40,14 @@ TEST(ContentionMonitorTest, ReadTargetFollowsOnlyLargeReads) {
   ContentionMonitor monitor;
   monitor.set_zone_shared(true);
   monitor.record_sync(256 * kKiB, 20ms, kStart);
-  EXPECT_EQ(monitor.get_read_contention(5ms, kStart), Contention::kCongested);
+  EXPECT_EQ(monitor.get_read_contention(5ms, 1, kStart), Contention::kCongested);
 
   monitor.record_read(256 * kKiB, 3ms, kStart);
   monitor.record_read(0, 1us, kStart);
-  EXPECT_EQ(monitor.get_read_contention(5ms, kStart), Contention::kShared);
-  EXPECT_EQ(monitor.get_read_contention(15ms, kStart), Contention::kCongested);
+  EXPECT_EQ(monitor.get_read_contention(5ms, 1, kStart), Contention::kShared);
+  EXPECT_EQ(monitor.get_read_contention(10ms, 1, kStart), Contention::kCongested);
+  EXPECT_EQ(monitor.get_read_contention(10ms, 64, kStart), Contention::kShared);
+  EXPECT_EQ(monitor.get_read_contention(15ms, 64, kStart), Contention::kCongested);
 }
 
 }  // namespace

@@ -89,27 +89,28 @@ void Reader::request_leases() {
 
 void Reader::request_lease(NodeId member, TimePoint now) {
   const Lease lease{position_.volume, position_.epoch, now.time_since_epoch().count()};
-  context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest, get_object_bytes(lease));
+  context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest,
+                          get_object_bytes(lease));
 }
 
 void Reader::fetch_data(Read read) {
   const Interval range = get_range(read.request);
   const TimePoint start_time = context_.loop.get_time();
   replicator_.record_request(read.request.block_count, start_time);
-  repairer_.read_repairing(
-      range,
-      lifetime_.guard([this, start_time, read = std::move(read)](Result<BlockData> blocks) mutable {
-        const TimePoint now = context_.loop.get_time();
-        if (blocks) {
-          context_.contention.record_read(blocks->data.size(), now - start_time, now);
-          read.contention = context_.contention.get_read_contention(now - start_time, now);
-          read.block_count = read.request.block_count;
-          read.payload = std::move(*blocks);
-        } else {
-          read.status = get_failed_read_status(blocks.error());
-        }
-        handle_fetched(std::move(read));
-      }));
+  repairer_.read_repairing(range, lifetime_.guard([this, start_time, read = std::move(read)](
+                                                      Result<ReadResult> result) mutable {
+    const TimePoint now = context_.loop.get_time();
+    if (result) {
+      context_.contention.record_read(result->blocks.data.size(), now - start_time, now);
+      read.contention = context_.contention.get_read_contention(now - start_time,
+                                                                result->disk_request_count, now);
+      read.block_count = read.request.block_count;
+      read.payload = std::move(result->blocks);
+    } else {
+      read.status = get_failed_read_status(result.error());
+    }
+    handle_fetched(std::move(read));
+  }));
 }
 
 void Reader::fetch_allocation(Read read) {

@@ -270,7 +270,7 @@ void Sequencer::acquire_block(std::uint64_t block) {
   cached.load_number = ++load_count_;
   repairer_.read_repairing(
       {block, block + 1},
-      lifetime_.guard([this, block, load_number = load_count_](const Result<BlockData>& blocks) {
+      lifetime_.guard([this, block, load_number = load_count_](const Result<ReadResult>& result) {
         // A record that was appended meanwhile has set a newer content.
         const auto entry = cached_blocks_.find(block);
         if (entry == cached_blocks_.end() || entry->second.load_number != load_number ||
@@ -279,10 +279,10 @@ void Sequencer::acquire_block(std::uint64_t block) {
         }
         if (!log_.is_full()) {
           entry->second.content = make_error(ErrorCode::kUnavailable, "the replica is partial");
-        } else if (blocks) {
-          entry->second.content = blocks->data;
+        } else if (result) {
+          entry->second.content = result->blocks.data;
         } else {
-          entry->second.content = std::unexpected(blocks.error());
+          entry->second.content = std::unexpected(result.error());
         }
         admit_requests();
       }));

@@ -93,6 +93,7 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
         is_contiguous(sources) ? result_.blocks.data.slice(sources.front().index * kBlockSize, size)
                                : allocate_temporary_buffer(size);
     ++pending_count_;
+    ++result_.disk_request_count;
     state_.io.read(
         state_.superblock.geometry.get_data_offset() + (sources.front().location * kBlockSize),
         destination, [load = shared_from_this(), sources, destination](const Status& status) {

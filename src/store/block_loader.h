@@ -13,6 +13,7 @@ struct LoadedBlocks {
   BlockData blocks;
   std::vector<std::size_t> damaged_indexes;  // Ascending.
   Status io_status;                          // The last failed read, whose blocks count as damaged.
+  std::uint32_t disk_request_count = 0;
 };
 
 using LoadCallback = std::move_only_function<void(LoadedBlocks)>;

@@ -117,7 +117,7 @@ void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
     return;
   }
   auto finish = [range, completion = std::move(completion)](LoadedBlocks loaded) mutable {
-    ReadResult result{std::move(loaded.blocks), {}};
+    ReadResult result{std::move(loaded.blocks), {}, loaded.disk_request_count};
     for (const std::size_t index : loaded.damaged_indexes) {
       result.damaged_blocks.push_back(range.begin + index);
     }

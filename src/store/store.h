@@ -84,6 +84,7 @@ struct AllocatedBlocks {
 struct ReadResult {
   BlockData blocks;  // Unmapped blocks are zero. Empty if the whole range is unmapped.
   std::vector<std::uint64_t> damaged_blocks;  // If not empty, `blocks` must not be used.
+  std::uint32_t disk_request_count = 0;
 };
 
 struct SpaceUsage {

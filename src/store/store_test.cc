@@ -233,7 +233,8 @@ TEST(StoreDamageTest, ReadSpansSmallGapsUnlessTheyAreUnreadable) {
       EXPECT_EQ(compute_crc32c(result.blocks.get_block(block)),
                 make_test_blocks({block, block + 1}, version).get_checksum(0));
     }
-    return test.disk->get_counters().read_count - start_count;
+    EXPECT_EQ(result.disk_request_count, test.disk->get_counters().read_count - start_count);
+    return result.disk_request_count;
   };
   EXPECT_EQ(count_disk_reads(), 2);  // The first write, and the two overwrites.
 

@@ -34,6 +34,7 @@ constexpr std::size_t kMaxBytesPerGateway = 64 * kKiB;
 constexpr Duration kRequestExpiry = 1s;
 constexpr Duration kMinRetryAfter = 100ms;
 constexpr Duration kRetryAfterSpread = 900ms;
+constexpr std::size_t kFloodLimitBytes = 16 * kKiB;
 constexpr Duration kFloodLimitDuration = 2s;
 
 }  // namespace
@@ -234,7 +235,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     const TimePoint now = loop_.get_time();
     if (TimePoint& renewal_time = limit_renewal_times_[gateway]; now >= renewal_time) {
       renewal_time = now + kFloodLimitDuration / 2;
-      transport_.limit_input(gateway, Lane::kBulk, kMaxBytesPerGateway, kFloodLimitDuration);
+      transport_.limit_input(gateway, Lane::kBulk, kFloodLimitBytes, kFloodLimitDuration);
     }
   }
 

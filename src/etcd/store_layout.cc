@@ -29,7 +29,10 @@ constexpr std::size_t kMaxUnpackedBytes = 2 * kMaxCommitBytes;
 constexpr std::size_t kCheckpointPartBytes = 512 * kKiB;  // Before compression.
 constexpr std::int64_t kLogBytesPerCheckpointByte = 2;
 constexpr std::int64_t kBytesPerLogKey = 512;  // Bounds the number of small commits in the log.
-constexpr std::size_t kPageKeyCount = 256;
+// etcd limits a page by its number of keys, and builds the whole response in memory.
+constexpr std::size_t kPageBytes = 2 * kMiB;
+constexpr std::size_t kFirstPageKeyCount = 16;
+constexpr std::size_t kMaxPageKeyCount = 256;
 constexpr Duration kPageTimeout = 10s;
 
 std::size_t get_record_size(const MetadataChange& change) {
@@ -76,14 +79,18 @@ Result<StoredContent> read_content(EtcdClient& client, Duration timeout) {
   CATENA_ASSIGN_OR_RETURN(const EtcdRange head, client.read_range(kWatchBegin, "", 0, 1, timeout));
   StoredContent content{head.revision, {}};
   std::string begin(kCheckpointPrefix);
+  std::size_t key_count = kFirstPageKeyCount;
   for (bool has_more = true; has_more;) {
-    CATENA_ASSIGN_OR_RETURN(EtcdRange page, client.read_range(begin, kKeysEnd, head.revision,
-                                                              kPageKeyCount, kPageTimeout));
+    CATENA_ASSIGN_OR_RETURN(
+        EtcdRange page, client.read_range(begin, kKeysEnd, head.revision, key_count, kPageTimeout));
     has_more = page.has_more;
+    std::size_t byte_count = 1;
     for (EtcdEntry& entry : page.entries) {
+      byte_count += entry.value.size();
       begin = entry.key + '\0';
       content.entries.push_back(std::move(entry));
     }
+    key_count = std::clamp<std::size_t>(key_count * kPageBytes / byte_count, 1, kMaxPageKeyCount);
   }
   return content;
 }

@@ -54,6 +54,9 @@ struct Replica final : MetadataObserver {
   MetadataState state;
   bool is_leader = false;
   std::unique_ptr<EtcdStore> store;
+  // Stands in for the messages of the leader, which is the first replica.
+  config::PeriodicTask contact_task{
+      *loop, 250ms, [this] { store->record_leader_contact(make_node_id(Role::kConfig, 1)); }};
 };
 
 // A replica on a thread of its own.

@@ -65,3 +65,38 @@ Senders pace at the rate divided by 1.05, so that a fast clock cannot exceed the
 used 91.7% of the zone's budget before that and 84.7% after it, with volumes of 140 KiB. With 3.6 MiB it
 used 89.2%, and 86.8% on a busy machine. Margin and burst together cap the use at 93%. The target of 90%
 would need a smaller assumed drift, which was not traded against the budget's guarantee.
+
+## From 85% to 90%
+
+The margin stayed, because all clocks of a zone can be fast together, and no measurement inside it shows
+that. With the replies' headers it caps the use at about 94.5%. The rest was found in a rate for each
+second of the drill `loss` with 100 servers, one run for each row:
+
+| Change | Use while copies queue | Over the four heals |
+|---|---|---|
+| Before | 88.5% | 85.1% |
+| A finished grant's bandwidth is reassigned at once instead of at the next tick of 20 ms. The overhead d is measured, 2 ms here, so grants are faster and fewer. The burst is 10 ms of the rate instead of 25 ms | 92%, falling to 88.5% | 85.9% |
+| Remainders of a budget first raise running grants | 92.7% | |
+| A destination accepts a new copy down to 7.5% free | 92.7% | 90.2%; 88.9% in a second run |
+
+The fall in the second row was first blamed on the estimate of d. It came from added servers, whose own
+budgets bind: each remainder became a slow grant with a burst of its own, and their number doubled.
+
+The last row concerns the end of a heal that runs out of space. Tenants allocate a few blocks between a
+copy's placement and its grant, so servers refused their last copy, and the budget idled through four
+retries. Giving a refused copy up at once was worse, 78.9%: volumes reached the backoff of 16 s for
+repeated new copies.
+
+What remains is the time in which every unhealthy volume is blocked on space, and a few small replicas
+move to make room. The check counts it as time with work. The drill also prints the use without it.
+
+Not built: grants with a byte limit, which a source could send at once. They reach 1 / (1 + lifetime in
+seconds) of the budget, which is less than now for any copy that is paced.
+
+## Fewer messages for slow copies
+
+On separate machines, whose network is limited by packets, catch-ups of about 400 KiB raised the survivors'
+packet rate by a quarter. Their rate was under 200 KiB/s and their burst one block, so each block was a
+message and a sync. A copy of 288 KiB or more now gets a burst of a 24th of its size, up to 64 KiB, and the
+square-root rule raises its rate to match. By that rule a copy of 400 KiB sends three blocks per message,
+and at d = 100 ms wastes 13% of its share instead of 7%. The gain on such a network was not measured alone.

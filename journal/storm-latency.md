@@ -64,7 +64,7 @@ Even 32 misses the target, because reconnecting and catch-ups of single blocks r
 fixed, while the full zone has twenty times this machine's foreground load to compare it with. The
 default therefore keeps the faster heal.
 
-## Not built
+## Not built at first
 
 - **All chains within 5 s of a restart.** That is 10,000 changes a second, with their grants, promotions
   and deletions, beside 3,600 heartbeats. The leader reached 4,500 on idle volumes and 2,700 under load,
@@ -73,3 +73,38 @@ default therefore keeps the faster heal.
 - **Faster commits.** In the full zone one transaction of 1,024 records took about 170 ms, and the commit
   queue drained 4 s after the last proposal. Packing many records into one key would remove etcd's cost
   per key, but changes the store's format and needs compaction.
+
+## Pacing the rejoins
+
+Once the head ran the background changes and commits were cheap, the leader stopped being the limit. In the
+drill `restart` with 900 servers, the scheduler took 6% of the config processes' time. CPU use by role, in cores:
+
+| | Storage | Gateways | Leader | etcd |
+|---|---|---|---|---|
+| Before the fault | 16 | 3.4 | 0.5 | 0.2 |
+| 400 servers down | 11 | 5.4 | 1.1 | 0.7 |
+| Start, rejoin and catch-up | 22 | 3.5 | 1.1 | 0.3 |
+
+The untouched p99 is normal in the second row and four to eight times as high in the third, in which the
+machine is saturated. The servers' profile is as flat as without a fault: a fifth in `sendmsg`, and under
+2% in dialing. Gateways spend an eighth of their time dialing the dead servers, but only while cores are
+idle. About 130 core-seconds of recovery cannot both fit into 5 s and stay unnoticed on this machine.
+
+A fixed number of changes in flight suited no size. One run each:
+
+| Zone | Limit | Result |
+|---|---|---|
+| 900 servers, fault of 10 s | 3,600 | Last chain after 10.2 s; each change took 1 s; config p99 244 ms |
+| The same | From 900, rising while changes take under 300 ms | 11.1 s; config p99 179 ms |
+| 360 servers on separate machines | From 360, likewise | It stayed there for 6 s, because reconnecting made changes slow. It now starts at two per server |
+| 30 servers, capped links | 1,024, then 120 | See [backfill-congestion.md](backfill-congestion.md) |
+
+A limit in flight does not bound the rate when changes are fast. With 100 servers and a cut of 12 s:
+
+| Changes per second and server | Highest untouched p99 of a second | Rejoined after | Three copies after |
+|---|---|---|---|
+| No limit (27) | 45 ms | 2.0 s | 3.9 s |
+| 15 | 22 ms | 3.1 s | 3.7 s |
+| 5 | 5.5 ms | 7.1 s | 7.5 s |
+
+The rate is 12, the lowest at which the 50,000 chains of the restart of 400 servers can change in 5 s.

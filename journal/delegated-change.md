@@ -50,6 +50,9 @@ head accepts it only while it serves the epoch that the command names, and a new
 Spin finds no violation with one delegated change beside any other proposals, restarts and disk faults. It
 finds one if a leaving member does not store the decision, and if the leader ignores a reported one.
 
+The simulator at first missed the former in 8,000 seeds, because a member that had left was never the only
+witness. The servers that carry I/O now often crash as the outage ends, and seed 31 finds it.
+
 ## What still waits for the config service
 
 - A change that a fault needs, as before. That includes a member of either chain that fails during a delegated

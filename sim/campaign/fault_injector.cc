@@ -135,6 +135,18 @@ void FaultInjector::inject_lasting_config_outage() {
   }
 }
 
+void FaultInjector::replace_config_outage() {
+  for (const auto& [server, time] : append_times_) {
+    if (world_.get_time() - time < 3s) {
+      cluster_.stop_node(server, draw_stop_mode());
+    }
+  }
+  cluster_.get_network().heal();
+  for (const NodeId node : cluster_.list_nodes(Role::kConfig)) {
+    cluster_.start_node(node);
+  }
+}
+
 void FaultInjector::end_overload() {
   for (const NodeId id : cluster_.list_nodes()) {
     Node& node = cluster_.get_node(id);
@@ -208,6 +220,8 @@ void FaultInjector::handle_message(const Message& message) {
   if (message.type == MessageType::kServerCommands || message.type == MessageType::kServerReports ||
       message.type == MessageType::kChangeRequest) {
     ++change_message_count_;
+  } else if (message.type == MessageType::kAppend) {
+    append_times_[message.sender] = append_times_[message.receiver] = world_.get_time();
   }
   // A delegated change has about a dozen requests.
   if (message.type == trigger_ &&

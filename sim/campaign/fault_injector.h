@@ -32,6 +32,9 @@ class FaultInjector {
   // Stops the config service, or only its store, until the call of stop. That happens after a
   // random number of the messages of chain changes, or after a few seconds without them.
   void inject_lasting_config_outage();
+  // Ends that outage, and stops the servers that have recently served I/O until the call of stop.
+  // The leader may then hear only from members that have left a chain without its knowledge.
+  void replace_config_outage();
   // Ends every fault, restarts the stopped nodes and replaces an unreadable disk.
   void stop();
 
@@ -102,6 +105,7 @@ class FaultInjector {
   NodeId lasting_fault_server_ = NodeId::kNone;
   std::optional<MessageType> trigger_;  // The next fault follows a message of this type.
   std::uint64_t change_message_count_ = 0;
+  std::map<NodeId, Duration> append_times_;  // When each server last sent or was sent a record.
   int pending_request_count_ = 0;
   Timer timer_;
   Lifetime lifetime_;

@@ -169,7 +169,13 @@ class SeedRun {
     }
     injector_.inject_lasting_config_outage();
     check_progress("I7 during an outage of the config service");
+    if (random_.draw_chance(0.5)) {
+      injector_.replace_config_outage();
+      queue_burst();
+      world_.run_for(5s);
+    }
     injector_.stop();
+    wait_for_guests("liveness after an outage of the config service");
   }
 
   void run_faults() {

@@ -41,6 +41,7 @@ SCENARIO_WEIGHTS = {
     scenarios.lose_config_store: 1,
     scenarios.stop_config_service: 1,
     scenarios.fail_config_hosts: 1,
+    scenarios.reset_leader_connections: 1,
     scenarios.fence_gateway: 2,
     metadata_scenarios.fail_config_during_checkpoints: 1,
     move_scenarios.stop_config_during_rebalancing: 1,

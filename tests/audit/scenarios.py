@@ -9,7 +9,7 @@ from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from operator_client import AuditError, wait_until
 from transient_faults import (TRANSIENT_FAULTS, Fault, choose_victims, delay_flushes,
                               inject_immediately, isolate_config_hosts, partition_nodes,
-                              pause_nodes, record_fault, stop_nodes)
+                              pause_nodes, record_fault, reset_connections, stop_nodes)
 
 # Long enough for the disk requests of a paused process to complete.
 DISK_IDLE_SECONDS = 0.2
@@ -271,19 +271,27 @@ def stop_config_service(run: AuditRun) -> None:
         serve_without_config(run, run.outage_seconds)
 
 
-def fail_config_hosts(run: AuditRun) -> None:
-    """Fail the leader, its host and random hosts in turn, and then slow down etcd's disks."""
-    def fail_nodes(inject_fault: Fault, node_ids: list[str], seconds: float) -> None:
-        with inject_fault(run, node_ids), run.record_event("config outage",
-                                                           untouched_volumes=run.volumes):
+def fail_config_nodes(run: AuditRun, inject_fault: Fault, node_ids: list[str],
+                      seconds: float) -> None:
+    with inject_fault(run, node_ids):
+        with run.record_event("config outage", untouched_volumes=run.volumes):
             time.sleep(seconds)
 
+
+def fail_config_hosts(run: AuditRun) -> None:
+    """Fail the leader, its host and random hosts in turn, and then slow down etcd's disks."""
     cluster = run.cluster
-    fail_nodes(run.random.choice(TRANSIENT_FAULTS), [cluster.get_leader()], 4)
-    fail_nodes(isolate_config_hosts, [cluster.get_leader()], 4)
-    fail_nodes(isolate_config_hosts, run.choose_nodes(run.random.randint(1, 3), "config"), 4)
+    fail_config_nodes(run, run.random.choice(TRANSIENT_FAULTS), [cluster.get_leader()], 4)
+    fail_config_nodes(run, isolate_config_hosts, [cluster.get_leader()], 4)
+    replicas = run.choose_nodes(run.random.randint(1, 3), "config")
+    fail_config_nodes(run, isolate_config_hosts, replicas, 4)
     run.wait_for_healing()
-    fail_nodes(delay_flushes, run.choose_nodes(run.random.randint(1, 3), "etcd"), 8)
+    fail_config_nodes(run, delay_flushes, run.choose_nodes(run.random.randint(1, 3), "etcd"), 8)
+
+
+def reset_leader_connections(run: AuditRun) -> None:
+    """Make every server look unreachable to the leader at times, while all chains work."""
+    fail_config_nodes(run, reset_connections, [run.cluster.get_leader()], 8)
 
 
 def fence_gateway(run: AuditRun) -> None:

@@ -36,7 +36,7 @@ constexpr Duration kMaxCommitTimeout = 5s;
 constexpr Duration kTimeoutPerByte = 500ns;
 constexpr Duration kCommitDeadline = 10s;
 constexpr Duration kRetryDelay = 50ms;
-constexpr Duration kMinReadTimeout = 600ms;
+constexpr Duration kMinReadTimeout = 800ms;
 constexpr Duration kMaxReadTimeout = 5s;
 constexpr Duration kLogInterval = 10s;
 
@@ -50,6 +50,7 @@ class EtcdStore::Implementation {
   Implementation(const NodeConfig& config, Executor executor, EtcdClient reader, EtcdClient writer)
       : self_(config.id),
         stagger_(kCampaignStagger * (&config.get_own_replica() - config.config_replicas.data())),
+        own_member_address_(config.get_own_replica().etcd_client_address),
         executor_(std::move(executor)),
         reader_(std::move(reader)),
         writer_(std::move(writer)) {}
@@ -184,6 +185,11 @@ class EtcdStore::Implementation {
       const Status status = read_store(attempt, phase, timeout);
       lock.lock();
       if (status || revision_ != old_revision) {
+        // A watch usually falls silent because the leader's host has failed, and the next member
+        // may be on that host.
+        if (!status) {
+          reader_.select_member(own_member_address_);
+        }
         timeout = kMinReadTimeout;
         continue;
       }
@@ -443,6 +449,7 @@ class EtcdStore::Implementation {
 
   const NodeId self_;
   const Duration stagger_;
+  const std::string own_member_address_;
   const Executor executor_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
   MetadataObserver* observer_ = nullptr;

@@ -42,3 +42,24 @@ After the leader's peak had doubled to 23,000 requests/s, two of three runs on a
 of a profile at 147,000. The time per answer varied instead, also without overload: one run's peak was 13,900. With
 the replicas on two cores and the client on eight others, the same leader kept 96% to 113%. The client's
 eight busy threads probably shared physical cores with the leader; the virtual machine hides that.
+
+## The product's share
+
+With the sockets on a thread of their own, the question was measured again, on 12 cores that the replicas and
+the client shared unpinned. `/proc/PID/task/*/schedstat` showed that the leader's threads waited for a core at
+most 2% of the time at ten times the peak, so the guest's scheduler is not the cause. The host may be: the
+same saturated thread answered 30,500 and 39,100 requests a second in consecutive phases.
+
+One part was the product's. Every excess request crossed to the leader's thread, with two copies and a
+callback, only to be dropped there. With one-name lookups that brought the first collapse back.
+
+| Version | Goodput at 10x in the worse 5 s, 64 names | One name |
+|---|---|---|
+| Dropped on the leader's thread | 66% | 0, and still 0 afterwards |
+| Dropped on the I/O thread while 64 KiB of the sender's requests wait | 89% | 72% |
+| The same, without reading the clock for each request | 87%, 76% | 75%, 84% |
+| 16 KiB | 107%, 142%, 112% | 86% |
+
+Each figure is one run. Figures over 100% show the machine's variation, and that the peak is measured only
+at doubling rates. The limit applies only to a sender that has ignored a retry-after, and lapses after 2 s.
+A sender that outruns even the I/O thread would still build a backlog on its own side.

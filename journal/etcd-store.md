@@ -3,6 +3,8 @@
 All figures are from one shared 32-core machine with a load average between 2 and 60, three etcd 3.4.23
 members on its disk, and mutual TLS. They show orders of magnitude.
 
+The keys and the timeouts have since changed; see `etcd-packed-log.md` and `config-availability.md`.
+
 ## Problem
 
 A partition that contains the config leader may add only 3 s to the stall of the affected volumes, and a

@@ -1,0 +1,57 @@
+# Answering within 2 s without a leader
+
+## Problem
+
+The independent check saw `catena status` take up to 23 s while etcd's disk was slow, and 2.5 s with one
+config host cut off. `measure_faults.py` reproduces both: it pauses processes, and delays etcd's syncs by
+1.3 s with `strace`. There were three causes.
+
+1. Only a leader that had just committed could answer.
+2. The client tried one replica at a time, and a silent one cost 1 s on each visit. The "election of 2.3 s"
+   was largely that.
+3. A commit could not succeed on a disk with syncs of 1.3 s. Its attempts lasted 200 ms five times, then 0.5,
+   1 and 2 s, and the leader resigned after 4 s. Followers campaigned after 1.2 s without a commit.
+
+## Changes
+
+| Fault | Before | Only the new client | Final |
+|---|---|---|---|
+| Leader's host paused: longest status | 2.2 s | 1.25 to 1.43 s | 0.87 to 0.97 s |
+| Follower's host paused | 1.13 s | 0.29 s | 0.25 s |
+| etcd paused for 6 s | 6.3 s, 1 election | 5.8 s, 1 election | 1.55 s, no election |
+| Syncs of 1.3 s for 20 s | 20.2 s, 2 elections | 19.8 s, 2 elections | 1.58 s, 0 or 1 election |
+
+The first two columns are one run each and the last is two; each run pauses the leader three times. The
+machine was shared. At a load average over 400, the longest status was 1.93 s.
+
+**Hedging.** After 200 ms a read goes to every replica, each on a thread of its own. Changes stay sequential,
+because a copy that waits in a paused replica could take effect much later.
+
+**Stale answers.** A follower has the committed records but hears no server, so it says `unknown` and never
+`healthy`. Sending it the leader's last status was rejected: that status is most wrong exactly when the
+leader was cut off with 30% of the servers. A leader that etcd is too slow to confirm does hear the servers,
+so it answers in full, marked as unconfirmed. Any follower that knows a later term outranks it.
+
+A warning with exit status 0 was rejected too. A script would take a stale list for the truth, for example a
+missing volume for a deleted one. So the API gives stale answers only on request, and the command exits
+with 3.
+
+**Followers listen to the leader as well as to etcd.** Silence in etcd cannot tell a dead leader from a slow
+disk. The leader now answers each follower's periodic message, and a follower campaigns only when both are
+silent. That let the timeout fall from 1.2 to 0.8 s. The price: a leader that answers its followers but
+reaches no etcd quorum is replaced only when it steps down, after 10 s instead of 1.2 s. It tries every
+member, so that needs a fault that separates it from etcd and not from the replicas on the same hosts.
+
+**Commit timeouts follow the latency**: twice the last commit, or half of the time spent so far. This and
+the previous change were measured only together. Because a leader now stays through a stall, it starts no
+recovery work while a commit is overdue; a chain that it sealed would wait for etcd.
+
+With syncs of 1.3 s the leader still changed once in 2 of 5 runs. We did not keep those logs. A likely cause
+is that a Raft vote then takes longer than etcd's election timeout, so that a commit exceeds 10 s.
+
+## A wrong guess: the shorter timeout would shorten the failover
+
+It did in 2 of 9 failovers; the others still took 1.24 to 1.41 s. We first blamed etcd's own election. But a
+follower's watch also times out when the leader falls silent, and it moved on to the next member, which could
+be on the paused host. The winner then learned of its victory late. Resuming the watch at the replica's own
+member, with a timeout of 0.8 instead of 0.6 s, gave 0.85 to 0.96 s in six of six.

@@ -364,7 +364,9 @@ TEST_F(ScenarioTest, RecordLostOnAClosedConnectionIsResentWithoutATimeout) {
     wait_for_message([&](const Message& message) {
       return message.type == MessageType::kAppend && message.sender == chain[index];
     });
-    cluster_->get_node(chain[index]).process->get_transport().reset_connections(chain[index + 1], Lane::kData);
+    cluster_->get_node(chain[index])
+        .process->get_transport()
+        .reset_connections(chain[index + 1], Lane::kData);
     workload_->wait_until_idle("write after a reset", 40ms);
   }
 }

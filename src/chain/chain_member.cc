@@ -110,7 +110,8 @@ void ChainMember::handle_connection_closed(NodeId peer, Lane lane) {
       (is_ticking_ || !replicator_.has_credit(0))) {
     count_probe("chain.probe_after_close");
     replicator_.probe_chain();
-  } else if (lane == Lane::kControl && reader_.is_waiting_for_lease() && position_.has_member(peer)) {
+  } else if (lane == Lane::kControl && reader_.is_waiting_for_lease() &&
+             position_.has_member(peer)) {
     reader_.request_lease(peer, context_.loop.get_time());
   }
 }

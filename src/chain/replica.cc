@@ -37,7 +37,10 @@ bool has_error(const Status& status, ErrorCode code) {
 }  // namespace
 
 Replica::Replica(ChainContext& context, VolumeId volume, std::optional<ReplicaLog> log)
-    : context_(context), volume_(volume), last_command_time_(context.loop.get_time()), probe_timer_(context.loop) {
+    : context_(context),
+      volume_(volume),
+      last_command_time_(context.loop.get_time()),
+      probe_timer_(context.loop) {
   if (log) {
     create_log(std::move(*log));
   }

@@ -164,7 +164,8 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
       schedule_dial(link);
     } else if (const TimePoint now = loop_.get_time(); now >= link.next_probe_time) {
       // After a long pause, the activity may predate a partition in which the peer gave up.
-      const bool has_paused = now - std::exchange(link.next_probe_time, now + kProbeInterval) > kProbeInterval;
+      const bool has_paused =
+          now - std::exchange(link.next_probe_time, now + kProbeInterval) > kProbeInterval;
       if (!link.sender->take_activity() || has_paused) {
         link.sender->send_probe();
       }

@@ -57,7 +57,7 @@ that each volume, link and gateway connection keeps its request rate.
 
 Loopback hid the largest fault. So the steps below ran 40 servers at 4,440 writes/s on tmpfs, with TLS,
 behind a throwaway tunnel that delays each packet by 1 to 2 ms. Each row is one run of 7 s on a busy machine.
-Packet counts repeated within 0.3, and times did not repeat.
+In repeated runs the data packets between servers ranged from 2.5 to 2.8, and times varied more.
 
 | Packets per write | Between servers: data | and acknowledgments | To gateways | From gateways | Server CPU, µs |
 |---|---|---|---|---|---|
@@ -82,6 +82,8 @@ a stall after 150 ms.
 A member that needs a commit sends its index down the chain. The head does so in advance for trims, session
 records and writes that another member than the tail answers, at 32 uncommitted blocks, and when half of the
 credit is used. Anything else that waits, such as a read on the head or a duplicate, pays one round trip.
+The stores above have 1 GiB, and so a standing credit of five blocks. With 16 GiB there were 2.3 to 2.5 data
+packets between servers.
 
 ### One connection per pair
 

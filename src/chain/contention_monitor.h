@@ -49,10 +49,8 @@ class ContentionMonitor {
   }
   [[nodiscard]] Contention get_read_contention(Duration latency, std::uint32_t disk_request_count,
                                                TimePoint now) const {
-    const Duration target = std::max(kMinReadTarget, 2 * large_read_latency_.get_value());
-    // A fragmented read also waits for its own requests, so its target is up to twice as high.
-    return rate_latency(latency, target + (target * disk_request_count / kMaxTransferBlockCount),
-                        now);
+    const Duration min_target = kMinReadTarget + (disk_request_count * kReadRequestTime);
+    return rate_latency(latency, std::max(min_target, 2 * large_read_latency_.get_value()), now);
   }
 
  private:
@@ -60,6 +58,8 @@ class ContentionMonitor {
   static constexpr Duration kMinSyncTarget = 1500us;
   // A read waits in the disk's queue once, and a sync twice: for its write and for its flush.
   static constexpr Duration kMinReadTarget = kMinSyncTarget / 2;
+  // A fragmented read also waits for its own disk requests.
+  static constexpr Duration kReadRequestTime = 4us;
 
   // Scales `latency` to the largest transfer.
   static void add_large_sample(MinimumLatency& minimum, std::uint64_t byte_count, Duration latency,

@@ -46,8 +46,13 @@ TEST(ContentionMonitorTest, ReadTargetFollowsOnlyLargeReads) {
   monitor.record_read(0, 1us, kStart);
   EXPECT_EQ(monitor.get_read_contention(5ms, 1, kStart), Contention::kShared);
   EXPECT_EQ(monitor.get_read_contention(10ms, 1, kStart), Contention::kCongested);
-  EXPECT_EQ(monitor.get_read_contention(10ms, 64, kStart), Contention::kShared);
-  EXPECT_EQ(monitor.get_read_contention(15ms, 64, kStart), Contention::kCongested);
+}
+
+TEST(ContentionMonitorTest, FragmentedReadMayTakeLonger) {
+  ContentionMonitor monitor;
+  monitor.set_zone_shared(true);
+  EXPECT_EQ(monitor.get_read_contention(900us, 1, kStart), Contention::kCongested);
+  EXPECT_EQ(monitor.get_read_contention(900us, 64, kStart), Contention::kShared);
 }
 
 }  // namespace

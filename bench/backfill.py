@@ -33,7 +33,8 @@ SHAPES = {
     "small": Shape(1000, "64K", PREFILL),
     "sequential": Shape(1, "512M", PREFILL),
     "fragmented": Shape(1, "256M", ("--prefill", *SCATTERED_WRITES)),
-    "sparse": Shape(1, "1T", SCATTERED_WRITES),
+    # The rate bounds the data, which could otherwise fill the stores and block the drain.
+    "sparse": Shape(1, "1T", (*SCATTERED_WRITES, "--rate=25000")),
 }
 
 

@@ -33,8 +33,7 @@ an epoch that is not the last.
 | Compare the number of keys at each election | One more request in the failover, and it misses a lost overwrite |
 | Put the number of changes into the leader key, and require consecutive revisions | Chosen. It costs no request. |
 
-The deletion of an absent key has no event, so it causes a needless snapshot. That takes a record that is
-created and deleted within one commit.
+Since each commit is one value of a log, followers watch no deletions.
 
 ## Checked, and correct
 
@@ -48,6 +47,34 @@ created and deleted within one commit.
 | etcd | The largest commit against the limits on operations and bytes; the gateway's receive limit (2 GiB); a timed-out commit is repeated under the same comparison; pages of a snapshot share one revision; a compacted or cancelled watch, also after a pause of 135 s. Leases are not used, and freed pages are reused, so defragmentation is needed only after an alarm. A stale linearizable read (fixed in 3.4.42) only delays a follower, because elections compare revisions. |
 
 No fault was found in the write path, the chain change or store recovery.
+
+## Second review: delegated changes, delayed commits and the packed log
+
+These changes can lose data if they are wrong, so each was traced by hand through the cases below. No
+trace ended in a lost write or a wrong read.
+
+| Change | Case | Why it is safe |
+|---|---|---|
+| [Delegated change](delegated-change.md) | The leader seals one old member while the head activates the others | That member never serves the head's epoch. If it stays, the epoch cannot commit without it and it has the head's whole log; if it leaves, the head never activates. |
+| | A decision is adopted after the leader's own change has prepared a higher epoch | Every log of that change is a prefix of the head's |
+| | An old disk lacks the decision | It needs a second witness, which has the decision if the epoch has served |
+| | A deposed leader delegates, which needs no commit | The next leader adopts the decision or supersedes it. Its delete orders are void for a replica that has prepared a higher epoch than the record's. |
+| | Repeated, late or cancelled commands | The head passes the seal once per epoch, and requests name the receiver's incarnation |
+| | A rebuild | It takes the highest activation, and a leaving member still reports its decision |
+| Delayed commits | Reads, retries and sub-block writes at a member that lags | They wait for the commit and request it, or use the uncommitted record |
+| | The only member that has committed fails | The longest log wins |
+| Packed log | A commit with a checkpoint step times out and is repeated | One comparison covers both. No put lies in a range that the transaction deletes, which etcd would refuse. |
+| | An interrupted checkpoint; a new leader; a restored snapshot | The log is complete until the last step, and a log key never exceeds etcd's revision |
+| | A leader now outlasts 10 s without etcd | Grants still need a commit in the last second, and answers one in the last 360 ms |
+| Shared disk reads | A block is overwritten or merged during a read | The load delays the reuse of its location, and a sub-block write copies the buffer |
+| Threaded transport | Data races, full queues | Only copies cross the threads. Link states are old by at most one heartbeat. |
+| Shorter TLS read loop | Input left inside OpenSSL | `SSL_has_pending` covers both decrypted and unprocessed bytes |
+
+| Finding | Result |
+|---|---|
+| The leader could start a change between the report of a decision and its adoption, and then sealed the working epoch itself (I7) | Fixed in `can_start_change`. It has no test of its own. |
+| With the delete order's `record_epoch` ignored, 3,000 simulator seeds passed, and no test set it | A storage test now fails without it |
+| A block that is damaged at the tail within 300 ms of its first write has no committed copy on the other members yet, so the repair fails | Left. The gateway then reads another member, and a later read or scrub repairs the block. |
 
 ## Left as it is
 

@@ -45,7 +45,21 @@ one unused constant. The NBD server, the socket layer and the load generator's N
 project's own because they run on its event loop. The last could use libnbd, which would make it
 independent of the server's `protocol.h`; that was not tried, and `tests/audit` uses libnbd.
 
-`bench`, `deploy`, `drill` and `recovery` got these mechanical checks, but were not read line by line.
+## `bench` and `deploy`
+
+A later review read both line by line, together with the code for delegated chain changes, delayed
+commits, the packed etcd log, stale reads and the threaded transport. It found no repeated logic: the four
+pairs that the search listed in the new code are alike in shape only. One function,
+`Stream::get_input_size`, is used only by tests.
+
+| Finding | Change |
+|---|---|
+| `local_cluster.cc` both generated an inventory and controlled processes | `local_inventory.cc` |
+| `cluster_secrets.cc` both stored the secrets and wrote each node's files, so the pure planner included it | `credential_files.cc` |
+| `begin`, `finish`, `note_progress`, `handle_transition` | `begin_access`, `finish_access`, `record_progress`, `handle_open_or_close` |
+
+`bench::Worker` runs both the passes and the load. They share the count of outstanding requests and its
+timeout, so it stays one class. `drill` and `recovery` were read only where they changed.
 
 ## Vocabulary
 
@@ -65,10 +79,25 @@ Each change of a test or checker was compared with the promise and with what it 
 | The store's crash test | It went from one prefix of all mutations to one per volume, when small writes began to overtake large ones. A server's highest revision relies on an order across volumes. | That order is in the contract and has its own test. |
 | Replica digests, in the drills | They were compared only at equal commit indexes, so a replica that was behind passed. | All digests must be equal. |
 
-Three changes were accepted with a reservation:
+Two changes were accepted with a reservation:
 
 - The simulator's overload phase runs before any fault, so I9 is not checked for overload during a
   recovery.
 - A test of an idle volume now waits 2 s for the volume to be idle. Its assertions are unchanged.
-- The drills and the audit exclude elections from the config service's 2 s, although the promise says
-  "throughout".
+
+The later review compared these changes in the same way:
+
+| Change | Verdict |
+|---|---|
+| The simulator's I1, I3 and I5 accept an epoch that a head has activated | As strict. They also require that no commit skips an epoch with I/O, and that no member of such an epoch is deleted. The head's own steps are inferred from its requests. |
+| The simulator's config outage: 15% of seeds, during background changes, then crashes | Stricter |
+| Mutations and the Spin model | Only additions and renamed patterns |
+| The drills' config probe accepts stale answers and includes elections | **Weaker at first**: a period without a leader passed in every scenario. Now only the two scenarios that remove the leader accept a stale answer, so it is stricter than before. |
+| The drills' missed blocks end at each replica's own rejoin; `rejoin` is judged; an earlier deadline counts | Stricter |
+| The flow model counts no writes while a chain has no full member | Correct: such a chain serves none. No limit changed. |
+| The audit's config checks | Stricter: they cover faults of the config service, and lost changes |
+| The etcd watch test provokes a missing revision instead of a missing event | As strict, with `leader_key_test`, which omits and repeats every event |
+| The redirect test stops the follower instead of counting three requests | As strict for remembering the leader. Hedged reads have no fixed count. |
+| The quota alarm test expects exit status 3 instead of 1 | As strict: the same message is required |
+| Integration tests repeat a command that exits with status 3 | As strict: only a current answer is asserted on, as before. The wait may last 120 s instead of 30 s. |
+| `CongestionWindowTest` allows 4 queued transfers instead of 3 | **Looser**, by design: the window is now three minimum latencies instead of two ([gateway-flow-control.md](gateway-flow-control.md)) |

@@ -50,7 +50,7 @@ No fault was found in the write path, the chain change or store recovery.
 
 ## Second review: delegated changes, delayed commits and the packed log
 
-These changes can lose data if they are wrong, so each was traced by hand through the cases below. No
+These changes can lose data if they are wrong, so each was traced through the cases below. No
 trace ended in a lost write or a wrong read.
 
 | Change | Case | Why it is safe |

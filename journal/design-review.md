@@ -91,9 +91,9 @@ The later review compared these changes in the same way:
 |---|---|
 | The simulator's I1, I3 and I5 accept an epoch that a head has activated | As strict. They also require that no commit skips an epoch with I/O, and that no member of such an epoch is deleted. The head's own steps are inferred from its requests. |
 | The simulator's config outage: 15% of seeds, during background changes, then crashes | Stricter |
-| Mutations and the Spin model | Only additions and renamed patterns |
+| Mutations and the Spin model | As strict. A reader may also be in the delegated epoch, and must still hold every acknowledged write. |
 | The drills' config probe accepts stale answers and includes elections | **Weaker at first**: a period without a leader passed in every scenario. Now only the two scenarios that remove the leader accept a stale answer, so it is stricter than before. |
-| The drills' missed blocks end at each replica's own rejoin; `rejoin` is judged; an earlier deadline counts | Stricter |
+| The drills' missed blocks end at each replica's own rejoin; `rejoin` is judged; an earlier deadline counts | Stricter, but at first wrong: recorders counted in windows of 1 s and omitted the first, so a 2.5 s outage failed at 1.55x. With windows of 1/300 of the run, four runs measured 0.94x to 0.96x. The limit is unchanged. |
 | The flow model counts no writes while a chain has no full member | Correct: such a chain serves none. No limit changed. |
 | The audit's config checks | Stricter: they cover faults of the config service, and lost changes |
 | The etcd watch test provokes a missing revision instead of a missing event | As strict, with `leader_key_test`, which omits and repeats every event |

@@ -247,6 +247,10 @@ MemberState get_member_state(Zone& zone, const VolumeState& volume, const proto:
   }
   const Epoch epoch = volume.record.volume().epoch();
   const ReplicaState* replica = find_replica(volume, server.id);
+  if ((replica == nullptr || replica->prepared_epoch < epoch) &&
+      zone.get_time() < volume.status_deadline) {
+    return MemberState::kPrepared;
+  }
   // Only the process that was sealed for an epoch can have prepared it (I4).
   if (replica == nullptr || replica->prepared_epoch != epoch || replica->sealed_epoch != epoch) {
     return MemberState::kInactive;

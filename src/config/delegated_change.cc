@@ -12,6 +12,7 @@ namespace {
 
 // In failure timeouts. The head rejects a silent joining server well before.
 constexpr int kTakeoverFactor = 5;
+constexpr int kStatusDelayFactor = 2;
 
 NodeId get_head(const VolumeState& volume) {
   return NodeId{volume.record.volume().members(0).server()};
@@ -129,13 +130,14 @@ void handle_decision(Zone& zone, VolumeState& volume, const proto::ChainDecision
 
 void adopt_decision(Zone& zone, VolumeState& volume) {
   const ServerList outdated = list_outdated_members(volume, *volume.decision);
-  // With an outdated status a member would count as partial and inactive.
+  // With an outdated status a member counts as partial.
   if (!outdated.empty() && volume.change && volume.change->is_delegated &&
       zone.get_time() < volume.resend_time) {
     return;
   }
   for (const NodeId server : outdated) {
     zone.request_status(server, volume.id);
+    volume.status_deadline = zone.get_time() + (kStatusDelayFactor * zone.failure_timeout);
   }
   count_probe(volume.change ? "config.decision_adopted" : "config.decision_adopted_late");
   const std::unique_ptr<proto::ChainDecision> decision = std::move(volume.decision);

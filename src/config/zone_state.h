@@ -142,8 +142,11 @@ struct VolumeState {
   int indexed_delete_order_count = 0;
 
   std::unique_ptr<proto::ChainDecision> decision;  // Reported, and not adopted yet.
-  Epoch proposed_epoch = 0;                        // The highest of this leadership.
-  bool is_sealed = false;                          // A change of the last active epoch was started.
+  // Until then, a member's status may predate the adopted epoch, which it is known to have
+  // prepared.
+  TimePoint status_deadline = kDistantPast;
+  Epoch proposed_epoch = 0;  // The highest of this leadership.
+  bool is_sealed = false;    // A change of the last active epoch was started.
   TimePoint activation_time = kDistantPast;
   TimePoint retry_time = kDistantPast;  // No change starts earlier.
   Backoff retry_backoff{50ms, 2s};

@@ -69,3 +69,11 @@ One early `leader-partition` drill elected no leader. Its logs were not kept, an
 With a one-way partition between two members, the accused end was evicted. After it rejoined, the other
 end was the accused one, and each had its own short hold-down: 20 chain changes in 300 s. The end that was
 evicted before now leaves again.
+
+## A closed heartbeat connection is no evidence against a chain
+
+A member was dropped if its heartbeat connection had closed and its volume had any stall report of the last
+1.5 s. The independent check reset 2% of the leader's packets on a busy machine. Requests of 150 ms then
+counted as stalls, working chains lost members, and their changes waited 1.4 s for commands that the same
+resets had lost. The closed connection no longer counts by itself. After a crash the gateway names the
+member, because its own connection closes too.

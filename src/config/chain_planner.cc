@@ -113,7 +113,6 @@ bool is_stalled_by_unreachable_member(Zone& zone, const VolumeState& volume,
                                       const ChainSurvey& survey) {
   return std::ranges::any_of(survey.unreachable, [&](NodeId server) {
     return std::ranges::count(volume.stall.suspects, server) != 0 ||
-           zone.get_server(server).is_connection_closed ||
            volume.stall.report_time - volume.stall.start_time >= zone.options.failure_timeout / 3;
   });
 }

@@ -165,6 +165,18 @@ TEST_F(ConfigServiceTest, ServerThatOnlyTheConfigServiceCannotHearStaysInItsChai
   EXPECT_EQ(get_chain(), chain_);
 }
 
+TEST_F(ConfigServiceTest, SlowChainKeepsAMemberWhoseHeartbeatConnectionClosed) {
+  cluster_.get_node(chain_[1]).process->get_transport().disconnect(get_leader());
+  world_.run_for(10ms);
+  for (const NodeId replica : cluster_.list_nodes(Role::kConfig)) {
+    get_network().partition(chain_[1], replica);
+  }
+  set_disk_latency(chain_[0], 190ms);
+  EXPECT_GT(run_load(3s), 150ms);  // The gateway reports such a request as a stall.
+  EXPECT_EQ(get_cluster_status(cluster_).servers().unreachable(), 1);
+  EXPECT_EQ(get_chain(), chain_);
+}
+
 TEST_F(ConfigServiceTest, LeaderThatWasPausedDeclaresNoServerUnreachable) {
   cluster_.get_metadata_cluster().get_options().leader_timeout = 60s;
   const NodeId leader = get_leader();

@@ -5,7 +5,7 @@ BUILD_PACKAGES := g++ cmake ninja-build pkgconf protobuf-compiler libprotobuf-de
 	libssl-dev libtomlplusplus-dev liburing-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev \
 	zlib1g-dev
 RUN_PACKAGES := etcd-server libmimalloc2.0 qemu-utils
-LINT_PACKAGES := git clang-format-19 clang-tidy-19 flake8 mypy shellcheck
+LINT_PACKAGES := git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck
 TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist python3-libnbd \
 	libnbd-bin fio qemu-system-x86 busybox-static e2fsprogs nftables iproute2 spin nbdkit \
 	chromium chromium-sandbox chromium-driver python3-selenium python3-jsonschema prometheus \

@@ -114,7 +114,16 @@ Chosen: steps of 1/4 and 1/16, a window of 3, and 1.5 ms for syncs, whose trap n
 half of that, or twice the fastest large read. 0.6 ms was too close to the estimated time that one fully fragmented
 transfer needs on an idle disk.
 
-The whole change against commit `1faff9f`, including the huge pages, with the trims of `bench/compare.py` and
+0.75 ms was too close as well. A single reader of a volume that had been overwritten at random fell from 370
+to 82 MiB/s beside the quiet volume, on a busy machine. On an idle one, where it reads about 600 MiB/s alone and
+the quiet p99 is 1.6 to 1.7 ms:
+
+| Allowance for a read's disk requests | One such reader, MiB/s | Quiet p99, ms | Beside seven readers |
+|---|---|---|---|
+| The whole target doubles at 64 requests | 575-605 | 5.5-6.7 | 7.6-7.7 |
+| 4 µs each, added to the 0.75 ms (chosen) | 423-437 | 3.2-3.5 | 4.5 |
+
+The whole change, before that allowance, against commit `1faff9f`, including the huge pages, with the trims of `bench/compare.py` and
 `capacity=1G`. Median and worst of three alternating rounds:
 
 | Beside | Quiet p99 before, ms | After | Bulk MiB/s before | After |

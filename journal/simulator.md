@@ -169,3 +169,16 @@ record may be on a server that the rebuild missed, so gateways were never told t
 | List the last 256 erased ids from before the rebuild in the cluster record | Kept. It does not cover a volume that the rolled-back store never knew |
 
 With that, seeds 1 to 1,000,000 pass.
+
+## Two stalls at the edge of the reserve, not fixed
+
+Two of a million seeds stall in a zone where every server is at its reserve or a few blocks above it. The
+reserve does not require either stall, so the check stays as it is, and both seeds fail at `603aab4`.
+
+| Seed | Room on the best server | Cause | Fix that was not made |
+|---|---|---|---|
+| 196237 | 2 blocks, for a write of 2 | That server had been dropped from an idle volume's chain without a seal. Its replica still serves the old epoch, and holds one block of standing credit | Seal a replica whose status shows an old active epoch. That adds a command for every such replica after a cut |
+| 919320 | 5 blocks, for a write of 2 | All five temporary members report that they cannot grant the head's window, which is at least 64 blocks. The planner avoids them all, finds no chain, and leaves the four without room in it | Keep the avoided member with the most room |
+
+The second needs less than 256 KiB above the reserve on every candidate. In the first, each such replica
+withholds at most 256 KiB. No data is at risk in either.

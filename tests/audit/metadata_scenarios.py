@@ -1,4 +1,4 @@
-"""Faults of the config service while its log in etcd grows and is replaced by checkpoints."""
+"""Changes of the metadata around checkpoints in etcd and rebuilds of the config store."""
 
 import concurrent.futures
 import secrets
@@ -8,7 +8,9 @@ from typing import Any
 from admin_connection import AdminConnection
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from operator_client import wait_until
-from transient_faults import TRANSIENT_FAULTS, stop_nodes
+from scenarios import rebuild_config, restart_on_disk, wait_for_rollback_report, wipe_nodes
+from space_scenarios import create_fillers, fill_volume
+from transient_faults import TRANSIENT_FAULTS, record_fault, stop_nodes
 
 CREDENTIALS_PER_TENANT = 64
 # Each credential rewrites its tenant's record, so this many fill the log of 4 MiB twice.
@@ -17,6 +19,7 @@ MINIMUM_CREDENTIAL_COUNT = 2500
 MAXIMUM_TENANT_COUNT = 120
 TENANT_PREFIX = "checkpoint"
 FAULT_COUNT = 5
+FILLER_COUNT = 8
 
 
 def create_credentials(connection: AdminConnection, identities: list[str],
@@ -77,3 +80,17 @@ def fail_config_during_checkpoints(run: AuditRun) -> None:
     restart_config_replicas(run)
     if tenants := list_tenants(run):
         run.record_failure(f"{len(tenants)} deleted tenants have reappeared")
+
+
+def create_volumes_after_rebuilds(run: AuditRun) -> None:
+    """Create volumes after a rebuild that cannot know the ids of the deleted ones."""
+    members = run.cluster.list_nodes("etcd")
+    for _ in range(2):
+        with record_fault(run, "config store loss", members):
+            restart_on_disk(run, members, wipe_nodes)
+            wait_for_rollback_report(run)
+            rebuild_config(run)
+        run.wait_for_healing()
+        with create_fillers(run) as create_filler:
+            for _ in range(FILLER_COUNT):
+                fill_volume(run, create_filler(1 / 64))

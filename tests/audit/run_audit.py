@@ -43,6 +43,7 @@ SCENARIO_WEIGHTS = {
     scenarios.fail_config_hosts: 1,
     scenarios.reset_leader_connections: 1,
     scenarios.fence_gateway: 2,
+    metadata_scenarios.create_volumes_after_rebuilds: 1,
     metadata_scenarios.fail_config_during_checkpoints: 1,
     move_scenarios.stop_config_during_rebalancing: 1,
     move_scenarios.fail_config_during_moves: 2,

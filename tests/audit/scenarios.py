@@ -233,6 +233,24 @@ def serve_without_config(run: AuditRun, seconds: float) -> None:
         run.wait_for_clients()
 
 
+def wait_for_rollback_report(run: AuditRun) -> None:
+    def is_reported() -> bool:
+        status = run.cluster.get_status()
+        return bool(status and status["config"]["rolled_back"])
+
+    wait_until(is_reported, HEAL_TIMEOUT_SECONDS, "the report of the rollback")
+
+
+def rebuild_config(run: AuditRun) -> None:
+    def try_rebuild() -> bool:
+        with contextlib.suppress(AuditError):
+            run.cluster.run_command("config", "rebuild")
+        status = run.cluster.get_status()
+        return bool(status and not status["config"]["rolled_back"])
+
+    wait_until(try_rebuild, HEAL_TIMEOUT_SECONDS, "catena config rebuild")
+
+
 def lose_config_store(run: AuditRun,
                       start_move: Callable[[], dict[str, int]] | None = None) -> None:
     """Return every etcd member on an old or empty disk, and follow the runbook."""
@@ -246,24 +264,13 @@ def lose_config_store(run: AuditRun,
     with record_fault(run, "config store loss", members):
         with inject_immediately(run, stop_nodes, victims, pids):
             run.random.choice([roll_back_nodes, roll_back_nodes, wipe_nodes])(run, members)
-
-        def is_rollback_reported() -> bool:
-            status = cluster.get_status()
-            return bool(status and status["config"]["rolled_back"])
-
-        def rebuild_config() -> bool:
-            with contextlib.suppress(AuditError):
-                cluster.run_command("config", "rebuild")
-            status = cluster.get_status()
-            return bool(status and not status["config"]["rolled_back"])
-
-        wait_until(is_rollback_reported, HEAL_TIMEOUT_SECONDS, "the report of the rollback")
+        wait_for_rollback_report(run)
         serve_without_config(run, run.outage_seconds)
         if run.random.random() < 0.5:
             # The rebuild must not adopt the activation of a server on an old or empty disk.
             replace_disk = run.random.choice([roll_back_nodes, wipe_nodes])
             overlap_faults(run, lambda: restart_on_disk(run, [server], replace_disk))
-        wait_until(rebuild_config, HEAL_TIMEOUT_SECONDS, "catena config rebuild")
+        rebuild_config(run)
 
 
 def stop_config_service(run: AuditRun) -> None:

@@ -54,3 +54,22 @@ Rounds of 1 s, through Unix sockets. The host withheld 66 s of CPU time in the f
 
 A run just before, on another machine, lost CPU time at 2.5 to 3 times that rate. It gave gains of 2.0x at depth 1,
 1.5x for one volume, 0.85x for writes and 0.95x for reads on disk, and 2.2x and 2.4x on tmpfs.
+
+## Commit `603aab4`
+
+Rounds of 1 s, and seven prefills on tmpfs. One round of most write cases met a slowed disk.
+
+| | | Baseline | `1faff9f` | `603aab4` |
+|---|---|---|---|---|
+| Disk | Write at depth 1, p50, µs | 737 (745) | 336 (340) | 307 (324) |
+| | Write at depth 1, p99, µs | 1,491 (1,507) | 606 (3,506) | 606 (3,572) |
+| | Read at depth 1, p50, µs | 244 (246) | 109 (112) | 101 (119) |
+| | Writes/s, one volume at depth 16 | 12,200 (11,200) | 28,400 (16,800) | 19,900 (19,700) |
+| | The same on another, disturbed machine | | 19,000 (17,300) | 19,600 (13,600) |
+| | Writes/s, 8 volumes at depth 32 | 86,200 (31,600) | 103,000 (31,100) | 115,000 (33,800) |
+| | Reads/s | 154,000 (125,000) | 124,000 (120,000) | 147,000 (138,000) |
+| | 1 MiB writes, MiB/s | 678 (174) | 603 (176) | 962 (187) |
+| | 1 MiB reads, MiB/s | 1,443 (1,175) | 1,365 (1,134) | 3,126 (2,146) |
+| tmpfs | Writes/s | 115,000 (109,000) | 323,000 (296,000) | 342,000 (311,000) |
+| | Server CPU per write, µs | 41 (44) | 19 (20) | 18 (19) |
+| | Reads/s | 472,000 (472,000) | 913,000 (874,000) | 891,000 (886,000) |

@@ -1,6 +1,7 @@
 # What bounds the missed targets
 
-The figures are those of [the performance page](../docs/performance.md). Six servers share one virtual
+The headings give the ratios of [the performance page](../docs/performance.md). The text keeps the figures of the
+run in which each bound was found. Six servers share one virtual
 disk with a single queue, so most bounds below are that disk's, and would differ with a disk per server.
 
 ## Roofline of one write
@@ -13,7 +14,7 @@ disk with a single queue, so most bounds below are that disk's, and would differ
 | Copies per server | Socket to user space, into the aligned commit buffer, to the next socket; one more for a small receive |
 | Checksums | Computed once, and verified on each server |
 
-## Latency at depth 1: 1.63x nbdkit, target 1.5x; p99 2.4x below Vitastor, target 2.5x
+## Latency at depth 1: 1.9x nbdkit, target 1.5x; p99 2.4x below Vitastor, target 2.5x
 
 Three concurrent durable writes take 277 µs on this disk, where one takes 157 µs. The disk's counters show
 two flushes per replicated write, since the three copies arrive too far apart to share one. That alone is
@@ -22,15 +23,16 @@ to 352 µs), one write per commit (467 to 352 µs), three ways to flush (no diff
 inline blocks (no lower p99), delayed commit messages, and Reno instead of BBR (both within the 10% by which
 rounds differ). Left: a shared-memory transport to the VM, which would remove two hops.
 
-## One volume at depth 16: 22,200 writes/s, target 25,000
+## One volume at depth 16: 19,600 to 27,400 writes/s, target 25,000
 
 Each server turns 16 requests into one or two commits, and the disk completes about 11,000 durable writes
 per second in total, whatever their size up to 64 KiB. A single copy in a plain file reaches 29,600. Larger
 groups and batches gained about 15% ([trade-offs](data-path-trade-offs.md#commits-in-flight)), and their
-best rounds gave 25,400 to 29,400. Both final runs were disturbed and stayed below the target, so it counts
-as missed.
+best rounds gave 25,400 to 29,400. With delayed commits the medians of five runs were 26,100, 26,400, 27,400, 19,900 and
+19,600. In the last two the p99 was 4.5 ms instead of 1.2, and other cases and older commits had slow rounds too.
+Switching the delay off gave 24,900 against 26,100, so most of the difference from the earlier 22,200 is the machine's.
 
-## Writes on disk: 5.3x Ceph, target 7x
+## Writes on disk: 6.0x Ceph, target 7x
 
 7x would be 114,000 writes/s. At this load the disk completes about 3,000 flushes per second, against up to
 9,000 under small commits, and a commit holds about 40 blocks. For batches of that size the disk's limit lies
@@ -56,7 +58,7 @@ None was kept. The wait pays only because other servers use the disk meanwhile, 
 nothing (90 against 99). Mixing helps a young store, and [costs an aged one](store-ageing.md) three quarters
 more requests. Together they still stay below 7x.
 
-## 4 KiB reads: 88% of plain files, target 90%
+## 4 KiB reads: 77% of plain files, target 90%
 
 The disk's queue is always full, and the store alone is within 7% of plain files on average. But this virtual disk
 becomes 6 to 23% slower while 18 other threads are busy, for plain files too, and the cluster and its load
@@ -70,7 +72,7 @@ These reached 68% and 52% of plain files until the buffers moved to [huge pages]
 targets are met for data that was written sequentially. [Overwritten data](store-ageing.md#large-reads-of-overwritten-data)
 is bound by the disk's request rate.
 
-## Open loop at half of peak: p99 11x the median at depth 1, target 3x
+## Open loop at half of peak: p99 12x the median at depth 1, target 3x
 
 Group commit keeps the disk busy at any load: half the rate only halves the batches. A write waits for the
 group in flight and then for its own, on three servers, while six servers take turns at one device. The target
@@ -98,6 +100,11 @@ after seven prefills, so the likely cause is the virtual machine's first access 
 
 ## Large transfers beside a quiet volume
 
+The quiet volume's p99 is 2.8x and 2.4x its value alone, where it was 1.8x and 1.7x and the target is 2x. Its p99
+alone fell from 2.0 to 1.5 ms, and beside writers on its gateway it rose from 3.6 to 4.1 ms. A disturbed run beside
+`1faff9f` gave 11.5 against 5.9 ms, and 7.3 against 5.0 ms across gateways, with 1.4 times the bulk bandwidth. So
+this is probably a regression, and the larger pacing window is the first suspect. It has not been bisected.
+
 No target covers their bandwidth. [Flow control](gateway-flow-control.md#the-price) has what they lose, and why.
 
 ## Aged store
@@ -106,7 +113,7 @@ No target covers their bandwidth. [Flow control](gateway-flow-control.md#the-pri
 
 ## Disturbed runs
 
-The first disk table was measured twice, and the host withheld CPU time in both runs: 84 s in 218 s on the
-machine whose figures the page shows, and 66 s in 241 s on a second one. The second gave 389 µs at depth 1
-(1.39x nbdkit), 84,200 Zipf writes/s (6.2x Ceph), 19,700 for one volume, and 97,700 reads/s against 66,800 for
-plain files. It would meet two more targets, but only because the peers were slower there.
+The host withheld 51 s of CPU time in the 213 s of the first disk table. Minutes later, with none withheld, the same
+program took 307 µs at depth 1 instead of 360, and read 147,000 blocks/s instead of 130,000. The page keeps the
+first run, because only that one has the peers. A lone write with TLS had a p50 of 1.5 ms and a p99 of 26 ms in its
+one run, against 0.91 and 1.6 ms without; that run was not repeated, and the cause is unknown.

@@ -35,3 +35,11 @@ of every config replica does the leader wait for the servers.
 Normally a replica whose volume id has no record belongs to a deleted volume. After a rebuild it may
 belong to a volume that the rebuild missed. The store therefore records the highest id at the
 rebuild. An unknown replica up to that id is reported and kept, unless it has never held a write.
+
+## Volume ids after two rebuilds
+
+A rebuild skipped a million ids above the highest one that a server reported. If every volume created after a
+first rebuild had been deleted, a second rebuild chose the same ids again. The servers remembered them as deleted
+and refused the seal, so the independent check's `volume create` never finished. Each rebuild now skips a million
+more than the one before, counted by the term, which the servers store. Storing the highest id on the servers
+would be exact, but changes their format. Ids can still repeat if over a million of the newest were deleted.

@@ -55,3 +55,33 @@ waits forever for deletions on lost servers unless they are removed, and `fsck` 
   effect on their p99.9 is not measured.
 - **The first cut was observed for too short a time.** The script allowed 240 s, and the scaled budget
   needed about 245.
+
+## The second campaign
+
+The conclusion above, that 3 s needs several leaders, was wrong: a second thread for the sockets, prefetching
+and packed commits sufficed (`config-throughput.md`, `etcd-packed-log.md`). Delaying the commit messages, which
+the table above rejects, was also built, once the delay no longer held back credit (`lone-write-cost.md`).
+
+**Fewer packets did lower the latency**, once the network was near its limit. On 99 machines with 3 cores each,
+360 servers and 160,000 writes/s, one run each:
+
+| | Packets/s from a storage host | Bare round trip, p50 of four pairs | Write p50 | Write p99 |
+|---|---|---|---|---|
+| Before, with `forward_after_sync` | 16,900 | 4.6 to 34 ms | 71 to 83 ms | 1.1 to 1.3 s |
+| Delayed commits, one connection per pair | 13,100 | 2.4 to 21 ms | 44 to 52 ms | 178 to 203 ms |
+
+**Smaller machines were a false saving.** With 4 cores and six servers each, the same load had a p50 of 29 ms
+and a p99 of 85 ms, although no machine had used more than 2 cores.
+
+**Untouched volumes suffer most when the touched ones resume, not during the copies.** On capped links their
+p99 was about 900 ms in the two seconds after the verdict, and at most 130 ms during the catch-up. Every
+resumed volume sends its whole backlog at once, and a link that is half busy needs as long to drain a stall
+as the stall took. A gateway could release the volumes in turn, with a bounded backlog in flight. That was not
+built: it would add an estimated 1 to 2 s to the stalls, which are the larger part of the p99.
+
+**An overloaded host still loses members.** While all clients prefilled at full speed, a few servers were
+evicted for failed links, in the full zone and with 360 servers. The servers were alive, so
+this falls short of I9. It cost a few thousand chain changes at most, and no error. In one rehearsal with 36
+servers on a host, a machine that had lost 99 s of CPU time to other tenants delayed 1% of the untouched writes by over 6 s.
+
+**Two minutes of the full zone were lost** to a script that did not wait for the servers to register.

@@ -271,6 +271,21 @@ TEST_F(ConfigServiceTest, GatewayLearnsOfTheDeletionOfAVolumeThatTheRebuiltStore
   EXPECT_EQ(guest.get_last_status(), IoStatus::kDeleted);
 }
 
+TEST_F(ConfigServiceTest, SecondRebuildReusesNoIdOfADeletedVolume) {
+  VolumeId deleted_id = 0;
+  for (int round = 0; round < 2; ++round) {
+    cluster_.roll_back_metadata({});
+    world_.run_for(5s);
+    ASSERT_TRUE(execute_request("rebuild {}"));
+    world_.run_for(5s);
+    ASSERT_TRUE(execute_request("create_volume { name: 'deleted' size_bytes: 4096 }"));
+    const VolumeId id = cluster_.get_metadata().get_volume_names().at("deleted");
+    EXPECT_GT(id, std::exchange(deleted_id, id));
+    ASSERT_TRUE(execute_request("delete_volume { name: 'deleted' }"));
+    world_.run_for(10s);
+  }
+}
+
 TEST_F(ConfigServiceTest, GatewayHoldsIoForAVolumeWhoseServersARebuildMissed) {
   for (const NodeId member : chain_) {
     for (const NodeId replica : cluster_.list_nodes(Role::kConfig)) {

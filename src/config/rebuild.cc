@@ -156,7 +156,10 @@ void Rebuild::write_state() {
   phase_ = Phase::kWriting;
   proto::ClusterRecord& cluster = zone_.committer.get_cluster();
   const VolumeId highest_id = stored_volumes_.empty() ? 0 : *stored_volumes_.rbegin();
-  cluster.set_last_volume_id(std::max(cluster.last_volume_id(), highest_id) + kVolumeIdMargin);
+  // The volumes created since an earlier rebuild may all have been deleted. The term counts the
+  // rebuilds, so that each skips more ids than the one before.
+  const VolumeId margin = kVolumeIdMargin * (1 + (highest_term_ / kTermMargin));
+  cluster.set_last_volume_id(std::max(cluster.last_volume_id(), highest_id) + margin);
   cluster.set_last_rebuilt_volume_id(cluster.last_volume_id());
   cluster.set_term(highest_term_ + kTermMargin);
   cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);

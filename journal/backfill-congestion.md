@@ -43,7 +43,7 @@ from the heal until three copies.
 | The window, with 15 s instead of 20 s in the floor | 13 ms to 1.2 s | 14.3 s |
 | Also 120 instead of 1,024 chain changes at once, and 20 s | 7 to 48 ms | 10.9 s |
 
-The second and third rows also contain the delegation of background changes to the head. The guess that
+A run of the final code gave 5 to 125 ms and 11.1 s. The second and third rows also contain the delegation of background changes to the head. The guess that
 copies alone filled the links was wrong. A thousand rejoins at once queued a second of messages on the
 returning rack's link, and the floor then left little capacity to drain the writes behind them.
 

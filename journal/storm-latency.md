@@ -108,3 +108,17 @@ A limit in flight does not bound the rate when changes are fast. With 100 server
 | 5 | 5.5 ms | 7.1 s | 7.5 s |
 
 The rate is 12, the lowest at which the 50,000 chains of the restart of 400 servers can change in 5 s.
+
+**The untouched p99 on one machine got worse.** From the previously published runs to 870fbd9, with 900 servers:
+
+| | `partition` | `rack-partition` | `leader-partition` | `restart` |
+|---|---|---|---|---|
+| Untouched p99 against the baseline | 1.2x to 4.2x | 1.7x to 5.7x | 5.9x to 16x | 3.8x to 11x |
+| Resume p99, or the last chain after the restart | 1.3 to 1.1 s | 1.4 to 1.0 s | 3.5 to 3.1 s | 18 to 10.7 s |
+
+The slow leader had paced the rejoins at 2,700 a second. They now run at 4,000 to 7,000, and the head's
+part of a change adds messages between servers. The shares of these two causes were not separated. The
+pace is not all of it: with 100 servers, `recovery.max_chain_changes=8` lowered the ratio only from 3.4x to
+2.9x, and healed in 23 s instead of 18 s. The next step would be to lower the rate while servers report a
+rising scheduling delay, which their heartbeats already carry, and to count a delegated change's messages
+and new connections.

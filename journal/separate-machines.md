@@ -85,3 +85,39 @@ this falls short of I9. It cost a few thousand chain changes at most, and no err
 servers on a host, a machine that had lost 99 s of CPU time to other tenants delayed 1% of the untouched writes by over 6 s.
 
 **Two minutes of the full zone were lost** to a script that did not wait for the servers to register.
+
+### The full zone again
+
+- **The leader is no longer the largest part of the stall.** It had decided the 38,000 changes 1.7 s and 0.9 s
+  after its first status with the verdict, and committed them after 3.1 and 1.7 s. Under this load a server's
+  answer takes hundreds of milliseconds, so up to 35,000 changes ran at once and the order by urgency had
+  little effect. A limit on running changes might restore it, and was not tried.
+- **One slow machine did more harm than the cut.** Its servers answered heartbeats, were evicted for failed
+  links, were readmitted after a hold-down, caught up, and failed again. Volumes with 430 requests/s fell
+  behind by minutes. The eviction rules look at one server and one link at a time; nothing concludes that a host
+  is too slow for its share and moves its data. This is the first thing to fix.
+- **The default budget of 20 GiB/s is no limit on this network.** Copies reached 2 GiB/s although they yield to
+  queueing, further hosts saturated, and 120 evictions followed in a minute. With the budget scaled to the
+  zone, the second cut had none.
+- **The power loss made the untouched p99 worse than before:** 2.98x against 1.25x. Rejoins are faster now, 24 s
+  against 40 s, and the baseline is lower. The causes were not separated.
+
+The machine time sufficed for two cuts and the power loss. The first campaign, at `fc9ff31` on 245 machines with
+scaled budgets, had also run a third cut and the permanent loss:
+
+| | Target | 90 s cut of 270 servers, worst of three | Power loss of 400 servers for 20 s | 20 servers lost; 20 more return mid-replacement |
+|---|---|---|---|---|
+| Wrong reads, lost writes, errors | 0 | 0 | 0 | 0 |
+| Untouched p99 against the baseline | 1.2x | 1.13x | **1.25x** | **1.78x** |
+| Touched volumes' write p99 | | 3.1 s | 4.8 s | 1.5 s |
+| Resume: p99, longest | 3, 5 s | **9.0, 19 s** | | |
+| New copies | 0 | 0 | 0 | |
+| Copied against missed | 1.2x | 0.59x | 0.66x | |
+| Missed share of the cut-off data | | 20% | 12% | |
+| Three copies after; published deadline | met | 135 s; 405 s | 45 s; 65 s | 12 s; 42 s |
+| Highest use of any budget in 1 s | 100% | 93% | 75% | 92% |
+| Lowest free space | 5% | 11.7% | 12.3% | 10.3% |
+| Config latency: p99, longest | 200 ms, 2 s | 93, 448 ms | 193, 359 ms | 51, 434 ms |
+| Servers evicted | | 0 | 0 | |
+
+Its steady state had a write p50, p99 and p99.9 of 36, 187 and 3,960 ms.

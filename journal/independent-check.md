@@ -17,6 +17,9 @@ and could not record a request that was never answered.
 | Clocks | All clients of a volume in one process. A gateway on another host is reached over TLS. | Recorders on several hosts agree only within tens of milliseconds, which is several writes. |
 | Finding a lost write before it is overwritten | Half of the reads go to the last 32 writes, and a sweep covers the rest | Reading back only at the end sees just the last version of each block. |
 | Budgets | A byte counts in a window only if both samples around it lie inside, which gives a lower bound and needs no tolerance | Interpolation can accuse a correct run. The bound reads up to a fifth low: 79% where packet counters at four times the sample rate read 97%. |
+| Hitting a chain change, which takes milliseconds | Poll the leader's count of changes every 0.5 ms, pause the victims by their pids at a random count, and then inject the real fault | A command takes 50 ms, and random times hit such a change only once in the earlier runs. This method stalled the old code in its first run. |
+| Reading a write whose commit message is delayed | One idle volume, whose client fails members right after its last write | On a busy volume the next write carries the commit. |
+| A stale answer of the config service | It counts as an answer only in a fault of the config service. At other times it fails the run. | Accepting exit status 3 everywhere would pass a service that never has a leader. |
 | Latency of untouched volumes | Only a stall of 1 s fails | On shared cores the baseline p99 alone ranged from 3 to 111 ms. |
 
 ## What it found
@@ -28,19 +31,39 @@ was lost. A store that is rolled back or not yet verified now answers with a ret
 30-minute run lost the store four times and passed, because the rebuild followed within seconds and
 refused connections were not judged. The scenario now waits, and makes every client reconnect.
 
-**A background move can stall a healthy volume for a whole config outage.** This is fixed (`delegated-change.md`). Rebalancing
+**A background move stalled healthy volumes for a whole config outage.** Rebalancing
 started seven moves 0.4 s before all etcd members were killed and rolled back. Seven volumes stopped
 within 0.6 s and stayed stalled until the run gave up after 300 s; the other nine kept serving. The
 likely cause is that a move seals the chain, and only the config service can activate the next epoch.
-The run ended without a rebuild, so its read-back, copy and leak checks failed too.
+The run ended without a rebuild, so its read-back, copy and leak checks failed too. The head now
+[runs such changes](delegated-change.md), and no volume stalled in any outage of 300 s that began during
+rebalancing.
 
-**The config service does not always answer within 2 s. Not fixed.** There are two cases:
+**The config service did not always answer within 2 s.** There were two cases:
 
 - With no fault of the config service, 3 of 2,852 `catena status` calls in two runs took 2.5, 8.7 and
   22.8 s. Requests to etcd timed out and the leadership changed. etcd shared one busy disk with the
   stores and with other work, and logged syncs of 1.26 s in one of the runs.
 - With one config host cut off, on separate machines, 2 of about 55 calls in each of three runs took
-  over 2 s, at most 2.46 s. The check exempts faults of the config service, so no verdict shows this.
+  over 2 s, at most 2.46 s. The check exempted faults of the config service, so no verdict showed this.
+
+Now any replica answers reads, and the check judges those faults too. The slowest of over 33,000 reads took
+1.84 s. With no reachable replica, a read takes up to 5 s. A busy disk under etcd still shows: one read
+was answered as stale after 1.53 s, and one `tenant create` took 2.71 s. Both fail their runs.
+
+**Resets of the leader's connections stalled healthy volumes.** With 2% of the leader's packets answered by
+a TCP reset and every data link intact, the leader took closed heartbeat connections for failed servers. It
+changed 22 to 66 working chains in 8 s, and volumes stalled for up to 1.7 s. After the fix it changed none in 16
+such faults.
+
+**After a second rebuild, a new volume never became active.** The store was lost and rebuilt, volumes were
+created and deleted, and the store was lost and rebuilt again. Servers report only live volumes, so the second
+rebuild handed out the deleted volumes' ids again. `create_volumes_after_rebuilds` reproduces it, and passes now that
+each further rebuild skips more ids.
+
+**A volume can stall for a second after a partition has healed. Not fixed.** It happened once. Writes
+stopped 0.4 s after a server returned from a partition of 1.6 s, and resumed 1.13 s later, just after another
+server's old connection to it had timed out. The likely cause is that the server rejoined the chain over that connection.
 
 ## Mistakes in the check
 
@@ -49,6 +72,10 @@ The run ended without a rebuild, so its read-back, copy and leak checks failed t
 - A connection that the gateway closed looked like one that the client abandoned, so it could not
   fail a run. It now needs a fault of a gateway.
 - The recorder leaked every request buffer through `nbd.Buffer`, 3.6 GB in six minutes.
+- Rebalancing began between the last status and the shutdown, and its fourth replicas looked like a leak.
+  A run now turns rebalancing off and waits for healing before it stops.
+- The first version of the 2 s check also judged reads while no replica was reachable, which no document
+  promises.
 - The build without a flush was expected to return stale data at once. In its first run the power
   losses also discarded its epochs, Catena recognized the disks as old, and all 16 volumes stalled:
   a failure, but with no wrong read. After a `sync` five seconds before the power loss, the disks
@@ -57,7 +84,11 @@ The run ended without a rebuild, so its read-back, copy and leak checks failed t
 ## Runs on one machine
 
 `tests/audit/run_audit.py` on a 32-core virtual machine that other work kept busy. Stores are on disk
-unless a row says tmpfs. Short trials of the harness itself are left out.
+unless a row says tmpfs.
+
+### Before the scenarios for moves
+
+Short trials of the harness itself are left out.
 
 | Commit | Run | Requests | Faults | Verdict |
 |---|---|---|---|---|
@@ -75,6 +106,61 @@ unless a row says tmpfs. Short trials of the harness itself are left out.
 | `16e8620` | The config outage of 300 s, tmpfs | 182,387 | 1 | Pass; longest small write in the outage 14 ms |
 | `7122476` | Mostly losses of the config store and full servers, tmpfs; ended in the third loss | 291,906 | 31 | **Fail**: the stalled moves. No wrong read |
 
+### With them
+
+Every run is listed. "Moves" counts the faults that began during a drain, rebalancing, rejoin or replacement.
+No run had a wrong read, apart from those that lose writes on purpose.
+
+| Commit | Run | Requests | Faults | Moves | Verdict |
+|---|---|---|---|---|---|
+| `1faff9f` | Config outage during rebalancing, tmpfs | 426,204 | 2 | 1 | Fails, as it must: a volume stalls until the run ends |
+| `58d7a66` | Trial: config hosts, and an outage during rebalancing, tmpfs | 65,968 | 6 | 1 | **Fail**: reads took 5 s with no reachable replica, a mistake of the check |
+| `58d7a66` | Trial: config faults during moves, tmpfs | 91,560 | 10 | 4 | Pass |
+| `58d7a66` | Trial: member faults and a lost store during moves, tmpfs | 88,895 | 13 | 3 | **Fail**: the move at shutdown, a mistake of the check |
+| `58d7a66` | Trial: faults after a last write, tmpfs | 24,399 | 8 | 0 | Pass |
+| `7d18864` | Config faults, 330 s, tmpfs | 436,908 | 53 | 12 | Pass |
+| `7d18864` | Member faults during moves, 330 s, tmpfs | 436,919 | 76 | 20 | Pass |
+| `7d18864` | The same and faults after a last write, 330 s | 418,202 | 81 | 11 | Pass |
+| `7d18864` | `--seconds 400 --seed 24`, tmpfs | 481,902 | 114 | 5 | Pass |
+| `fe548e4` | Member faults in epochs that the config service missed, 360 s, tmpfs | 510,250 | 95 | 22 | Pass |
+| `fe548e4` | The same and config faults during moves, 360 s | 548,801 | 58 | 20 | **Fail**: the stale answer after 1.53 s |
+| `fe548e4` | Faults during moves with a lease of 1.5 s and a failure timeout of 0.3 s, 360 s, tmpfs | 430,760 | 100 | 13 | Pass |
+| `fe548e4` | Each scenario once, tmpfs | 765,629 | 144 | 10 | Pass |
+| `fe548e4` | Checkpoints, 100 s, tmpfs | 216,430 | 21 | 0 | Pass |
+| `fe548e4` | Checkpoints, once | 91,129 | 7 | 0 | Pass |
+| `6696460` | Commands during moves, 300 s, tmpfs | 439,466 | 56 | 18 | Pass |
+| `6696460` | 40 volumes, a zone budget of 6 MiB/s and hold-downs of 1 to 2 s, 600 s, tmpfs | 814,045 | 122 | 9 | Pass |
+| `6696460` | Buffered I/O and TLS, 600 s | 784,021 | 123 | 16 | Pass |
+| `6696460` | Budgets, space and damage, 300 s, tmpfs | 445,660 | 54 | 0 | Pass; 92.7% of the budget on the network, 8.1% free |
+| `9a637db` | Config outage of 300 s during rebalancing, tmpfs | 435,504 | 2 | 1 | Pass; longest small write 810 ms |
+| `9a637db` | Config faults, 400 s, tmpfs | 593,277 | 58 | 16 | **Fail**: the leader's resets |
+| `6069bcd` | Overlapping and disk faults at 300 requests/s, 420 s, tmpfs | 127,728 | 139 | 0 | Pass |
+| `6069bcd` | Six servers, faults during moves and after a last write, 420 s, tmpfs | 551,372 | 110 | 10 | Pass |
+| `bba3eee` | `reset_leader_connections`, 90 s, tmpfs | 148,821 | 4 | 0 | **Fail**: the leader's resets |
+| `8eb36c5` | `--seconds 1500 --seed 101` | 1,857,406 | 280 | 22 | **Fail**: the leader's resets, and the `tenant create` of 2.71 s |
+| `8eb36c5` | `--seconds 1500 --seed 102`, tmpfs | 1,899,047 | 351 | 29 | Pass |
+| `8eb36c5` | Config outage of 300 s during rebalancing, tmpfs | 470,991 | 2 | 1 | Pass; longest small write 87 ms |
+| `603aab4` | `--seconds 1260 --seed 111`, tmpfs | 1,580,434 | 273 | 27 | **Fail**: the stall after a partition |
+| `603aab4` | Config outage of 300 s during rebalancing, tmpfs | 464,074 | 2 | 1 | Pass; longest small write 289 ms |
+| `328c96a` | `reset_leader_connections`, 180 s, tmpfs | 231,418 | 16 | 0 | **Fail**: three reads took up to 1.02 s. No chain changed; the load average was 120, and nearly all volumes were slow at once |
+| `328c96a` | Each scenario once, tmpfs; ended in the third last | 715,016 | 137 | 11 | **Fail**: the volume that never became active |
+| `328c96a` | `--seconds 720 --seed 122` | 840,994 | 169 | 10 | Pass |
+| `328c96a` | Config outage of 300 s during rebalancing, tmpfs | 406,231 | 2 | 1 | Pass; longest small write 685 ms |
+| `328c96a` | `roll_back_cluster`, tmpfs | 10,796 | 3 | 0 | Fails, as it must: 18,438 wrong sector reads, and lost tenants |
+| `328c96a` | `measure_recovery_traffic` with `recovery.reflex`, tmpfs | 8,241 | 2 | 0 | Fails, as it must: 200% of the budget |
+| `328c96a` | `create_volumes_after_rebuilds`, tmpfs | 2,861 | 6 | 0 | **Fail**: the volume that never became active |
+| `b8d43a4` | The same | 2,679 | 6 | 0 | Pass |
+| `b8d43a4` | The same and `lose_config_store`, 200 s, tmpfs | 57,681 | 66 | 0 | Pass |
+| `b8d43a4` | A third of the 32 scenarios, 510 s | 731,242 | 130 | 6 | Pass |
+| `b8d43a4` | The second third, 510 s, tmpfs | 677,583 | 143 | 9 | Pass; 92.1% of the budget on the network |
+| `b8d43a4` | The last third, 510 s, tmpfs | 769,483 | 112 | 10 | Pass; 7.6% free |
+| `b8d43a4` | Config outage of 300 s during rebalancing, tmpfs | 475,207 | 2 | 1 | Pass; longest small write 13 ms |
+| `b8d43a4` | `reset_leader_connections`, 180 s, tmpfs | 294,250 | 17 | 0 | Pass; longest small write 15 ms |
+| `b8d43a4` | `roll_back_cluster`, tmpfs | 12,353 | 3 | 0 | Fails, as it must: 21,307 wrong sector reads, and lost tenants |
+
+The runs of `b8d43a4` had little other work beside them. Its three thirds ran side by side, and together ran every
+scenario at least once.
+
 ## Runs on separate machines
 
 Eight virtual machines: four storage hosts with two servers each, three config hosts, and a client
@@ -84,6 +170,11 @@ host, of three storage hosts (whole chains), and of all storage and config hosts
 of 8 s, of which two were one-way and two partial. The deployments of one commit ran side by side and
 got the same faults.
 
+From `7d18864` on, a drain or a readmission started about 0.4 s before most faults. The 25 faults were 15 power
+losses (4 of one storage host, 4 of three, 2 of all config hosts and 5 of all of them), 9 partitions, of which 4 cut
+off config hosts alone, and 10 s with 20 disk operations per second on the config hosts. A preloaded library
+dropped the flushes.
+
 | Commit | I/O | Requests | Faults | Verdict |
 |---|---|---|---|---|
 | `ea0914e` | Direct | 468,181 | 20 | Pass; longest request 9.0 s |
@@ -92,6 +183,12 @@ got the same faults.
 | `16e8620` | Buffered | 478,344 | 20 | Pass; longest request 8.7 s |
 | `3e1df86` without the flush | Buffered | 210,373 | 20 | Fails, as it must: every volume is unavailable |
 | `3e1df86` without the flush | Buffered | 42,407 | 1 | Fails, as it must: lost writes |
+| `7d18864` | Direct | 161,611 | 7 | Pass. A quoting error damaged five event lines, whose nodes were restored from the fault plan |
+| `7d18864` | Buffered | 163,212 | 7 | The same |
+| `7d18864` without the flush | Buffered | 54,004 | 1 | Fails, as it must: 19,516 wrong sector reads |
+| `603aab4` | Direct | 414,339 | 25 | Pass; longest request 13.7 s, slowest read of the config service 1.53 s |
+| `603aab4` | Buffered | 413,142 | 25 | Pass; 13.6 s and 1.53 s |
+| `603aab4` without the flush | Buffered | 22,901 | 1 | Fails, as it must: 16,714 wrong sector reads |
 
 These power losses tear no 4 KiB block and keep `O_DIRECT` writes, so only the buffered runs test the
 flush, and only the simulator tests torn writes.

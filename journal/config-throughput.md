@@ -84,7 +84,7 @@ The same 32 machines, 288 of 900 servers cut off, one run each:
 |---|---|---|
 | Before | 9,600 | 5.4 s |
 | Sockets and TLS on a second thread | 15,600 | 6.0 s |
-| That, prefetching, and packed commits (`etcd-store.md`) | 19,000 | 1.8 s |
+| That, prefetching, and packed commits (`etcd-packed-log.md`) | 19,000 | 1.8 s |
 
 **The second thread** took the quarter of the leader's time that was in the kernel and OpenSSL, and gained
 more than that, probably because those also evicted the leader's state from the cache. The leader's thread

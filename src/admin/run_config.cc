@@ -169,7 +169,7 @@ Status run_config(const NodeConfig& config) {
   for (const int signal_number : {SIGTERM, SIGINT}) {
     loop->handle_signal(signal_number, [&] { loop->stop(); });
   }
-  // Sockets and TLS would take half of the leader's thread (journal/config-throughput.md).
+  // Sockets and TLS would take a quarter of the leader's thread (journal/config-throughput.md).
   const auto create_transport = [&](UringLoop& io_loop) {
     return create_node_transport(io_loop, config);
   };

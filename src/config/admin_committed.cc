@@ -47,17 +47,9 @@ admin::Response list_committed_servers(const MetadataState& state) {
 }
 
 admin::Response list_committed_tenants(const MetadataState& state) {
-  decltype(Zone::tenants) tenants;
-  tenants[std::string(kDefaultTenant)].record.set_name(std::string(kDefaultTenant));
-  for (const auto& [name, record] : state.get_tenants()) {
-    tenants[name].record = record;
-  }
+  TenantStates tenants = load_tenants(state);
   for (const auto& [name, id] : state.get_volume_names()) {
-    const proto::VolumeSpec& spec = state.find_volume(id)->volume().spec();
-    TenantState& tenant = tenants[spec.tenant()];
-    tenant.record.set_name(spec.tenant());
-    tenant.provisioned_bytes += spec.size_bytes();
-    ++tenant.volume_count;
+    count_tenant_volume(tenants, state.find_volume(id)->volume().spec());
   }
   return list_tenants(tenants);
 }

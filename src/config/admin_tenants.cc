@@ -60,7 +60,7 @@ void record_revocation(Zone& zone, const TenantState& tenant, const std::string&
 
 }  // namespace
 
-Status check_credential_capacity(const decltype(Zone::tenants)& tenants,
+Status check_credential_capacity(const TenantStates& tenants,
                                  const proto::TenantCredential& added) {
   constexpr std::size_t kFieldHeaderSize = 3;
   std::size_t byte_count = kFieldHeaderSize + added.ByteSizeLong();
@@ -91,7 +91,7 @@ Status check_quota(Zone& zone, std::string_view tenant, std::uint64_t added_byte
   return {};
 }
 
-admin::Response list_tenants(const decltype(Zone::tenants)& tenants) {
+admin::Response list_tenants(const TenantStates& tenants) {
   admin::Response response;
   for (const auto& [name, tenant] : tenants) {
     *response.mutable_tenant_list()->add_tenants() = describe_tenant(tenant);

@@ -11,13 +11,12 @@ namespace catena::config {
 inline constexpr std::size_t kMaxCredentialBytes = 4 * kMiB;
 
 // Returns an error if `added` would exceed the zone's kMaxCredentialBytes.
-Status check_credential_capacity(const decltype(Zone::tenants)& tenants,
-                                 const proto::TenantCredential& added);
+Status check_credential_capacity(const TenantStates& tenants, const proto::TenantCredential& added);
 
 // Returns an error if `tenant` is unknown or may not provision `added_bytes` more.
 Status check_quota(Zone& zone, std::string_view tenant, std::uint64_t added_bytes);
 
-admin::Response list_tenants(const decltype(Zone::tenants)& tenants);
+admin::Response list_tenants(const TenantStates& tenants);
 AdminResult set_tenant(Zone& zone, const admin::SetTenantRequest& request);
 AdminResult delete_tenant(Zone& zone, const admin::TenantName& request);
 AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& request);

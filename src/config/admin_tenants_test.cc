@@ -10,7 +10,7 @@ TEST(CredentialCapacityTest, RefusesTheCredentialThatWouldOverflowAGatewayUpdate
   credential.set_identity(std::string(12, 'i'));
   credential.set_tenant(std::string(12, 't'));
   credential.set_pre_shared_key(std::string(32, 'k'));
-  decltype(Zone::tenants) tenants;
+  TenantStates tenants;
   proto::GatewayUpdate update;
   const auto add_credentials = [&](int count) {
     for (int index = 0; index < count; ++index) {

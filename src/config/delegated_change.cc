@@ -34,8 +34,7 @@ bool can_delegate(Zone& zone, const VolumeState& volume, const PlannedChain& mem
 void send_delegation(Zone& zone, const VolumeState& volume, bool is_cancelled) {
   const ChainChange& change = *volume.change;
   const proto::Volume& record = volume.record.volume();
-  proto::ServerCommands commands;
-  proto::DelegatedChange& command = *commands.add_delegated_changes();
+  proto::DelegatedChange command;
   command.set_volume_id(volume.id);
   command.set_epoch(change.epoch);
   command.set_previous_epoch(record.epoch());
@@ -52,7 +51,8 @@ void send_delegation(Zone& zone, const VolumeState& volume, bool is_cancelled) {
       *participant.mutable_retained() = *retained;
     }
   }
-  zone.queue_commands(zone.get_server(get_head(volume)), commands);
+  zone.queue_command(zone.get_server(get_head(volume)),
+                     proto::ServerCommands::kDelegatedChangesFieldNumber, command);
 }
 
 bool has_lost_participant(Zone& zone, const ChainChange& change) {

@@ -306,11 +306,11 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
   if (report.epoch() < record.epoch()) {
     if (get_role(reporter) == Role::kStorage && !is_from_member && !volume->change) {
       // The reporter was dropped while it was unreachable, and still serves its old epoch.
-      proto::ServerCommands commands;
-      proto::Seal& seal = *commands.add_seals();
+      proto::Seal seal;
       seal.set_volume_id(volume->id);
       seal.set_epoch(report.epoch() + 1);
-      zone_.queue_commands(zone_.get_server(reporter), commands);
+      zone_.queue_command(zone_.get_server(reporter), proto::ServerCommands::kSealsFieldNumber,
+                          seal);
     }
     return;
   }

@@ -96,10 +96,7 @@ Zone::Zone(const ReplicaContext& context, Committer::Listener commit_listener,
     }
     publish_server(server);
   }
-  tenants[std::string(kDefaultTenant)].record.set_name(std::string(kDefaultTenant));
-  for (const auto& [name, record] : committed.get_tenants()) {
-    tenants[name].record = record;
-  }
+  tenants = load_tenants(committed);
   load_volumes(*this);
 }
 
@@ -129,11 +126,7 @@ VolumeState& Zone::add_volume(VolumeId id) {
 void Zone::list_volume(const VolumeState& volume) {
   const proto::VolumeSpec& spec = volume.record.volume().spec();
   volume_names[spec.name()] = volume.id;
-  // After a rebuild a tenant may have volumes and no record.
-  TenantState& tenant = tenants[spec.tenant()];
-  tenant.record.set_name(spec.tenant());
-  tenant.provisioned_bytes += spec.size_bytes();
-  ++tenant.volume_count;
+  count_tenant_volume(tenants, spec);
   if (volume.record.volume().epoch() == 0) {
     creating_volumes.insert(volume.id);
   }
@@ -294,6 +287,23 @@ RecoverySettings merge_settings(const ConfigOptions& options, const proto::Clust
     }
   }
   return settings;
+}
+
+TenantStates load_tenants(const MetadataState& committed) {
+  TenantStates tenants;
+  tenants[std::string(kDefaultTenant)].record.set_name(std::string(kDefaultTenant));
+  for (const auto& [name, record] : committed.get_tenants()) {
+    tenants[name].record = record;
+  }
+  return tenants;
+}
+
+void count_tenant_volume(TenantStates& tenants, const proto::VolumeSpec& spec) {
+  // After a rebuild a tenant may have volumes and no record.
+  TenantState& tenant = tenants[spec.tenant()];
+  tenant.record.set_name(spec.tenant());
+  tenant.provisioned_bytes += spec.size_bytes();
+  ++tenant.volume_count;
 }
 
 bool is_commandable(const ServerState& server) {

@@ -99,7 +99,7 @@ struct Zone : ReplicaContext {
   // Never iterated: it has no fixed order.
   absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeState>> volumes;
   absl::btree_map<std::string, VolumeId> volume_names;  // Excludes deleted volumes.
-  std::map<std::string, TenantState, std::less<>> tenants;
+  TenantStates tenants;
   std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();
   VolumeQueue queue;
 
@@ -123,6 +123,11 @@ struct Zone : ReplicaContext {
 
 // Returns the configured recovery settings with the overrides in `cluster`.
 RecoverySettings merge_settings(const ConfigOptions& options, const proto::ClusterRecord& cluster);
+
+// Returns the committed tenants and the default one, without their volumes.
+TenantStates load_tenants(const MetadataState& committed);
+// Adds the volume with `spec` to its tenant's totals.
+void count_tenant_volume(TenantStates& tenants, const proto::VolumeSpec& spec);
 
 // Returns whether the leader can send `server` commands and expect reports.
 bool is_commandable(const ServerState& server);

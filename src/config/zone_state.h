@@ -166,6 +166,8 @@ struct TenantState {
   std::uint64_t volume_count = 0;
 };
 
+using TenantStates = std::map<std::string, TenantState, std::less<>>;
+
 // Why a volume cannot change its chain.
 struct Blocker {
   std::string reason;

@@ -51,6 +51,10 @@ bool SpaceLedger::may_allocate() const {
   return usage.used_blocks < usage.capacity_blocks;
 }
 
+bool SpaceLedger::is_credit_scarce() const {
+  return get_available_blocks(SpaceLimit::kRecovery) < kMaxTransferBlockCount;
+}
+
 SpaceCredit::SpaceCredit(SpaceLedger& ledger)
     : ledger_(ledger),
       standing_(

@@ -23,6 +23,8 @@ class SpaceLedger {
   [[nodiscard]] std::uint64_t get_available_blocks(SpaceLimit limit) const;
   // Returns whether live data is below the capacity.
   [[nodiscard]] bool may_allocate() const;
+  // Returns whether the largest write may be refused credit.
+  [[nodiscard]] bool is_credit_scarce() const;
   [[nodiscard]] std::uint64_t get_recovery_reservations() const { return recovery_reservations_; }
 
  private:

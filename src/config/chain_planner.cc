@@ -2,14 +2,16 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
 #include "base/probe.h"
+#include "wire/grant.h"
 
 namespace catena::config {
 namespace {
 
 constexpr Duration kPlanRetryDelay = 500ms;
 // In failure timeouts.
-constexpr int kStatusRequestFactor = 2;
+constexpr int kStatusDelayFactor = 2;
 constexpr int kUnexplainedStallFactor = 10;
 
 // The members of the last active epoch, as a change would find them.
@@ -150,11 +152,33 @@ std::optional<PlannedChain> plan_replacement(Zone& zone, FailureDetector& detect
   return std::move(*chain);
 }
 
+// A partial member that cannot grant the head's whole window is avoided, but may have space for the
+// waiting write. If no server can replace such members, the one with the most free space stays, so
+// that the others no longer withhold credit. Returns nullopt unless that shortens the chain.
+std::optional<PlannedChain> keep_emptiest_partial_member(Zone& zone, const VolumeState& volume,
+                                                         ServerList survivors) {
+  const proto::Volume& record = volume.record.volume();
+  ServerList candidates;
+  std::ranges::copy_if(survey_chain(zone, volume).survivors, std::back_inserter(candidates),
+                       [&](NodeId server) { return !find_member(record, server)->is_full(); });
+  if (candidates.empty() || list_full_members(volume, survivors).empty() ||
+      std::cmp_less_equal(record.members_size(), kMinMemberCount)) {
+    return std::nullopt;
+  }
+  count_probe("config.emptiest_partial_member_kept");
+  survivors.push_back(std::ranges::max(candidates, {}, [&](NodeId server) {
+    const proto::SpaceStatus& space = zone.get_server(server).heartbeat.space();
+    return subtract_saturating(space.capacity_bytes() * (100 - kSpaceReservePercent) / 100,
+                               space.used_bytes());
+  }));
+  return keep_members(volume, survivors);
+}
+
 // The leader's statuses may be outdated, for example after a Seal of a deposed leader.
 void request_statuses(Zone& zone, VolumeState& volume, const ServerList& servers) {
   const TimePoint now = zone.get_time();
   if (now - std::max(volume.stall.start_time, volume.status_request_time) >=
-      kStatusRequestFactor * zone.failure_timeout) {
+      kStatusDelayFactor * zone.failure_timeout) {
     volume.status_request_time = now;
     for (const NodeId server : servers) {
       zone.request_status(server, volume.id);
@@ -187,7 +211,9 @@ std::optional<PlannedChain> plan_stalled_chain(Zone& zone, FailureDetector& dete
   if (has_faulty_member || survey.is_broken ||
       is_stalled_by_unreachable_member(zone, volume, survey)) {
     drop_stopping_members(zone, volume, survey.survivors);
-    return plan_replacement(zone, detector, volume, survey.survivors);
+    const std::optional<PlannedChain> chain =
+        plan_replacement(zone, detector, volume, survey.survivors);
+    return chain ? chain : keep_emptiest_partial_member(zone, volume, survey.survivors);
   }
   request_statuses(zone, volume, survey.survivors);
   if (!survey.unreachable.empty()) {
@@ -246,8 +272,10 @@ MemberState get_member_state(Zone& zone, const VolumeState& volume, const proto:
   }
   const Epoch epoch = volume.record.volume().epoch();
   const ReplicaState* replica = find_replica(volume, server.id);
+  // Every member prepared the epoch before its activation, but a delegated change does not wait
+  // until the leader has their statuses.
   if ((replica == nullptr || replica->prepared_epoch < epoch) &&
-      zone.get_time() < volume.status_deadline) {
+      zone.get_time() - volume.activation_time < kStatusDelayFactor * zone.failure_timeout) {
     return MemberState::kPrepared;
   }
   // Only the process that was sealed for an epoch can have prepared it (I4).

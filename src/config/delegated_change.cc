@@ -12,7 +12,6 @@ namespace {
 
 // In failure timeouts. The head rejects a silent joining server well before.
 constexpr int kTakeoverFactor = 5;
-constexpr int kStatusDelayFactor = 2;
 
 NodeId get_head(const VolumeState& volume) {
   return NodeId{volume.record.volume().members(0).server()};
@@ -137,7 +136,6 @@ void adopt_decision(Zone& zone, VolumeState& volume) {
   }
   for (const NodeId server : outdated) {
     zone.request_status(server, volume.id);
-    volume.status_deadline = zone.get_time() + (kStatusDelayFactor * zone.failure_timeout);
   }
   count_probe(volume.change ? "config.decision_adopted" : "config.decision_adopted_late");
   const std::unique_ptr<proto::ChainDecision> decision = std::move(volume.decision);

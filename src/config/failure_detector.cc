@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "config/dropped_replicas.h"
 
 namespace catena::config {
 namespace {
@@ -304,13 +305,8 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
   const bool is_from_member = find_member(record, reporter) != nullptr;
   // A higher epoch is that of a delegated change, whose decision may never be reported.
   if (report.epoch() < record.epoch()) {
-    if (get_role(reporter) == Role::kStorage && !is_from_member && !volume->change) {
-      // The reporter was dropped while it was unreachable, and still serves its old epoch.
-      proto::Seal seal;
-      seal.set_volume_id(volume->id);
-      seal.set_epoch(report.epoch() + 1);
-      zone_.queue_command(zone_.get_server(reporter), proto::ServerCommands::kSealsFieldNumber,
-                          seal);
+    if (get_role(reporter) == Role::kStorage) {
+      seal_if_dropped(zone_, *volume, zone_.get_server(reporter), report.epoch());
     }
     return;
   }

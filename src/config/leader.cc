@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
+#include "config/dropped_replicas.h"
 #include "config/inventory.h"
 #include "config/volume_controller.h"
 #include "config/volume_prefetch.h"
@@ -78,6 +79,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   detector_.handle_heartbeat(server, std::move(heartbeat));
   if (is_commandable(server)) {
     handle_stalls(sender, stalls);
+    reclaim_space_credit(zone_, server);
   }
   check_inventory_digest(zone_, server);
   reply.set_needs_registration(!server.is_registered || server.is_inventory_stale);

@@ -15,6 +15,7 @@
 #include "config/zone_state.h"
 #include "io/transport.h"
 #include "recovery/scheduler.h"
+#include "wire/repeated_field.h"
 
 namespace catena::config {
 
@@ -146,14 +147,5 @@ bool withdraw_delete_orders(proto::Volume& volume);
 
 // Returns an epoch that is at least every one that was proposed for `volume`.
 Epoch get_highest_epoch(const Zone& zone, const VolumeState& volume);
-
-// Removes the elements of a repeated Protobuf field that satisfy `predicate`. Returns whether any.
-template <typename Field, typename Predicate>
-bool erase_elements(Field& field, Predicate predicate) {
-  const auto end = std::remove_if(field.begin(), field.end(), predicate);
-  const bool has_match = end != field.end();
-  field.erase(end, field.end());
-  return has_match;
-}
 
 }  // namespace catena::config

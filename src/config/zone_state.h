@@ -71,6 +71,7 @@ struct ServerState {
   std::uint64_t digest_difference = 0;
   TimePoint digest_mismatch_time = kNever;
   bool has_unknown_replica = false;
+  TimePoint credit_reclaim_time = kDistantPast;
   absl::btree_set<VolumeId> volumes;       // Those whose state names this server.
   std::uint64_t inactive_chain_count = 0;  // Of which it is a member that does not serve.
   std::string commands;                    // A serialized ServerCommands that is not sent yet.
@@ -142,11 +143,8 @@ struct VolumeState {
   int indexed_delete_order_count = 0;
 
   std::unique_ptr<proto::ChainDecision> decision;  // Reported, and not adopted yet.
-  // Until then, a member's status may predate the adopted epoch, which it is known to have
-  // prepared.
-  TimePoint status_deadline = kDistantPast;
-  Epoch proposed_epoch = 0;  // The highest of this leadership.
-  bool is_sealed = false;    // A change of the last active epoch was started.
+  Epoch proposed_epoch = 0;                        // The highest of this leadership.
+  bool is_sealed = false;                          // A change of the last active epoch was started.
   TimePoint activation_time = kDistantPast;
   TimePoint retry_time = kDistantPast;  // No change starts earlier.
   Backoff retry_backoff{50ms, 2s};

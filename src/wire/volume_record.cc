@@ -2,18 +2,18 @@
 
 #include <algorithm>
 
+#include "wire/repeated_field.h"
+
 namespace catena {
 
 void apply_decision(proto::Volume& volume, proto::ChainDecision decision) {
   const auto is_new_member = [&](const auto& replica) {
     return std::ranges::count(decision.members(), replica.server(), &proto::Member::server) != 0;
   };
-  auto& all_retained = *volume.mutable_retained();
-  all_retained.erase(std::remove_if(all_retained.begin(), all_retained.end(), is_new_member),
-                     all_retained.end());
+  erase_elements(*volume.mutable_retained(), is_new_member);
   for (const proto::Member& member : volume.members()) {
     if (volume.epoch() != 0 && !is_new_member(member)) {
-      proto::RetainedReplica& retained = *all_retained.Add();
+      proto::RetainedReplica& retained = *volume.add_retained();
       retained.set_server(member.server());
       retained.set_address(member.address());
       retained.set_disk_id(member.disk_id());

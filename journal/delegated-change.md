@@ -68,7 +68,9 @@ witness. The servers that carry I/O now often crash as the outage ends, and seed
   report their Prepare too.
 - That left statuses that the network delays. Three of a million seeds adopted a decision without one, ran a
   change in the leader, and lost the config service during it. For two failure timeouts after such an adoption,
-  a member with an older status now counts as prepared, which the decision proves.
+  a member with an older status now counts as prepared, which the decision proves. The rule now
+  applies after every activation, which needs no deadline of its own. Writing the proof into the stored status
+  would need no clock, but an older status in flight would overwrite it.
 - A change could start between the report of a decision and its adoption, and left the new epoch marked as
   sealed. A review found it.
 - The first probe checked only the links of the head. See `overload-collapse.md` for what the others cost.

@@ -170,15 +170,28 @@ record may be on a server that the rebuild missed, so gateways were never told t
 
 With that, seeds 1 to 1,000,000 pass.
 
-## Two stalls at the edge of the reserve, not fixed
+## Two stalls at the edge of the reserve
 
-Two of a million seeds stall in a zone where every server is at its reserve or a few blocks above it. The
-reserve does not require either stall, so the check stays as it is, and both seeds fail at `603aab4`.
+Two of a million seeds stalled at `b8d43a4`, in a zone where every server was at its reserve or a few blocks
+above it. The reserve required neither stall, so the check stayed as it was.
 
-| Seed | Room on the best server | Cause | Fix that was not made |
-|---|---|---|---|
-| 196237 | 2 blocks, for a write of 2 | That server had been dropped from an idle volume's chain without a seal. Its replica still serves the old epoch, and holds one block of standing credit | Seal a replica whose status shows an old active epoch. That adds a command for every such replica after a cut |
-| 919320 | 5 blocks, for a write of 2 | All five temporary members report that they cannot grant the head's window, which is at least 64 blocks. The planner avoids them all, finds no chain, and leaves the four without room in it | Keep the avoided member with the most room |
+**Seed 196237: credit of an epoch that had ended.** A write of 2 blocks waited for a server with 2 blocks
+above the reserve. That server had been dropped from an idle volume's chain without a seal, and still held one
+block of its credit. A member that is dropped within a second of a write holds the whole window in this way.
 
-The second needs less than 256 KiB above the reserve on every candidate. In the first, each such replica
-withholds at most 256 KiB. No data is at risk in either.
+| Option | Outcome |
+|---|---|
+| Temporary members take no standing credit | Rejected: it covers neither a window nor a full member |
+| Seal every replica whose status shows an old active epoch | Rejected: a command, a sync and a report for each dropped replica when a cut heals |
+| Seal them when a member on their server reports that it is out of space | Rejected: full members and backfills never report that |
+| Seal them while their server has less credit left than the largest write | Kept. Any write that waits for credit implies this condition, which is one bit in the heartbeat |
+
+**Seed 919320: every candidate was avoided.** Five temporary members each reported that they could not grant
+the head's window, although one had space for the write. The planner avoided them all, found no chain, and left
+all five in it, so they kept reporting. Now the one with the most free space stays. The others leave, stop
+reporting, and become candidates again after 3 s. The same stall needed only one such member beside an
+unreachable one, which no seed had shown.
+
+The first tests for both passed without the fixes. In one, the dropped member was itself short of space, so it
+reported a stall and was sealed for that. In the other, the scheduler shortened the chain before the first
+report. The second is therefore tested on the leader's state alone, in `volume_controller_test.cc`.

@@ -1,142 +1,11 @@
-// Scripted faults on the simulated cluster. The monitors and the history checker are active, and
-// abort the test on a violation. docs/testing.md maps the first ten tests to reported failures.
-
-#include <gtest/gtest.h>
+// Faults of servers and gateways. docs/testing.md maps the first ten tests to reported failures.
 
 #include <algorithm>
-#include <optional>
 
-#include "sim/checks/message_body.h"
-#include "sim/cluster/admin_client.h"
-#include "sim/cluster/convergence.h"
-#include "sim/cluster/workload.h"
-#include "wire/chain.pb.h"
-#include "wire/message_type.h"
+#include "sim/cluster/scenario_fixture.h"
 
 namespace catena::sim {
 namespace {
-
-constexpr std::uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
-constexpr std::uint64_t kVolumeBlocks = 128;
-constexpr Interval kFirstBlock{0, kSectorsPerBlock};
-constexpr std::uint64_t kSlowBandwidth = 128 * kKiB;  // A full copy takes over 4 s.
-constexpr NodeId kFirstGateway = make_node_id(Role::kGateway, 0);
-constexpr NodeId kSecondGateway = make_node_id(Role::kGateway, 1);
-
-class ScenarioTest : public ::testing::Test {
- protected:
-  void start_cluster(const ClusterOptions& options) {
-    workload_.emplace(cluster_.emplace(world_, options));
-    world_.run_for(2s);
-  }
-
-  // Creates a volume and writes all of it through its first guest.
-  void fill_volume(std::uint64_t block_count, std::vector<NodeId> gateways = {kFirstGateway}) {
-    const std::size_t guest_index = workload_->get_guests().size();
-    workload_->create_volume(block_count, std::move(gateways), {});
-    workload_->wait_until_idle("volume creation");
-    get_guest(guest_index).write({0, block_count * kSectorsPerBlock});
-    workload_->wait_until_idle("prefill");
-  }
-
-  // Returns the chain, head first.
-  std::vector<NodeId> start_with_volume(const ClusterOptions& options = {}) {
-    start_cluster(options);
-    fill_volume(kVolumeBlocks);
-    return get_chain();
-  }
-
-  Guest& get_guest(std::size_t index = 0) { return workload_->get_guests().at(index); }
-
-  std::vector<NodeId> get_chain() {
-    std::vector<NodeId> chain;
-    for (const proto::Member& member :
-         cluster_->get_metadata().find_volume(1)->volume().members()) {
-      chain.push_back(NodeId{member.server()});
-    }
-    return chain;
-  }
-
-  void complete_write(Interval sectors) {
-    get_guest().write(sectors);
-    workload_->wait_until_idle("write");
-  }
-
-  // Runs until `batch_count` more batches have been copied, and returns their destination.
-  NodeId wait_for_copy(int batch_count) {
-    NodeId destination = NodeId::kNone;
-    cluster_->set_message_observer([&](const Message& message) {
-      if (message.type == MessageType::kBlockReply) {
-        destination = message.receiver;
-        --batch_count;
-      }
-    });
-    EXPECT_TRUE(world_.run_until([&] { return batch_count <= 0; }, 60s));
-    cluster_->set_message_observer(nullptr);
-    return destination;
-  }
-
-  void stop_servers() {
-    for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
-      cluster_->stop_node(server, StopMode::kPowerLoss);
-    }
-  }
-
-  void start_servers() {
-    for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
-      if (!cluster_->get_node(server).is_decommissioned) {
-        cluster_->start_node(server);
-      }
-    }
-  }
-
-  void stop_config_service() {
-    for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
-      cluster_->stop_node(node, StopMode::kPowerLoss);
-    }
-  }
-
-  void start_config_service() {
-    for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
-      cluster_->start_node(node);
-    }
-  }
-
-  void start_drain(NodeId server) {
-    submit_admin_request(
-        *cluster_, parse_admin_request(fmt::format("drain_server {{ server: '{}' }}", server)),
-        [](const auto&) {});
-  }
-
-  // Runs until `predicate` has accepted a message that is being sent.
-  void wait_for_message(const std::function<bool(const Message&)>& predicate) {
-    bool is_found = false;
-    cluster_->set_message_observer(
-        [&](const Message& message) { is_found = is_found || predicate(message); });
-    EXPECT_TRUE(world_.run_until([&] { return is_found; }, 60s));
-    cluster_->set_message_observer(nullptr);
-  }
-
-  void expect_read_to_wait(Duration duration) {
-    get_guest().read(kFirstBlock);
-    world_.run_for(duration);
-    EXPECT_FALSE(get_guest().is_idle());
-  }
-
-  // Returns the recovery counters.
-  admin::ClusterStatus::Recovery check_healing() {
-    workload_->wait_until_idle("pending I/O");
-    wait_until_healthy(*cluster_);
-    workload_->read_volumes();
-    const admin::ClusterStatus status = get_cluster_status(*cluster_);
-    check_healed_stores(*cluster_);
-    return status.recovery();
-  }
-
-  World world_{1};
-  std::optional<Cluster> cluster_;
-  std::optional<Workload> workload_;
-};
 
 TEST_F(ScenarioTest, HalfBuiltCopyNeitherServesNorReplacesTheFullOnes) {
   decommission_server(*cluster_, start_with_volume({.server_bandwidth = kSlowBandwidth})[0]);
@@ -345,6 +214,30 @@ TEST_F(ScenarioTest, ActivationWithOneFullMemberWithdrawsAPendingDeleteOrder) {
   check_healing();
 }
 
+TEST_F(ScenarioTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVolume) {
+  constexpr Interval kEightBlocks{0, 8 * kSectorsPerBlock};
+  start_cluster({.server_count = 3, .rack_count = 3});
+  fill_volume(kVolumeBlocks);
+  fill_volume(kVolumeBlocks);
+  world_.run_for(1s);  // A new member would have to store the uncommitted records.
+  const std::vector<NodeId> chain = get_chain();
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+
+  // Of its 25 blocks above the reserve, the temporary member stores 8 and holds 16 as credit.
+  cluster_->add_servers(1, 27);
+  complete_write(kEightBlocks);
+  cluster_->get_network().isolate(get_chain().back());
+  cluster_->add_servers(1, 4);
+  complete_write(kFirstBlock);
+  world_.run_for(10s);
+  cluster_->get_network().heal();
+
+  get_guest(1).write(kEightBlocks);
+  workload_->wait_until_idle("write to the second volume", 60s);
+  EXPECT_EQ(get_guest(1).get_last_status(), IoStatus::kOk);
+}
+
 TEST_F(ScenarioTest, HealthyVolumeServesThroughFiveMinutesWithoutConfigService) {
   start_with_volume();
   stop_config_service();
@@ -369,73 +262,6 @@ TEST_F(ScenarioTest, RecordLostOnAClosedConnectionIsResentWithoutATimeout) {
         .reset_connections(chain[index + 1], Lane::kData);
     workload_->wait_until_idle("write after a reset", 40ms);
   }
-}
-
-// The parameter is the number of messages of chain changes that precede the outage.
-class DrainOutageTest : public ScenarioTest, public ::testing::WithParamInterface<int> {};
-
-TEST_P(DrainOutageTest, VolumeServesWithoutConfigService) {
-  start_drain(start_with_volume().at(GetParam() % 3));
-  get_guest().queue_operations(200);
-  int remaining_count = GetParam();
-  wait_for_message([&](const Message& message) {
-    return (message.type == MessageType::kServerCommands ||
-            message.type == MessageType::kChangeRequest) &&
-           --remaining_count == 0;
-  });
-  world_.run_for(200us);
-  stop_config_service();
-  for (int round = 0; round < 3; ++round) {
-    get_guest().queue_operations(20);
-    workload_->wait_until_idle("I7", 2s);
-    world_.run_for(1s);
-  }
-  start_config_service();
-  check_healing();
-}
-
-INSTANTIATE_TEST_SUITE_P(EachMessage, DrainOutageTest, ::testing::Range(1, 38));
-
-TEST_F(ScenarioTest, OldMembersResumeWithoutConfigServiceWhenTheJoiningServerFails) {
-  const std::vector<NodeId> chain = start_with_volume();
-  start_drain(chain[1]);
-  NodeId joining_server = NodeId::kNone;
-  wait_for_message([&](const Message& message) {
-    joining_server = message.receiver;
-    return message.type == MessageType::kChangeRequest &&
-           parse_body<proto::ChangeRequest>(message).has_prepare() &&
-           std::ranges::count(chain, message.receiver) == 0;
-  });
-  stop_config_service();
-  cluster_->stop_node(joining_server, StopMode::kPowerLoss);
-  get_guest().queue_operations(20);
-  workload_->wait_until_idle("I7", 4s);
-  start_config_service();
-  start_servers();
-  check_healing();
-}
-
-TEST_F(ScenarioTest, MemberThatLeftWithoutTheLeadersKnowledgeIsNoWitness) {
-  const NodeId drained_server = start_with_volume({.server_count = 7, .rack_count = 7})[1];
-  start_drain(drained_server);
-  proto::ChainDecision decision;
-  wait_for_message([&](const Message& message) {
-    if (message.type == MessageType::kChangeRequest && message.receiver == drained_server) {
-      decision = parse_body<proto::ChangeRequest>(message).decision();
-    }
-    return decision.members_size() == 3;
-  });
-  stop_config_service();
-  complete_write(kFirstBlock);
-  ASSERT_EQ(std::ranges::count(get_chain(), drained_server), 1);
-  for (const proto::Member& member : decision.members()) {
-    cluster_->stop_node(NodeId{member.server()}, StopMode::kPowerLoss);
-  }
-  start_config_service();
-  expect_read_to_wait(1min);
-  EXPECT_EQ(std::ranges::count(get_chain(), drained_server), 0);
-  start_servers();
-  check_healing();
 }
 
 }  // namespace

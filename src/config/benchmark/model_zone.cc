@@ -46,6 +46,8 @@ void ModelZone::cut_off_servers(std::uint32_t server_count, ResumeCallback callb
       resumable_count_ += lost_count < volume.members_size() ? 1 : 0;
     }
   }
+  CATENA_CHECK(resumable_count_ != 0, "a cut of server_count={} stalls no volume that can resume",
+               server_count);
 }
 
 void ModelZone::send(NodeId peer, Lane /*lane*/, MessageType type, ByteSpan header,

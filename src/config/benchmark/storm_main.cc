@@ -9,6 +9,7 @@
 #include "config/benchmark/model_zone.h"
 #include "config/config_service.h"
 #include "io/threaded_transport.h"
+#include "recovery/types.h"
 
 namespace catena::config {
 namespace {
@@ -110,6 +111,11 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--cut-off", options.cut_off_count)->check(CLI::PositiveNumber);
   app.add_option("--volumes", options.volume_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
+  if (options.cut_off_count + catena::kMinMemberCount > options.server_count) {
+    fmt::print(stderr, "--cut-off={} must leave at least {} of --servers={}\n",
+               options.cut_off_count, catena::kMinMemberCount, options.server_count);
+    return 2;
+  }
   spdlog::set_level(spdlog::level::warn);
   catena::config::run_benchmark(options);
 }

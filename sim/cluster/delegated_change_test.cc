@@ -1,0 +1,80 @@
+// Faults during a chain change that the head runs.
+
+#include <algorithm>
+
+#include "sim/checks/message_body.h"
+#include "sim/cluster/scenario_fixture.h"
+#include "wire/chain.pb.h"
+
+namespace catena::sim {
+namespace {
+
+// The parameter is the number of messages of chain changes that precede the outage.
+class DrainOutageTest : public ScenarioTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(DrainOutageTest, VolumeServesWithoutConfigService) {
+  start_drain(start_with_volume().at(GetParam() % 3));
+  get_guest().queue_operations(200);
+  int remaining_count = GetParam();
+  wait_for_message([&](const Message& message) {
+    return (message.type == MessageType::kServerCommands ||
+            message.type == MessageType::kChangeRequest) &&
+           --remaining_count == 0;
+  });
+  world_.run_for(200us);
+  stop_config_service();
+  for (int round = 0; round < 3; ++round) {
+    get_guest().queue_operations(20);
+    workload_->wait_until_idle("I7", 2s);
+    world_.run_for(1s);
+  }
+  start_config_service();
+  check_healing();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachMessage, DrainOutageTest, ::testing::Range(1, 38));
+
+TEST_F(ScenarioTest, OldMembersResumeWithoutConfigServiceWhenTheJoiningServerFails) {
+  const std::vector<NodeId> chain = start_with_volume();
+  start_drain(chain[1]);
+  NodeId joining_server = NodeId::kNone;
+  wait_for_message([&](const Message& message) {
+    joining_server = message.receiver;
+    return message.type == MessageType::kChangeRequest &&
+           parse_body<proto::ChangeRequest>(message).has_prepare() &&
+           std::ranges::count(chain, message.receiver) == 0;
+  });
+  stop_config_service();
+  cluster_->stop_node(joining_server, StopMode::kPowerLoss);
+  get_guest().queue_operations(20);
+  workload_->wait_until_idle("I7", 4s);
+  start_config_service();
+  start_servers();
+  check_healing();
+}
+
+TEST_F(ScenarioTest, MemberThatLeftWithoutTheLeadersKnowledgeIsNoWitness) {
+  const NodeId drained_server = start_with_volume({.server_count = 7, .rack_count = 7})[1];
+  start_drain(drained_server);
+  proto::ChainDecision decision;
+  wait_for_message([&](const Message& message) {
+    if (message.type == MessageType::kChangeRequest && message.receiver == drained_server) {
+      decision = parse_body<proto::ChangeRequest>(message).decision();
+    }
+    return decision.members_size() == 3;
+  });
+  stop_config_service();
+  complete_write(kFirstBlock);
+  ASSERT_EQ(std::ranges::count(get_chain(), drained_server), 1);
+  for (const proto::Member& member : decision.members()) {
+    cluster_->stop_node(NodeId{member.server()}, StopMode::kPowerLoss);
+  }
+  start_config_service();
+  expect_read_to_wait(1min);
+  EXPECT_EQ(std::ranges::count(get_chain(), drained_server), 0);
+  start_servers();
+  check_healing();
+}
+
+}  // namespace
+}  // namespace catena::sim

@@ -93,7 +93,7 @@ The later review compared these changes in the same way:
 | The simulator's config outage: 15% of seeds, during background changes, then crashes | Stricter |
 | Mutations and the Spin model | As strict. A reader may also be in the delegated epoch, and must still hold every acknowledged write. |
 | The drills' config probe accepts stale answers and includes elections | **Weaker at first**: a period without a leader passed in every scenario. Now only the two scenarios that remove the leader accept a stale answer, so it is stricter than before. |
-| The drills' missed blocks end at each replica's own rejoin; `rejoin` is judged; an earlier deadline counts | Stricter, but at first wrong: recorders counted in windows of 1 s and omitted the first, so a 2.5 s outage failed at 1.55x. With windows of 1/300 of the run, four runs measured 0.94x to 0.96x. The limit is unchanged. |
+| The drills' missed blocks end at each replica's own rejoin; `rejoin` is judged; an earlier deadline counts | Stricter, but at first wrong: recorders counted in windows of 1 s and omitted the first, so a 2.5 s outage failed at 1.55x. With windows of 1/300 of the run, four runs measured 0.94x to 0.96x. The limit is unchanged. A second reader confirmed that the count is a lower bound of the missed blocks at any window length, so the check never allows more than the promise. It does allow more than with windows of 1 s, by the blocks of at most one window. |
 | The flow model counts no writes while a chain has no full member | Correct: such a chain serves none. No limit changed. |
 | The audit's config checks | Stricter: they cover faults of the config service, and lost changes |
 | The etcd watch test provokes a missing revision instead of a missing event | As strict, with `leader_key_test`, which omits and repeats every event |
@@ -101,3 +101,18 @@ The later review compared these changes in the same way:
 | The quota alarm test expects exit status 3 instead of 1 | As strict: the same message is required |
 | Integration tests repeat a command that exits with status 3 | As strict: only a current answer is asserted on, as before. The wait may last 120 s instead of 30 s. |
 | `CongestionWindowTest` allows 4 queued transfers instead of 3 | **Looser**, by design: the window is now three minimum latencies instead of two ([gateway-flow-control.md](gateway-flow-control.md)) |
+
+## The simulator, the drills and the deployment code
+
+A later read covered these three, and the headers of the data path.
+
+| Finding | Change |
+|---|---|
+| `FaultInjector` also acted as the operator and the guests | `UserActions`. Seeds 1 to 20 keep their digests |
+| `scenario_test.cc` held its fixture and the tests of delegated changes | Three files |
+| `apply_decision` repeated `erase_elements` | The function moved to `wire` |
+| `resolve_socket_path` resolved nothing, although its comment said so | `drop_unbindable_socket` |
+| `config_storm` waited for ever if its cut left fewer than two servers | It refuses such a cut |
+
+A search for declarations without a user, for comments that name no existing identifier, and for cycles between
+components found nothing to change.

@@ -6,16 +6,12 @@
 
 #include "base/probe.h"
 #include "sim/checks/violation.h"
-#include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
 #include "wire/message_type.h"
 
 namespace catena::sim {
 namespace {
 
-constexpr std::uint32_t kCopyCount = 3;
-constexpr std::size_t kMaxGuestCount = 8;
-constexpr std::size_t kMaxServerCount = 7;
 // A clock that jumps ahead would end the leases and grants that its process relies on too early, so
 // the process also pauses until they have expired, as it does when its host is suspended.
 constexpr Duration kConfigJumpPause = 5s;
@@ -24,38 +20,47 @@ constexpr Duration kConfigJumpPause = 5s;
 
 std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
   using Self = FaultInjector;
-  return {{"fault.stop_server", &Self::stop_node, Role::kStorage, 8},
-          {"fault.stop_gateway", &Self::stop_node, Role::kGateway, 2},
-          {"fault.stop_config", &Self::stop_node, Role::kConfig, 3},
-          {"fault.stop_many_nodes", &Self::stop_many_nodes, Role::kNone, 2},
-          {"fault.stop_gracefully", &Self::stop_gracefully, Role::kStorage, 1},
-          {"fault.pause_node", &Self::pause_node, Role::kNone, 4},
-          {"fault.jump_clock", &Self::jump_clock, Role::kNone, 1},
-          {"fault.isolate_node", &Self::isolate_node, Role::kNone, 5},
-          {"fault.split_network", &Self::split_network, Role::kNone, 3},
-          {"fault.cut_link", &Self::cut_link, Role::kNone, 4},
-          {"fault.reset_connections", &Self::reset_connections, Role::kNone, 4},
-          {"fault.depose_leader", &Self::depose_leader, Role::kNone, 3},
-          {"fault.stop_metadata_cluster", &Self::stop_metadata_cluster, Role::kNone, 1},
-          {"fault.overload_zone", &Self::overload_zone, Role::kNone, 2},
-          {"fault.slow_disk", &Self::slow_disk, Role::kStorage, 2},
-          {"fault.erase_disk", &Self::erase_disk, Role::kNone, 2},
-          {"fault.roll_back_disk", &Self::roll_back_disk, Role::kNone, 3},
-          {"fault.flip_bits", &Self::flip_bits, Role::kNone, 2},
-          {"fault.fail_disk_requests", &Self::fail_disk_requests, Role::kNone, 1},
-          {"fault.remove_server", &Self::remove_server, Role::kNone, 1},
-          {"fault.drain_server", &Self::drain_server, Role::kStorage, 1},
-          {"fault.add_server", &Self::add_server, Role::kNone, 1},
-          {"fault.change_settings", &Self::change_settings, Role::kNone, 1},
-          {"fault.create_volume", &Self::create_volume, Role::kGateway, 1},
-          {"fault.delete_volume", &Self::delete_volume, Role::kNone, 1},
-          {"fault.attach_volume", &Self::attach_volume, Role::kNone, 1},
-          {"fault.reconnect_guest", &Self::reconnect_guest, Role::kNone, 3}};
+  return {
+      {"fault.stop_server", &Self::stop_node, Role::kStorage, 8},
+      {"fault.stop_gateway", &Self::stop_node, Role::kGateway, 2},
+      {"fault.stop_config", &Self::stop_node, Role::kConfig, 3},
+      {"fault.stop_many_nodes", &Self::stop_many_nodes, Role::kNone, 2},
+      {"fault.stop_gracefully", &Self::stop_gracefully, Role::kStorage, 1},
+      {"fault.pause_node", &Self::pause_node, Role::kNone, 4},
+      {"fault.jump_clock", &Self::jump_clock, Role::kNone, 1},
+      {"fault.isolate_node", &Self::isolate_node, Role::kNone, 5},
+      {"fault.split_network", &Self::split_network, Role::kNone, 3},
+      {"fault.cut_link", &Self::cut_link, Role::kNone, 4},
+      {"fault.reset_connections", &Self::reset_connections, Role::kNone, 4},
+      {"fault.depose_leader", &Self::depose_leader, Role::kNone, 3},
+      {"fault.stop_metadata_cluster", &Self::stop_metadata_cluster, Role::kNone, 1},
+      {"fault.overload_zone", &Self::overload_zone, Role::kNone, 2},
+      {"fault.slow_disk", &Self::slow_disk, Role::kStorage, 2},
+      {"fault.erase_disk", &Self::erase_disk, Role::kNone, 2},
+      {"fault.roll_back_disk", &Self::roll_back_disk, Role::kNone, 3},
+      {"fault.flip_bits", &Self::flip_bits, Role::kNone, 2},
+      {"fault.fail_disk_requests", &Self::fail_disk_requests, Role::kNone, 1},
+      {"fault.remove_server", [](Self& self, NodeId) { self.users_.remove_server(self.victim_); },
+       Role::kNone, 1},
+      {"fault.drain_server", [](Self& self, NodeId node) { self.users_.drain_server(node); },
+       Role::kStorage, 1},
+      {"fault.add_server", [](Self& self, NodeId) { self.users_.add_server(); }, Role::kNone, 1},
+      {"fault.change_settings", [](Self& self, NodeId) { self.users_.change_settings(); },
+       Role::kNone, 1},
+      {"fault.create_volume", [](Self& self, NodeId node) { self.users_.create_volume(node); },
+       Role::kGateway, 1},
+      {"fault.delete_volume", [](Self& self, NodeId) { self.users_.delete_volume(); }, Role::kNone,
+       1},
+      {"fault.attach_volume", [](Self& self, NodeId) { self.users_.attach_volume(); }, Role::kNone,
+       1},
+      {"fault.reconnect_guest", [](Self& self, NodeId) { self.users_.reconnect_guest(); },
+       Role::kNone, 3}};
 }
 
 FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
     : cluster_(cluster),
       workload_(workload),
+      users_(cluster, workload),
       world_(cluster.get_world()),
       random_(world_.get_random()),
       victim_(draw_node(Role::kStorage)),
@@ -111,7 +116,7 @@ void FaultInjector::inject_lasting_overload() {
 void FaultInjector::start_background_changes() {
   const NodeId server = draw_node(Role::kStorage);
   if (cluster_.get_options().server_count > kCopyCount && random_.draw_chance(0.6)) {
-    drain_server(server);
+    users_.drain_server(server);
     return;
   }
   cluster_.stop_node(server, StopMode::kCrash);
@@ -190,15 +195,11 @@ void FaultInjector::stop() {
     cluster_.erase_disk(victim_);
     cluster_.start_node(victim_);
   }
-  require(world_.run_until([&] { return pending_request_count_ == 0; }, kLivenessTimeout),
-          "liveness: {} operator requests have no answer", pending_request_count_);
+  users_.wait_for_answers();
   if (victim.is_decommissioned) {
     decommission_server(cluster_, victim_);
   }
-  for (const char* text :
-       {"resume_recovery {}", "set_setting { key: 'recovery.scrub_interval' }"}) {
-    std::ignore = execute_admin_request(cluster_, parse_admin_request(text));
-  }
+  users_.restore_settings();
 }
 
 void FaultInjector::schedule_fault() {
@@ -248,7 +249,7 @@ void FaultInjector::inject_fault(NodeId preferred_node) {
   timer_.start(random_.draw_duration(0ns, maximum_delay), [this, fault, node] {
     count_probe(fault.probe);
     spdlog::info("fault: {} at {}", fault.probe, node);
-    (this->*fault.inject)(node);
+    fault.inject(*this, node);
     schedule_fault();
   });
 }
@@ -304,14 +305,6 @@ void FaultInjector::set_disk_faults(NodeId server, const MemoryDiskFaults& fault
 MemoryDiskFaults FaultInjector::get_normal_disk_faults() const {
   return {.max_latency = cluster_.get_options().maximum_disk_latency};
 }
-
-void FaultInjector::submit_request(const std::string& text) {
-  ++pending_request_count_;
-  submit_admin_request(cluster_, parse_admin_request(text),
-                       [this](const auto&) { --pending_request_count_; });
-}
-
-Guest& FaultInjector::draw_guest() { return random_.draw_element(workload_.get_guests()); }
 
 void FaultInjector::stop_node(NodeId node) {
   cluster_.stop_node(node, draw_stop_mode());
@@ -474,67 +467,6 @@ void FaultInjector::fail_disk_requests(NodeId /*node*/) {
     set_disk_faults(victim_, get_normal_disk_faults());
     stop_node(victim_);
   });
-}
-
-void FaultInjector::remove_server(NodeId /*node*/) {
-  if (cluster_.get_options().server_count - retired_servers_.size() > kCopyCount) {
-    retired_servers_.insert(victim_);
-    cluster_.get_node(victim_).is_decommissioned = true;
-    if (random_.draw_chance(0.7)) {
-      cluster_.stop_node(victim_, StopMode::kPowerLoss);
-    }
-    submit_request(fmt::format("remove_server {{ server: '{}' }}", victim_));
-  }
-}
-
-void FaultInjector::drain_server(NodeId server) {
-  if (cluster_.get_options().server_count - retired_servers_.size() > kCopyCount &&
-      retired_servers_.insert(server).second) {
-    submit_request(fmt::format("drain_server {{ server: '{}' }}", server));
-  }
-}
-
-void FaultInjector::add_server(NodeId /*node*/) {
-  if (cluster_.list_nodes(Role::kStorage).size() < kMaxServerCount) {
-    cluster_.add_servers(1, cluster_.get_options().capacity_blocks);
-  }
-}
-
-void FaultInjector::change_settings(NodeId /*node*/) {
-  submit_request(random_.draw_choice<std::string>(
-      {"pause_recovery {}", "resume_recovery {}",
-       "update_volume { name: 'v1' size_bytes: 1048576 }",
-       "update_volume { name: 'v1' iops_limit: 2000 }",
-       "set_setting { key: 'recovery.scrub_interval' value: '1s' }"}));
-}
-
-void FaultInjector::create_volume(NodeId gateway) {
-  if (workload_.get_guests().size() < kMaxGuestCount) {
-    Guest& model = workload_.get_guests().front();
-    workload_.create_volume(random_.draw_between(4, 16), {gateway}, model.get_mix(),
-                            model.get_volume().expected_errors);
-  }
-}
-
-void FaultInjector::delete_volume(NodeId /*node*/) {
-  GuestVolume& volume = draw_guest().get_volume();
-  if (&volume != &workload_.get_guests().front().get_volume()) {
-    workload_.delete_volume(volume);
-  }
-}
-
-void FaultInjector::attach_volume(NodeId /*node*/) { workload_.attach_volume(draw_guest()); }
-
-void FaultInjector::reconnect_guest(NodeId /*node*/) {
-  Guest& guest = draw_guest();
-  if (random_.draw_chance(0.5)) {
-    guest.reopen();
-  } else if (Process* process = cluster_.get_node(guest.get_gateway()).process.get()) {
-    process->get_loop().defer([&guest] {
-      guest.disconnect();
-      guest.connect();
-    });
-  }
 }
 
 }  // namespace catena::sim

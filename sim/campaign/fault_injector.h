@@ -1,12 +1,13 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
-#include <set>
 #include <string_view>
 #include <vector>
 
 #include "base/lifetime.h"
-#include "sim/cluster/workload.h"
+#include "sim/campaign/user_actions.h"
 
 namespace catena::sim {
 
@@ -46,7 +47,7 @@ class FaultInjector {
  private:
   struct Fault {
     std::string_view probe;
-    void (FaultInjector::*inject)(NodeId);
+    std::function<void(FaultInjector&, NodeId)> inject;
     Role role;  // Of the argument; kNone for any node.
     std::uint64_t weight;
   };
@@ -63,8 +64,6 @@ class FaultInjector {
   void set_disk_faults(NodeId server, const MemoryDiskFaults& faults);
   [[nodiscard]] MemoryDiskFaults get_normal_disk_faults() const;
   void end_overload();
-  void submit_request(const std::string& text);
-  Guest& draw_guest();
 
   void stop_node(NodeId node);
   void stop_many_nodes(NodeId node);
@@ -83,30 +82,21 @@ class FaultInjector {
   void roll_back_disk(NodeId node);
   void flip_bits(NodeId node);
   void fail_disk_requests(NodeId node);
-  void remove_server(NodeId node);
-  void drain_server(NodeId server);
-  void add_server(NodeId node);
-  void change_settings(NodeId node);
-  void create_volume(NodeId gateway);
-  void delete_volume(NodeId node);
-  void attach_volume(NodeId node);
-  void reconnect_guest(NodeId node);
 
   Cluster& cluster_;
   Workload& workload_;
+  UserActions users_;
   World& world_;
   Random& random_;
   std::vector<Fault> faults_;  // An enabled fault occurs as often as its weight.
   NodeId victim_;
   bool is_victim_damaged_ = false;
-  std::set<NodeId> retired_servers_;  // Drained or removed.
   Duration mean_interval_{0};
   Duration maximum_duration_;
   NodeId lasting_fault_server_ = NodeId::kNone;
   std::optional<MessageType> trigger_;  // The next fault follows a message of this type.
   std::uint64_t change_message_count_ = 0;
   std::map<NodeId, Duration> append_times_;  // When each server last sent or was sent a record.
-  int pending_request_count_ = 0;
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kPollInterval = 250ms;
 // The store makes a commit index durable within this time even without a sync.
 constexpr Duration kLazyCommitDelay = 500ms;
-constexpr int kCopyCount = 3;
 
 bool is_healthy(const admin::ClusterStatus& status) {
   const auto& volumes = status.volumes();
@@ -64,7 +63,7 @@ ReplicaReports check_disks(Cluster& cluster) {
 // Removes the members' reports from `replicas`.
 Status check_copies(const proto::Volume& volume, ReplicaReports& replicas) {
   const VolumeId id = volume.spec().id();
-  if (volume.members_size() != kCopyCount) {
+  if (std::cmp_not_equal(volume.members_size(), kCopyCount)) {
     return make_error(ErrorCode::kUnavailable, "volume={} has {} members", id,
                       volume.members_size());
   }

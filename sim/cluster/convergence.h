@@ -4,6 +4,9 @@
 
 namespace catena::sim {
 
+// Not the constant of the recovery scheduler, which the checks must not trust.
+inline constexpr std::uint32_t kCopyCount = 3;
+
 admin::ClusterStatus get_cluster_status(Cluster& cluster);
 
 // Stops `server` for good and removes it from the cluster.

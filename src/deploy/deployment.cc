@@ -33,9 +33,9 @@ std::filesystem::path get_node_directory(const std::filesystem::path& directory,
   return directory / kHostsDirectoryName / host_name / format_node_id(node);
 }
 
-// Makes the path of a gateway's socket usable from the operator's cluster file, and drops a socket
-// whose path is too long to bind if NBD is also served on loopback.
-Status resolve_socket_path(GatewaySettings& gateway, const std::filesystem::path& node_directory) {
+// Drops a socket whose path is too long to bind. Fails unless NBD is also served on loopback.
+Status drop_unbindable_socket(GatewaySettings& gateway,
+                              const std::filesystem::path& node_directory) {
   if (gateway.nbd_socket.empty()) {
     return {};
   }
@@ -157,7 +157,7 @@ Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
   const std::vector<NodeAssignment> old_assignments = assignments;
   CATENA_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, plan_nodes(inventory, assignments));
   for (PlannedNode& node : nodes) {
-    CATENA_RETURN_IF_ERROR(resolve_socket_path(
+    CATENA_RETURN_IF_ERROR(drop_unbindable_socket(
         node.config.gateway, get_node_directory(directory, node.host_name, node.config.id)));
   }
 

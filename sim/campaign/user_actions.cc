@@ -1,0 +1,100 @@
+#include "sim/campaign/user_actions.h"
+
+#include "sim/checks/violation.h"
+#include "sim/cluster/admin_client.h"
+#include "sim/cluster/convergence.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr std::size_t kMaxGuestCount = 8;
+constexpr std::size_t kMaxServerCount = 7;
+
+}  // namespace
+
+void UserActions::remove_server(NodeId server) {
+  if (can_retire_server()) {
+    retired_servers_.insert(server);
+    cluster_.get_node(server).is_decommissioned = true;
+    if (random_.draw_chance(0.7)) {
+      cluster_.stop_node(server, StopMode::kPowerLoss);
+    }
+    submit_request(fmt::format("remove_server {{ server: '{}' }}", server));
+  }
+}
+
+void UserActions::drain_server(NodeId server) {
+  if (can_retire_server() && retired_servers_.insert(server).second) {
+    submit_request(fmt::format("drain_server {{ server: '{}' }}", server));
+  }
+}
+
+void UserActions::add_server() {
+  if (cluster_.list_nodes(Role::kStorage).size() < kMaxServerCount) {
+    cluster_.add_servers(1, cluster_.get_options().capacity_blocks);
+  }
+}
+
+void UserActions::change_settings() {
+  submit_request(random_.draw_choice<std::string>(
+      {"pause_recovery {}", "resume_recovery {}",
+       "update_volume { name: 'v1' size_bytes: 1048576 }",
+       "update_volume { name: 'v1' iops_limit: 2000 }",
+       "set_setting { key: 'recovery.scrub_interval' value: '1s' }"}));
+}
+
+void UserActions::create_volume(NodeId gateway) {
+  if (workload_.get_guests().size() < kMaxGuestCount) {
+    Guest& model = workload_.get_guests().front();
+    workload_.create_volume(random_.draw_between(4, 16), {gateway}, model.get_mix(),
+                            model.get_volume().expected_errors);
+  }
+}
+
+void UserActions::delete_volume() {
+  GuestVolume& volume = draw_guest().get_volume();
+  if (&volume != &workload_.get_guests().front().get_volume()) {
+    workload_.delete_volume(volume);
+  }
+}
+
+void UserActions::attach_volume() { workload_.attach_volume(draw_guest()); }
+
+void UserActions::reconnect_guest() {
+  Guest& guest = draw_guest();
+  if (random_.draw_chance(0.5)) {
+    guest.reopen();
+  } else if (Process* process = cluster_.get_node(guest.get_gateway()).process.get()) {
+    process->get_loop().defer([&guest] {
+      guest.disconnect();
+      guest.connect();
+    });
+  }
+}
+
+void UserActions::wait_for_answers() {
+  require(
+      cluster_.get_world().run_until([&] { return pending_request_count_ == 0; }, kLivenessTimeout),
+      "liveness: {} operator requests have no answer", pending_request_count_);
+}
+
+void UserActions::restore_settings() {
+  for (const char* text :
+       {"resume_recovery {}", "set_setting { key: 'recovery.scrub_interval' }"}) {
+    std::ignore = execute_admin_request(cluster_, parse_admin_request(text));
+  }
+}
+
+bool UserActions::can_retire_server() const {
+  return cluster_.get_options().server_count - retired_servers_.size() > kCopyCount;
+}
+
+void UserActions::submit_request(const std::string& text) {
+  ++pending_request_count_;
+  submit_admin_request(cluster_, parse_admin_request(text),
+                       [this](const auto&) { --pending_request_count_; });
+}
+
+Guest& UserActions::draw_guest() { return random_.draw_element(workload_.get_guests()); }
+
+}  // namespace catena::sim

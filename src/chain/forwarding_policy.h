@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -33,8 +35,12 @@ class ForwardingPolicy {
   void record_sync(Duration duration) { last_sync_duration_ = duration; }
   // Each sample is one vote, so that a stall of the disk or of a peer has little weight.
   void record_round_trip(Duration duration) {
-    score_ = std::clamp(score_ + (duration > last_sync_duration_ ? 1 : -1), 0, kMaxScore);
+    score_ = std::clamp(
+        score_ + (duration > last_sync_duration_.value_or(Duration::max()) ? 1 : -1), 0, kMaxScore);
+    hop_latency_ = duration + last_sync_duration_.value_or(0ns);
   }
+  // Returns the last round trip plus a sync, or 0 if it has been taken.
+  Duration take_hop_latency() { return std::exchange(hop_latency_, 0ns); }
 
  private:
   static constexpr std::uint64_t kMaxHeldRecordCount = 4;
@@ -43,7 +49,8 @@ class ForwardingPolicy {
 
   bool is_forced_;
   int score_ = 0;
-  Duration last_sync_duration_ = Duration::max();
+  std::optional<Duration> last_sync_duration_;
+  Duration hop_latency_{};
   TimePoint next_sample_time_ = TimePoint::min();
 };
 

@@ -73,6 +73,9 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   if (heartbeat.has_small_requests()) {
     small_request_time_ = zone_.get_time();
   }
+  if (heartbeat.hop_latency_ns() != 0) {
+    zone_.scheduler.add_latency_sample(Duration(heartbeat.hop_latency_ns()));
+  }
   reply.set_zone_has_small_requests(small_request_time_ > zone_.get_time() - kSmallRequestMemory);
   google::protobuf::RepeatedPtrField<proto::StalledVolume> stalls;
   stalls.Swap(heartbeat.mutable_stalled_volumes());

@@ -51,7 +51,6 @@ void ChangeQueue::remove_volume(VolumeId id) {
 void ChangeQueue::finish_change(VolumeId id) {
   if (const auto node = in_flight_.extract(id)) {
     in_flight_window_bytes_ -= node.mapped().window_bytes;
-    window_.record_end(zone_.now - node.mapped().start_time);
   }
 }
 
@@ -99,7 +98,7 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
     in_flight_window_bytes_ -= is_expired ? entry.second.window_bytes : 0;
     return is_expired;
   });
-  window_.begin_round(in_flight_.empty() && !changes_.find_next(std::nullopt));
+  window_.begin_round(is_limited_);
   if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
     admit_new_copies();
   }
@@ -115,6 +114,7 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
       }
     }
   }
+  is_limited_ = !has_capacity();
   return std::exchange(requests_, {});
 }
 

@@ -30,6 +30,7 @@ class ChangeQueue {
   void finish_change(VolumeId id);
   // Queues the blocked volumes for which a server may now have space.
   void retry_blocked_volumes();
+  void add_latency_sample(Duration latency) { window_.add_latency_sample(latency); }
   std::vector<ChainRequest> schedule();
 
   [[nodiscard]] const BlockedVolumes& get_blocked_volumes() const { return blocked_volumes_; }
@@ -61,6 +62,7 @@ class ChangeQueue {
   const CopyQueue& copies_;
 
   ChangeWindow window_{zone_};
+  bool is_limited_ = false;  // The last call to schedule has used up the window.
   VolumeQueue changes_;
   VolumeQueue new_copies_;
   BlockedVolumes blocked_volumes_;

@@ -1,58 +1,73 @@
 #include "recovery/change_window.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace catena::recovery {
 namespace {
 
-constexpr std::uint64_t kSmallZoneLimit = 64;
-constexpr std::uint64_t kMinChangesPerServer = 2;
-constexpr std::uint64_t kMaxChangesPerServer = 5;
-constexpr Duration kTargetDuration = 300ms;
+// A smaller zone has the limits of one with this many servers.
+constexpr double kMinServerCount = 40;
+constexpr double kRunningChangesPerServer = 4;
+// The longest that a change is expected to count as running.
+constexpr double kChangeSeconds = 1;
 
 // Changes per second. With 200 replicas on each server, every chain can change in under 6 s.
-constexpr double kRatePerServer = 12;
-constexpr double kSmallZoneRate = 500;
+constexpr double kMaxRatePerServer = 12;
+constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+// Per period of the GuestLatencyMonitor.
+constexpr double kIncreaseFactor = 1.25;
+constexpr double kDecreaseFactor = 0.5;
 // Covers the late calls of a busy leader.
 constexpr Duration kBurstDuration = 100ms;
+
+double get_server_count(const Zone& zone) {
+  return std::max(static_cast<double>(zone.get_servers().size()), kMinServerCount);
+}
+
+double get_running_limit(const Zone& zone) {
+  const auto max_limit = static_cast<double>(zone.settings.max_chain_changes);
+  return zone.settings.is_reflex_enabled
+             ? max_limit
+             : std::min(kRunningChangesPerServer * get_server_count(zone), max_limit);
+}
+
+double get_min_rate(const Zone& zone) {
+  return static_cast<double>(zone.settings.chain_changes_per_minute) * get_server_count(zone) /
+         to_seconds(1min);
+}
 
 }  // namespace
 
 ChangeWindow::ChangeWindow(const Zone& zone)
-    : zone_(zone), starts_(kSmallZoneRate, kSmallZoneRate * to_seconds(kBurstDuration), zone.now) {
+    : zone_(zone),
+      rate_(kUnlimitedRate),
+      starts_(0, kMaxRatePerServer * kMinServerCount * to_seconds(kBurstDuration), zone.now) {
   starts_.fill();
 }
 
-std::uint64_t ChangeWindow::get_min_limit(const Zone& zone) {
-  const std::uint64_t max_limit = zone.settings.max_chain_changes;
-  return zone.settings.is_reflex_enabled
-             ? max_limit
-             : std::min(std::max(kMinChangesPerServer * zone.get_servers().size(), kSmallZoneLimit),
-                        max_limit);
-}
-
-std::uint64_t ChangeWindow::get_limit() const {
-  return std::min(get_min_limit(zone_) + extra_count_, zone_.settings.max_chain_changes);
+double ChangeWindow::get_required_rate(const Zone& zone) {
+  return std::min(get_min_rate(zone), get_running_limit(zone) / kChangeSeconds);
 }
 
 bool ChangeWindow::has_capacity(std::size_t running_count) const {
-  return running_count < get_limit() &&
-         (starts_.get_tokens(zone_.now) >= 1 || zone_.settings.is_reflex_enabled);
+  return static_cast<double>(running_count) < get_running_limit(zone_) &&
+         starts_.get_tokens(zone_.now) >= 1;
 }
 
-void ChangeWindow::begin_round(bool is_idle) {
-  const double rate =
-      std::max(kRatePerServer * static_cast<double>(zone_.get_servers().size()), kSmallZoneRate);
-  starts_.set_rate(rate, rate * to_seconds(kBurstDuration), zone_.now);
-  extra_count_ = is_idle ? 0 : extra_count_;
-}
-
-void ChangeWindow::record_end(Duration duration) {
-  const std::uint64_t max_extra_count = subtract_saturating(
-      std::min(kMaxChangesPerServer * zone_.get_servers().size(), zone_.settings.max_chain_changes),
-      get_min_limit(zone_));
-  extra_count_ = duration <= kTargetDuration ? std::min(extra_count_ + 1, max_extra_count)
-                                             : subtract_saturating(extra_count_, 1);
+void ChangeWindow::begin_round(bool has_backlog) {
+  using Level = GuestLatencyMonitor::Level;
+  const std::optional<Level> level = guest_latency_.finish_period(zone_.now, !has_backlog);
+  if (level == Level::kNoLoad) {
+    rate_ = kUnlimitedRate;
+  } else if (level) {
+    // A rate that has not been used says nothing about its effect.
+    rate_ *= level == Level::kNormal && has_backlog ? kIncreaseFactor : kDecreaseFactor;
+  }
+  const double min_rate = get_min_rate(zone_);
+  const double max_rate = std::max(kMaxRatePerServer * get_server_count(zone_), min_rate);
+  rate_ = std::clamp(rate_, min_rate, max_rate);
+  starts_.set_rate(rate_, std::max(rate_ * to_seconds(kBurstDuration), 1.0), zone_.now);
 }
 
 }  // namespace catena::recovery

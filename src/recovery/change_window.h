@@ -1,35 +1,34 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/token_bucket.h"
+#include "recovery/guest_latency.h"
 #include "recovery/zone.h"
 
 namespace catena::recovery {
 
 // Paces the changes of chains without waiting I/O, whose messages and syncs compete with guests'.
-// It limits their rate, and how many run at once. The latter rises while changes finish quickly;
-// once they queue, more of them finish no sooner (journal/storm-latency.md).
+// They start at the rate that the heal deadline assumes, and faster while the latency of guests'
+// writes stays normal (journal/storm-latency.md).
 class ChangeWindow {
  public:
   explicit ChangeWindow(const Zone& zone);
 
-  // Returns the number of changes that may run however slow they are.
-  static std::uint64_t get_min_limit(const Zone& zone);
-  [[nodiscard]] std::uint64_t get_limit() const;
+  // Returns the changes per second that finish however guests' latency develops.
+  static double get_required_rate(const Zone& zone);
   [[nodiscard]] bool has_capacity(std::size_t running_count) const;
 
-  // Call it before each round of starts. `is_idle` means that no change runs or waits, after which
-  // earlier durations say nothing.
-  void begin_round(bool is_idle);
-  void record_start() { starts_.consume(std::min(starts_.get_tokens(zone_.now), 1.0), zone_.now); }
-  void record_end(Duration duration);
+  void add_latency_sample(Duration latency) { guest_latency_.add_sample(latency); }
+  // Call it before each round of starts. `has_backlog` means that changes wait for this window.
+  void begin_round(bool has_backlog);
+  void record_start() { starts_.consume(1, zone_.now); }
 
  private:
   const Zone& zone_;
+  GuestLatencyMonitor guest_latency_;
+  double rate_;  // Before the bounds, which depend on the zone's size and settings.
   TokenBucket starts_;
-  std::uint64_t extra_count_ = 0;  // Above get_min_limit.
 };
 
 }  // namespace catena::recovery

@@ -19,8 +19,6 @@ constexpr double kShareWithoutDeadline = 0.1;  // For rebalancing and scrub.
 constexpr Duration kSettleDelay = 1s;
 constexpr Duration kMaxSettleDelay = 5s;
 constexpr std::size_t kVolumesPerUpdate = 2000;
-// The time that a chain change occupies a slot of the ChangeWindow.
-constexpr double kChangeSeconds = 0.5;
 
 }  // namespace
 
@@ -84,8 +82,8 @@ void HealDeadline::update() {
     // One copy has one source, and the largest may start last.
     const double largest_copy_seconds =
         estimate_->largest_copy_bytes / static_cast<double>(get_smallest_budget(zone_.settings));
-    const double change_seconds = kChangeSeconds * static_cast<double>(estimate_->change_count) /
-                                  static_cast<double>(ChangeWindow::get_min_limit(zone_));
+    const double change_seconds =
+        static_cast<double>(estimate_->change_count) / ChangeWindow::get_required_rate(zone_);
     transfer_seconds_ = get_budget_seconds(*estimate_) + largest_copy_seconds;
     deadline_ = estimate_->hold_down_end + kFixedAllowance +
                 from_seconds(kTransferFactor *

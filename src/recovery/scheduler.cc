@@ -246,6 +246,10 @@ void RecoveryScheduler::update_server(const ServerView& server, TimePoint now) {
   implementation_->zone.update_server(server);
 }
 
+void RecoveryScheduler::add_latency_sample(Duration latency) {
+  implementation_->changes.add_latency_sample(latency);
+}
+
 void RecoveryScheduler::replace_inventory(
     NodeId server, const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& replicas) {
   implementation_->zone.replace_inventory(server, replicas);

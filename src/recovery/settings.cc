@@ -47,6 +47,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "Time in which every volume is scrubbed once; 0 disables the periodic scrub"},
     {"recovery.max_chain_changes", &RecoverySettings::max_chain_changes,
      "Most concurrent changes to chains that have no waiting I/O"},
+    {"recovery.chain_changes_per_minute", &RecoverySettings::chain_changes_per_minute,
+     "Such changes for each server of the zone, even if they raise the latency of guests"},
     {"recovery.max_neighbors", &RecoverySettings::max_neighbors,
      "Number of servers with which one server should share chains"},
     {"recovery.paused", &RecoverySettings::is_paused, "Stops all copies and scrubs"},
@@ -159,7 +161,7 @@ RecoverySettings resolve_recovery_settings(RecoverySettings settings) {
   if (settings.is_reflex_enabled) {
     settings.zone_bandwidth = settings.rack_bandwidth = settings.server_bandwidth = kMaxBandwidth;
     settings.replace_delay = settings.correlated_replace_delay = settings.single_copy_delay = 0s;
-    settings.max_chain_changes = kMaxCount;
+    settings.max_chain_changes = settings.chain_changes_per_minute = kMaxCount;
     settings.is_plain_retry_enabled = true;
     settings.is_priority_enabled = false;
     settings.is_replica_reuse_enabled = false;

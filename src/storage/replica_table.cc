@@ -124,6 +124,7 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   const auto longest_sync = std::exchange(context_.longest_sync_duration, std::nullopt);
   heartbeat.set_disk_delay_ns(std::max(disk_delay, longest_sync.value_or(0ns)).count());
   heartbeat.set_has_synced_records(longest_sync.has_value());
+  heartbeat.set_hop_latency_ns(context_.forwarding.take_hop_latency().count());
   heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
   heartbeat.set_received_recovery_bytes(context_.metrics.received_recovery_bytes);
   heartbeat.set_repaired_block_count(context_.metrics.repaired_block_count);

@@ -2,46 +2,100 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
+
 namespace catena::recovery {
 namespace {
 
-void add_servers(Zone& zone, std::uint32_t count) {
-  for (std::uint32_t number = 1; number <= count; ++number) {
-    zone.update_server({.id = make_node_id(Role::kStorage, number)});
-  }
-}
+constexpr int kServerCount = 100;
+constexpr double kRequiredRate = 125;
+constexpr double kMaxRate = 1200;
+constexpr Duration kRoundInterval = 20ms;
+constexpr int kSamplesPerRound = 8;
 
-TEST(ChangeWindowTest, StartsTwelveChangesPerServerAndSecond) {
-  Zone zone({}, TimePoint());
-  add_servers(zone, 100);
-  ChangeWindow window(zone);
-  int start_count = 0;
-  for (; zone.now <= TimePoint(1s); zone.now += 20ms) {
-    for (window.begin_round(false); window.has_capacity(0); window.record_start()) {
-      ++start_count;
+class ChangeWindowTest : public testing::Test {
+ protected:
+  // Returns the latency of guests at a rate of changes, or 0 if no guest writes.
+  using LatencyModel = std::function<Duration(double rate)>;
+
+  ChangeWindowTest() {
+    for (std::uint32_t number = 1; number <= kServerCount; ++number) {
+      zone_.update_server({.id = make_node_id(Role::kStorage, number)});
     }
   }
-  EXPECT_NEAR(start_count, 1200 + 50, 1);  // With the initial burst.
+
+  // Returns the changes that start per second.
+  double run_rounds(Duration duration, bool has_backlog, const LatencyModel& get_latency) {
+    int total_count = 0;
+    for (const TimePoint end = zone_.now + duration; zone_.now < end; zone_.now += kRoundInterval) {
+      int count = 0;
+      for (window_.begin_round(has_backlog); has_backlog && window_.has_capacity(0); ++count) {
+        window_.record_start();
+      }
+      const Duration latency = get_latency(count / to_seconds(kRoundInterval));
+      for (int index = 0; index < kSamplesPerRound && latency > 0ns; ++index) {
+        window_.add_latency_sample(latency);
+      }
+      total_count += count;
+    }
+    return total_count / to_seconds(duration);
+  }
+
+  static LatencyModel make_constant(Duration latency) {
+    return [latency](double /*rate*/) { return latency; };
+  }
+
+  Zone zone_{{}, TimePoint()};
+  ChangeWindow window_{zone_};
+};
+
+TEST_F(ChangeWindowTest, StartsAtTheHighestRateWithoutGuests) {
+  run_rounds(5s, false, make_constant(0ms));
+  EXPECT_NEAR(run_rounds(10s, true, make_constant(0ms)), kMaxRate, 15);
 }
 
-TEST(ChangeWindowTest, LimitFollowsTheDurationOfChangesBetweenTwoPerServerAndTheSetting) {
-  Zone zone({.max_chain_changes = 2000}, TimePoint());
-  add_servers(zone, 450);
-  ChangeWindow window(zone);
-  const auto record_changes = [&](int count, Duration duration) {
-    for (int index = 0; index < count; ++index) {
-      window.record_end(duration);
-    }
-    return window.get_limit();
-  };
+TEST_F(ChangeWindowTest, StartsAtTheRequiredRateAndAcceleratesWhileLatencyIsNormal) {
+  run_rounds(5s, false, make_constant(2ms));
+  EXPECT_LT(run_rounds(500ms, true, make_constant(2ms)), 2 * kRequiredRate);
+  run_rounds(3s, true, make_constant(2ms));
+  EXPECT_NEAR(run_rounds(10s, true, make_constant(2ms)), kMaxRate, 1);
+}
 
-  EXPECT_EQ(window.get_limit(), 900);
-  EXPECT_EQ(record_changes(900, 100ms), 1800);
-  EXPECT_EQ(record_changes(9000, 100ms), 2000);
-  EXPECT_EQ(record_changes(500, 1s), 1500);
-  EXPECT_EQ(record_changes(9000, 1s), 900);
-  zone.settings.max_chain_changes = 8;
-  EXPECT_EQ(window.get_limit(), 8);
+TEST_F(ChangeWindowTest, KeepsTheRequiredRateHoweverLongLatencyIsElevated) {
+  run_rounds(5s, false, make_constant(2ms));
+  EXPECT_NEAR(run_rounds(300s, true, make_constant(3ms)), kRequiredRate, 1);
+  EXPECT_EQ(ChangeWindow::get_required_rate(zone_), kRequiredRate);
+
+  zone_.settings.chain_changes_per_minute = 6000;
+  EXPECT_NEAR(run_rounds(10s, true, make_constant(3ms)), 10'000, 20);
+}
+
+TEST_F(ChangeWindowTest, StaysBelowTheRateThatRaisesLatency) {
+  const auto get_latency = [](double rate) { return rate > 600 ? 10ms : 2ms; };
+  run_rounds(5s, false, get_latency);
+  const double rate = run_rounds(60s, true, get_latency);
+  EXPECT_GT(rate, 350);
+  EXPECT_LT(rate, 600);
+}
+
+TEST_F(ChangeWindowTest, KeepsTheRequiredRateWithoutABaseline) {
+  run_rounds(2s, true, make_constant(2ms));
+  run_rounds(2s, true, make_constant(2ms));
+  EXPECT_NEAR(run_rounds(10s, true, make_constant(2ms)), kRequiredRate, 1);
+}
+
+TEST_F(ChangeWindowTest, ShortDisturbanceDoesNotRaiseTheBaseline) {
+  run_rounds(20s, false, make_constant(2ms));
+  run_rounds(5s, false, make_constant(50ms));
+  EXPECT_NEAR(run_rounds(20s, true, make_constant(3ms)), kRequiredRate, 2);
+}
+
+TEST_F(ChangeWindowTest, LimitsRunningChangesByServerCountAndSetting) {
+  EXPECT_TRUE(window_.has_capacity(399));
+  EXPECT_FALSE(window_.has_capacity(400));
+  zone_.settings.max_chain_changes = 8;
+  EXPECT_FALSE(window_.has_capacity(8));
+  EXPECT_EQ(ChangeWindow::get_required_rate(zone_), 8);
 }
 
 }  // namespace

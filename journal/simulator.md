@@ -195,3 +195,21 @@ unreachable one, which no seed had shown.
 The first tests for both passed without the fixes. In one, the dropped member was itself short of space, so it
 reported a stall and was sealed for that. In the other, the scheduler shortened the chain before the first
 report. The second is therefore tested on the leader's state alone, in `volume_controller_test.cc`.
+
+## 240,000 seeds on full disks
+
+One seed in ten has full disks, so `--full-disks` searches that class ten times as fast. After the fixes above,
+two of 240,000 such seeds failed.
+
+**Seed 74391: credit that could not be used.** A write of 64 blocks waited, rightly, for a temporary member with
+21 blocks above the reserve. The member granted those 21 as credit, and again at once after each release, so the
+merge of another volume never got the 3 blocks that it needed. The head now names the size of the waiting write,
+and a member that cannot cover it grants nothing. The size shares a field with the demand, so `Progress` did not
+grow. Granting only whole windows would need no such field, but would refuse writes that fit.
+
+**Seed 223327: a mistake of the space oracle.** The tail acknowledged a write and was lost before the head had
+learned of the commit. Every other server was at its reserve. The head cannot discard that record, which may be
+acknowledged, nor commit it alone, because a resend would then be acknowledged with one copy. A new member must
+store it, so even reads wait for space. The oracle had counted only writes that no server had committed. For a
+server without a replica it now also counts the only copy's uncommitted records. Letting that server go below its
+reserve would end the stall, but would break the promise of 5% by up to a window for each volume.

@@ -68,6 +68,16 @@ void ObservedStore::sync_volume(VolumeId volume, Callback callback) {
   store_->sync_volume(volume, report_durable_records(volume, std::move(callback)));
 }
 
+std::uint64_t ObservedStore::count_uncommitted_blocks(VolumeId volume) const {
+  std::uint64_t count = 0;
+  if (const auto entry = uncommitted_records_.find(volume); entry != uncommitted_records_.end()) {
+    for (const RecordSummary& record : entry->second) {
+      count += record.has_data ? record.range.end - record.range.begin : 0;
+    }
+  }
+  return count;
+}
+
 // Returns a callback that reports the records appended so far, to `volume` or else to any, and then
 // runs `callback`. A record stays listed until then, because a later sync_volume may finish first.
 Callback ObservedStore::report_durable_records(std::optional<VolumeId> volume, Callback callback) {

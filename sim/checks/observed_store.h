@@ -27,6 +27,8 @@ class ObservedStore final : public Store {
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;
 
+  [[nodiscard]] std::uint64_t count_uncommitted_blocks(VolumeId volume) const;
+
   void set_listener(StoreListener* listener) override { store_->set_listener(listener); }
   [[nodiscard]] std::uint64_t get_disk_id() const override { return store_->get_disk_id(); }
   [[nodiscard]] SpaceUsage get_space_usage() const override { return store_->get_space_usage(); }

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "sim/checks/observed_store.h"
 #include "sim/checks/violation.h"
 #include "wire/codec.h"
 

@@ -10,6 +10,7 @@
 #include "gateway/gateway.h"
 #include "sim/checks/budget_monitor.h"
 #include "sim/checks/invariant_monitor.h"
+#include "sim/checks/observed_store.h"
 #include "sim/cluster/metadata_cluster.h"
 #include "sim/cluster/trace.h"
 #include "sim/runtime/process.h"
@@ -53,7 +54,7 @@ struct Node {
 
   std::unique_ptr<Process> process;
   std::unique_ptr<MemoryDisk> disk;
-  std::unique_ptr<Store> store;
+  std::unique_ptr<ObservedStore> store;
   std::unique_ptr<StorageServer> server;
   std::unique_ptr<Gateway> gateway;
   std::unique_ptr<MetadataStore> metadata;

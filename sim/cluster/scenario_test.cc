@@ -214,30 +214,6 @@ TEST_F(ScenarioTest, ActivationWithOneFullMemberWithdrawsAPendingDeleteOrder) {
   check_healing();
 }
 
-TEST_F(ScenarioTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVolume) {
-  constexpr Interval kEightBlocks{0, 8 * kSectorsPerBlock};
-  start_cluster({.server_count = 3, .rack_count = 3});
-  fill_volume(kVolumeBlocks);
-  fill_volume(kVolumeBlocks);
-  world_.run_for(1s);  // A new member would have to store the uncommitted records.
-  const std::vector<NodeId> chain = get_chain();
-  cluster_->stop_node(chain[1], StopMode::kCrash);
-  cluster_->stop_node(chain[2], StopMode::kCrash);
-
-  // Of its 25 blocks above the reserve, the temporary member stores 8 and holds 16 as credit.
-  cluster_->add_servers(1, 27);
-  complete_write(kEightBlocks);
-  cluster_->get_network().isolate(get_chain().back());
-  cluster_->add_servers(1, 4);
-  complete_write(kFirstBlock);
-  world_.run_for(10s);
-  cluster_->get_network().heal();
-
-  get_guest(1).write(kEightBlocks);
-  workload_->wait_until_idle("write to the second volume", 60s);
-  EXPECT_EQ(get_guest(1).get_last_status(), IoStatus::kOk);
-}
-
 TEST_F(ScenarioTest, HealthyVolumeServesThroughFiveMinutesWithoutConfigService) {
   start_with_volume();
   stop_config_service();

@@ -10,18 +10,21 @@
 namespace catena::sim {
 namespace {
 
+bool has_recorded_replica(const Node& node, const proto::Volume& volume) {
+  const auto is_on_node = [&](const auto& replica) {
+    return NodeId{replica.server()} == node.id && replica.disk_id() == node.store->get_disk_id();
+  };
+  return std::ranges::any_of(volume.members(), is_on_node) ||
+         std::ranges::any_of(volume.retained(), is_on_node);
+}
+
 // The servers that may receive blocks of `volume`: a draining one only if it has a replica.
 std::vector<const Node*> list_usable_servers(Cluster& cluster, const proto::Volume& volume) {
   std::vector<const Node*> nodes;
   for (const auto& [id, record] : cluster.get_metadata().get_servers()) {
     const Node& node = cluster.get_node(id);
-    const auto is_on_node = [&](const auto& replica) {
-      return NodeId{replica.server()} == node.id && replica.disk_id() == node.store->get_disk_id();
-    };
     if (node.store && !node.is_decommissioned &&
-        (record.mode() != proto::ServerRecord::DRAINING ||
-         std::ranges::any_of(volume.members(), is_on_node) ||
-         std::ranges::any_of(volume.retained(), is_on_node))) {
+        (record.mode() != proto::ServerRecord::DRAINING || has_recorded_replica(node, volume))) {
       nodes.push_back(&node);
     }
   }
@@ -63,8 +66,15 @@ bool is_volume_blocked(Cluster& cluster, const proto::Volume& volume) {
   return std::ranges::none_of(candidates, [&](const Node* node) {
     const std::uint64_t replaced_blocks =
         full_member == nullptr ? node->store->get_used_blocks(id) : 0;
-    return block_count == 0 || static_cast<std::int64_t>(block_count - replaced_blocks) <=
-                                   count_free_blocks(cluster, *node, id);
+    // The only copy cannot tell whether its uncommitted records were acknowledged, so a new replica
+    // must store them before even a read is served.
+    const std::uint64_t reconciled_blocks =
+        full_member == nullptr || has_recorded_replica(*node, volume)
+            ? 0
+            : full_member->store->count_uncommitted_blocks(id);
+    const std::uint64_t needed_blocks = std::max(block_count, reconciled_blocks);
+    return needed_blocks == 0 || static_cast<std::int64_t>(needed_blocks - replaced_blocks) <=
+                                     count_free_blocks(cluster, *node, id);
   });
 }
 

@@ -10,7 +10,7 @@
 namespace catena {
 namespace {
 
-constexpr std::uint64_t kMaxCreditDemand = 1U << 16U;
+constexpr std::uint64_t kMaxCreditDemand = 1U << 15U;
 // Bounds the memory that delayed commits pin, and the work of applying them at once.
 constexpr std::uint64_t kMaxDelayedBlockCount = 32;
 
@@ -44,6 +44,7 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
   }
   if (progress.credit_round == credit_round_) {
     credit_demand_ = std::max(credit_demand_, progress.credit_demand);
+    credit_minimum_ = progress.credit_minimum;
   }
   probe_number_ = std::max(probe_number_, progress.probe_number);
   predecessor_durable_index_ = std::max(predecessor_durable_index_, progress.durable_index);
@@ -111,6 +112,7 @@ void Replicator::append(Record record) {
   ++context_.metrics.appended_record_count;
   context_.metrics.appended_bytes += record.blocks.data.size();
   credit_.consume(record.blocks.get_block_count());
+  credit_minimum_ = 0;
   largest_unsynced_block_count_ =
       std::max<std::uint64_t>(largest_unsynced_block_count_, record.blocks.get_block_count());
   log_.append(std::move(record));
@@ -124,10 +126,11 @@ bool Replicator::has_credit(std::uint64_t block_count) const {
   return successor_state_ && block_count <= get_remaining_credit();
 }
 
-void Replicator::request_credit(std::uint64_t queued_blocks) {
+void Replicator::request_credit(std::uint64_t block_count, std::uint64_t queued_blocks) {
+  credit_minimum_ = block_count;
   const std::uint64_t blocks = log_.get_uncommitted_blocks() + queued_blocks;
   const auto demand =
-      static_cast<std::uint32_t>(std::min(kMaxCreditDemand, std::bit_ceil(2 * blocks)));
+      static_cast<std::uint16_t>(std::min(kMaxCreditDemand, std::bit_ceil(2 * blocks)));
   if (demand > credit_demand_) {
     credit_demand_ = demand;
     probe_chain();
@@ -163,6 +166,7 @@ Progress Replicator::make_progress() const {
           .awaited_index = awaited_index_,
           .credit_round = credit_round_,
           .credit_demand = credit_demand_,
+          .credit_minimum = credit_minimum_,
           .probe_number = probe_number_,
           .resend_count = resend_count_,
           .contention = get_contention()};
@@ -275,7 +279,8 @@ void Replicator::refill_credit() {
   } else if (log_.is_full() && !context_.ledger.may_allocate()) {
     limit = SpaceLimit::kOverwrite;
   }
-  if (credit_.refill(credit_demand_, log_.get_uncommitted_blocks(), limit) || credit_demand_ == 0) {
+  if (credit_.refill(credit_demand_, credit_minimum_, log_.get_uncommitted_blocks(), limit) ||
+      credit_demand_ == 0) {
     refill_timer_.cancel();
     refill_backoff_.reset();
   } else if (!refill_timer_.is_running()) {

@@ -49,8 +49,9 @@ class Replicator {
   void append(Record record);
   // Returns whether every member is active and has reserved space for `block_count` more blocks.
   [[nodiscard]] bool has_credit(std::uint64_t block_count) const;
-  // Asks the members for credit for the records in flight and `queued_blocks` more.
-  void request_credit(std::uint64_t queued_blocks);
+  // Asks the members for credit for the records in flight and `queued_blocks` more, of which
+  // the next write needs `block_count`.
+  void request_credit(std::uint64_t block_count, std::uint64_t queued_blocks);
   [[nodiscard]] bool has_requested_credit() const { return credit_demand_ > 0; }
   // Lets the members release all but their standing credit. Requires no uncommitted record.
   void release_credit();
@@ -110,7 +111,8 @@ class Replicator {
 
   SpaceCredit credit_;
   std::uint32_t credit_round_ = 0;
-  std::uint32_t credit_demand_ = 0;
+  std::uint16_t credit_demand_ = 0;
+  std::uint16_t credit_minimum_ = 0;
   std::uint32_t probe_number_ = 0;
   std::optional<Commit> successor_state_;  // Its latest answer in this round.
   Timer refill_timer_;

@@ -172,7 +172,7 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
     }
   }
   if (!replicator_.has_credit(blocks.get_block_count())) {
-    replicator_.request_credit(queued_blocks_);
+    replicator_.request_credit(blocks.get_block_count(), queued_blocks_);
     return false;
   }
   append({.first_block = range.begin,

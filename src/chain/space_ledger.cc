@@ -84,8 +84,12 @@ void SpaceCredit::consume(std::uint64_t block_count) {
   consumed_ += block_count;
 }
 
-bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t uncommitted_blocks, SpaceLimit limit) {
+bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t minimum,
+                         std::uint64_t uncommitted_blocks, SpaceLimit limit) {
   const std::uint64_t available = ledger_.get_available_blocks(limit);
+  if (unused_ + available < minimum) {
+    return false;
+  }
   const std::uint64_t max_window = std::clamp<std::uint64_t>(
       available / kWindowDivisor, kMaxTransferBlockCount, kMaxWindowBlocks);
   const std::uint64_t window = std::max(standing_, std::min(demand, max_window));

@@ -51,8 +51,10 @@ class SpaceCredit {
   void start_round();
   void consume(std::uint64_t block_count);
   // Raises the limit until unused credit plus `uncommitted_blocks` meets `demand`, or a small
-  // standing amount without demand. Returns false if `limit` prevented that.
-  bool refill(std::uint64_t demand, std::uint64_t uncommitted_blocks, SpaceLimit limit);
+  // standing amount without demand. Returns false if `limit` prevented that. Grants nothing if the
+  // unused credit could not reach `minimum`, which leaves the space to others that can use it.
+  bool refill(std::uint64_t demand, std::uint64_t minimum, std::uint64_t uncommitted_blocks,
+              SpaceLimit limit);
 
   // Both count from the start of the round.
   [[nodiscard]] std::uint64_t get_consumed() const { return consumed_; }

@@ -84,11 +84,11 @@ TEST_F(StorageServerTest, OnlyTheCreditOfTemporaryMembersCountsAgainstTheReserve
   SpaceLedger ledger(get_store(3));
   const std::uint64_t available_blocks = ledger.get_available_blocks(SpaceLimit::kRecovery);
   SpaceCredit tenant_credit(ledger);
-  ASSERT_TRUE(tenant_credit.refill(10, 0, SpaceLimit::kAllocation));
+  ASSERT_TRUE(tenant_credit.refill(10, 0, 0, SpaceLimit::kAllocation));
   EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), available_blocks);
 
   SpaceCredit temporary_credit(ledger);
-  ASSERT_TRUE(temporary_credit.refill(10, 0, SpaceLimit::kRecovery));
+  ASSERT_TRUE(temporary_credit.refill(10, 0, 0, SpaceLimit::kRecovery));
   EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), available_blocks - 10);
   temporary_credit.start_round();
   EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), available_blocks);

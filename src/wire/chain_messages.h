@@ -21,10 +21,11 @@ struct Progress {
   LogIndex awaited_index = 0;  // A member waits for its commit, which must not be delayed.
   // Space credit is counted from zero in each round. The head starts a round to release credit.
   std::uint32_t credit_round = 0;
-  std::uint32_t credit_demand = 0;  // Blocks that the head asks to have in flight.
-  std::uint32_t probe_number = 0;   // The head raises it to get a current `may_allocate`.
-  std::uint16_t resend_count = 0;   // How often the sender has resent records, modulo 2^16.
-  std::uint8_t needs_reply = 0;     // 1 asks every later member for a Commit.
+  std::uint16_t credit_demand = 0;   // Blocks that the head asks to have in flight.
+  std::uint16_t credit_minimum = 0;  // Blocks of the write that waits for credit, or 0.
+  std::uint32_t probe_number = 0;    // The head raises it to get a current `may_allocate`.
+  std::uint16_t resend_count = 0;    // How often the sender has resent records, modulo 2^16.
+  std::uint8_t needs_reply = 0;      // 1 asks every later member for a Commit.
   Contention contention = Contention::kNone;  // The highest of the sender and its predecessors.
 };
 static_assert(sizeof(Progress) == 56);

@@ -1,0 +1,55 @@
+// Writes whose only possible second member is a few blocks above the space reserve.
+
+#include "sim/cluster/scenario_fixture.h"
+
+namespace catena::sim {
+namespace {
+
+class SpaceReserveTest : public ScenarioTest {
+ protected:
+  static constexpr Interval kEightBlocks{0, 8 * kSectorsPerBlock};
+
+  // Leaves two volumes with one copy each, and the zone with no other server.
+  SpaceReserveTest() {
+    start_cluster({.server_count = 3, .rack_count = 3});
+    fill_volume(kVolumeBlocks);
+    fill_volume(kVolumeBlocks);
+    world_.run_for(1s);  // A new member would have to store the uncommitted records.
+    const std::vector<NodeId> chain = get_chain();
+    cluster_->stop_node(chain[1], StopMode::kCrash);
+    cluster_->stop_node(chain[2], StopMode::kCrash);
+  }
+};
+
+TEST_F(SpaceReserveTest, WriteThatCannotFitHoldsNoCredit) {
+  cluster_->add_servers(1, 27);
+  complete_write(kFirstBlock);
+  get_guest(0).write({0, kMaxTransferBlockCount * kSectorsPerBlock});
+  world_.run_for(5s);
+  for (int round = 0; round < 3; ++round) {
+    get_guest(1).write({0, 4 * kSectorsPerBlock});
+    // The head of the first volume releases its credit only once a second.
+    ASSERT_TRUE(world_.run_until([&] { return get_guest(1).is_idle(); }, 400ms));
+    EXPECT_EQ(get_guest(1).get_last_status(), IoStatus::kOk);
+    world_.run_for(2300ms);
+  }
+  EXPECT_FALSE(get_guest(0).is_idle());
+}
+
+TEST_F(SpaceReserveTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVolume) {
+  // Of its 25 blocks above the reserve, the temporary member stores 8 and holds 16 as credit.
+  cluster_->add_servers(1, 27);
+  complete_write(kEightBlocks);
+  cluster_->get_network().isolate(get_chain().back());
+  cluster_->add_servers(1, 4);
+  complete_write(kFirstBlock);
+  world_.run_for(10s);
+  cluster_->get_network().heal();
+
+  get_guest(1).write(kEightBlocks);
+  workload_->wait_until_idle("write to the second volume", 60s);
+  EXPECT_EQ(get_guest(1).get_last_status(), IoStatus::kOk);
+}
+
+}  // namespace
+}  // namespace catena::sim

@@ -33,7 +33,7 @@ def list_rack_hosts(enter_namespace: list[str], catena: str, directory: Path) ->
     return list(racks.values())
 
 
-def make_tc_commands(racks: list[list[str]], mbit_per_second: int) -> str:
+def make_tc_commands(racks: list[list[str]], mbit_per_second: int, packet_count: int) -> str:
     """Limits by source on the way out of the loopback device, and by destination on the way in."""
     commands = ["qdisc add dev lo ingress",
                 "filter add dev lo ingress u32 match u32 0 0 action mirred egress redirect dev in0"]
@@ -43,19 +43,21 @@ def make_tc_commands(racks: list[list[str]], mbit_per_second: int) -> str:
             commands += [
                 f"class add dev {device} parent 1: classid 1:{number} htb "
                 f"rate {mbit_per_second}mbit burst 16k cburst 16k quantum 16384",
-                f"qdisc add dev {device} parent 1:{number} pfifo limit {QUEUE_PACKET_COUNT}",
+                f"qdisc add dev {device} parent 1:{number} pfifo limit {packet_count}",
                 *(f"filter add dev {device} parent 1: protocol ip prio 1 u32 "
                   f"match ip {field} {host} flowid 1:{number}" for host in hosts)]
     return "\n".join(commands) + "\n"
 
 
-def limit_links(drill_pid: int, catena: str, directory: Path, mbit_per_second: int) -> None:
+def limit_links(drill_pid: int, catena: str, directory: Path, mbit_per_second: int,
+                rack_count: int | None = None, packet_count: int = QUEUE_PACKET_COUNT) -> None:
+    """Limits the first `rack_count` racks, or all. Each queue holds `packet_count` packets."""
     enter_namespace = ["nsenter", "--net", "--target", str(drill_pid)]
-    racks = list_rack_hosts(enter_namespace, catena, directory)
+    racks = list_rack_hosts(enter_namespace, catena, directory)[:rack_count]
     subprocess.run([*enter_namespace, "ip", "link", "add", "name", "in0", "up", "txqueuelen",
                     str(QUEUE_PACKET_COUNT), "type", "ifb"], check=True)
     subprocess.run([*enter_namespace, "tc", "-batch", "-"], text=True, check=True,
-                   input=make_tc_commands(racks, mbit_per_second))
+                   input=make_tc_commands(racks, mbit_per_second, packet_count))
 
 
 def main() -> int:

@@ -26,7 +26,8 @@ class AdminClient {
   // and kTimeout that it may have had one. A request that only reads is hedged; see HedgedQuery.
   Result<admin::Response> call(admin::Request request, Duration timeout = kDefaultTimeout);
 
-  // As `call`, but a request that only reads takes a stale answer after 1.5 s.
+  // As `call`, but a request that only reads takes a stale answer after 1.5 s, or fails then if
+  // no replica accepts a connection.
   Result<admin::Response> read(admin::Request request, Duration timeout = kDefaultTimeout);
 
   // Is set if the last `read` was stale, or an earlier page of the same list.

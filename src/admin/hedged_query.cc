@@ -54,8 +54,11 @@ void HedgedQuery::wait_for_outcome(Clock::time_point stale_time, Clock::time_poi
   std::unique_lock lock(mutex_);
   while (true) {
     const AttemptKind kind = get_kind(best_.attempt);
-    const Clock::time_point end_time = std::min(
+    Clock::time_point end_time = std::min(
         deadline, kind == AttemptKind::kStale ? stale_time : contact_time_ + kUnreachableTimeout);
+    if (is_every_replica_unreachable()) {
+      end_time = std::min(end_time, stale_time);
+    }
     if (kind == AttemptKind::kCurrent || Clock::now() >= end_time) {
       break;
     }
@@ -75,6 +78,11 @@ void HedgedQuery::wait_for_outcome(Clock::time_point stale_time, Clock::time_poi
       worker.connection.http.interrupt();
     }
   }
+}
+
+bool HedgedQuery::is_every_replica_unreachable() const {
+  return workers_.size() >= addresses_.size() &&
+         std::ranges::all_of(workers_, &Worker::is_unreachable);
 }
 
 void HedgedQuery::start_worker(ReplicaConnection connection) {
@@ -103,6 +111,7 @@ void HedgedQuery::repeat_request(Worker& worker) {
     if (is_finished_) {
       return;
     }
+    worker.is_unreachable = !attempt.has_reached_replica;
     const Duration delay = attempt.retry_after + kRetryDelay;
     record_attempt(std::move(attempt), worker.connection.address);
     changed_.wait_for(lock, delay, [this] { return is_finished_; });

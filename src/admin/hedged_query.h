@@ -28,15 +28,17 @@ class HedgedQuery {
       : tls_(tls), addresses_(addresses), request_(std::move(request)) {}
 
   // Returns the first current answer, or from `stale_time` on the best stale one, or at `deadline`
-  // the most informative error. Starts with `connection`, and replaces it with the one of the
-  // outcome. Call it once.
+  // the most informative error. That comes at `stale_time` if no replica accepts a connection.
+  // Starts with `connection`, and replaces it with the one of the outcome. Call it once.
   Outcome run(ReplicaConnection& connection, Clock::time_point stale_time,
               Clock::time_point deadline);
 
  private:
   struct Worker {
     ReplicaConnection connection;
-    bool is_sending = false;  // Guarded by `mutex_`.
+    // Guarded by `mutex_`.
+    bool is_sending = false;
+    bool is_unreachable = false;  // In its last attempt.
     std::jthread thread;
   };
 
@@ -44,6 +46,7 @@ class HedgedQuery {
   void start_worker(ReplicaConnection connection);
   void ask_replica(const std::string& address);
   void record_attempt(AdminAttempt attempt, const std::string& address);
+  [[nodiscard]] bool is_every_replica_unreachable() const;
 
   void wait_for_outcome(Clock::time_point stale_time, Clock::time_point deadline);
   void repeat_request(Worker& worker);

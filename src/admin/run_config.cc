@@ -102,12 +102,15 @@ struct AdminBackend {
   }
 
   // A leader that was paused or cut off may have a successor without knowing it, and would answer
-  // without the successor's changes.
+  // without the successor's changes. While etcd is slow, the followers can confirm it for a read
+  // that must not wait.
   void handle_request_if_current(ArrivedRequest arrived) const {
     const bool is_leader = service.get_leader() == config.id;
     const bool is_overdue =
         loop.get_time() >= arrived.time + arrived.stale_timeout.value_or(kMaxConfirmationTimeout);
-    if (is_leader ? store.has_led_until(arrived.time) : !arrived.stale_timeout) {
+    const bool is_confirmed = store.has_led_until(arrived.time) ||
+                              (arrived.stale_timeout && service.is_followed_since(arrived.time));
+    if (is_leader ? is_confirmed : !arrived.stale_timeout) {
       handle_request(arrived.request, std::move(arrived.callback));
     } else if (is_leader && !is_overdue) {
       loop.start_timer(kConfirmationPollInterval, [this, arrived = std::move(arrived)]() mutable {

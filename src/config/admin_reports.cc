@@ -7,6 +7,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
+#include "config/automatic_drain.h"
 #include "config/chain_planner.h"
 
 namespace catena::config {
@@ -15,6 +16,7 @@ namespace {
 constexpr std::uint64_t kMaxPageSize = 2000;
 constexpr std::size_t kMaxScannedPerPage = 20'000;
 constexpr int kMaxProblemCount = 20;
+constexpr int kMaxServerProblemCount = 12;
 
 std::string_view get_health(Zone& zone, const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
@@ -177,12 +179,14 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
                                 zone.unknown_volumes.size()),
                     "catena config rebuild"});
   }
+  if (zone.committer.is_stalled()) {
+    add_problem(0, {"a commit to etcd is overdue, and every change waits for it"});
+  }
   for (const auto& [id, server] : zone.servers) {
-    if (server.is_held_down && server.recent_eviction_count > 1 &&
-        server.record.mode() == proto::ServerRecord::ACTIVE) {
-      add_problem(0, {fmt::format("{} was evicted {} times: {}", id, server.recent_eviction_count,
-                                  server.hold_down_reason),
-                      fmt::format("catena server drain {}", id)});
+    // The rest of the list is left for the volumes.
+    if (const std::optional<Blocker> problem = describe_drain_problem(server);
+        problem && status.problems_size() < kMaxServerProblemCount) {
+      add_problem(0, *problem);
     }
   }
   for (const auto& [id, blocker] : zone.blockers) {

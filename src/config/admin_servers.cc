@@ -1,7 +1,5 @@
 #include "config/admin_servers.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "base/assign_or_return.h"
@@ -42,10 +40,7 @@ Result<ServerState*> find_unremoved_server(Zone& zone, const std::string& name) 
 }
 
 admin::Response set_mode(Zone& zone, ServerState& server, Mode mode) {
-  spdlog::info("{} has mode={}", server.id, proto::ServerRecord::Mode_Name(mode));
-  server.record.set_mode(mode);
-  zone.write_server(server);
-  zone.handle_server_change(server);
+  zone.set_server_mode(server, mode);
   admin::Response response;
   *response.mutable_server() = describe_server(zone, server);
   return response;

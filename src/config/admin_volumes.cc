@@ -60,7 +60,7 @@ void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeSt
   stall.set_volume_id(volume.id);
   stall.set_epoch(volume.record.volume().epoch());
   stall.set_stalled_ns((zone.get_time() - start_time).count());
-  detector.handle_stall_report(NodeId::kNone, stall);
+  detector.handle_stall_report(NodeId::kNone, zone.get_volume(volume.id), stall);
 }
 
 class VolumeCreation {

@@ -206,8 +206,9 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
   ServerList unresponsive;
   for (std::size_t index = 0; index < change.members.size(); ++index) {
     const ServerState& server = zone.get_server(change.members[index].server);
-    if (is_awaited(change, index) && (now - server.report_time > timeout ||
-                                      Duration(server.heartbeat.disk_delay_ns()) > timeout)) {
+    if (is_awaited(change, index) &&
+        (now - server.report_time > timeout + detector.get_congestion_delay(server) ||
+         Duration(server.heartbeat.disk_delay_ns()) > timeout)) {
       unresponsive.push_back(server.id);
     }
   }

@@ -4,6 +4,7 @@
 
 #include "base/arithmetic.h"
 #include "base/probe.h"
+#include "config/automatic_drain.h"
 #include "wire/grant.h"
 
 namespace catena::config {
@@ -80,6 +81,11 @@ bool drop_stopping_members(Zone& zone, const VolumeState& volume, ServerList& su
   return true;
 }
 
+bool has_two_other_copies(const VolumeState& volume, const ServerList& survivors, NodeId server) {
+  const ServerList full = list_full_members(volume, survivors);
+  return full.size() - std::ranges::count(full, server) >= kMinMemberCount;
+}
+
 // Drops the members that are reachable but keep the chain from working. Returns whether any.
 bool drop_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& volume,
                          ServerList& survivors) {
@@ -91,8 +97,12 @@ bool drop_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& vol
   }
   for (const NodeId id : ServerList(survivors)) {
     ServerState& server = zone.get_server(id);
-    if (id != find_required_member(volume, survivors) &&
-        detector.evict_if_slow(server, survivors)) {
+    server.stall_time = zone.get_time();
+    if (is_drained_and_slow(server) && has_two_other_copies(volume, survivors, id)) {
+      count_probe("config.drained_member_dropped");
+      drop_unless_required(volume, survivors, id);
+    } else if (id != find_required_member(volume, survivors) &&
+               detector.evict_if_slow(server, survivors)) {
       count_probe("config.slow_member_evicted");
       drop_unless_required(volume, survivors, id);
       avoid_server(zone, volume, id);
@@ -224,8 +234,14 @@ std::optional<PlannedChain> plan_stalled_chain(Zone& zone, FailureDetector& dete
     std::optional<PlannedChain> chain = plan_replacement(zone, detector, volume, survey.survivors);
     return chain && chain->size() > survey.survivors.size() ? chain : std::nullopt;
   }
-  if (volume.stall.is_reported_by_member && volume.stall.report_time - volume.stall.start_time >
-                                                kUnexplainedStallFactor * zone.failure_timeout) {
+  // A new epoch restarts the wait for a verdict on a link, so that must be able to end first.
+  const auto is_verdict_overdue = [&](NodeId server) {
+    return volume.stall.report_time - volume.stall.start_time >
+           (kUnexplainedStallFactor * zone.failure_timeout) +
+               detector.get_congestion_delay(zone.get_server(server));
+  };
+  if (volume.stall.is_reported_by_member &&
+      std::ranges::all_of(survey.survivors, is_verdict_overdue)) {
     count_probe("config.unexplained_stall");
     return keep_members(volume, survey.survivors);
   }

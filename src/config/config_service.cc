@@ -84,6 +84,12 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   [[nodiscard]] const MetadataState& get_committed() const { return committed_; }
   [[nodiscard]] NodeId get_leader() const { return leader_id_; }
 
+  [[nodiscard]] bool is_followed_since(TimePoint time) const {
+    return leader_ && std::ranges::all_of(options_.peers, [&](NodeId peer) {
+             return reachability_.has_followed_since(peer, time);
+           });
+  }
+
  private:
   ReplicaContext get_context() {
     return {loop_, transport_, store_, options_, committed_, gateways_, counters_};
@@ -162,16 +168,20 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   void handle_peer_status(NodeId sender, const proto::PeerStatus& status) {
     if (status.is_leader_reply()) {
       store_.record_leader_contact(sender);
+      if (sender == leader_id_) {
+        status_.set_leader_clock_ns(status.leader_clock_ns());
+      }
       return;
     }
     if (!leader_) {
       return;
     }
-    reachability_.record_peer_status(sender, status.heard_server_count(), loop_.get_time());
+    reachability_.record_peer_status(sender, status, loop_.get_time());
     leader_->handle_peer_status(status);
     if (status.stalled_volumes().empty()) {
       proto::PeerStatus reply;
       reply.set_is_leader_reply(true);
+      reply.set_leader_clock_ns(loop_.get_time().time_since_epoch().count());
       send_protobuf(transport_, sender, Lane::kControl, MessageType::kConfigPeer, reply);
     }
   }
@@ -308,6 +318,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
 
   void set_leader(NodeId leader) {
     leader_id_ = leader;
+    status_.clear_leader_clock_ns();
     gateways_.publish_leader(leader);
   }
 
@@ -385,5 +396,9 @@ const proto::ClusterRecord& ConfigService::get_committed_cluster() const {
 }
 
 NodeId ConfigService::get_leader() const { return implementation_->get_leader(); }
+
+bool ConfigService::is_followed_since(TimePoint time) const {
+  return implementation_->is_followed_since(time);
+}
 
 }  // namespace catena

@@ -103,16 +103,21 @@ TEST_P(MemberFaultTest, MemberThatReachesNoOtherServerIsTheOneThatLeaves) {
   EXPECT_THAT(get_chain(), Not(Contains(member)));
 }
 
-TEST_P(MemberFaultTest, SlowDiskIsEvictedAndReadmittedEverMoreRarely) {
+TEST_P(MemberFaultTest, SlowDiskIsEvictedEverLongerAndThenDrained) {
   const NodeId member = chain_[GetParam()];
   set_disk_latency(member, 400ms);
   run_load(8s);
   EXPECT_THAT(get_chain(), Not(Contains(member)));
-  run_load(300s);
+  run_load(40s);
+  EXPECT_EQ(get_cluster_status(cluster_).problems(0).command(),
+            fmt::format("catena server drain {}", member));
+  run_load(260s);
   const admin::ClusterStatus status = get_cluster_status(cluster_);
   EXPECT_LT(status.config().completed_chain_changes(), 20);
   ASSERT_EQ(status.problems_size(), 1);
-  EXPECT_EQ(status.problems(0).command(), fmt::format("catena server drain {}", member));
+  EXPECT_THAT(status.problems(0).reason(), HasSubstr("automatically, because its disk is slow"));
+  EXPECT_EQ(status.problems(0).command(), fmt::format("catena server add {}", member));
+  EXPECT_EQ(status.volumes().healthy(), 1);
 }
 
 TEST_P(MemberFaultTest, HungDiskIsEvictedFromAChainThatWasIdle) {
@@ -175,6 +180,21 @@ TEST_F(ConfigServiceTest, SlowChainKeepsAMemberWhoseHeartbeatConnectionClosed) {
   EXPECT_GT(run_load(3s), 150ms);  // The gateway reports such a request as a stall.
   EXPECT_EQ(get_cluster_status(cluster_).servers().unreachable(), 1);
   EXPECT_EQ(get_chain(), chain_);
+}
+
+TEST_F(ConfigServiceTest, OnlyAllFollowersTogetherConfirmTheLeader) {
+  const NodeId leader = get_leader();
+  const Node& node = cluster_.get_node(leader);
+  const auto is_confirmed_after = [&](Duration delay) {
+    const TimePoint time = node.process->get_loop().get_time();
+    world_.run_for(delay);
+    return node.config->is_followed_since(time);
+  };
+  EXPECT_FALSE(is_confirmed_after(10us));
+  EXPECT_TRUE(is_confirmed_after(600ms));
+  const std::vector<NodeId> replicas = cluster_.list_nodes(Role::kConfig);
+  get_network().partition(leader, replicas[replicas[0] == leader ? 1 : 0]);
+  EXPECT_FALSE(is_confirmed_after(5s));
 }
 
 TEST_F(ConfigServiceTest, LeaderThatWasPausedDeclaresNoServerUnreachable) {

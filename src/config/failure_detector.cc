@@ -27,6 +27,15 @@ constexpr Duration kHungDiskDelay = 3s;
 // A sync needs several iterations of the server's event loop, each of which may be late.
 constexpr int kIterationsPerSync = 8;
 
+// A heartbeat that is this late shows that the server's processor or network is saturated. Beyond
+// two recent ones, each adds about 3.5 failure timeouts to the verdicts on the server's links.
+constexpr Duration kLateHeartbeatDelay = 100ms;
+constexpr double kCongestedFraction = 2 * kHeartbeatWeight;
+constexpr double kCongestionDelayFactor = 100;
+constexpr double kMaxCongestionDelayFactor = 20;
+// Heartbeats have an established, busy connection, which recovers from a loss sooner than a link.
+constexpr int kHeartbeatCongestionDivisor = 4;
+
 // A hold-down lasts 2^exponent seconds. Readmitting an evicted server may stall I/O again.
 constexpr int kMaxFlappingExponent = 4;
 constexpr int kMinEvictionExponent = 2;
@@ -50,14 +59,19 @@ void update_peak(Duration& peak, std::uint64_t sample_ns) {
   peak = std::max(Duration(sample_ns), from_seconds(to_seconds(peak) * (1 - kHeartbeatWeight)));
 }
 
-void record_disk_delay(ServerState& server, const proto::Heartbeat& heartbeat) {
+void update_fraction(double& fraction, bool sample) {
+  fraction += kHeartbeatWeight * ((sample ? 1 : 0) - fraction);
+}
+
+void record_delays(ServerState& server, const proto::Heartbeat& heartbeat) {
   update_peak(server.peak_disk_delay, heartbeat.disk_delay_ns());
   update_peak(server.peak_scheduling_delay, heartbeat.scheduling_delay_ns());
   const bool is_slow = Duration(heartbeat.disk_delay_ns()) >
                        kSlowSyncDelay + (kIterationsPerSync * server.peak_scheduling_delay);
-  server.slow_sync_fraction += kHeartbeatWeight * ((is_slow ? 1 : 0) - server.slow_sync_fraction);
-  server.sync_fraction +=
-      kHeartbeatWeight * ((heartbeat.has_synced_records() ? 1 : 0) - server.sync_fraction);
+  update_fraction(server.slow_sync_fraction, is_slow);
+  update_fraction(server.sync_fraction, heartbeat.has_synced_records());
+  update_fraction(server.late_heartbeat_fraction,
+                  Duration(heartbeat.response_delay_ns()) > kLateHeartbeatDelay);
 }
 
 bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
@@ -87,6 +101,17 @@ Duration FailureDetector::get_disturbance_delay() const {
                       to_seconds(zone_.options.failure_timeout));
 }
 
+// A few samples may miss the losses of one server, but not those of the whole zone.
+Duration FailureDetector::get_congestion_delay(const ServerState& server) const {
+  return to_congestion_delay(std::max(server.late_heartbeat_fraction, mean_late_fraction_));
+}
+
+Duration FailureDetector::to_congestion_delay(double late_fraction) const {
+  const double factor = kCongestionDelayFactor * (late_fraction - kCongestedFraction);
+  return from_seconds(std::clamp(factor, 0.0, kMaxCongestionDelayFactor) *
+                      to_seconds(zone_.options.failure_timeout));
+}
+
 void FailureDetector::check_servers(Duration delay) {
   // Heartbeats may be waiting to be read for as long as the leader itself is late (I9).
   recent_delay_ = std::max(delay, recent_delay_ * 15 / 16);
@@ -95,12 +120,17 @@ void FailureDetector::check_servers(Duration delay) {
   // The timeouts of one fault are a heartbeat interval apart. Without a common verdict, the first
   // changes would choose members that are about to time out, and would have to be repeated.
   const bool has_timeout = std::ranges::any_of(zone_.servers, [&](const auto& entry) {
-    return entry.second.liveness == Liveness::kReachable && is_silent(entry.second, now);
+    return entry.second.liveness == Liveness::kReachable && !is_congested(entry.second) &&
+           is_silent(entry.second, now);
   });
-  const Duration advance = has_timeout ? zone_.options.failure_timeout / 3 : 0ns;
+  double late_fraction_sum = 0;
   for (auto& [id, server] : zone_.servers) {
-    check_server(server, now, advance);
+    const Duration extension =
+        to_congestion_delay(server.late_heartbeat_fraction) / kHeartbeatCongestionDivisor;
+    check_server(server, now, has_timeout ? zone_.options.failure_timeout / 3 : -extension);
+    late_fraction_sum += is_commandable(server) ? server.late_heartbeat_fraction : 0;
   }
+  mean_late_fraction_ = late_fraction_sum / std::max<double>(zone_.servers.size(), 1);
 }
 
 Duration FailureDetector::get_timeout(const ServerState& server) const {
@@ -141,7 +171,7 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
     server.is_registered = false;
     server.commands.clear();
   }
-  record_disk_delay(server, heartbeat);
+  record_delays(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
   if (!server.is_registered) {
@@ -267,55 +297,27 @@ bool FailureDetector::admit_slow_disk_eviction(const ServerState& server) {
   return true;
 }
 
-// A volume that the store lacks after a rebuild may be on servers that the rebuild did not reach.
-// It was deleted if the members that a gateway knows have their disks and no server has a replica.
-void FailureDetector::purge_if_deleted(const proto::StalledVolume& report) {
-  const VolumeId id = report.volume_id();
-  const auto is_intact = [&](const proto::Member& member) {
-    const auto entry = zone_.servers.find(NodeId{member.server()});
-    return entry != zone_.servers.end() && is_commandable(entry->second) &&
-           !is_disk_lost(entry->second, member.disk_id());
-  };
-  const auto is_missing = [](const auto& entry) {
-    return !entry.second.is_registered &&
-           entry.second.record.mode() != proto::ServerRecord::REMOVED;
-  };
-  const proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-  if (!report.members().empty() && zone_.phase == LeaderPhase::kActive &&
-      id <= cluster.last_rebuilt_volume_id() &&
-      std::ranges::count(cluster.purged_volume_ids(), id) == 0 &&
-      !zone_.unknown_volumes.contains(id) && std::ranges::all_of(report.members(), is_intact) &&
-      std::cmp_less(std::ranges::count_if(zone_.servers, is_missing), kMinMemberCount)) {
-    count_probe("config.unknown_volume_purged");
-    zone_.committer.erase_volume(id);
-  }
-}
-
-void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledVolume& report) {
-  VolumeState* volume = zone_.find_volume(report.volume_id());
+void FailureDetector::handle_stall_report(NodeId reporter, VolumeState& volume,
+                                          const proto::StalledVolume& report) {
   const TimePoint now = zone_.get_time();
-  if (volume == nullptr) {
-    purge_if_deleted(report);
+  if (volume.record.volume().is_deleted()) {
     return;
   }
-  if (volume->record.volume().is_deleted()) {
-    return;
-  }
-  const proto::Volume& record = volume->record.volume();
+  const proto::Volume& record = volume.record.volume();
   const bool is_from_member = find_member(record, reporter) != nullptr;
   // A higher epoch is that of a delegated change, whose decision may never be reported.
   if (report.epoch() < record.epoch()) {
     if (get_role(reporter) == Role::kStorage) {
-      seal_if_dropped(zone_, *volume, zone_.get_server(reporter), report.epoch());
+      seal_if_dropped(zone_, volume, zone_.get_server(reporter), report.epoch());
     }
     return;
   }
-  Stall& stall = volume->stall;
-  if (!is_stalled(*volume, now)) {
+  Stall& stall = volume.stall;
+  if (!is_stalled(volume, now)) {
     stall = {};
   }
   const Duration duration(std::min<std::uint64_t>(report.stalled_ns(), Duration(24h).count()));
-  stall.start_time = std::max(now - duration, volume->activation_time);
+  stall.start_time = std::max(now - duration, volume.activation_time);
   stall.report_time = now;
   stall.waiting_request_count =
       std::max(stall.waiting_request_count, report.waiting_request_count());
@@ -331,15 +333,15 @@ void FailureDetector::handle_stall_report(NodeId reporter, const proto::StalledV
     }
   }
   if (is_from_member) {
-    update_links(reporter, *volume, report);
+    update_links(reporter, volume, report);
   }
   if (report.is_out_of_space() && is_from_member) {
     count_probe("config.member_out_of_space");
-    avoid_server(zone_, *volume, reporter);
+    avoid_server(zone_, volume, reporter);
   }
-  if (!volume->change && now >= stall.evaluation_time && admit_evaluation(*volume, now)) {
+  if (!volume.change && now >= stall.evaluation_time && admit_evaluation(volume, now)) {
     stall.evaluation_time = now + kStallEvaluationInterval;
-    zone_.queue.push(*volume);
+    zone_.queue.push(volume);
   }
 }
 
@@ -392,9 +394,11 @@ void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
   const TimePoint lasting_time =
       link.first_report_time + timeout + std::min(2 * scheduling_delay, 4 * timeout);
   // An eviction causes new connections, whose load could make the next link fail.
-  const bool is_known =
-      first.is_held_down || second.is_held_down || link.confirmation_time >= link.first_report_time;
-  if (second.heartbeat_time > lasting_time + (is_known ? 0ns : get_disturbance_delay())) {
+  const bool is_confirmed = link.confirmation_time >= link.first_report_time;
+  const bool is_known = is_confirmed || first.is_held_down || second.is_held_down;
+  const Duration delay = std::max({is_known ? 0ns : get_disturbance_delay(),
+                                   get_congestion_delay(first), get_congestion_delay(second)});
+  if (is_confirmed || second.heartbeat_time > lasting_time + delay) {
     link.confirmation_time = now;
     if (!is_known) {
       count_disturbance();
@@ -439,6 +443,10 @@ ServerList FailureDetector::list_unlinked_servers(NodeId server) {
     }
   }
   return peers;
+}
+
+bool is_congested(const ServerState& server) {
+  return server.late_heartbeat_fraction > kCongestedFraction;
 }
 
 void avoid_server(Zone& zone, VolumeState& volume, NodeId server) {

@@ -20,12 +20,16 @@ class FailureDetector {
   void handle_registered(ServerState& server);
   void handle_connection_closed(ServerState& server);
   // `reporter` is a server, or kNone for a gateway or an operator request.
-  void handle_stall_report(NodeId reporter, const proto::StalledVolume& report);
-  // Takes effect once it has been repeated for the failure timeout and the disturbance delay.
+  void handle_stall_report(NodeId reporter, VolumeState& volume,
+                           const proto::StalledVolume& report);
+  // Takes effect once it has been repeated for the failure timeout and the delays below.
   void handle_link_failure(NodeId reporter, NodeId peer);
   // Returns how much longer than usual a reachable server may be silent. It is positive after many
   // servers or links have failed or returned, because reconnecting overloads the others (I9).
   [[nodiscard]] Duration get_disturbance_delay() const;
+  // The same for one server. It is positive while its heartbeats or those of the zone are late,
+  // because a saturated host loses packets.
+  [[nodiscard]] Duration get_congestion_delay(const ServerState& server) const;
 
   // Returns the one of `servers` whose removal best repairs the failed links among them, or kNone
   // if there are none. Never returns `required`. Later servers are preferred.
@@ -42,13 +46,13 @@ class FailureDetector {
 
  private:
   void set_liveness(ServerState& server, Liveness liveness);
+  [[nodiscard]] Duration to_congestion_delay(double late_fraction) const;
   [[nodiscard]] Duration get_timeout(const ServerState& server) const;
   [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
-  // The server's heartbeat timeout ends `advance` earlier than usual.
+  // The server's heartbeat timeout ends `advance` earlier than usual, or later if that is negative.
   void check_server(ServerState& server, TimePoint now, Duration advance);
   bool admit_evaluation(const VolumeState& volume, TimePoint now);
   bool admit_slow_disk_eviction(const ServerState& server);
-  void purge_if_deleted(const proto::StalledVolume& report);
   void update_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
   void count_disturbance();
   void count_failure(ServerState& server);
@@ -56,12 +60,16 @@ class FailureDetector {
 
   Zone& zone_;
   Duration recent_delay_{};
+  double mean_late_fraction_ = 0;  // Of ServerState::late_heartbeat_fraction.
   TokenBucket evaluation_tokens_;
   TokenBucket eviction_tokens_;
   std::string slow_rack_;  // Of the last eviction that took a token.
   TimePoint slow_rack_end_time_ = kDistantPast;
   TokenBucket stability_tokens_;  // Lacks one token for each recent disturbance.
 };
+
+// Returns whether more than two of the recent heartbeats of `server` was late.
+bool is_congested(const ServerState& server);
 
 // Keeps `server` out of the urgent chain changes of `volume` for a few seconds.
 void avoid_server(Zone& zone, VolumeState& volume, NodeId server);

@@ -45,6 +45,13 @@ class LargeFaultTest : public ::testing::Test {
     }
   }
 
+  // Delays a tenth of all messages, and those behind them on their connections.
+  void congest_network(Duration maximum_delay) {
+    NetworkOptions& options = cluster_.get_network().get_options();
+    options.delay_probability = 0.1;
+    options.maximum_delay = maximum_delay;
+  }
+
   World world_{1};
   Cluster cluster_{world_, {.server_count = 40, .rack_count = 10}};
   Workload workload_{cluster_};
@@ -71,6 +78,26 @@ TEST_F(LargeFaultTest, CongestionOfEveryLinkEvictsFewServers) {
   run_load(10s);
   EXPECT_LE(get_eviction_count() - initial_count, 8);
   workload_.wait_until_idle("writes after the congestion", 1s);
+}
+
+TEST_F(LargeFaultTest, CongestionThatAlsoDelaysHeartbeatsEvictsNoServer) {
+  const std::uint64_t initial_count = get_eviction_count();
+  congest_network(700ms);
+  run_load(15s);
+  block_server_links();
+  run_load(4s);
+  cluster_.get_network().heal();
+  run_load(10s);
+  EXPECT_EQ(get_eviction_count(), initial_count);
+}
+
+TEST_F(LargeFaultTest, PartialPartitionConvergesInACongestedZone) {
+  congest_network(700ms);
+  run_load(15s);
+  const auto& members = cluster_.get_metadata().find_volume(1)->volume().members();
+  cluster_.get_network().block_link(NodeId{members[1].server()}, NodeId{members[2].server()});
+  run_load(1s);
+  workload_.wait_until_idle("writes across a failed link", 35s);
 }
 
 TEST_F(LargeFaultTest, RetryRateDoesNotGrowWithTheStalledVolumes) {

@@ -261,4 +261,26 @@ void check_inventory_digest(Zone& zone, ServerState& server) {
   }
 }
 
+void purge_if_deleted(Zone& zone, const proto::StalledVolume& report) {
+  const VolumeId id = report.volume_id();
+  const auto is_intact = [&](const proto::Member& member) {
+    const auto entry = zone.servers.find(NodeId{member.server()});
+    return entry != zone.servers.end() && is_commandable(entry->second) &&
+           !is_disk_lost(entry->second, member.disk_id());
+  };
+  const auto is_missing = [](const auto& entry) {
+    return !entry.second.is_registered &&
+           entry.second.record.mode() != proto::ServerRecord::REMOVED;
+  };
+  const proto::ClusterRecord& cluster = zone.committer.get_cluster();
+  if (!report.members().empty() && zone.phase == LeaderPhase::kActive &&
+      id <= cluster.last_rebuilt_volume_id() &&
+      std::ranges::count(cluster.purged_volume_ids(), id) == 0 &&
+      !zone.unknown_volumes.contains(id) && std::ranges::all_of(report.members(), is_intact) &&
+      std::cmp_less(std::ranges::count_if(zone.servers, is_missing), kMinMemberCount)) {
+    count_probe("config.unknown_volume_purged");
+    zone.committer.erase_volume(id);
+  }
+}
+
 }  // namespace catena::config

@@ -29,6 +29,7 @@ Leader::Leader(const ReplicaContext& context, Host& host)
           context, [this](Result<MetadataBatch> batch) { handle_commit(std::move(batch)); },
           [this](VolumeState& volume) { evaluate_volume(zone_, detector_, volume); }),
       detector_(zone_),
+      automatic_drain_(zone_),
       recovery_(zone_),
       start_revision_(context.committed.get_cluster().revision()),
       admin_(zone_, detector_),
@@ -62,6 +63,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   proto::HeartbeatReply reply;
   reply.set_is_leader(true);
   reply.set_term(zone_.term);
+  reply.set_heartbeat_clock_ns(heartbeat.clock_ns());
   reply.set_is_backlogged(zone_.queue.is_backlogged());
   ServerState& server = zone_.get_server(sender);
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
@@ -135,10 +137,15 @@ void Leader::handle_gateway_stalls(
 
 void Leader::handle_stalls(NodeId reporter,
                            const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
-  for_each_prefetched(
-      stalls, &proto::StalledVolume::volume_id,
-      make_prefetcher(zone_, PrefetchPurpose::kStallReport),
-      [&](const proto::StalledVolume& stall) { detector_.handle_stall_report(reporter, stall); });
+  for_each_prefetched(stalls, &proto::StalledVolume::volume_id,
+                      make_prefetcher(zone_, PrefetchPurpose::kStallReport),
+                      [&](const proto::StalledVolume& stall) {
+                        if (VolumeState* volume = zone_.find_volume(stall.volume_id())) {
+                          detector_.handle_stall_report(reporter, *volume, stall);
+                        } else {
+                          purge_if_deleted(zone_, stall);
+                        }
+                      });
 }
 
 void Leader::handle_connection_closed(NodeId server) {

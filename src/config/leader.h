@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "config/admin_dispatcher.h"
+#include "config/automatic_drain.h"
 #include "config/failure_detector.h"
 #include "config/rebuild.h"
 #include "config/recovery_executor.h"
@@ -61,6 +62,7 @@ class Leader {
   Host& host_;
   Zone zone_;
   FailureDetector detector_;
+  AutomaticDrain automatic_drain_;
   RecoveryExecutor recovery_;
   const std::uint64_t start_revision_;
   std::uint64_t highest_peer_revision_ = 0;

@@ -13,8 +13,21 @@ constexpr int kMaxIsolationDoublings = 10;
 
 }  // namespace
 
-void ReachabilityMonitor::record_peer_status(NodeId peer, std::size_t server_count, TimePoint now) {
-  peer_reports_[peer] = {server_count, now};
+void ReachabilityMonitor::record_peer_status(NodeId peer, const proto::PeerStatus& status,
+                                             TimePoint now) {
+  PeerReport& report = peer_reports_[peer];
+  report.server_count = status.heard_server_count();
+  report.time = now;
+  // A later reading is from before a restart of this host.
+  if (const TimePoint time{Duration(status.leader_clock_ns())};
+      status.leader_clock_ns() != 0 && time <= now) {
+    report.reply_time = time;
+  }
+}
+
+bool ReachabilityMonitor::has_followed_since(NodeId peer, TimePoint time) const {
+  const auto report = peer_reports_.find(peer);
+  return report != peer_reports_.end() && report->second.reply_time >= time;
 }
 
 std::size_t ReachabilityMonitor::count_heard_servers(TimePoint now) const {

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "config/records.pb.h"
 
 namespace catena::config {
 
@@ -17,8 +18,9 @@ class ReachabilityMonitor {
   static constexpr Duration kCheckInterval = 250ms;
 
   void record_heartbeat(NodeId server, TimePoint now) { heartbeat_times_[server] = now; }
-  // `server_count` is the result of count_heard_servers at `peer`.
-  void record_peer_status(NodeId peer, std::size_t server_count, TimePoint now);
+  void record_peer_status(NodeId peer, const proto::PeerStatus& status, TimePoint now);
+  // Returns whether `peer` followed this replica at some time after `time`.
+  [[nodiscard]] bool has_followed_since(NodeId peer, TimePoint time) const;
   [[nodiscard]] std::size_t count_heard_servers(TimePoint now) const;
 
   void start_leadership() { failed_check_count_ = 0; }
@@ -30,6 +32,7 @@ class ReachabilityMonitor {
   struct PeerReport {
     std::size_t server_count = 0;
     TimePoint time;
+    TimePoint reply_time = TimePoint::min();  // Of the last reply that the peer has returned.
   };
 
   absl::btree_map<NodeId, TimePoint> heartbeat_times_;

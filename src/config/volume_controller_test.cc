@@ -62,7 +62,7 @@ class VolumeControllerTest : public ::testing::Test {
     stall.set_epoch(volume_.record.volume().epoch());
     stall.set_stalled_ns(options_.failure_timeout.count());
     stall.set_is_out_of_space(reporter != NodeId::kNone);
-    detector_.handle_stall_report(reporter, stall);
+    detector_.handle_stall_report(reporter, volume_, stall);
   }
 
   void fill_partial_member(int index, std::uint64_t used_blocks) {

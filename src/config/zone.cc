@@ -148,6 +148,17 @@ void Zone::write_server(ServerState& server) {
   }
 }
 
+void Zone::set_server_mode(ServerState& server, proto::ServerRecord::Mode mode,
+                           std::string_view drain_reason) {
+  spdlog::info("{} has mode={}", server.id, proto::ServerRecord::Mode_Name(mode));
+  server.record.set_mode(mode);
+  server.record.set_drain_reason(std::string(drain_reason));
+  server.drain_progress = 0;
+  server.drain_obstacle = {};
+  write_server(server);
+  handle_server_change(server);
+}
+
 void Zone::write_volume(VolumeState& volume) {
   if (phase == LeaderPhase::kRolledBack) {
     return;

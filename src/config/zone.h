@@ -69,6 +69,9 @@ struct Zone : ReplicaContext {
 
   // Each queues the record for the next commit and updates what is derived from it.
   void write_server(ServerState& server);
+  // `drain_reason` is empty if an operator has chosen `mode`.
+  void set_server_mode(ServerState& server, proto::ServerRecord::Mode mode,
+                       std::string_view drain_reason = {});
   void write_volume(VolumeState& volume);
   // As write_volume, and has the record delivered to the members.
   void write_volume_for_members(VolumeState& volume);

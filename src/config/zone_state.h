@@ -58,7 +58,8 @@ struct ServerState {
   std::string_view hold_down_reason;
   int recent_failure_count = 0;
   int recent_eviction_count = 0;
-  // Moving averages over heartbeats: of those with a slow sync, and those with any sync.
+  // Moving averages over heartbeats: of the late ones, those with a slow sync, and with any sync.
+  double late_heartbeat_fraction = 0;
   double slow_sync_fraction = 0;
   double sync_fraction = 0;
   // Maxima over recent heartbeats, which decay.
@@ -66,6 +67,9 @@ struct ServerState {
   Duration peak_scheduling_delay{0};
   TimePoint failure_time = kDistantPast;
   std::map<NodeId, LinkFailure> link_failures;
+  TimePoint stall_time = kDistantPast;  // When I/O last waited on one of its chains.
+  double drain_progress = 0;            // At 1 it is drained, unless there is an obstacle.
+  std::string_view drain_obstacle;
 
   std::uint64_t inventory_digest = 0;  // Of the replicas that it has reported.
   std::uint64_t digest_difference = 0;

@@ -28,6 +28,11 @@ constexpr Duration kSuspectedLeaderTimeout = 400ms;
 constexpr Duration kLeaseDuration = kSuspectedLeaderTimeout * 9 / 10;
 constexpr Duration kCampaignStagger = 40ms;  // Per replica, so that campaigns seldom collide.
 constexpr Duration kCampaignRetryDelay = 100ms;
+// A leader that answers but commits nothing has a slow store, or cannot reach it. Linearizable
+// reads wait for the same syncs as commits, so several fast ones in a row show that it is the
+// latter.
+constexpr Duration kFirstProbeDelay = 1250ms;  // After the last commit.
+constexpr int kMinFastProbeCount = 4;
 
 // The first attempts are short, because etcd loses a proposal when its Raft leader changes. On a
 // slow disk an attempt must outlast a sync, so the timeout follows the duration of commits.
@@ -125,6 +130,8 @@ class EtcdStore::Implementation {
     bool is_abandoned = false;  // Only the observer's thread writes it.
     EtcdEntry leader;
     Clock::time_point leader_contact_time;  // Of its last commit or message.
+    Clock::time_point next_probe_time;
+    int fast_probe_count = 0;  // Since its last commit.
     Clock::time_point last_write_time;
     Clock::time_point first_campaign_time;
     Clock::time_point lease_expiry;
@@ -296,6 +303,8 @@ class EtcdStore::Implementation {
     attempt->leader = leader_;
     attempt->log_budget = log_budget_;
     attempt->leader_contact_time = Clock::now();
+    attempt->next_probe_time = attempt->leader_contact_time + kFirstProbeDelay;
+    attempt->fast_probe_count = 0;
     attempt->is_leader_suspected = false;
     changed_.notify_all();
     if (leader_.value == attempt->get_campaign_value()) {
@@ -326,7 +335,8 @@ class EtcdStore::Implementation {
     }
     const NodeId leader = parse_leader(attempt.leader.value);
     Duration timeout = attempt.is_leader_suspected ? kSuspectedLeaderTimeout : kLeaderTimeout;
-    if (leader == NodeId::kNone || leader == self_) {
+    if (leader == NodeId::kNone || leader == self_ ||
+        attempt.fast_probe_count >= kMinFastProbeCount) {
       timeout = 0s;
     }
     return std::max({attempt.leader_contact_time + timeout + stagger_,
@@ -342,13 +352,29 @@ class EtcdStore::Implementation {
         commits_.pop_front();
         execute_commit(std::move(commit), lock);
       } else if (const auto time = get_next_write_time(*attempt); Clock::now() < time) {
-        changed_.wait_until(lock, time);
+        if (attempt->phase != Phase::kFollowing) {
+          changed_.wait_until(lock, time);
+        } else if (Clock::now() < attempt->next_probe_time) {
+          changed_.wait_until(lock, std::min(time, attempt->next_probe_time));
+        } else {
+          probe_store(*attempt, lock);
+        }
       } else if (attempt->phase == Phase::kLeading) {
         execute_commit({attempt, {}, {}}, lock);
       } else {
         campaign(*attempt, lock);
       }
     }
+  }
+
+  void probe_store(Attempt& attempt, std::unique_lock<std::mutex>& lock) {
+    attempt.next_probe_time = Clock::now() + kRenewInterval;
+    lock.unlock();
+    const Result<EtcdRange> range = writer_.read_range(kLeaderKey, "", 0, 1, kMinCommitTimeout);
+    lock.lock();
+    const bool is_idle = range && !range->entries.empty() &&
+                         range->entries.front().mod_revision == attempt.leader.mod_revision;
+    attempt.fast_probe_count = is_idle ? attempt.fast_probe_count + 1 : 0;
   }
 
   // A success counts only when the reader thread sees it, after every earlier commit.

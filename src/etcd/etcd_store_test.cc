@@ -171,6 +171,21 @@ TEST_F(EtcdStoreTest, LeaderThatResignsWithADelayIsSucceededByAnotherReplica) {
   EXPECT_FALSE(first_.is_leader);
 }
 
+TEST_F(EtcdStoreTest, LeaderThatAnswersButDoesNotCommitToAWorkingStoreIsReplaced) {
+  start_replica(first_, 1);
+  ASSERT_TRUE(wait_until_leader(first_));
+  start_replica(second_, 2);
+  ASSERT_TRUE(run_until(*loop_, [&] { return second_.snapshot_count == 1; }));
+  first_.store.reset();
+  Timer timer(*loop_);
+  const std::function<void()> report_contact = [&] {
+    second_.store->record_leader_contact(make_node_id(Role::kConfig, 1));
+    timer.start(20ms, report_contact);
+  };
+  report_contact();
+  EXPECT_TRUE(wait_until_leader(second_));
+}
+
 TEST_F(EtcdStoreTest, CommitOfADeposedLeaderHasNoEffect) {
   start_replica(first_, 1);
   ASSERT_TRUE(wait_until_leader(first_));

@@ -54,6 +54,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"recovery.paused", &RecoverySettings::is_paused, "Stops all copies and scrubs"},
     {"recovery.rebalance", &RecoverySettings::is_rebalance_enabled,
      "Balances replicas, racks, heads and tails while every volume is healthy"},
+    {"recovery.automatic_drain", &RecoverySettings::is_automatic_drain_enabled,
+     "Drains a server that stays too slow for its load, or is evicted again and again"},
     {"recovery.reuse_replicas", &RecoverySettings::is_replica_reuse_enabled,
      "Catches a returning replica up instead of replacing it; turn off only for experiments"},
     {"recovery.temporary_members", &RecoverySettings::is_temporary_member_enabled,

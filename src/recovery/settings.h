@@ -29,6 +29,7 @@ struct RecoverySettings {
   std::uint64_t max_neighbors = 64;
   bool is_paused = false;
   bool is_rebalance_enabled = true;
+  bool is_automatic_drain_enabled = true;
 
   // Guards that are turned off only to measure what they gain (journal/recovery-guards.md).
   bool is_replica_reuse_enabled = true;

@@ -19,6 +19,9 @@ inline constexpr std::size_t kCopyCount = 3;
 inline constexpr std::size_t kMinMemberCount = 2;
 inline constexpr std::size_t kMaxMemberCount = 8;
 
+// A new copy leaves at least this share of its server's capacity free.
+inline constexpr std::uint64_t kNewCopyFloorPercent = 8;
+
 // Each issue or renewal of a grant is valid for this long after the receiver's latest heartbeat.
 inline constexpr Duration kGrantDuration = 3s;
 

@@ -26,9 +26,6 @@ using ServerIndex = std::uint32_t;
 using RackIndex = std::uint32_t;
 inline constexpr ServerIndex kNoServer = std::numeric_limits<ServerIndex>::max();
 
-// A new copy leaves at least this share of its server's capacity free.
-inline constexpr std::uint64_t kNewCopyFloorPercent = 8;
-
 struct Server {
   ServerView view;
   ServerIndex index = kNoServer;

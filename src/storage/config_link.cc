@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "wire/codec.h"
 
@@ -45,6 +46,8 @@ void ConfigLink::handle_heartbeat_reply(NodeId sender, const proto::HeartbeatRep
   if (sender != leader_) {
     return;
   }
+  const TimePoint send_time{Duration(reply.heartbeat_clock_ns())};
+  response_delay_ = std::max(response_delay_, loop_.get_time() - send_time);
   is_leader_backlogged_ = reply.is_backlogged();
   // The leader sends its commands on this connection, and never opens it.
   transport_.connect(leader_, Lane::kBulk);
@@ -118,7 +121,9 @@ bool ConfigLink::has_leader() const { return loop_.get_time() < leader_deadline_
 
 void ConfigLink::schedule_heartbeat(Duration delay) {
   heartbeat_timer_.start(delay, [this, due_time = loop_.get_time() + delay] {
-    scheduling_delay_ = std::max(scheduling_delay_ * 3 / 4, loop_.get_time() - due_time);
+    const Duration lateness = loop_.get_time() - due_time;
+    scheduling_delay_ = std::max(scheduling_delay_ * 3 / 4, lateness);
+    response_delay_ = std::max(response_delay_, lateness);
     send_heartbeat();
     schedule_heartbeat(kHeartbeatInterval);
   });
@@ -137,6 +142,7 @@ proto::Heartbeat ConfigLink::make_heartbeat() {
   heartbeat.set_incarnation(incarnation_);
   heartbeat.set_clock_ns(loop_.get_time().time_since_epoch().count());
   heartbeat.set_scheduling_delay_ns(scheduling_delay_.count());
+  heartbeat.set_response_delay_ns(std::exchange(response_delay_, 0ns).count());
   listener_.fill_heartbeat(heartbeat);
   return heartbeat;
 }

@@ -59,6 +59,7 @@ class ConfigLink {
   std::uint64_t leader_term_ = 0;
   TimePoint leader_deadline_ = TimePoint::min();
   Duration scheduling_delay_ = 0ns;
+  Duration response_delay_ = 0ns;  // Since the last heartbeat.
   bool is_leader_backlogged_ = false;
   TimePoint next_early_heartbeat_time_ = TimePoint::min();
   Timer heartbeat_timer_;

@@ -91,6 +91,9 @@ def test_paused_etcd_delays_no_read_and_changes_no_leader(cluster):
                "the leader's lease expires")
     response = api.send("PUT", "/v1/tenants/refused", address=leader_address)
     assert (response.status, response.headers["Retry-After"]) == (503, "1")
+    assert "1 healthy" in cluster.run("status").stdout  # The followers confirm the leader.
+    follower = next(node for node in cluster.get_node_ids("config") if node != before["leader"])
+    cluster.kill(follower)
     text = run_stale(cluster, "status").stdout
     cluster.resume(*ETCD_MEMBERS)
 
@@ -184,6 +187,7 @@ def test_quota_alarm_is_named_although_it_leaves_no_leader(cluster):
     call_etcd(cluster, "maintenance/alarm", {"action": "ACTIVATE", **alarm})
     wait_until(lambda: any("database space exceeded" in line and "cannot campaign" in line
                            for line in cluster.read_logs().splitlines()), "the cause is logged")
+    wait_until(lambda: "lost the leadership" in cluster.read_logs(), "the leader steps down")
     assert 'etcd-1 is in the state "alarm"' in run_stale(cluster, "volume", "list").stderr
 
     call_etcd(cluster, "maintenance/alarm", {"action": "DEACTIVATE", **alarm})

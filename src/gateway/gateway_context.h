@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
+#include "gateway/backlog_pacer.h"
 #include "gateway/server_monitor.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
@@ -23,6 +24,7 @@ struct GatewayContext {
   ServerMonitor& monitor;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
+  BacklogPacer backlog_pacer{loop};
   GatewayStatistics statistics;
   bool is_plain_retry_enabled = false;  // See RecoverySettings.
 };

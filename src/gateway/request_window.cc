@@ -18,6 +18,11 @@ constexpr int kLatencySmoothingFactor = 8;
 // The timeout also grows with the number of stalled volumes, which bounds the probe rate (I8).
 constexpr int kMaxProbesPerSecond = 100;
 
+// A shorter stall leaves a backlog that is not worth pacing.
+constexpr Duration kMinPacedStall = 150ms;
+constexpr Duration kMaxPacingDuration = 10s;
+constexpr Duration kMaxTurnDelay = 1s;
+
 constexpr Duration kRouteLifetime = 5s;
 // A server refuses briefly in every chain change, which is no reason to leave the preferred route.
 constexpr int kRefusalRoundsPerRoute = 3;
@@ -41,7 +46,8 @@ RequestWindow::RequestWindow(GatewayContext& context, const proto::Volume& volum
       refusal_backoff_(10ms, 500ms),
       refusal_timer_(context.loop),
       queue_backoff_(250us, 50ms),
-      queue_timer_(context.loop) {}
+      queue_timer_(context.loop),
+      turn_timer_(context.loop) {}
 
 TimePoint RequestWindow::get_oldest_start_time() const {
   return is_empty() ? TimePoint::max() : entries_.begin()->second.start_time;
@@ -57,6 +63,7 @@ void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> frag
                               TimePoint now) {
   const std::uint64_t byte_count = fragment ? fragment->get_transfer_size() : 0;
   transfer_bytes_ += byte_count;
+  context_.backlog_pacer.record_request(byte_count, now < backlog_end_time_, now);
   if (is_large_transfer(byte_count)) {
     congestion_window_.add_transfer(byte_count);
   }
@@ -88,6 +95,11 @@ void RequestWindow::rotate_route(TimePoint now) {
 
 void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
   auto& [number, entry] = item;
+  if (now < backlog_end_time_ && !has_turn_) {
+    entry.state = State::kQueued;
+    request_turn(now);
+    return;
+  }
   const std::optional<Route> route = select_route(entry, now);
   if (!route) {
     entry.excluded_members = 0;  // The only members that were not excluded have become partial.
@@ -105,6 +117,10 @@ void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
     return;
   }
   queue_backoff_.reset();
+  if (has_turn_) {
+    context_.backlog_pacer.record_message(entry.fragment ? entry.fragment->get_transfer_size() : 0,
+                                          now);
+  }
   context_.statistics.resent_message_count += entry.send_count == 0 ? 0 : 1;
   ++entry.send_count;
   entry.state = State::kSent;
@@ -127,7 +143,34 @@ void RequestWindow::transmit_all(State state) {
   }
 }
 
+// The guest holds further requests, and sends them as the first ones finish. At the pacer's
+// rate they take at most twice as long as the stall did.
+void RequestWindow::start_backlog(TimePoint stall_start_time) {
+  const TimePoint now = context_.loop.get_time();
+  if (stall_start_time <= now - kMinPacedStall) {
+    backlog_end_time_ = std::max(backlog_end_time_,
+                                 now + std::min(2 * (now - stall_start_time), kMaxPacingDuration));
+  }
+}
+
+void RequestWindow::request_turn(TimePoint now) {
+  if (!turn_timer_.is_running()) {
+    count_probe("gateway.backlog_paced");
+    turn_timer_.start(std::min(backlog_end_time_ - now, kMaxTurnDelay), [this] { take_turn(); });
+    context_.backlog_pacer.request_turn(turn_lifetime_.guard([this] { take_turn(); }));
+  }
+}
+
+void RequestWindow::take_turn() {
+  turn_timer_.cancel();
+  turn_lifetime_.reset();
+  has_turn_ = true;
+  transmit_all(State::kQueued);
+  has_turn_ = false;
+}
+
 void RequestWindow::handle_new_epoch() {
+  start_backlog(get_oldest_start_time());
   route_index_ = 0;
   probe_backoff_.reset();
   next_probe_time_ = TimePoint::min();
@@ -235,6 +278,7 @@ void RequestWindow::record_answer(const Entry& entry) {
   if (entry.send_count > 1) {
     recovery_time_ = std::max(recovery_time_, entry.send_time);
     probe_backoff_.reset();
+    start_backlog(entry.start_time);
   } else if (entry.is_on_preferred_route) {
     // The route was only slow, and the others are longer.
     route_index_ = 0;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/backoff.h"
+#include "base/lifetime.h"
 #include "gateway/congestion_window.h"
 #include "gateway/gateway_context.h"
 #include "gateway/guest_request.h"
@@ -47,7 +48,7 @@ class RequestWindow {
     NodeId reply_server = NodeId::kNone;
   };
   enum class State : std::uint8_t {
-    kQueued,   // To be sent as soon as the transport's queue is short.
+    kQueued,   // To be sent as soon as the transport's queue is short, or in the next turn.
     kSent,     //
     kRefused,  // To be sent once the chain has answered another message.
   };
@@ -87,6 +88,9 @@ class RequestWindow {
   [[nodiscard]] Duration get_min_probe_interval() const;
   void rotate_route(TimePoint now);
   void transmit_all(State state);
+  void start_backlog(TimePoint stall_start_time);
+  void request_turn(TimePoint now);
+  void take_turn();
   void retry_refused_entries();
   void resend_unanswered_entries(TimePoint now);
   void record_answer(const Entry& entry);
@@ -115,6 +119,12 @@ class RequestWindow {
 
   Backoff queue_backoff_;
   Timer queue_timer_;
+
+  // Until then, messages are sent only in turns of the BacklogPacer.
+  TimePoint backlog_end_time_ = TimePoint::min();
+  bool has_turn_ = false;
+  Timer turn_timer_;  // Runs while a turn is awaited, and bounds the wait.
+  Lifetime turn_lifetime_;
 };
 
 }  // namespace catena

@@ -61,6 +61,27 @@ TEST_F(RequestWindowTest, NewEpochResendsEverythingAtOnce) {
   EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk, IoStatus::kFenced));
 }
 
+TEST_F(RequestWindowTest, BacklogOfAStallIsPacedForTwiceItsDuration) {
+  write_blocks(*attachment_, 20);
+  run_for(200ms);
+  take_writes();
+  set_chain({kMiddle, kTail});
+  push_record();
+  run_for(5ms);
+  EXPECT_THAT(take_writes(), SizeIs(20));
+
+  write_blocks(*attachment_, 1);
+  run_for(20ms);
+  EXPECT_THAT(take_writes(), IsEmpty());
+  run_for(60ms);
+  EXPECT_THAT(take_writes(), SizeIs(1));
+
+  run_for(320ms);
+  take_writes();
+  write_blocks(*attachment_, 20);
+  EXPECT_THAT(take_writes(), SizeIs(20));
+}
+
 TEST_F(RequestWindowTest, FailedResentWriteIsBelowTheWatermarkOfLaterWrites) {
   write_blocks(*attachment_, 2);
   take_writes();

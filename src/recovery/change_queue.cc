@@ -108,7 +108,7 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
       break;
     }
     for (const VolumeId id : list_batch(*entry)) {
-      if (has_capacity()) {
+      if (window_.may_run(in_flight_.size())) {
         start_queued_change(id);
         ++count;
       }
@@ -118,8 +118,8 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
   return std::exchange(requests_, {});
 }
 
-// Returns the volume of `entry`, and the equally urgent ones that wait to join the same server.
-// Their chains share that server's few neighbors, so each message carries many commands.
+// Returns the volume of `entry`, and the equally urgent ones that wait to join the same server and
+// have the same head. Their changes then share most messages.
 std::vector<VolumeId> ChangeQueue::list_batch(const VolumeQueue::Entry& entry) const {
   std::vector<VolumeId> ids{entry.second};
   const Volume* volume = zone_.find_volume(entry.second);
@@ -130,10 +130,11 @@ std::vector<VolumeId> ChangeQueue::list_batch(const VolumeQueue::Entry& entry) c
     return !volume->is_active(replica) && zone_.is_present(replica);
   });
   if (joining != volume->replicas.end()) {
-    std::ranges::copy_if(zone_.get_server(joining->server).volumes, std::back_inserter(ids),
-                         [&](VolumeId id) {
-                           return id != entry.second && changes_.contains(id, entry.first.urgency);
-                         });
+    std::ranges::copy_if(
+        zone_.get_server(joining->server).volumes, std::back_inserter(ids), [&](VolumeId id) {
+          return id != entry.second && changes_.contains(id, entry.first.urgency) &&
+                 zone_.find_volume(id)->replicas.front().server == volume->replicas.front().server;
+        });
   }
   return ids;
 }

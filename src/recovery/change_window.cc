@@ -51,8 +51,11 @@ double ChangeWindow::get_required_rate(const Zone& zone) {
 }
 
 bool ChangeWindow::has_capacity(std::size_t running_count) const {
-  return static_cast<double>(running_count) < get_running_limit(zone_) &&
-         starts_.get_tokens(zone_.now) >= 1;
+  return may_run(running_count) && starts_.get_tokens(zone_.now) >= 1;
+}
+
+bool ChangeWindow::may_run(std::size_t running_count) const {
+  return static_cast<double>(running_count) < get_running_limit(zone_);
 }
 
 void ChangeWindow::begin_round(bool has_backlog) {

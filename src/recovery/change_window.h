@@ -17,7 +17,9 @@ class ChangeWindow {
 
   // Returns the changes per second that finish however guests' latency develops.
   static double get_required_rate(const Zone& zone);
+  // Returns whether a batch of changes may start. The rest of a batch needs only may_run.
   [[nodiscard]] bool has_capacity(std::size_t running_count) const;
+  [[nodiscard]] bool may_run(std::size_t running_count) const;
 
   void add_latency_sample(Duration latency) { guest_latency_.add_sample(latency); }
   // Call it before each round of starts. `has_backlog` means that changes wait for this window.

@@ -32,7 +32,22 @@ TEST_P(DrainOutageTest, VolumeServesWithoutConfigService) {
   check_healing();
 }
 
-INSTANTIATE_TEST_SUITE_P(EachMessage, DrainOutageTest, ::testing::Range(1, 38));
+INSTANTIATE_TEST_SUITE_P(EachMessage, DrainOutageTest, ::testing::Range(1, 35));
+
+TEST_F(ScenarioTest, LeaderDoesNotRepeatTheActivationsOfADelegatedChange) {
+  const NodeId drained_server = start_with_volume()[1];
+  int activation_count = 0;
+  cluster_->set_message_observer([&](const Message& message) {
+    if (message.type == MessageType::kServerCommands) {
+      activation_count += parse_body<proto::ServerCommands>(message).activations_size();
+    }
+  });
+  start_drain(drained_server);
+  world_.run_for(30s);
+  cluster_->set_message_observer(nullptr);
+  EXPECT_EQ(std::ranges::count(get_chain(), drained_server), 0);
+  EXPECT_EQ(activation_count, 0);
+}
 
 TEST_F(ScenarioTest, OldMembersResumeWithoutConfigServiceWhenTheJoiningServerFails) {
   const std::vector<NodeId> chain = start_with_volume();

@@ -233,7 +233,8 @@ void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& re
                        change.participants[index].is_full);
   }
   volume.is_sealed = false;
-  commit_decision(zone, volume, std::move(decision));
+  finish_change(zone, volume, std::move(decision));
+  zone.write_volume_for_members(volume);
 }
 
 }  // namespace
@@ -322,7 +323,7 @@ void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay) {
   zone.queue.push(volume);
 }
 
-void commit_decision(Zone& zone, VolumeState& volume, proto::ChainDecision decision) {
+void finish_change(Zone& zone, VolumeState& volume, proto::ChainDecision decision) {
   proto::Volume& record = *volume.record.mutable_volume();
   apply_decision(record, std::move(decision));
   if (!has_two_full_members(record)) {
@@ -337,7 +338,6 @@ void commit_decision(Zone& zone, VolumeState& volume, proto::ChainDecision decis
   zone.creating_volumes.erase(volume.id);
   zone.activating_volumes.insert(volume.id);
   ++zone.counters.completed_chain_change_count;
-  zone.write_volume_for_members(volume);
 }
 
 void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,

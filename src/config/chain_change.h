@@ -20,8 +20,9 @@ void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume);
 void cancel_change(Zone& zone, VolumeState& volume);
 // Like cancel_change. The next change starts after `retry_delay` at the earliest.
 void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay);
-// Ends the running change, if any, and makes `decision` the last active epoch.
-void commit_decision(Zone& zone, VolumeState& volume, proto::ChainDecision decision);
+// Ends the running change, if any, and makes `decision` the last active epoch. The caller writes
+// the record.
+void finish_change(Zone& zone, VolumeState& volume, proto::ChainDecision decision);
 // Abandons the running change, whose new member `server` cannot prepare it. `unreachable_source` is
 // kNone unless that is the cause.
 void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,

@@ -8,6 +8,7 @@ namespace {
 // A commit costs etcd about as much as a hundred records (journal/storm-latency.md).
 constexpr double kCommitsPerSecond = 50;
 constexpr double kMaxCommitBurst = 16;
+constexpr Duration kBackgroundInterval = 100ms;
 constexpr Duration kStallTimeout = 1s;
 constexpr int kMaxPurgedIdCount = 256;  // They are part of every commit.
 
@@ -48,8 +49,9 @@ std::uint64_t Committer::allocate_revision() {
   return cluster_.revision();
 }
 
-void Committer::write(std::string key, const google::protobuf::MessageLite& record) {
-  enqueue({.key = std::move(key), .value = record.SerializeAsString()});
+void Committer::write(std::string key, const google::protobuf::MessageLite& record,
+                      CommitPriority priority) {
+  enqueue({.key = std::move(key), .value = record.SerializeAsString()}, priority);
 }
 
 void Committer::erase(std::string key) { enqueue({.key = std::move(key)}); }
@@ -74,7 +76,9 @@ void Committer::call_after_commit(Callback callback) {
   commit_task_.schedule();
 }
 
-void Committer::enqueue(MetadataChange change) {
+void Committer::enqueue(MetadataChange change, CommitPriority priority) {
+  has_prompt_change_ =
+      priority == CommitPriority::kPrompt || (has_prompt_change_ && !queue_.empty());
   const auto [entry, is_new] = queued_changes_.try_emplace(change.key);
   if (is_new) {
     entry->second = &queue_.emplace_back();
@@ -88,13 +92,14 @@ void Committer::enqueue(MetadataChange change) {
 // A full batch, or one for which a caller waits, is not delayed.
 bool Committer::try_admit_commit() {
   const TimePoint now = loop_.get_time();
-  if (commit_tokens_.try_consume(1, now) || !barriers_.empty() ||
+  const bool is_due = has_prompt_change_ || now >= next_background_time_;
+  if ((is_due && commit_tokens_.try_consume(1, now)) || !barriers_.empty() ||
       queue_.size() >= kMaxCommitChangeCount) {
+    next_background_time_ = now + kBackgroundInterval;
     return true;
   }
-  if (!pacing_timer_.is_running()) {
-    pacing_timer_.start(commit_tokens_.get_delay(1, now), [this] { commit_task_.schedule(); });
-  }
+  pacing_timer_.start(is_due ? commit_tokens_.get_delay(1, now) : next_background_time_ - now,
+                      [this] { commit_task_.schedule(); });
   return false;
 }
 

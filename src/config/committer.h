@@ -14,6 +14,9 @@
 
 namespace catena::config {
 
+// Nothing that a guest or an operator waits for depends on a kBackground change.
+enum class CommitPriority : std::uint8_t { kBackground, kPrompt };
+
 // Group commit for one leadership. Changes are committed in the order in which their keys were
 // first queued, with one commit in flight. A queued change is replaced by a later one to its key.
 class Committer {
@@ -34,7 +37,8 @@ class Committer {
   void write_cluster();
   std::uint64_t allocate_revision();
 
-  void write(std::string key, const google::protobuf::MessageLite& record);
+  void write(std::string key, const google::protobuf::MessageLite& record,
+             CommitPriority priority = CommitPriority::kPrompt);
   void erase(std::string key);
   void erase_volume(VolumeId volume);
 
@@ -52,7 +56,7 @@ class Committer {
     Callback callback;
   };
 
-  void enqueue(MetadataChange change);
+  void enqueue(MetadataChange change, CommitPriority priority = CommitPriority::kPrompt);
   bool try_admit_commit();
   void commit_batch();
   void finish_commit(std::uint64_t change_count);
@@ -65,6 +69,8 @@ class Committer {
   absl::flat_hash_map<std::string, MetadataChange*> queued_changes_;
   MetadataBatch committing_batch_;
   TimePoint commit_start_time_ = TimePoint::max();  // Of the commit in flight.
+  TimePoint next_background_time_ = TimePoint::min();
+  bool has_prompt_change_ = false;  // Since the queue was last empty.
   std::deque<Barrier> barriers_;
   std::uint64_t dequeued_count_ = 0;
   bool may_commit_ = false;  // Started, with no commit in flight and none failed.

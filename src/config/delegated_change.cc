@@ -144,7 +144,9 @@ void adopt_decision(Zone& zone, VolumeState& volume) {
                    return std::ranges::count(decision->members(), order.server(),
                                              &proto::Member::server) != 0;
                  });
-  commit_decision(zone, volume, std::move(*decision));
+  finish_change(zone, volume, std::move(*decision));
+  // The members have this epoch's record from the head, and already serve it.
+  zone.write_volume(volume, CommitPriority::kBackground);
 }
 
 void handle_join_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,

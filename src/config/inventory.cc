@@ -141,7 +141,7 @@ void complete_delete_order(Zone& zone, ServerState& server, const proto::DeleteO
     zone.index_volume(*volume);
     zone.queue.push(*volume);
   } else {
-    zone.write_volume(*volume);
+    zone.write_volume(*volume, CommitPriority::kBackground);
   }
 }
 

@@ -77,7 +77,7 @@ void update_record(Zone& zone, VolumeState& volume) {
   if (audience == Audience::kMembers) {
     zone.write_volume_for_members(volume);
   } else if (has_other_change || audience == Audience::kGateways) {
-    zone.write_volume(volume);
+    zone.write_volume(volume, CommitPriority::kBackground);
   }
 }
 
@@ -230,7 +230,7 @@ void order_replica_deletion(Zone& zone, VolumeState& volume, NodeId server) {
     return NodeId{retained.server()} == server;
   });
   add_delete_order(record, server, get_highest_epoch(zone, volume));
-  zone.write_volume(volume);
+  zone.write_volume(volume, CommitPriority::kBackground);
 }
 
 void delete_volume(Zone& zone, VolumeState& volume) {

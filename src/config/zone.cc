@@ -159,12 +159,12 @@ void Zone::set_server_mode(ServerState& server, proto::ServerRecord::Mode mode,
   handle_server_change(server);
 }
 
-void Zone::write_volume(VolumeState& volume) {
+void Zone::write_volume(VolumeState& volume, CommitPriority priority) {
   if (phase == LeaderPhase::kRolledBack) {
     return;
   }
   volume.record.mutable_volume()->set_revision(committer.allocate_revision());
-  committer.write(make_volume_key(volume.id), volume.record);
+  committer.write(make_volume_key(volume.id), volume.record, priority);
   index_volume(volume);
   scheduler.update_volume(volume.record.volume());
 }

@@ -72,7 +72,7 @@ struct Zone : ReplicaContext {
   // `drain_reason` is empty if an operator has chosen `mode`.
   void set_server_mode(ServerState& server, proto::ServerRecord::Mode mode,
                        std::string_view drain_reason = {});
-  void write_volume(VolumeState& volume);
+  void write_volume(VolumeState& volume, CommitPriority priority = CommitPriority::kPrompt);
   // As write_volume, and has the record delivered to the members.
   void write_volume_for_members(VolumeState& volume);
   void erase_volume(VolumeState& volume);

@@ -22,8 +22,8 @@ DRILL_OPTIONS = (
     "--baseline", "5s", "--tail", "1s", "--keep",
     "--victims", "storage-48",  # So that nearly every volume counts as untouched.
     "--set", "recovery.zone_bandwidth=20M")
-LOG_PATTERNS = {"evictions": "joins no chain", "timeouts": "is unreachable",
-                "drains": "is drained"}
+LOG_PATTERNS = {"evictions": "cannot reach its", "flapping": "is flapping",
+                "timeouts": "is unreachable", "drains": "is drained"}
 INTERVAL_SECONDS = 10
 
 
@@ -44,7 +44,7 @@ def print_results(directory: Path, report: Path) -> None:
         p99_ms = statistics.median(row.get("untouched_p99_ms") or 0 for row in rows)
         print(f"from {first:3} s: median p99 of a second {p99_ms:7.1f} ms, "
               f"{rows[-1].get('healthy_volumes')} healthy volumes")
-    logs = "".join(path.read_text() for path in directory.glob("**/config-*.log"))
+    logs = "".join(path.read_text() for path in directory.glob("logs/config-*.log"))
     print(" ".join(f"{name}={logs.count(text)}" for name, text in LOG_PATTERNS.items()))
 
 

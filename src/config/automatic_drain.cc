@@ -39,7 +39,7 @@ bool is_drained_automatically(const ServerState& server) {
 }
 
 bool is_slow(const ServerState& server) {
-  return server.late_heartbeat_fraction >= kSlowHeartbeatFraction;
+  return server.response_delays.late_fraction >= kSlowHeartbeatFraction;
 }
 
 bool is_evicted_repeatedly(const ServerState& server) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <vector>
 
 #include "base/probe.h"
 #include "config/dropped_replicas.h"
@@ -27,12 +28,12 @@ constexpr Duration kHungDiskDelay = 3s;
 // A sync needs several iterations of the server's event loop, each of which may be late.
 constexpr int kIterationsPerSync = 8;
 
-// A heartbeat that is this late shows that the server's processor or network is saturated. Beyond
-// two recent ones, each adds about 3.5 failure timeouts to the verdicts on the server's links.
-constexpr Duration kLateHeartbeatDelay = 100ms;
+// More than two recent round trips of this length show a saturated processor or network. The
+// verdicts on such a server then wait for a multiple of its longest recent delay.
+constexpr Duration kLateSampleDelay = 100ms;
 constexpr double kCongestedFraction = 2 * kHeartbeatWeight;
-constexpr double kCongestionDelayFactor = 100;
-constexpr double kMaxCongestionDelayFactor = 20;
+constexpr int kCongestionDelayFactor = 16;
+constexpr Duration kMaxCongestionDelay = 60s;
 // Heartbeats have an established, busy connection, which recovers from a loss sooner than a link.
 constexpr int kHeartbeatCongestionDivisor = 4;
 
@@ -63,6 +64,11 @@ void update_fraction(double& fraction, bool sample) {
   fraction += kHeartbeatWeight * ((sample ? 1 : 0) - fraction);
 }
 
+void update_history(DelayHistory& history, std::uint64_t sample_ns) {
+  update_peak(history.peak, sample_ns);
+  update_fraction(history.late_fraction, Duration(sample_ns) > kLateSampleDelay);
+}
+
 void record_delays(ServerState& server, const proto::Heartbeat& heartbeat) {
   update_peak(server.peak_disk_delay, heartbeat.disk_delay_ns());
   update_peak(server.peak_scheduling_delay, heartbeat.scheduling_delay_ns());
@@ -70,8 +76,31 @@ void record_delays(ServerState& server, const proto::Heartbeat& heartbeat) {
                        kSlowSyncDelay + (kIterationsPerSync * server.peak_scheduling_delay);
   update_fraction(server.slow_sync_fraction, is_slow);
   update_fraction(server.sync_fraction, heartbeat.has_synced_records());
-  update_fraction(server.late_heartbeat_fraction,
-                  Duration(heartbeat.response_delay_ns()) > kLateHeartbeatDelay);
+  update_history(server.response_delays, heartbeat.response_delay_ns());
+  update_history(server.hop_delays, heartbeat.hop_latency_ns());
+}
+
+Duration to_congestion_delay(const DelayHistory& history) {
+  return history.late_fraction > kCongestedFraction
+             ? std::min(history.peak, kMaxCongestionDelay / kCongestionDelayFactor) *
+                   kCongestionDelayFactor
+             : 0ns;
+}
+
+// A few samples may miss the losses of one server, but not those of the whole zone.
+Duration get_median_congestion_delay(const Zone& zone, DelayHistory ServerState::* history) {
+  std::vector<Duration> delays;
+  for (const auto& [id, server] : zone.servers) {
+    if (server.liveness == Liveness::kReachable) {
+      delays.push_back(to_congestion_delay(server.*history));
+    }
+  }
+  if (delays.empty()) {
+    return 0ns;
+  }
+  const auto median = delays.begin() + ((std::ssize(delays) - 1) / 2);
+  std::ranges::nth_element(delays, median);
+  return *median;
 }
 
 bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
@@ -101,15 +130,9 @@ Duration FailureDetector::get_disturbance_delay() const {
                       to_seconds(zone_.options.failure_timeout));
 }
 
-// A few samples may miss the losses of one server, but not those of the whole zone.
 Duration FailureDetector::get_congestion_delay(const ServerState& server) const {
-  return to_congestion_delay(std::max(server.late_heartbeat_fraction, mean_late_fraction_));
-}
-
-Duration FailureDetector::to_congestion_delay(double late_fraction) const {
-  const double factor = kCongestionDelayFactor * (late_fraction - kCongestedFraction);
-  return from_seconds(std::clamp(factor, 0.0, kMaxCongestionDelayFactor) *
-                      to_seconds(zone_.options.failure_timeout));
+  return std::max({to_congestion_delay(server.response_delays), median_response_congestion_,
+                   to_congestion_delay(server.hop_delays), median_hop_congestion_});
 }
 
 void FailureDetector::check_servers(Duration delay) {
@@ -120,17 +143,15 @@ void FailureDetector::check_servers(Duration delay) {
   // The timeouts of one fault are a heartbeat interval apart. Without a common verdict, the first
   // changes would choose members that are about to time out, and would have to be repeated.
   const bool has_timeout = std::ranges::any_of(zone_.servers, [&](const auto& entry) {
-    return entry.second.liveness == Liveness::kReachable && !is_congested(entry.second) &&
+    return entry.second.liveness == Liveness::kReachable && entry.second.timeout_extension == 0ns &&
            is_silent(entry.second, now);
   });
-  double late_fraction_sum = 0;
   for (auto& [id, server] : zone_.servers) {
-    const Duration extension =
-        to_congestion_delay(server.late_heartbeat_fraction) / kHeartbeatCongestionDivisor;
-    check_server(server, now, has_timeout ? zone_.options.failure_timeout / 3 : -extension);
-    late_fraction_sum += is_commandable(server) ? server.late_heartbeat_fraction : 0;
+    check_server(server, now,
+                 has_timeout ? zone_.options.failure_timeout / 3 : -server.timeout_extension);
   }
-  mean_late_fraction_ = late_fraction_sum / std::max<double>(zone_.servers.size(), 1);
+  median_response_congestion_ = get_median_congestion_delay(zone_, &ServerState::response_delays);
+  median_hop_congestion_ = get_median_congestion_delay(zone_, &ServerState::hop_delays);
 }
 
 Duration FailureDetector::get_timeout(const ServerState& server) const {
@@ -172,6 +193,10 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
     server.commands.clear();
   }
   record_delays(server, heartbeat);
+  // Fixed now, so that the load which a fault causes does not delay the verdict on that fault.
+  server.timeout_extension =
+      std::max(to_congestion_delay(server.response_delays), median_response_congestion_) /
+      kHeartbeatCongestionDivisor;
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
   if (!server.is_registered) {
@@ -202,7 +227,10 @@ void FailureDetector::handle_registered(ServerState& server) {
 
 void FailureDetector::handle_connection_closed(ServerState& server) {
   server.is_connection_closed = true;
-  set_liveness(server, Liveness::kUnreachable);
+  // After a long silence TCP has given up, which adds no evidence against a congested server.
+  if (server.timeout_extension == 0ns || !is_silent(server, zone_.get_time())) {
+    set_liveness(server, Liveness::kUnreachable);
+  }
 }
 
 void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
@@ -446,7 +474,7 @@ ServerList FailureDetector::list_unlinked_servers(NodeId server) {
 }
 
 bool is_congested(const ServerState& server) {
-  return server.late_heartbeat_fraction > kCongestedFraction;
+  return server.response_delays.late_fraction > kCongestedFraction;
 }
 
 void avoid_server(Zone& zone, VolumeState& volume, NodeId server) {

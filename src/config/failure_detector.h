@@ -27,8 +27,8 @@ class FailureDetector {
   // Returns how much longer than usual a reachable server may be silent. It is positive after many
   // servers or links have failed or returned, because reconnecting overloads the others (I9).
   [[nodiscard]] Duration get_disturbance_delay() const;
-  // The same for one server. It is positive while its heartbeats or those of the zone are late,
-  // because a saturated host loses packets.
+  // The same for one server. It is positive while its round trips or those of the zone are long,
+  // because a saturated host or link loses packets.
   [[nodiscard]] Duration get_congestion_delay(const ServerState& server) const;
 
   // Returns the one of `servers` whose removal best repairs the failed links among them, or kNone
@@ -46,7 +46,6 @@ class FailureDetector {
 
  private:
   void set_liveness(ServerState& server, Liveness liveness);
-  [[nodiscard]] Duration to_congestion_delay(double late_fraction) const;
   [[nodiscard]] Duration get_timeout(const ServerState& server) const;
   [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
   // The server's heartbeat timeout ends `advance` earlier than usual, or later if that is negative.
@@ -60,7 +59,8 @@ class FailureDetector {
 
   Zone& zone_;
   Duration recent_delay_{};
-  double mean_late_fraction_ = 0;  // Of ServerState::late_heartbeat_fraction.
+  Duration median_response_congestion_{};
+  Duration median_hop_congestion_{};
   TokenBucket evaluation_tokens_;
   TokenBucket eviction_tokens_;
   std::string slow_rack_;  // Of the last eviction that took a token.

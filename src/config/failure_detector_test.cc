@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/probe.h"
+#include "sim/cluster/convergence.h"
 #include "sim/cluster/workload.h"
 #include "wire/message_type.h"
 
@@ -89,6 +90,32 @@ TEST_F(LargeFaultTest, CongestionThatAlsoDelaysHeartbeatsEvictsNoServer) {
   cluster_.get_network().heal();
   run_load(10s);
   EXPECT_EQ(get_eviction_count(), initial_count);
+}
+
+TEST_F(LargeFaultTest, SilenceAmongSlowWritesEvictsNoServerWhileHeartbeatsAreTimely) {
+  const std::uint64_t initial_count = get_eviction_count();
+  for (const NodeId server : servers_) {
+    MemoryDiskFaults& faults = cluster_.get_node(server).disk->get_faults();
+    faults.min_latency = faults.max_latency = 400ms;
+  }
+  run_load(15s);
+  block_server_links();
+  run_load(4s);
+  cluster_.get_network().heal();
+  run_load(10s);
+  EXPECT_EQ(get_eviction_count(), initial_count);
+}
+
+TEST_F(LargeFaultTest, CongestionLengthensTheHeartbeatTimeoutButDelaysNoVerdictOnACrash) {
+  congest_network(900ms);
+  run_load(15s);
+  cluster_.get_network().get_options().delay_probability = 0;
+  cluster_.get_node(servers_[0]).process->get_loop().pause(1h);
+  cluster_.stop_node(servers_[1], StopMode::kCrash);
+  run_load(2s);
+  EXPECT_EQ(get_cluster_status(cluster_).servers().unreachable(), 1);
+  run_load(5s);
+  EXPECT_EQ(get_cluster_status(cluster_).servers().unreachable(), 2);
 }
 
 TEST_F(LargeFaultTest, PartialPartitionConvergesInACongestedZone) {

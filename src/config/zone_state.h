@@ -39,6 +39,12 @@ struct LinkFailure {
   TimePoint confirmation_time = kDistantPast;  // The last report that found the failure lasting.
 };
 
+// Of the round trips that recent heartbeats have reported.
+struct DelayHistory {
+  double late_fraction = 0;
+  Duration peak{0};
+};
+
 struct ServerState {
   NodeId id = NodeId::kNone;
   proto::ServerRecord record;
@@ -58,13 +64,15 @@ struct ServerState {
   std::string_view hold_down_reason;
   int recent_failure_count = 0;
   int recent_eviction_count = 0;
-  // Moving averages over heartbeats: of the late ones, those with a slow sync, and with any sync.
-  double late_heartbeat_fraction = 0;
+  // Moving averages over heartbeats: of those with a slow sync, and those with any sync.
   double slow_sync_fraction = 0;
   double sync_fraction = 0;
   // Maxima over recent heartbeats, which decay.
   Duration peak_disk_delay{0};
   Duration peak_scheduling_delay{0};
+  DelayHistory response_delays;   // To the leader and back. Only this server can be their cause.
+  DelayHistory hop_delays;        // To its successors and back.
+  Duration timeout_extension{0};  // For the next heartbeat, if the recent ones were late.
   TimePoint failure_time = kDistantPast;
   std::map<NodeId, LinkFailure> link_failures;
   TimePoint stall_time = kDistantPast;  // When I/O last waited on one of its chains.

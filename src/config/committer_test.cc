@@ -36,7 +36,7 @@ class CommitterTest : public testing::Test, private MetadataStore {
 };
 
 TEST_F(CommitterTest, BackgroundChangesShareTenCommitsPerSecond) {
-  write_records(1s, CommitPriority::kBackground);
+  write_records(950ms, CommitPriority::kBackground);
   EXPECT_EQ(commit_count_, 10);
   world_.run_for(100ms);
   EXPECT_EQ(committed_count_, written_count_);

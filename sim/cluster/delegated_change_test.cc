@@ -49,6 +49,24 @@ TEST_F(ScenarioTest, LeaderDoesNotRepeatTheActivationsOfADelegatedChange) {
   EXPECT_EQ(activation_count, 0);
 }
 
+TEST_F(ScenarioTest, MembersForgetTheReplicasThatEarlierMovesDeleted) {
+  start_with_volume({.server_count = 12, .rack_count = 12});
+  int most_retained_count = 0;
+  cluster_->set_message_observer([&](const Message& message) {
+    if (message.type == MessageType::kChangeRequest) {
+      const auto request = parse_body<proto::ChangeRequest>(message);
+      most_retained_count = std::max(most_retained_count, request.activation().retained_size());
+    }
+  });
+  for (int round = 0; round < 8; ++round) {
+    start_drain(get_chain().front());
+    world_.run_for(30s);
+  }
+  cluster_->set_message_observer(nullptr);
+  EXPECT_EQ(most_retained_count, 1);
+  check_healing();
+}
+
 TEST_F(ScenarioTest, OldMembersResumeWithoutConfigServiceWhenTheJoiningServerFails) {
   const std::vector<NodeId> chain = start_with_volume();
   start_drain(chain[1]);

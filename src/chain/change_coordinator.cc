@@ -150,6 +150,7 @@ void ChangeCoordinator::finish_step() {
   } else if (step_ == Request::RECORD) {
     activation_ = log_.get_activation();
     if (activation_.epoch() != decision_.epoch()) {
+      *activation_.mutable_retained() = change_.retained();
       apply_decision(activation_, decision_);
     }
     if (writer_ != NodeId::kNone) {

@@ -39,6 +39,7 @@ void send_delegation(Zone& zone, const VolumeState& volume, bool is_cancelled) {
   command.set_previous_epoch(record.epoch());
   command.set_member_count(change.members.size());
   command.set_is_cancelled(is_cancelled);
+  *command.mutable_retained() = record.retained();
   for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
     const ServerState& server = zone.get_server(change.outcomes[index].server);
     proto::DelegatedChange::Participant& participant = *command.add_participants();

@@ -55,3 +55,50 @@ It did in 2 of 9 failovers; the others still took 1.24 to 1.41 s. We first blame
 follower's watch also times out when the leader falls silent, and it moved on to the next member, which could
 be on the paused host. The winner then learned of its victory late. Resuming the watch at the replica's own
 member, with a timeout of 0.8 instead of 0.6 s, gave 0.85 to 0.96 s in six of six.
+
+## A leader without a quorum, and reads on a slow disk
+
+Both prices above were later removed. Each figure is from three runs or, with `measure_faults.py`, four.
+
+| Fault | Before | After |
+|---|---|---|
+| The leader's packets to every etcd member are dropped: new leader after | 10.8 to 11.1 s | 1.9 s |
+| etcd paused for 6 s (one and two runs): stale reads of 30; longest | 21; 1.55 s | 0; 0.55 s |
+| Syncs of 1.3 s for 20 s, if the leader stayed: stale reads of 100; longest | 90 to 91; 1.57 s | 0; 0.56 s |
+| No replica runs (one run): `catena status` fails after | 5.0 s | 1.5 s |
+
+**The follower tests etcd itself.** A leader that stops answering its followers when its commits fail was rejected:
+it cannot tell its own partition from a paused etcd, and the followers would race it when etcd returns. A
+linearizable read passes through the same Raft loop as a commit, so four fast ones with no commit in between put the
+fault at the leader.
+
+**The followers confirm the leader.** A successor must be one of them. Each returns the clock reading of the leader's
+last reply, so once all have returned one from after a request's arrival, the leader's memory was current then. A
+majority would not do, since they hold no vote. Changes still ask etcd, so that a refused one has had no effect.
+
+With syncs of 1.3 s the leader changed in 2 of 4 runs, both before and after. The logs now confirm the guess above:
+its commit ended after 10 s with etcd's status 503. The 44 reads that followed were stale. The `tenant create` of 2.71 s in the
+independent check needs a durable commit, and stays a limit.
+
+## Probes of 6.6 s were the prober's
+
+The drill's probes took up to 6.6 s when 900 servers overloaded 12 cores. The guess was a starved leader. The
+`restart` drill with 540 servers on 8 cores, one run each, sampled `/proc/PID/task/*/schedstat`:
+
+| Processes with an autogroup nice value of -15 | Longest probe | Unanswered | Stale |
+|---|---|---|---|
+| None | 34 s | 217 of 2,202 | 171 |
+| The config replicas and etcd | 28 s | 122 of 2,067 | 74 |
+| Only the drill | 1.2 s | 0 of 1,514 | 0 |
+
+Each node starts its own session, and Linux divides the processor equally among sessions. So all threads of the drill
+together got the share of one server, 3 to 5% of a core, and waited 90% of the time. A late probe then hedged, which
+costs threads and TLS handshakes, and delayed its successors, whose wait counts as latency. The leader waited for a
+core 80% of the time in the last run too, and answered in time.
+
+## The p99 of an election stays above 200 ms
+
+In `leader-partition` the reads wait for the new leader: p99 was 323 ms with 60 servers, and 1.14 s with 900. A follower
+could answer them at once. But to meet 200 ms, the client must take that answer whenever the leader is about 150 ms
+late, and a working leader in a storm of the full zone took up to 827 ms. `catena status` would then say `UNKNOWN`
+when it is needed most, and scripts would get exit status 3 without any fault of the service. So this was not built.

@@ -42,8 +42,8 @@ so that a hung disk still takes seven heartbeats.
 
 An evicted server has no writes, so its probes say little. The only test is to readmit it, which
 stalls I/O again. The hold-down therefore doubles up to 128 s. Moving its replicas away
-automatically was rejected: one wrong verdict would copy terabytes. `catena status` suggests the
-drain instead.
+automatically was rejected: one wrong verdict would copy terabytes. `catena status` suggested the
+drain instead. The full zone reversed that decision (`slow-servers.md`).
 
 ## Heartbeats are not enough
 

@@ -63,3 +63,18 @@ callback, only to be dropped there. With one-name lookups that brought the first
 Each figure is one run. Figures over 100% show the machine's variation, and that the peak is measured only
 at doubling rates. The limit applies only to a sender that has ignored a retry-after, and lapses after 2 s.
 A sender that outruns even the I/O thread would still build a backlog on its own side.
+
+## Is one limit enough?
+
+A flood is limited twice, in the lane and on the I/O thread. The lane alone fails, as the table above shows. The I/O
+thread alone, set at a sender's first overflow, saves about ten lines. Two alternating runs of each, on 8 cores of
+an otherwise idle virtual machine:
+
+| At ten times the peak | Both | Only the I/O thread |
+|---|---|---|
+| Goodput in the worse 5 s, 64 names | 101%, 108% | 83%, 87% |
+| The same, one name | 94%, 103% | 97%, 96% |
+| p99, one name | 88, 116 ms | 138, 268 ms |
+| Retry-afters a second | Under 80 | 19,000 to 51,000 |
+
+That leaves 3 points of margin to the target of 80%, so both stay.

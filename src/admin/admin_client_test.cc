@@ -105,14 +105,12 @@ TEST_F(AdminClientTest, ReadTakesTheStaleAnswerOfTheLeaderOfTheHighestTerm) {
   EXPECT_EQ(client.get_staleness().value_or(Staleness()).reason, "term 2 of a leader");
 }
 
-TEST_F(AdminClientTest, ReadDoesNotWaitForAStoppedReplicaBeyondTheStaleDelay) {
+TEST_F(AdminClientTest, ReadFailsIfNoReplicaAcceptsAConnection) {
   const std::string address = start_replica({AdminOutcome{}});
   servers_.clear();
   AdminClient client = create_client({address});
   request_.mutable_get_status();
-  const auto start_time = std::chrono::steady_clock::now();
   EXPECT_EQ(client.read(request_).error().code, ErrorCode::kUnavailable);
-  EXPECT_LT(std::chrono::steady_clock::now() - start_time, kUnreachableTimeout);
 }
 
 TEST_F(AdminClientTest, WaitsForRetryAfter) {

@@ -23,6 +23,8 @@ constexpr Duration kStallMemory = 5s;
 
 // With a larger share of impaired servers, the cause is the load or a common fault.
 constexpr double kMaxImpairedFraction = 0.2;
+// So it is if most servers see this share of late writes. A slow server delays far fewer.
+constexpr double kOverloadedHopFraction = 0.5;
 // Limits of the drains that no operator has confirmed or cancelled.
 constexpr double kMaxDrainedFraction = 0.125;
 constexpr std::size_t kMaxDrainedRackCount = 2;
@@ -54,14 +56,18 @@ bool exceeds_fraction(std::size_t count, double fraction, std::size_t total) {
 bool is_zone_healthy(const Zone& zone) {
   std::size_t active_count = 0;
   std::size_t impaired_count = 0;
+  std::size_t overloaded_count = 0;
   for (const auto& [id, server] : zone.servers) {
     if (is_active(server)) {
       ++active_count;
       impaired_count += static_cast<std::size_t>(is_congested(server) || server.is_held_down ||
                                                  !is_commandable(server));
+      overloaded_count +=
+          static_cast<std::size_t>(server.hop_delays.late_fraction > kOverloadedHopFraction);
     }
   }
-  return !exceeds_fraction(impaired_count, kMaxImpairedFraction, active_count);
+  return !exceeds_fraction(impaired_count, kMaxImpairedFraction, active_count) &&
+         2 * overloaded_count <= active_count;
 }
 
 // The zone as it would be with one more drained server.
@@ -105,8 +111,8 @@ void AutomaticDrain::check_servers() {
   const bool is_healthy = is_zone_healthy(zone_);
   for (auto& [id, server] : zone_.servers) {
     update_progress(server, is_healthy);
-    server.drain_obstacle = server.drain_progress < 1 ? "" : find_obstacle(server);
-    if (server.drain_progress >= 1 && server.drain_obstacle.empty()) {
+    server.drain_blocker = server.drain_progress < 1 ? "" : find_blocker(server);
+    if (server.drain_progress >= 1 && server.drain_blocker.empty()) {
       const std::string_view reason =
           is_slow(server) ? "it is too slow for its load" : server.hold_down_reason;
       count_probe("config.server_drained_automatically");
@@ -129,7 +135,7 @@ void AutomaticDrain::update_progress(ServerState& server, bool is_zone_healthy) 
       server.drain_progress + (to_seconds(kCheckInterval) / to_seconds(duration)), 0.0, 1.0);
 }
 
-std::string_view AutomaticDrain::find_obstacle(const ServerState& server) const {
+std::string_view AutomaticDrain::find_blocker(const ServerState& server) const {
   const RecoverySettings settings = zone_.get_settings();
   if (!settings.is_automatic_drain_enabled) {
     return "recovery.automatic_drain is false";
@@ -183,15 +189,15 @@ std::optional<Blocker> describe_drain_problem(const ServerState& server) {
                                server.id, server.record.drain_reason(), server.volumes.size()),
                    fmt::format("catena server add {}", server.id)};
   }
-  if (!is_active(server) || (server.drain_obstacle.empty() && !is_evicted_repeatedly(server))) {
+  if (!is_active(server) || (server.drain_blocker.empty() && !is_evicted_repeatedly(server))) {
     return std::nullopt;
   }
   std::string reason = is_evicted_repeatedly(server)
                            ? fmt::format("{} was evicted {} times: {}", server.id,
                                          server.recent_eviction_count, server.hold_down_reason)
                            : fmt::format("{} is too slow for its load", server.id);
-  if (!server.drain_obstacle.empty()) {
-    reason += fmt::format("; it is not drained automatically, because {}", server.drain_obstacle);
+  if (!server.drain_blocker.empty()) {
+    reason += fmt::format("; it is not drained automatically, because {}", server.drain_blocker);
   }
   return Blocker{std::move(reason), fmt::format("catena server drain {}", server.id)};
 }

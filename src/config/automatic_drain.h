@@ -15,7 +15,7 @@ class AutomaticDrain {
   void check_servers();
   void update_progress(ServerState& server, bool is_zone_healthy);
   // Returns why `server` must not be drained, or an empty string.
-  [[nodiscard]] std::string_view find_obstacle(const ServerState& server) const;
+  [[nodiscard]] std::string_view find_blocker(const ServerState& server) const;
   void cancel_blocked_drains();
 
   Zone& zone_;

@@ -107,6 +107,16 @@ TEST(AutomaticDrainTest, SlownessOfManyServersDrainsAndEvictsNone) {
   EXPECT_EQ(zone.get_status().config().completed_chain_changes(), change_count);
 }
 
+TEST(AutomaticDrainTest, SlowestServerStaysWhileWritesAreSlowEverywhere) {
+  SlowZone zone({.server_count = 8, .rack_count = 4}, 96);
+  for (const NodeId server : zone.get_cluster().list_nodes(Role::kStorage)) {
+    MemoryDiskFaults& faults = zone.get_cluster().get_node(server).disk->get_faults();
+    faults.min_latency = faults.max_latency = 110ms;
+  }
+  zone.run_load(90s, {get_server(0)});
+  EXPECT_EQ(zone.get_draining_count(), 0);
+}
+
 TEST(AutomaticDrainTest, WrongVerdictsStopAtTwoRacksUntilAnOperatorConfirmsOne) {
   SlowZone zone({.server_count = 24, .rack_count = 6}, 48);
   for (std::uint32_t number = 0; number < 3; ++number) {

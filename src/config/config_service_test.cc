@@ -86,6 +86,15 @@ TEST_P(MemberFaultTest, IoResumesWithinTwoSecondsOfAPause) {
   EXPECT_LT(run_load(5s), 2s);
 }
 
+TEST_P(MemberFaultTest, EarlierPausesDoNotDelayTheVerdictOnTheNext) {
+  for (int round = 0; round < 5; ++round) {
+    cluster_.get_node(chain_[GetParam()]).process->get_loop().pause(3s);
+    world_.run_for(4s);
+  }
+  cluster_.get_node(chain_[GetParam()]).process->get_loop().pause(60s);
+  EXPECT_LT(run_load(5s), 2s);
+}
+
 TEST_P(MemberFaultTest, OneWayPartitionBetweenMembersConvergesWithoutOscillation) {
   get_network().block_link(chain_[GetParam()], chain_[(GetParam() + 1) % 3]);
   EXPECT_LT(run_load(300s), 5s);

@@ -64,8 +64,10 @@ void update_fraction(double& fraction, bool sample) {
   fraction += kHeartbeatWeight * ((sample ? 1 : 0) - fraction);
 }
 
+// The peak at most doubles, so that one pause or partition does not lengthen the next verdict.
 void update_history(DelayHistory& history, std::uint64_t sample_ns) {
-  update_peak(history.peak, sample_ns);
+  const Duration limit = 2 * std::max(history.peak, kLateSampleDelay);
+  update_peak(history.peak, std::min<std::uint64_t>(sample_ns, limit.count()));
   update_fraction(history.late_fraction, Duration(sample_ns) > kLateSampleDelay);
 }
 
@@ -76,8 +78,11 @@ void record_delays(ServerState& server, const proto::Heartbeat& heartbeat) {
                        kSlowSyncDelay + (kIterationsPerSync * server.peak_scheduling_delay);
   update_fraction(server.slow_sync_fraction, is_slow);
   update_fraction(server.sync_fraction, heartbeat.has_synced_records());
-  update_history(server.response_delays, heartbeat.response_delay_ns());
-  update_history(server.hop_delays, heartbeat.hop_latency_ns());
+  // The first samples after a failure measure that failure.
+  if (server.liveness == Liveness::kReachable) {
+    update_history(server.response_delays, heartbeat.response_delay_ns());
+    update_history(server.hop_delays, heartbeat.hop_latency_ns());
+  }
 }
 
 Duration to_congestion_delay(const DelayHistory& history) {
@@ -228,7 +233,8 @@ void FailureDetector::handle_registered(ServerState& server) {
 void FailureDetector::handle_connection_closed(ServerState& server) {
   server.is_connection_closed = true;
   // After a long silence TCP has given up, which adds no evidence against a congested server.
-  if (server.timeout_extension == 0ns || !is_silent(server, zone_.get_time())) {
+  if (server.timeout_extension == 0ns ||
+      !is_silent(server, zone_.get_time() - zone_.options.failure_timeout)) {
     set_liveness(server, Liveness::kUnreachable);
   }
 }

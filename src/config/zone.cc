@@ -154,7 +154,7 @@ void Zone::set_server_mode(ServerState& server, proto::ServerRecord::Mode mode,
   server.record.set_mode(mode);
   server.record.set_drain_reason(std::string(drain_reason));
   server.drain_progress = 0;
-  server.drain_obstacle = {};
+  server.drain_blocker = {};
   write_server(server);
   handle_server_change(server);
 }

@@ -76,8 +76,8 @@ struct ServerState {
   TimePoint failure_time = kDistantPast;
   std::map<NodeId, LinkFailure> link_failures;
   TimePoint stall_time = kDistantPast;  // When I/O last waited on one of its chains.
-  double drain_progress = 0;            // At 1 it is drained, unless there is an obstacle.
-  std::string_view drain_obstacle;
+  double drain_progress = 0;            // At 1 it is drained, unless there is a blocker.
+  std::string_view drain_blocker;
 
   std::uint64_t inventory_digest = 0;  // Of the replicas that it has reported.
   std::uint64_t digest_difference = 0;

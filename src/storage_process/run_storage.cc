@@ -1,5 +1,6 @@
 #include "storage_process/run_storage.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -79,6 +80,7 @@ Status run_storage(const NodeConfig& config) {
     // The server still registers, so that its replicas are replaced without a hold-down.
     spdlog::error("the store {} has failed: {}", config.get_store_path().string(), error.message);
   }
+  malloc_trim(0);  // Returns the buffers that recovery has freed.
 
   CATENA_ASSIGN_OR_RETURN(const auto transport, create_node_transport(*loop, config));
   StorageServer server(*loop, *transport, store ? store->get() : nullptr,

@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import dataclasses
 import functools
+import math
 import statistics
 import sys
 import tempfile
@@ -68,6 +69,7 @@ CASES = {
     "write-uniform": Case(Workload(), THROUGHPUT),
     "write-hot-volume": Case(Workload(ONE_VOLUME, depth=16, skew=0.99), THROUGHPUT),
     "read-zipf": Case(Workload(read_fraction=1, skew=0.99), THROUGHPUT),
+    "read-uniform": Case(Workload(read_fraction=1), THROUGHPUT),
     "write-512": Case(Workload(sizes="512"), ("per_second",)),
     "write-unaligned": Case(Workload(sizes="3584"), ("per_second",)),
     "write-16k": Case(Workload(sizes="16k"), BANDWIDTH),
@@ -96,17 +98,35 @@ CASES = {
 Results = dict[tuple[str, str], list[Measurement]]  # By case and system.
 
 
+def get_written_mib() -> float:
+    """Returns what this machine has written to its disks since it started."""
+    counters = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return int(counters["pgpgout"]) / 1024
+
+
+class WriteLimiter:
+    """Limits the average rate of disk writes by pausing between measurements."""
+
+    def __init__(self, mib_per_second: float) -> None:
+        self.mib_per_second = mib_per_second
+        self.start_time, self.start_mib = time.monotonic(), get_written_mib()
+
+    def wait_for_writeback(self) -> None:
+        end_time = self.start_time + (get_written_mib() - self.start_mib) / self.mib_per_second
+        time.sleep(max(end_time - time.monotonic(), 0))
+        self.start_time, self.start_mib = time.monotonic(), get_written_mib()
+
+
 def run_cases(systems: dict[str, System], case_names: list[str], round_count: int,
-              seconds: float, prefill_count: int = 1) -> Results:
+              seconds: float, limiter: WriteLimiter) -> Results:
     results: Results = {}
-    for system in list(systems.values()) * prefill_count:
-        system.prefill()
     for _ in range(round_count):
         for case_name in case_names:
             case = CASES[case_name]
             if case.workload.sizes == "1m":
                 time.sleep(2)  # Large requests yield for that long after small ones.
             for system_name, system in systems.items():
+                limiter.wait_for_writeback()
                 if case.measure_nbd is None:
                     measurement = system.measure(case.workload, seconds)
                 elif isinstance(system, NbdSystem) and system_name != "nbdkit":
@@ -161,17 +181,22 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, default=5, help="length of one measurement")
     parser.add_argument("--prefills", type=int, default=1,
                         help="use 7 on tmpfs, so that every page of the stores is allocated")
+    parser.add_argument("--write-limit", type=float, default=math.inf, metavar="MIB_PER_SECOND",
+                        help="pause between measurements to keep the average of disk writes below "
+                             "this, for a disk that slows down when its cache is full")
     return parser.parse_args()
 
 
 def main() -> None:
     arguments = parse_arguments()
+    limiter = WriteLimiter(arguments.write_limit)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
         systems = {name: start_system(stack, name, directory / str(index))
                    for index, name in enumerate(arguments.systems)}
-        results = run_cases(systems, arguments.cases, arguments.rounds, arguments.seconds,
-                            arguments.prefills)
+        for system in list(systems.values()) * arguments.prefills:
+            system.prefill()
+        results = run_cases(systems, arguments.cases, arguments.rounds, arguments.seconds, limiter)
     print(format_table(results, list(systems), arguments.cases))
 
 

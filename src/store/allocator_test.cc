@@ -66,7 +66,9 @@ TEST(BlockAllocatorTest, KeepsHotAndColdBlocksInDifferentRegions) {
   TemperaturePredictor predictor(1U << 20U);
   std::set<Location> cold_regions;
   std::set<Location> hot_regions;
-  predictor.record_write(1, {0, 1});
+  for (int count = 0; count < 3; ++count) {
+    predictor.record_write(1, {0, 1});
+  }
   for (std::uint64_t block = 1; block <= 640; ++block) {
     cold_regions.insert(allocator.allocate(predictor.record_write(1, {block, block + 1})) / 64);
     hot_regions.insert(allocator.allocate(predictor.record_write(1, {0, 1})) / 64);
@@ -74,6 +76,23 @@ TEST(BlockAllocatorTest, KeepsHotAndColdBlocksInDifferentRegions) {
   hot_regions.merge(cold_regions);
   EXPECT_EQ(hot_regions.size(), 20);
   EXPECT_TRUE(cold_regions.empty());
+}
+
+TEST(TemperaturePredictorTest, FrequentBlockStaysHotAmongSingleWritesUntilItsWritesEnd) {
+  TemperaturePredictor predictor(1024);  // 64 slots.
+  std::uint64_t next_block = 1;
+  const auto write_new_blocks = [&](int block_count) {
+    for (; block_count > 0; --block_count, ++next_block) {
+      ASSERT_EQ(predictor.record_write(1, {next_block, next_block + 1}), Temperature::kCold);
+    }
+  };
+  for (int round = 0; round < 100; ++round) {
+    write_new_blocks(16);
+    const Temperature temperature = predictor.record_write(1, {0, 1});
+    ASSERT_TRUE(round < 8 || temperature == Temperature::kHot) << "round=" << round;
+  }
+  write_new_blocks(1024);
+  EXPECT_EQ(predictor.record_write(1, {0, 1}), Temperature::kCold);
 }
 
 TEST(ReleaseQueueTest, BlockIsFreedOnlyAfterConfirmationAndEarlierReads) {

@@ -55,9 +55,9 @@ class ContentionMonitor {
 
  private:
   static constexpr Duration kRequestMemory = 1s;
-  static constexpr Duration kMinSyncTarget = 1500us;
+  static constexpr Duration kMinSyncTarget = 1250us;
   // A read waits in the disk's queue once, and a sync twice: for its write and for its flush.
-  static constexpr Duration kMinReadTarget = kMinSyncTarget / 2;
+  static constexpr Duration kMinReadTarget = 750us;
   // A fragmented read also waits for its own disk requests.
   static constexpr Duration kReadRequestTime = 4us;
 

@@ -5,7 +5,7 @@
 namespace catena {
 namespace {
 
-constexpr int kLatencyFactor = 3;
+constexpr int kLatencyFactor = 2;
 constexpr std::uint64_t kStepDivisor = 4;
 // The ratio of these two steps sets the share of congested replies at which the pause is stable.
 constexpr double kPauseIncrement = 1.0 / 4;

@@ -10,9 +10,9 @@ namespace catena {
 // Makes one volume's large transfers in one direction yield to the small requests of other volumes
 // (journal/gateway-flow-control.md).
 //
-// While the servers are shared, the bytes in flight are limited to about three times what the chain
-// needs to stay busy. While a disk is congested, the limit falls to one transfer, and then a
-// growing pause follows each transfer.
+// While the servers are shared, the bytes in flight are limited to about twice what the chain needs
+// to stay busy. While a disk is congested, the limit falls to one transfer, and then a growing
+// pause follows each transfer.
 class CongestionWindow {
  public:
   static constexpr std::uint64_t kMinLimit = kMaxTransferBlockCount * kBlockSize;

@@ -34,11 +34,11 @@ std::size_t run_writes(Duration service_time, Duration delay) {
 }
 
 TEST(CongestionWindowTest, KeepsTheQueueOfASaturatedChainShort) {
-  EXPECT_LE(run_writes(1ms, 0ms), 4);
+  EXPECT_LE(run_writes(1ms, 0ms), 3);
 }
 
 TEST(CongestionWindowTest, FillsALongPathUpToTheMaximum) {
-  EXPECT_NEAR(run_writes(1ms, 3ms), 12, 2);
+  EXPECT_NEAR(run_writes(1ms, 3ms), 8, 2);
   EXPECT_EQ(run_writes(100us, 10ms), CongestionWindow::kMaxLimit / kWriteSize);
 }
 

@@ -14,7 +14,7 @@
 
 namespace catena::config {
 
-// Nothing that a guest or an operator waits for depends on a kBackground change.
+// A kBackground change waits up to 100 ms for others. So does a chain change that follows it.
 enum class CommitPriority : std::uint8_t { kBackground, kPrompt };
 
 // Group commit for one leadership. Changes are committed in the order in which their keys were

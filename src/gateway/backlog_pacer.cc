@@ -8,14 +8,19 @@
 namespace catena {
 namespace {
 
+// Multiples of the usual rate, for all volumes together. Between them, rate times latency is
+// constant, as with a fixed number of requests in flight.
+constexpr double kMinRateFactor = 1.25;
+constexpr double kMaxRateFactor = 3;
 // Rates are in blocks per second, of which each request has at least one.
-constexpr double kRateFactor = 1.5;  // For all volumes together, of their usual rate.
 constexpr double kMinRate = 200;
 constexpr Duration kBurstDuration = 10ms;
 // Bounds how long one volume's large backlog delays the turns of the others.
 constexpr Duration kMaxDebtDuration = 50ms;
+
 constexpr Duration kPeriod = 100ms;
-constexpr Duration kRateMemory = 4s;
+constexpr double kUsualWeight = 1.0 / 40;  // Of one period.
+constexpr double kRecentWeight = 1.0 / 8;  // Of one request.
 
 double get_cost(std::uint64_t byte_count) {
   return static_cast<double>(std::max<std::uint64_t>(count_blocks(byte_count), 1));
@@ -26,23 +31,25 @@ double get_cost(std::uint64_t byte_count) {
 BacklogPacer::BacklogPacer(EventLoop& loop)
     : loop_(loop),
       period_start_(loop.get_time()),
-      rate_(kMinRate),
-      bucket_(rate_, rate_ * to_seconds(kBurstDuration), period_start_),
+      bucket_(kMinRate, kMinRate * to_seconds(kBurstDuration), period_start_),
       timer_(loop) {}
 
 void BacklogPacer::record_request(std::uint64_t byte_count, bool is_paced, TimePoint now) {
   const double cost = get_cost(byte_count);
   period_cost_ += cost;
-  unpaced_cost_ += is_paced ? 0 : cost;
+  period_unpaced_cost_ += is_paced ? 0 : cost;
   if (now < period_start_ + kPeriod) {
     return;
   }
   const double seconds = to_seconds(now - std::exchange(period_start_, now));
-  usual_rate_ = std::lerp(std::exchange(period_cost_, 0) / seconds, usual_rate_,
-                          std::exp(-seconds / to_seconds(kRateMemory)));
-  const double unpaced_rate = std::min(std::exchange(unpaced_cost_, 0) / seconds, usual_rate_);
-  rate_ = std::max((kRateFactor * usual_rate_) - unpaced_rate, kMinRate);
-  bucket_.set_rate(rate_, rate_ * to_seconds(kBurstDuration), now);
+  // A long stall of all volumes is one period, and leaves the usual values as they were.
+  usual_rate_ = std::lerp(usual_rate_, std::exchange(period_cost_, 0) / seconds, kUsualWeight);
+  usual_seconds_ = std::lerp(usual_seconds_, recent_seconds_, kUsualWeight);
+  unpaced_rate_ = std::exchange(period_unpaced_cost_, 0) / seconds;
+}
+
+void BacklogPacer::record_latency(Duration latency) {
+  recent_seconds_ += kRecentWeight * (to_seconds(latency) - recent_seconds_);
 }
 
 void BacklogPacer::request_turn(Callback turn) {
@@ -52,13 +59,23 @@ void BacklogPacer::request_turn(Callback turn) {
 
 void BacklogPacer::record_message(std::uint64_t byte_count, TimePoint now) {
   if (bucket_.get_delay(1, now) < kMaxDebtDuration) {
-    bucket_.consume(std::min(get_cost(byte_count), rate_ * to_seconds(kMaxDebtDuration)), now);
+    bucket_.consume(std::min(get_cost(byte_count), get_rate() * to_seconds(kMaxDebtDuration)), now);
   }
+}
+
+double BacklogPacer::get_rate() const {
+  const double latency_ratio =
+      recent_seconds_ > usual_seconds_ ? usual_seconds_ / recent_seconds_ : 1;
+  const double factor = std::max(kMaxRateFactor * latency_ratio, kMinRateFactor);
+  return std::max((factor * usual_rate_) - std::min(unpaced_rate_, usual_rate_), kMinRate);
 }
 
 void BacklogPacer::schedule_turns() {
   if (!turns_.empty() && !timer_.is_running()) {
-    timer_.start(bucket_.get_delay(1, loop_.get_time()), [this] { run_turns(); });
+    const TimePoint now = loop_.get_time();
+    const double rate = get_rate();
+    bucket_.set_rate(rate, rate * to_seconds(kBurstDuration), now);
+    timer_.start(bucket_.get_delay(1, now), [this] { run_turns(); });
   }
 }
 

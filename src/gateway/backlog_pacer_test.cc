@@ -10,12 +10,16 @@ namespace {
 
 class BacklogPacerTest : public testing::Test {
  protected:
-  // Each millisecond has `unpaced_count` and `paced_count` new requests.
-  void run_load(Duration duration, int unpaced_count, int paced_count) {
+  // Each millisecond has `unpaced_count` and `paced_count` new requests. The former take
+  // `latency`.
+  void run_load(Duration duration, int unpaced_count, int paced_count, Duration latency) {
     for (; duration > 0ns; duration -= 1ms) {
       world_.run_for(1ms);
       for (int index = 0; index < unpaced_count + paced_count; ++index) {
         pacer_.record_request(kBlockSize, index >= unpaced_count, world_.get_loop().get_time());
+      }
+      for (int index = 0; index < unpaced_count; ++index) {
+        pacer_.record_latency(latency);
       }
     }
   }
@@ -34,20 +38,32 @@ class BacklogPacerTest : public testing::Test {
   int turn_count_ = 0;
 };
 
-TEST_F(BacklogPacerTest, BacklogsAndOtherVolumesShareOneAndAHalfTimesTheUsualRate) {
-  run_load(30s, 10, 0);
-  run_load(200ms, 4, 6);
-  request_turns(20'000, kBlockSize);
+TEST_F(BacklogPacerTest, AllVolumesShareThreeTimesTheUsualRateWhileLatencyIsUsual) {
+  run_load(30s, 10, 0, 2ms);
+  run_load(200ms, 4, 6, 2ms);
+  request_turns(40'000, kBlockSize);
   EXPECT_EQ(turn_count_, 0);
-  run_load(1s, 4, 6);
-  EXPECT_NEAR(turn_count_, 15'000 - 4000, 200);
+  run_load(1s, 4, 6, 2ms);
+  EXPECT_NEAR(turn_count_, 30'000 - 4000, 500);
 }
 
-TEST_F(BacklogPacerTest, SurgeOfOtherVolumesLeavesBacklogsHalfOfTheUsualRate) {
-  run_load(30s, 10, 0);
-  request_turns(20'000, kBlockSize);
-  run_load(1s, 30, 0);
-  EXPECT_GT(turn_count_, 5000);
+TEST_F(BacklogPacerTest, RateFallsWithTheLatencyOfOtherVolumesButNotBelowItsMinimum) {
+  run_load(30s, 10, 0, 2ms);
+  run_load(200ms, 4, 6, 2ms);
+  request_turns(40'000, kBlockSize);
+  run_load(100ms, 4, 6, 4ms);
+  EXPECT_NEAR(turn_count_, 1500 - 400, 150);
+  turn_count_ = 0;
+  run_load(500ms, 4, 6, 100ms);
+  EXPECT_NEAR(turn_count_, 6250 - 2000, 100);
+}
+
+TEST_F(BacklogPacerTest, LongStallOfAllVolumesKeepsTheUsualRate) {
+  run_load(30s, 10, 0, 2ms);
+  world_.run_for(90s);
+  request_turns(40'000, kBlockSize);
+  run_load(1s, 0, 10, 2ms);
+  EXPECT_GT(turn_count_, 28'000);
 }
 
 TEST_F(BacklogPacerTest, LargeBacklogOnAnIdleGatewayDelaysTheNextTurnBriefly) {

@@ -50,7 +50,15 @@ RequestWindow::RequestWindow(GatewayContext& context, const proto::Volume& volum
       turn_timer_(context.loop) {}
 
 TimePoint RequestWindow::get_oldest_start_time() const {
-  return is_empty() ? TimePoint::max() : entries_.begin()->second.start_time;
+  if (is_empty()) {
+    return TimePoint::max();
+  }
+  const Entry& oldest = entries_.begin()->second;
+  return turn_timer_.is_running() && is_new_to_chain(oldest) ? TimePoint::max() : oldest.start_time;
+}
+
+bool RequestWindow::is_new_to_chain(const Entry& entry) const {
+  return entry.send_count == 0 || entry.epoch != volume_.epoch();
 }
 
 bool RequestWindow::has_byte_capacity(const GuestRequest& request) const {
@@ -118,6 +126,7 @@ void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
   }
   queue_backoff_.reset();
   if (has_turn_) {
+    entry.start_time = is_new_to_chain(entry) ? now : entry.start_time;
     context_.backlog_pacer.record_message(entry.fragment ? entry.fragment->get_transfer_size() : 0,
                                           now);
   }
@@ -282,6 +291,9 @@ void RequestWindow::record_answer(const Entry& entry) {
   } else if (entry.is_on_preferred_route) {
     // The route was only slow, and the others are longer.
     route_index_ = 0;
+  }
+  if (entry.start_time >= backlog_end_time_) {
+    context_.backlog_pacer.record_latency(std::min(latency, kMinPacedStall));
   }
   is_interrupted_ = false;
   refusal_round_count_ = 0;

@@ -31,7 +31,8 @@ class RequestWindow {
   virtual ~RequestWindow() = default;
 
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
-  // Returns when the oldest message was added, or TimePoint::max() if there is none.
+  // Returns when the oldest message was added, or TimePoint::max() if there is none. The wait for
+  // a turn is no stall of the chain, so a paced message counts from its turn.
   [[nodiscard]] TimePoint get_oldest_start_time() const;
   // Returns whether a message has been refused or has lost its connection since the last answer.
   [[nodiscard]] bool is_interrupted() const { return is_interrupted_ && !is_empty(); }
@@ -84,6 +85,7 @@ class RequestWindow {
   EntryMap entries_;
 
  private:
+  [[nodiscard]] bool is_new_to_chain(const Entry& entry) const;
   std::optional<Route> select_route(const Entry& entry, TimePoint now);
   [[nodiscard]] Duration get_min_probe_interval() const;
   void rotate_route(TimePoint now);

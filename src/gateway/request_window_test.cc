@@ -82,6 +82,20 @@ TEST_F(RequestWindowTest, BacklogOfAStallIsPacedForTwiceItsDuration) {
   EXPECT_THAT(take_writes(), SizeIs(20));
 }
 
+TEST_F(RequestWindowTest, WaitForATurnIsNotReportedAsAStall) {
+  write_blocks(*attachment_, 1);
+  run_for(280ms);
+  take_writes();
+  set_chain({kMiddle, kTail});
+  push_record();
+  take_stall_reports();
+  run_for(120ms);
+  EXPECT_THAT(take_writes(), SizeIs(1));
+  EXPECT_THAT(take_stall_reports(), IsEmpty());
+  run_for(100ms);
+  EXPECT_THAT(take_stall_reports(), SizeIs(1));
+}
+
 TEST_F(RequestWindowTest, FailedResentWriteIsBelowTheWatermarkOfLaterWrites) {
   write_blocks(*attachment_, 2);
   take_writes();

@@ -62,7 +62,7 @@ Both prices above were later removed. Each figure is from three runs or, with `m
 
 | Fault | Before | After |
 |---|---|---|
-| The leader's packets to every etcd member are dropped: new leader after | 10.8 to 11.1 s | 1.9 s |
+| The leader's packets to every etcd member are dropped: new leader after | 10.8 to 11.1 s | 1.8 to 2.0 s |
 | etcd paused for 6 s (one and two runs): stale reads of 30; longest | 21; 1.55 s | 0; 0.55 s |
 | Syncs of 1.3 s for 20 s, if the leader stayed: stale reads of 100; longest | 90 to 91; 1.57 s | 0; 0.56 s |
 | No replica runs (one run): `catena status` fails after | 5.0 s | 1.5 s |
@@ -71,6 +71,11 @@ Both prices above were later removed. Each figure is from three runs or, with `m
 it cannot tell its own partition from a paused etcd, and the followers would race it when etcd returns. A
 linearizable read passes through the same Raft loop as a commit, so four fast ones with no commit in between put the
 fault at the leader.
+
+The first version had two faults, which a test with a paused etcd showed in one run of six. When etcd resumed, the
+leader was still waiting for a lost proposal, and a follower replaced it; a failed read now adds the 5 s of the longest
+attempt. And the servers stayed with the deposed leader, which answered their heartbeats and could not learn of its
+successor, so the successor heard no server and yielded. The followers now tell it. The servers follow after 2.0 to 2.2 s.
 
 **The followers confirm the leader.** A successor must be one of them. Each returns the clock reading of the leader's
 last reply, so once all have returned one from after a request's arrival, the leader's memory was current then. A

@@ -52,6 +52,10 @@ From 70 to 100 s, connections between two other hosts timed out, and one of thei
 host had lost 45 s of processor time to other tenants. We did not establish the cause, nor whether the longer verdicts
 below prolonged it.
 
+A second run, of commit `589ff6d` on new machines, drained four of the six servers, after 45 to 75 s. The p99 was 11 to 49 s
+until 50 s, fell as they left, and was 27 to 42 ms from 90 s on. No server was evicted. The four were then readmitted, and
+70 s of closed-loop bulk writes evicted and drained none.
+
 On one machine (`bench/saturated_links.py`, one rack limited for 100 s), the old code made 15 evictions for failed
 links, and its p99 was 0.5 to 4.8 s for 80 s. Then the hold-downs had grown long enough to hide the rack, and 100
 to 160 of 1,600 volumes lacked their third copy. The new code has all copies back within 85 s.
@@ -79,7 +83,7 @@ load, with a few writes unanswered.
   healthy by chance and was evicted. The zone's median is therefore a floor.
 - **A pause is no congestion.** Three pauses in a row were three late samples of seconds each, and the fourth was then
   detected after up to 15 s. A simulator scenario caught that. Now a sample at most doubles the peak, and the first
-  after an unreachable verdict is ignored. The runs above predate this.
+  after an unreachable verdict is ignored. The table predates this.
 - **The heartbeat timeout is fixed at each heartbeat.** Otherwise the stall reports of a cut could slow the leader, make
   every heartbeat late, and delay the verdict on that same cut.
 

@@ -176,6 +176,13 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     if (!leader_) {
       return;
     }
+    if (status.ended_term() != 0) {
+      if (status.ended_term() >= committed_.get_cluster().term()) {
+        count_probe("config.successor_reported");
+        request_resignation();
+      }
+      return;
+    }
     reachability_.record_peer_status(sender, status, loop_.get_time());
     leader_->handle_peer_status(status);
     if (status.stalled_volumes().empty()) {
@@ -320,6 +327,18 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     leader_id_ = leader;
     status_.clear_leader_clock_ns();
     gateways_.publish_leader(leader);
+    if (leader != NodeId::kNone) {
+      report_succession(std::exchange(last_leader_id_, leader));
+    }
+  }
+
+  // The servers stay with `previous_leader` for as long as it answers their heartbeats.
+  void report_succession(NodeId previous_leader) {
+    if (previous_leader != leader_id_ && std::ranges::count(options_.peers, previous_leader) != 0) {
+      proto::PeerStatus status;
+      status.set_ended_term(std::max<std::uint64_t>(committed_.get_cluster().term(), 1));
+      send_protobuf(transport_, previous_leader, Lane::kControl, MessageType::kConfigPeer, status);
+    }
   }
 
   void resign(Duration campaign_delay) {
@@ -363,6 +382,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   proto::PeerStatus status_;
   ReachabilityMonitor reachability_;
   NodeId leader_id_ = NodeId::kNone;
+  NodeId last_leader_id_ = NodeId::kNone;  // Kept while no leader is known.
 
   RequestLane<Buffer> reports_{kMaxServerLaneBytes, kMaxBytesPerServer};
   RequestLane<Buffer> registrations_{kMaxServerLaneBytes, kMaxBytesPerServer};

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/probe.h"
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
 #include "sim/cluster/workload.h"
@@ -235,6 +236,17 @@ TEST_P(CutOffLeaderTest, LeaderThatCanCommitButHearsNoServerYields) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AlsoFromItsPeers, CutOffLeaderTest, ::testing::Bool());
+
+TEST_F(ConfigServiceTest, LeaderWithoutTheStoreLearnsOfItsSuccessorFromTheFollowers) {
+  const NodeId leader = get_leader();
+  const std::uint64_t initial_count = get_probe_counts()["config.successor_reported"];
+  get_network().partition(leader, kMetadataNode);
+  world_.run_for(2s);
+  cluster_.stop_node(chain_[0], StopMode::kCrash);
+  EXPECT_LT(run_load(10s), 700ms);
+  EXPECT_GT(get_probe_counts()["config.successor_reported"], initial_count);
+  EXPECT_EQ(get_cluster_status(cluster_).config().term(), 2);
+}
 
 TEST_F(ConfigServiceTest, LeaderStaysWhenEveryServerIsDown) {
   for (const NodeId server : cluster_.list_nodes(Role::kStorage)) {

@@ -32,7 +32,7 @@ constexpr Duration kCampaignRetryDelay = 100ms;
 // reads wait for the same syncs as commits, so several fast ones in a row show that it is the
 // latter.
 constexpr Duration kFirstProbeDelay = 1250ms;  // After the last commit.
-constexpr int kMinFastProbeCount = 4;
+constexpr int kMinProbeCount = 4;
 
 // The first attempts are short, because etcd loses a proposal when its Raft leader changes. On a
 // slow disk an attempt must outlast a sync, so the timeout follows the duration of commits.
@@ -131,7 +131,7 @@ class EtcdStore::Implementation {
     EtcdEntry leader;
     Clock::time_point leader_contact_time;  // Of its last commit or message.
     Clock::time_point next_probe_time;
-    int fast_probe_count = 0;  // Since its last commit.
+    int remaining_probe_count = kMinProbeCount;  // Fast ones, before a campaign.
     Clock::time_point last_write_time;
     Clock::time_point first_campaign_time;
     Clock::time_point lease_expiry;
@@ -304,7 +304,7 @@ class EtcdStore::Implementation {
     attempt->log_budget = log_budget_;
     attempt->leader_contact_time = Clock::now();
     attempt->next_probe_time = attempt->leader_contact_time + kFirstProbeDelay;
-    attempt->fast_probe_count = 0;
+    attempt->remaining_probe_count = kMinProbeCount;
     attempt->is_leader_suspected = false;
     changed_.notify_all();
     if (leader_.value == attempt->get_campaign_value()) {
@@ -335,8 +335,7 @@ class EtcdStore::Implementation {
     }
     const NodeId leader = parse_leader(attempt.leader.value);
     Duration timeout = attempt.is_leader_suspected ? kSuspectedLeaderTimeout : kLeaderTimeout;
-    if (leader == NodeId::kNone || leader == self_ ||
-        attempt.fast_probe_count >= kMinFastProbeCount) {
+    if (leader == NodeId::kNone || leader == self_ || attempt.remaining_probe_count <= 0) {
       timeout = 0s;
     }
     return std::max({attempt.leader_contact_time + timeout + stagger_,
@@ -372,9 +371,14 @@ class EtcdStore::Implementation {
     lock.unlock();
     const Result<EtcdRange> range = writer_.read_range(kLeaderKey, "", 0, 1, kMinCommitTimeout);
     lock.lock();
-    const bool is_idle = range && !range->entries.empty() &&
-                         range->entries.front().mod_revision == attempt.leader.mod_revision;
-    attempt.fast_probe_count = is_idle ? attempt.fast_probe_count + 1 : 0;
+    // When etcd recovers, the leader may still wait for a proposal that etcd has lost.
+    constexpr int kProbeCountAfterFailure = kMinProbeCount + (kMaxCommitTimeout / kRenewInterval);
+    if (!range) {
+      attempt.remaining_probe_count = kProbeCountAfterFailure;
+    } else if (!range->entries.empty() &&
+               range->entries.front().mod_revision == attempt.leader.mod_revision) {
+      --attempt.remaining_probe_count;
+    }
   }
 
   // A success counts only when the reader thread sees it, after every earlier commit.

@@ -52,4 +52,5 @@ returning rack's link, and the floor then left little capacity to drain the writ
 - The p99 over the whole run is still far above 1.2 times the baseline. After the failure timeout, the
   touched volumes send a second of held writes at once, and untouched ones wait up to 0.4 s behind them.
   That is guest I/O. Pacing it would lengthen the touched volumes' stall by about as much as it lasted.
+  That guess was too high, and the pacing was built later ([recovery-pacing.md](recovery-pacing.md)).
 - A long recovery requires nearly its whole budget, so a budget above the spare capacity still fills a link.

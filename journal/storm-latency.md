@@ -121,4 +121,4 @@ part of a change adds messages between servers. The shares of these two causes w
 pace is not all of it: with 100 servers, `recovery.max_chain_changes=8` lowered the ratio only from 3.4x to
 2.9x, and healed in 23 s instead of 18 s. The next step would be to lower the rate while servers report a
 rising scheduling delay, which their heartbeats already carry, and to count a delegated change's messages
-and new connections.
+and new connections. [recovery-pacing.md](recovery-pacing.md) continues from there.

@@ -156,7 +156,7 @@ void RequestWindow::transmit_all(State state) {
 // rate they take at most twice as long as the stall did.
 void RequestWindow::start_backlog(TimePoint stall_start_time) {
   const TimePoint now = context_.loop.get_time();
-  if (stall_start_time <= now - kMinPacedStall) {
+  if (stall_start_time <= now - kMinPacedStall && !context_.is_plain_retry_enabled) {
     backlog_end_time_ = std::max(backlog_end_time_,
                                  now + std::min(2 * (now - stall_start_time), kMaxPacingDuration));
   }

@@ -13,16 +13,24 @@ TIMEOUT_SECONDS = 3
 RETRY_DELAY_SECONDS = 0.02
 
 
+def create_headers(cluster: LocalCluster) -> dict[str, str]:
+    token = (cluster.directory / "operator" / "admin.token").read_text().strip()
+    return {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+
+
+def create_connection(cluster: LocalCluster, replica: str,
+                      timeout_seconds: float) -> http.client.HTTPSConnection:
+    context = ssl.create_default_context(cafile=cluster.directory / "operator" / "ca.pem")
+    return http.client.HTTPSConnection(cluster.nodes[replica]["admin_address"],
+                                       timeout=timeout_seconds, context=context)
+
+
 class AdminConnection:
-    def __init__(self, cluster: LocalCluster) -> None:
-        directory = cluster.directory / "operator"
-        token = (directory / "admin.token").read_text().strip()
-        self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        context = ssl.create_default_context(cafile=directory / "ca.pem")
+    def __init__(self, cluster: LocalCluster, replicas: list[str] | None = None) -> None:
+        self.headers = create_headers(cluster)
         self.connections = itertools.cycle([
-            http.client.HTTPSConnection(cluster.nodes[replica]["admin_address"],
-                                        timeout=TIMEOUT_SECONDS, context=context)
-            for replica in [cluster.get_leader(), *cluster.list_nodes("config")]])
+            create_connection(cluster, replica, TIMEOUT_SECONDS)
+            for replica in replicas or [cluster.get_leader(), *cluster.list_nodes("config")]])
         self.connection = next(self.connections)
 
     def send_request(self, method: str, path: str, body: Any = None) -> Any:

@@ -47,6 +47,10 @@ class AuditRun:
         with self.record_event("failure", message=message):
             pass
 
+    def verify_drained_servers(self, expected_servers: list[str]) -> None:
+        if (servers := self.cluster.list_drained_servers()) != expected_servers:
+            self.record_failure(f"the drained servers are {servers}, expected {expected_servers}")
+
     def sleep_randomly(self, minimum_seconds: float, maximum_seconds: float) -> None:
         time.sleep(self.random.uniform(minimum_seconds, maximum_seconds))
 

@@ -79,6 +79,18 @@ def judge_latencies(check: str, latencies: list[config_checks.Latency]) -> Verdi
                    f"{len(latencies)} requests, longest {longest_seconds:.2f} s", is_timing=True)
 
 
+def judge_counter(directory: Path) -> Verdict:
+    writes, reads = ([entry for path in directory.glob(f"counter_{kind}.jsonl")
+                      for entry in read_lines(path)] for kind in ("writes", "reads"))
+    outdated = list(config_checks.find_outdated_reads(writes, reads))
+    return Verdict("4: an answer that is not marked as stale is current",
+                   [str(read) for read in outdated if not read["is_marked_stale"]]
+                   + [str(read) for read in reads
+                      if read["is_marked_stale"] and not read["accepts_stale"]],
+                   f"{sum(not read['is_marked_stale'] for read in reads)} unmarked answers; "
+                   f"{len(outdated)} of {len(reads)} answers were out of date")
+
+
 def judge_config_service(directory: Path, statuses: list[Any], events: list[Event],
                          final: Any) -> Iterator[Verdict]:
     creations = list(read_lines(directory / "tenant_creations.jsonl"))
@@ -89,6 +101,9 @@ def judge_config_service(directory: Path, statuses: list[Any], events: list[Even
                           config_checks.list_leader_latencies(reads + creations, events))
     yield judge_latencies("4: any reachable config replica answers within 2 s",
                           config_checks.list_replica_latencies(reads, events, replicas))
+    yield judge_latencies("4: a slow or cut-off etcd member leaves reads confirmed",
+                          config_checks.list_confirmed_latencies(reads, events))
+    yield judge_counter(directory)
     yield Verdict("4: a confirmed answer includes every acknowledged change",
                   list(config_checks.find_lost_tenants(creations, tenant_lists, events)),
                   f"{len(creations)} changes, {len(tenant_lists)} lists")

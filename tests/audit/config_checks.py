@@ -1,5 +1,7 @@
 """Checks of the operator's commands that the monitor recorded."""
 
+import bisect
+import itertools
 import math
 from typing import Any, Iterator, NamedTuple
 
@@ -39,6 +41,14 @@ def list_leader_latencies(commands: list[Any], events: list[Event]) -> list[Late
                        for node in list_faulty_nodes(command, events, ELECTION_SECONDS))]
 
 
+def list_confirmed_latencies(reads: list[Any], events: list[Event]) -> list[Latency]:
+    """Require a confirmed answer to each read within an event with `needs_confirmed_reads`."""
+    periods = [event for event in events if event.details.get("needs_confirmed_reads")]
+    return [measure_latency(read, read["exit_status"] == 0) for read in reads
+            if any(period.start_time < read["start_time"] and read["end_time"] < period.end_time
+                   for period in periods)]
+
+
 def list_replica_latencies(reads: list[Any], events: list[Event],
                            replicas: set[str]) -> list[Latency]:
     """Require an answer, which may be stale, while the operator can reach one of `replicas`."""
@@ -60,3 +70,24 @@ def find_lost_tenants(creations: list[Any], tenant_lists: list[Any],
                     and creation["end_time"] < tenant_list["start_time"]}
         if missing := sorted(expected.difference(tenant_list["indexes"])):
             yield f"the list at {tenant_list['start_time']:.3f} lacks the tenants {missing[:10]}"
+
+
+def find_outdated_reads(writes: list[Any], reads: list[Any]) -> Iterator[Any]:
+    """Yield the reads whose value was overwritten before they started.
+
+    A write has taken effect by its acknowledgement, or by the end of the first unmarked read that
+    returns its value. It is overwritten once a write that started after that has taken effect.
+    """
+    start_times = {write["value"]: write["start_time"] for write in writes}
+    effect_times: dict[int, float] = {0: -math.inf}
+    for entry in sorted([*(write for write in writes if write["is_acknowledged"]),
+                         *(read for read in reads if not read["is_marked_stale"])],
+                        key=lambda entry: entry["end_time"]):
+        effect_times.setdefault(entry["value"], entry["end_time"])
+    latest_starts = list(itertools.accumulate(
+        (start_times.get(value, -math.inf) for value in effect_times), max))
+    ordered_times = list(effect_times.values())
+    for read in reads:
+        latest_start = latest_starts[bisect.bisect_left(ordered_times, read["start_time"]) - 1]
+        if effect_times.get(read["value"], math.inf) < latest_start:
+            yield read

@@ -65,7 +65,9 @@ def measure_untouched(history: list[Operation],
     stalls, latencies = [], collections.defaultdict(list)
     for event in events:
         for operation in history:
-            if not event.start_time <= operation.start_time <= event.end_time:
+            is_backlog = (event.details.get("includes_backlog")
+                          and operation.start_time < event.start_time < operation.end_time)
+            if not (is_backlog or event.start_time <= operation.start_time <= event.end_time):
                 continue
             # What follows the event may be a fault that does touch this volume.
             seconds = min(operation.end_time, event.end_time) - operation.start_time

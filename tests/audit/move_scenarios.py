@@ -86,10 +86,9 @@ def start_move(run: AuditRun, prepare_move: Move, server: str,
 
 def finish_move(run: AuditRun) -> None:
     run.wait_for_healing()
-    for server in run.cluster.get_json("server", "list"):
-        if server["mode"] != "active":
-            run.cluster.run_command("server", "drain", server["id"], "--wait")
-            run.cluster.run_command("server", "add", server["id"])
+    for server in run.cluster.list_drained_servers():
+        run.cluster.run_command("server", "drain", server, "--wait")
+        run.cluster.run_command("server", "add", server)
     run.wait_for_healing()
 
 

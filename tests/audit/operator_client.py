@@ -60,6 +60,10 @@ class OperatorClient:
         return {volume["name"]: [member["server"] for member in volume["chain"]]
                 for volume in self.get_json("volume", "list")}
 
+    def list_drained_servers(self) -> list[str]:
+        return [server["id"] for server in self.get_json("server", "list")
+                if server["mode"] != "active"]
+
     def is_healed(self) -> bool:
         """Return whether every node is up and every volume has exactly three replicas."""
         status = self.get_status()

@@ -14,8 +14,11 @@ from typing import Any, Iterator
 import checker
 import metadata_scenarios
 import move_scenarios
+import pacing_scenarios
 import scenarios
 import space_scenarios
+import staleness_scenarios
+import volume_scenarios
 import write_scenarios
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from local_cluster import LocalCluster, enter_namespaces
@@ -55,6 +58,15 @@ SCENARIO_WEIGHTS = {
     space_scenarios.lose_servers_without_space: 1,
     space_scenarios.fail_full_servers: 1,
     space_scenarios.measure_recovery_traffic: 1,
+    staleness_scenarios.depose_leaders_under_reads: 1,
+    staleness_scenarios.cut_leader_from_etcd: 1,
+    staleness_scenarios.slow_down_etcd: 1,
+    volume_scenarios.change_volumes_during_moves: 1,
+    volume_scenarios.rebuild_changed_volumes: 1,
+    volume_scenarios.fence_gateway_during_moves: 1,
+    pacing_scenarios.drain_slow_servers: 1,
+    pacing_scenarios.pace_rejoins: 1,
+    pacing_scenarios.resume_volumes: 1,
     scenarios.roll_back_cluster: 0,
 }
 SCENARIOS = {scenario.__name__: scenario for scenario in SCENARIO_WEIGHTS}
@@ -115,6 +127,7 @@ def record_run(options: argparse.Namespace, record_directory: Path) -> None:
             with run.record_event("scenario", function=scenario.__name__):
                 scenario(run)
             run.wait_for_healing()
+            run.verify_drained_servers([])
         write_scenarios.read_idle_volume(run)
         # A move that began after the last status would leave a fourth replica in the stores.
         cluster.run_command("recovery", "set", "recovery.rebalance", "false")
@@ -139,7 +152,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="repeatable")
     parser.add_argument("--seconds", type=float, help="repeat the scenarios in random order")
     parser.add_argument("--seed", type=int, default=1, help="of the faults and requests")
-    parser.add_argument("--servers", type=int, default=8, help="at least 6")
+    parser.add_argument("--servers", type=int, default=8,
+                        help="at least 6; at most 15 for drain_slow_servers")
     parser.add_argument("--capacity", default="128M", help="of each server")
     parser.add_argument("--volumes", type=int, default=16, help="with recorded clients")
     parser.add_argument("--volume-size", default="4M", help="at least 1M")

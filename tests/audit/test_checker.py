@@ -112,6 +112,14 @@ def test_stall_of_an_untouched_volume_fails():
     assert len(history_checks.check_volume("v", history, events).untouched_stalls) == 1
 
 
+@pytest.mark.parametrize("end_time, expected_count", [(4.9, 0), (5.1, 1)])
+def test_backlog_that_outlasts_the_resume_target_fails(end_time, expected_count):
+    events = [Event("resumed", 5, 8, {"untouched_volumes": ["v"], "includes_backlog": True})]
+    history = [FIRST_WRITE, make_read(1, 2, end_time)]
+    assert len(history_checks.check_volume("v", history, events).untouched_stalls) \
+        == expected_count
+
+
 def test_read_back_must_follow_the_last_write():
     assert history_checks.count_allocated_blocks([FIRST_WRITE, make_read(1, 2, 3)]) == 1
     assert history_checks.count_allocated_blocks([FIRST_WRITE, make_read(1, 0.5, 3)]) is None
@@ -181,6 +189,24 @@ def test_confirmed_list_without_an_acknowledged_tenant_fails(tenant_list, events
     creations = [make_command(1, index=0), make_command(2, exit_status=1, index=1)]
     assert len(list(config_checks.find_lost_tenants(creations, [tenant_list], events))) \
         == expected_count
+
+
+def test_stale_answer_fails_in_a_period_that_needs_confirmed_reads():
+    reads = [make_command(1, exit_status=3), make_command(3, exit_status=3), make_command(4)]
+    events = [Event("slow etcd", 2, 5, {"needs_confirmed_reads": True})]
+    assert [latency.seconds for latency in config_checks.list_confirmed_latencies(reads, events)] \
+        == [math.inf, 0.5]
+
+
+@pytest.mark.parametrize("is_acknowledged, timed_values, expected_values", [
+    (True, [(4, 2)], []), (True, [(4, 1)], [1]), (True, [(2.2, 1)], []), (True, [(1, 0)], [0]),
+    (False, [(4, 1), (5, 2)], []), (False, [(4, 2), (5, 1)], [1])])
+def test_read_of_an_overwritten_counter_is_outdated(is_acknowledged, timed_values, expected_values):
+    writes = [make_command(0, value=1, is_acknowledged=True),
+              make_command(2, value=2, is_acknowledged=is_acknowledged)]
+    reads = [make_command(time, value=value, is_marked_stale=False) for time, value in timed_values]
+    assert [read["value"] for read in config_checks.find_outdated_reads(writes, reads)] \
+        == expected_values
 
 
 @pytest.mark.parametrize("deadlines, expected_count",

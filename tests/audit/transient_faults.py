@@ -113,9 +113,10 @@ def isolate_config_hosts(run: AuditRun, replicas: list[str]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def delay_flushes(run: AuditRun, members: list[str]) -> Iterator[None]:
+def delay_flushes(run: AuditRun, members: list[str],
+                  delays_ms: tuple[int, ...] = (200, 700, 1500, 4000, 12000)) -> Iterator[None]:
     """Slow down the disks of the etcd `members`."""
-    delay_ms = run.random.choice([200, 700, 1500, 4000, 12000])
+    delay_ms = run.random.choice(delays_ms)
     pids = run.cluster.get_pids()
     with record_fault(run, "slow disk", members, delay_ms=delay_ms):
         tracer = subprocess.Popen(

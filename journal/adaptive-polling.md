@@ -53,6 +53,12 @@ polling while more than 4 or 16 disk requests are in flight, and holding new req
 quarter or half of those in flight. Neither gained, and in a third run polling won (109,000 to 152,000
 against 113,000 to 123,000). The host's variation is larger than the effect, so both were removed.
 
+A later test switched polling off in all processes, in slices of 0.25 s, and gained 15% (158,000 against 139,000).
+Switching it off in the servers alone gained nothing. So a rule was built by which any read slower than 1 ms suspends
+polling for 4 ms, in servers, gateways and the load generator. On the next machine it lost 10% (118,000 against
+136,000), as did no polling at all, and it raised the open loop's median from 1.8 to 2.0 ms. The sign depends on the
+host, and the rule was removed.
+
 ## When cores are scarce
 
 A loop reads the number of runnable threads from `/proc/loadavg` at most every 10 ms, and polls only

@@ -104,3 +104,14 @@ In one long run, writes fell from 73,000 to 22,000 per second, and fragmentation
 got the blame. But the five clusters were equally aged in each round, and all slowed down at the same
 moment, after about 100 GB had been written on that machine. The likely cause is the host's storage
 running out of cache. Keep benchmark runs short, and compare only figures that alternate.
+
+A later block trace supports this. In two runs with a p99 of 4 to 6 ms for one volume, 2 to 3% of the requests
+spent over 3 ms in the device itself, and every write load stayed near 550 MiB/s. `bench/compare.py --write-limit`
+therefore pauses between measurements.
+
+## Inode writes
+
+The benchmark machines use ext4 without a journal. There a sync also writes the file's inode whenever its modification
+time has changed, between the data and the flush. In a trace that added about 100 µs to a commit, for 118 of about 1,600 writes
+at depth 1. A lone write always finds a new time. Plain files and nbdkit pay it too, and a process
+cannot switch it off. A store on a block device has no such inode; that was not measured.

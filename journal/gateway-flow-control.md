@@ -134,10 +134,33 @@ The whole change, before that allowance, against commit `1faff9f`, including the
 | Seven readers | 7.9 (8.1) | 3.3 (3.7) | 1,893 (1,712) | 2,045 (2,019) |
 | Eight writers without a quiet volume | | | 700 (685) | 1,039 (1,006) |
 
+## A regression, and a lower target
+
+The quiet volume's p99 beside seven writers later measured 2.8x its value alone. The parameters were switched on one
+running cluster, on two idle machines, with trims. Median p99 in ms of three or four rounds, and bulk MiB/s:
+
+| Target, ms | Pause steps | Window | First machine, 1.67 ms alone | Second machine, 1.74 ms alone |
+|---|---|---|---|---|
+| 2 | 1, 1/8 | 2 (before `ed527cf`) | 3.44 at 501 | |
+| 1.5 | 1/4, 1/16 | 3 (`ed527cf`) | 3.77 at 511 | 3.34 at 393 |
+| 1.5 | 1, 1/8 | 3 | 3.41 at 441 | |
+| 1.5 | 1/4, 1/16 | 2 | 3.24 at 420 | 3.42 at 448 |
+| 1.25 | 1/4, 1/16 | 2 (chosen) | | 2.77 at 325 |
+| 1.1 | 1/4, 1/16 | 2 | | 3.01 at 305 |
+| 1 | 1/4, 1/16, up to 32 latencies | 3 | 2.52 at 278 | |
+
+So `ed527cf` cost about a tenth. The rest of the change in the ratio was its denominator: the p99 alone lies between
+1.5 and 2.4 ms, depending on the host, while the target fixes the p99 beside the writers at about 3.5 ms on every
+host. The window alone helped on one machine of two; the target is what counts. Below 1.25 ms the gain is uncertain,
+and a single writer falls further: 640, 480 and 390 MiB/s at 1.5, 1.25 and 1.1 ms.
+
+The two programs alternately, six rounds of 3 s: 3.41 ms at 447 MiB/s before, and 2.97 ms at 349 MiB/s after. On a host
+that withheld CPU time they did not differ (3.8 and 4.1 ms). The target for reads stays at 0.75 ms.
+
 ## The price
 
 While any volume sends small requests, large reads lose about 30% of their bandwidth on this disk, and large
-writes 30 to 55%. They lose more if small requests alone keep a disk congested. The last two tables bound what
+writes up to two thirds. They lose more if small requests alone keep a disk congested. The tables above bound what
 tuning can do: no setting gave seven writers more than 810 MiB/s, and a higher target of 3 ms, in a disturbed run,
 gave 7% more bandwidth than 1.5 ms for a p99 that was half as high again. A short queue means a flush for every one or two
 transfers instead of one for several MiB, and three copies share that disk.

@@ -35,6 +35,28 @@ Through NBD (6 servers, 67% full, zipf 0.99, alternating runs of 4 s on a shared
 raised the aged throughput from 37k to 41k to between 47k and 52k writes per second in the last four
 rounds.
 
+## Predicting hot blocks
+
+The first predictor remembered the last block of each slot, so one cold write displaced a hot block, and two
+writes made a cold one hot. Each slot now holds a majority vote. Requests per block in the real store, including the
+log, with 40 writes in flight on 256 MiB; the last of four phases, after 7 passes (14 at 25% full):
+
+| | 25%, Zipf 0.99 | 90%, Zipf 0.8 | 90%, Zipf 0.99 | 90%, Zipf 1.2 | 90%, uniform |
+|---|---|---|---|---|---|
+| The last block, one slot per 32 blocks | 0.14 | 0.70 | 0.55 | 0.37 | 0.71 |
+| The same with one slot per 8, or per 128 | 0.16, 0.14 | | 0.60, 0.65 | | 0.71, 0.70 |
+| Up to 3 votes, hot at the second write | 0.12 | | 0.49 | | 0.71 |
+| Up to 7 votes, hot at 2 votes, one slot per 16 (kept) | 0.11 | 0.59 | 0.45 | 0.33 | 0.70 |
+| The same with one slot per 8 | 0.13 | 0.60 | 0.51 | 0.45 | |
+
+Through NBD the gain appears only after about two passes. The last four of seven rounds gave 33,700 against 29,500
+writes/s on one machine, and the last four of nine 37,400 against 34,200 on another. The earlier rounds gave 0.92x and 1.0x.
+
+Preferring runs of 8 or 16, ranking regions by their longest run, and choosing among 1/256 of the regions each changed
+the count by at most 0.02. Mixing hot and cold blocks while empty regions exist lowers it from 0.09 to 0.05 in the first
+pass at 25% full, raises it from 0.10 to 0.12 in the next ones, and leaves the steady state as it is. It would improve
+only short benchmarks, and was not kept.
+
 ## What was not built
 
 A cleaner would read and rewrite regions that are 73% live at 90% full: 3.7 blocks read and 3.7 written

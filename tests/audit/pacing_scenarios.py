@@ -20,17 +20,20 @@ SLOW_SECONDS = 45
 DRAIN_TIMEOUT_SECONDS = 2 * SLOW_SECONDS
 # The target for the longest stall of a volume whose member fails.
 RESUME_SECONDS = 5
+# Their rejoins outnumber the chain changes that may start at once.
+EMPTY_VOLUME_COUNT = 1100
 
 
 @contextlib.contextmanager
-def throttle_server(run: AuditRun, server: str) -> Iterator[None]:
+def throttle_server(run: AuditRun, server: str,
+                    pause_seconds: float = PAUSE_SECONDS) -> Iterator[None]:
     pids = [run.cluster.get_pids()[server]]
     stop_event = threading.Event()
 
     def pause_repeatedly() -> None:
         while not stop_event.wait(RUN_SECONDS):
             signal_processes(pids, signal.SIGSTOP)
-            time.sleep(PAUSE_SECONDS)
+            time.sleep(pause_seconds)
             signal_processes(pids, signal.SIGCONT)
 
     with (record_fault(run, "slow server", [server]),
@@ -69,11 +72,20 @@ def drain_slow_servers(run: AuditRun) -> None:
 
 def pace_rejoins(run: AuditRun) -> None:
     """Make the rate of chain changes the binding budget of the heal deadline."""
-    run.cluster.run_command("recovery", "set", "recovery.chain_changes_per_minute", 1)
-    with stop_nodes(run, run.choose_nodes(3, "storage")):
-        time.sleep(3)
+    cluster = run.cluster
+    cluster.run_command("volume", "create", "empty", "--size", "1M", "--count", EMPTY_VOLUME_COUNT)
     run.wait_for_healing()
-    run.cluster.run_command("recovery", "reset", "recovery.chain_changes_per_minute")
+    cluster.run_command("recovery", "set", "recovery.chain_changes_per_minute", 10)
+    victims = run.choose_nodes(3, "storage")
+    with contextlib.ExitStack() as throttling:
+        # Rejoins are paced only while writes are slower than before the recovery.
+        with stop_nodes(run, victims):
+            time.sleep(2)
+            for server in sorted(set(cluster.list_nodes("storage")).difference(victims)):
+                throttling.enter_context(throttle_server(run, server, RUN_SECONDS))
+        run.wait_for_healing()
+    cluster.run_command("recovery", "reset", "recovery.chain_changes_per_minute")
+    cluster.run_command("volume", "delete", "empty", "--count", EMPTY_VOLUME_COUNT)
 
 
 def resume_volumes(run: AuditRun) -> None:

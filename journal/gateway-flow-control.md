@@ -150,7 +150,7 @@ running cluster, on two idle machines, with trims. Median p99 in ms of three or 
 | 1 | 1/4, 1/16, up to 32 latencies | 3 | 2.52 at 278 | |
 
 So `ed527cf` cost about a tenth. The rest of the change in the ratio was its denominator: the p99 alone lies between
-1.5 and 2.4 ms, depending on the host, while the target fixes the p99 beside the writers at about 3.5 ms on every
+1.5 and 2.4 ms, depending on the host, while the target fixes the p99 beside the writers at 3.3 to 4.1 ms on every
 host. The window alone helped on one machine of two; the target is what counts. Below 1.25 ms the gain is uncertain,
 and a single writer falls further: 640, 480 and 390 MiB/s at 1.5, 1.25 and 1.1 ms.
 

@@ -8,13 +8,6 @@
 namespace catena::config {
 namespace {
 
-admin::VolumeInfo describe_committed_volume(const ReplicaContext& replica, VolumeId id) {
-  admin::VolumeInfo info =
-      describe_volume_record(replica, replica.committed.find_volume(id)->volume());
-  info.set_health(kUnknownState);
-  return info;
-}
-
 AdminResult show_committed_volume(const ReplicaContext& replica, const std::string& name,
                                   bool is_explanation) {
   CATENA_ASSIGN_OR_RETURN(const VolumeId id,
@@ -48,8 +41,9 @@ admin::Response list_committed_servers(const MetadataState& state) {
 
 admin::Response list_committed_tenants(const MetadataState& state) {
   TenantStates tenants = load_tenants(state);
-  for (const auto& [name, id] : state.get_volume_names()) {
-    count_tenant_volume(tenants, state.find_volume(id)->volume().spec());
+  for (const auto& [name, usage] : state.get_tenant_usages()) {
+    tenants[name].provisioned_bytes = usage.provisioned_bytes;
+    tenants[name].volume_count = usage.volume_count;
   }
   return list_tenants(tenants);
 }

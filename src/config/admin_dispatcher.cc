@@ -1,5 +1,6 @@
 #include "config/admin_dispatcher.h"
 
+#include "config/admin_committed.h"
 #include "config/admin_reports.h"
 #include "config/admin_servers.h"
 #include "config/admin_tenants.h"
@@ -10,6 +11,11 @@ namespace {
 
 constexpr std::size_t kMaxPendingRequestCount = 1024;
 constexpr Duration kPollInterval = 5ms;
+
+// Such an error may be caused by an earlier change, which is lost unless it is committed.
+bool depends_on_state(ErrorCode code) {
+  return code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout;
+}
 
 }  // namespace
 
@@ -24,10 +30,13 @@ void AdminDispatcher::abort_requests() {
 void AdminDispatcher::handle_request(const admin::Request& request, AdminCallback callback) {
   if (std::optional<AdminResult> result = answer_query(request)) {
     callback(std::move(*result));
+  } else if (Status status = admit_change(); !status) {
+    callback(std::unexpected(std::move(status.error())));
   } else if (Result<AdminOperation> operation = start_change(request)) {
     run_operation(std::move(*operation), std::move(callback));
   } else {
-    callback(std::unexpected(std::move(operation.error())));
+    run_operation([error = operation.error()] { return AdminResult(std::unexpected(error)); },
+                  std::move(callback));
   }
 }
 
@@ -46,9 +55,8 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
     case admin::Request::kListServers:
       return list_servers(zone_);
     case admin::Request::kListTenants:
-      return list_tenants(zone_.tenants);
     case admin::Request::kGetSettings:
-      return list_settings(zone_.get_settings());
+      return answer_from_committed_state(zone_, request);
     case admin::Request::kGetStatus:
       return get_status(zone_, request.get_status());
     default:
@@ -56,7 +64,7 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
   }
 }
 
-Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
+Status AdminDispatcher::admit_change() {
   if (zone_.phase == LeaderPhase::kRolledBack) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the config store was lost or rolled back; run `catena config rebuild`");
@@ -70,6 +78,10 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
     return make_error(ErrorCode::kUnavailable, "{} operator requests are already in progress",
                       requests_.size());
   }
+  return {};
+}
+
+Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
       return start_volume_creation(zone_, request.create_volume());
@@ -125,16 +137,16 @@ void AdminDispatcher::poll_request(std::list<PendingRequest>::iterator request) 
     return;
   }
   request->operation = nullptr;
-  const bool has_failed = !result->has_value();
+  const bool needs_commit = result->has_value() || depends_on_state(result->error().code);
   Callback answer = [this, request, result = std::move(*result)]() mutable {
     AdminCallback callback = std::move(request->callback);
     requests_.erase(request);
     callback(std::move(result));
   };
-  if (has_failed) {
-    answer();
-  } else {
+  if (needs_commit) {
     zone_.committer.call_after_commit(std::move(answer));
+  } else {
+    answer();
   }
 }
 

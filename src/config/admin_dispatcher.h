@@ -28,6 +28,7 @@ class AdminDispatcher {
   };
 
   std::optional<AdminResult> answer_query(const admin::Request& request);
+  Status admit_change();
   Result<AdminOperation> start_change(const admin::Request& request);
   AdminResult apply_change(const admin::Request& request);
   void poll_request(std::list<PendingRequest>::iterator request);

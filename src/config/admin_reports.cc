@@ -42,6 +42,16 @@ std::string_view get_server_state(const ServerState& server) {
   return server.is_held_down ? "held_down" : "up";
 }
 
+// Returns null for a server that an uncommitted request has added. One that has registered is
+// reported without a committed record too, since a rolled-back store takes none.
+const proto::ServerRecord* find_reported_record(const Zone& zone, const ServerState& server) {
+  const auto entry = zone.committed.get_servers().find(server.id);
+  if (entry != zone.committed.get_servers().end()) {
+    return &entry->second;
+  }
+  return server.heartbeat.incarnation() != 0 ? &server.record : nullptr;
+}
+
 std::optional<Blocker> find_cluster_blocker(const Zone& zone) {
   if (zone.phase == LeaderPhase::kRolledBack) {
     return Blocker{"the config store was lost or rolled back, so no chain changes",
@@ -77,11 +87,12 @@ void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
   };
   std::map<std::string_view, admin::ClusterStatus::Rack> racks;
   for (const auto& [id, server] : zone.servers) {
-    if (server.record.mode() == proto::ServerRecord::REMOVED) {
+    const proto::ServerRecord* record = find_reported_record(zone, server);
+    if (record == nullptr || record->mode() == proto::ServerRecord::REMOVED) {
       continue;
     }
     const bool is_up = is_commandable(server);
-    count_server_record(server.record, status);
+    count_server_record(*record, status);
     counts.set_up(counts.up() + (is_up ? 1 : 0));
     add_space(space, server);
     if (is_up && server.record.capacity_bytes() != 0) {
@@ -134,7 +145,8 @@ void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
 
 void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus& status) {
   admin::ClusterStatus::Recovery& recovery = *status.mutable_recovery();
-  describe_recovery_settings(zone.get_settings(), zone.committer.get_cluster(), recovery);
+  describe_recovery_settings(merge_settings(zone.options, zone.committed.get_cluster()),
+                             zone.committer.get_cluster(), recovery);
   if (source.heal_deadline) {
     // Rounded so that clock jitter does not make a fixed deadline appear to move.
     recovery.set_heal_deadline(
@@ -199,6 +211,70 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
   }
 }
 
+admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
+                                         const proto::VolumeSpec& spec,
+                                         const proto::Volume& record) {
+  admin::VolumeInfo info;
+  info.set_name(spec.name());
+  info.set_id(spec.id());
+  info.set_tenant(spec.tenant());
+  info.set_size_bytes(spec.size_bytes());
+  info.set_epoch(record.epoch());
+  info.set_read_only(spec.is_read_only());
+  info.set_iops_limit(spec.iops_limit());
+  info.set_bandwidth_limit(spec.bandwidth_limit());
+  info.set_burst_seconds(spec.burst_seconds());
+  for (const proto::Member& member : record.members()) {
+    admin::ChainMemberInfo& entry = *info.add_chain();
+    entry.set_server(format_node_id(NodeId{member.server()}));
+    entry.set_state(member.is_full() ? "full" : "partial");
+    entry.set_temporary(member.is_temporary());
+  }
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    info.add_retained(format_node_id(NodeId{retained.server()}));
+  }
+  for (const NodeId gateway : replica.gateways.get_attached_gateways(info.id())) {
+    info.add_attached_gateways(format_node_id(gateway));
+  }
+  return info;
+}
+
+admin::VolumeInfo describe_live_volume(Zone& zone, const proto::VolumeSpec& spec,
+                                       const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  admin::VolumeInfo info = describe_volume_record(zone, spec, record);
+  info.set_health(std::string(get_health(zone, volume)));
+  info.set_copy_count(count_copies(zone, volume));
+  for (int index = 0; index < record.members_size(); ++index) {
+    const ServerState& server = zone.get_server(NodeId{record.members(index).server()});
+    admin::ChainMemberInfo& entry = *info.mutable_chain(index);
+    entry.set_rack(server.record.rack());
+    entry.set_reachable(is_commandable(server));
+    if (const auto time = zone.scheduler.find_rejoin_time(volume.id, server.id)) {
+      entry.set_rejoin_time(zone.options.get_unix_time() - to_seconds(zone.get_time() - *time));
+    }
+    if (const ReplicaState* replica = find_replica(volume, server.id)) {
+      entry.set_used_bytes(replica->used_bytes);
+      entry.set_missing_bytes(replica->missing_bytes);
+      info.set_used_bytes(std::max(info.used_bytes(), replica->used_bytes));
+    }
+  }
+  return info;
+}
+
+// Returns null if the volume's deletion is being committed.
+const VolumeState* find_live_volume(Zone& zone, VolumeId id) {
+  const VolumeState* volume = zone.find_volume(id);
+  return volume != nullptr && !volume->record.volume().is_deleted() ? volume : nullptr;
+}
+
+admin::VolumeInfo report_volume(Zone& zone, VolumeId id) {
+  const VolumeState* volume = find_live_volume(zone, id);
+  return volume != nullptr
+             ? describe_live_volume(zone, zone.committed.find_volume(id)->volume().spec(), *volume)
+             : describe_committed_volume(zone, id);
+}
+
 }  // namespace
 
 Result<VolumeId> find_volume_id(const VolumeNames& names, const std::string& name) {
@@ -241,53 +317,15 @@ std::size_t count_copies(Zone& zone, const VolumeState& volume) {
   });
 }
 
-admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
-                                         const proto::Volume& record) {
-  admin::VolumeInfo info;
-  info.set_name(record.spec().name());
-  info.set_id(record.spec().id());
-  info.set_tenant(record.spec().tenant());
-  info.set_size_bytes(record.spec().size_bytes());
-  info.set_epoch(record.epoch());
-  info.set_read_only(record.spec().is_read_only());
-  info.set_iops_limit(record.spec().iops_limit());
-  info.set_bandwidth_limit(record.spec().bandwidth_limit());
-  info.set_burst_seconds(record.spec().burst_seconds());
-  for (const proto::Member& member : record.members()) {
-    admin::ChainMemberInfo& entry = *info.add_chain();
-    entry.set_server(format_node_id(NodeId{member.server()}));
-    entry.set_state(member.is_full() ? "full" : "partial");
-    entry.set_temporary(member.is_temporary());
-  }
-  for (const proto::RetainedReplica& retained : record.retained()) {
-    info.add_retained(format_node_id(NodeId{retained.server()}));
-  }
-  for (const NodeId gateway : replica.gateways.get_attached_gateways(info.id())) {
-    info.add_attached_gateways(format_node_id(gateway));
-  }
+admin::VolumeInfo describe_committed_volume(const ReplicaContext& replica, VolumeId id) {
+  const proto::Volume& record = replica.committed.find_volume(id)->volume();
+  admin::VolumeInfo info = describe_volume_record(replica, record.spec(), record);
+  info.set_health(kUnknownState);
   return info;
 }
 
 admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume) {
-  const proto::Volume& record = volume.record.volume();
-  admin::VolumeInfo info = describe_volume_record(zone, record);
-  info.set_health(std::string(get_health(zone, volume)));
-  info.set_copy_count(count_copies(zone, volume));
-  for (int index = 0; index < record.members_size(); ++index) {
-    const ServerState& server = zone.get_server(NodeId{record.members(index).server()});
-    admin::ChainMemberInfo& entry = *info.mutable_chain(index);
-    entry.set_rack(server.record.rack());
-    entry.set_reachable(is_commandable(server));
-    if (const auto time = zone.scheduler.find_rejoin_time(volume.id, server.id)) {
-      entry.set_rejoin_time(zone.options.get_unix_time() - to_seconds(zone.get_time() - *time));
-    }
-    if (const ReplicaState* replica = find_replica(volume, server.id)) {
-      entry.set_used_bytes(replica->used_bytes);
-      entry.set_missing_bytes(replica->missing_bytes);
-      info.set_used_bytes(std::max(info.used_bytes(), replica->used_bytes));
-    }
-  }
-  return info;
+  return describe_live_volume(zone, volume.record.volume().spec(), volume);
 }
 
 admin::ServerInfo describe_server_record(const proto::ServerRecord& record) {
@@ -300,9 +338,10 @@ admin::ServerInfo describe_server_record(const proto::ServerRecord& record) {
   return info;
 }
 
-admin::ServerInfo describe_server(Zone& zone, const ServerState& server) {
+admin::ServerInfo describe_server(Zone& zone, const proto::ServerRecord& record,
+                                  const ServerState& server) {
   const proto::Heartbeat& heartbeat = server.heartbeat;
-  admin::ServerInfo info = describe_server_record(server.record);
+  admin::ServerInfo info = describe_server_record(record);
   info.set_state(std::string(get_server_state(server)));
   info.set_used_bytes(heartbeat.space().used_bytes());
   info.set_reserved_bytes(heartbeat.space().reserved_bytes());
@@ -319,18 +358,22 @@ admin::ServerInfo describe_server(Zone& zone, const ServerState& server) {
 }
 
 AdminResult show_volume(Zone& zone, const admin::VolumeName& request) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
+  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
+                          find_volume_id(zone.committed.get_volume_names(), request.name()));
   admin::Response response;
-  *response.mutable_volume() = describe_volume(zone, *volume);
+  *response.mutable_volume() = report_volume(zone, id);
   return response;
 }
 
 AdminResult explain_volume(Zone& zone, const admin::VolumeName& request) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
-  Blocker blocker = explain_state(zone, *volume);
+  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
+                          find_volume_id(zone.committed.get_volume_names(), request.name()));
+  const VolumeState* volume = find_live_volume(zone, id);
+  Blocker blocker = volume != nullptr ? explain_state(zone, *volume)
+                                      : Blocker{"the volume's deletion is being committed"};
   admin::Response response;
   admin::VolumeExplanation& explanation = *response.mutable_explanation();
-  *explanation.mutable_volume() = describe_volume(zone, *volume);
+  *explanation.mutable_volume() = report_volume(zone, id);
   explanation.set_reason(std::move(blocker.reason));
   explanation.set_command(std::move(blocker.command));
   return response;
@@ -360,20 +403,22 @@ admin::Response list_volume_page(
 
 admin::Response list_volumes(Zone& zone, const admin::ListVolumesRequest& request) {
   return list_volume_page(
-      zone.volume_names, request,
+      zone.committed.get_volume_names(), request,
       [&](VolumeId id) {
         return request.unhealthy_only() && zone.scheduler.is_healthy(id)
                    ? nullptr
-                   : &zone.get_volume(id).record.volume().spec();
+                   : &zone.committed.find_volume(id)->volume().spec();
       },
-      [&](VolumeId id) { return describe_volume(zone, zone.get_volume(id)); });
+      [&](VolumeId id) { return report_volume(zone, id); });
 }
 
 admin::Response list_servers(Zone& zone) {
   admin::Response response;
   admin::ServerList& list = *response.mutable_server_list();
   for (const auto& [id, server] : zone.servers) {
-    *list.add_servers() = describe_server(zone, server);
+    if (const proto::ServerRecord* record = find_reported_record(zone, server)) {
+      *list.add_servers() = describe_server(zone, *record, server);
+    }
   }
   return response;
 }

@@ -3,7 +3,8 @@
 #include "config/admin_operation.h"
 #include "config/zone.h"
 
-// The operator requests that only read.
+// The operator requests that only read. What an operator can change is reported as it is committed,
+// because a leader that fails loses the rest. Health, chains and usage are the leader's own view.
 
 namespace catena::config {
 
@@ -11,8 +12,7 @@ using VolumeNames = decltype(Zone::volume_names);
 
 // The parts of the answers that depend only on records, which every replica has.
 Result<VolumeId> find_volume_id(const VolumeNames& names, const std::string& name);
-admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
-                                         const proto::Volume& record);
+admin::VolumeInfo describe_committed_volume(const ReplicaContext& replica, VolumeId id);
 admin::ServerInfo describe_server_record(const proto::ServerRecord& record);
 void count_server_record(const proto::ServerRecord& record, admin::ClusterStatus& status);
 void describe_recovery_settings(const RecoverySettings& settings,
@@ -29,7 +29,8 @@ Result<VolumeState*> find_named_volume(Zone& zone, const std::string& name);
 std::size_t count_copies(Zone& zone, const VolumeState& volume);
 
 admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume);
-admin::ServerInfo describe_server(Zone& zone, const ServerState& server);
+admin::ServerInfo describe_server(Zone& zone, const proto::ServerRecord& record,
+                                  const ServerState& server);
 
 AdminResult show_volume(Zone& zone, const admin::VolumeName& request);
 AdminResult explain_volume(Zone& zone, const admin::VolumeName& request);

@@ -42,7 +42,7 @@ Result<ServerState*> find_unremoved_server(Zone& zone, const std::string& name) 
 admin::Response set_mode(Zone& zone, ServerState& server, Mode mode) {
   zone.set_server_mode(server, mode);
   admin::Response response;
-  *response.mutable_server() = describe_server(zone, server);
+  *response.mutable_server() = describe_server(zone, server.record, server);
   return response;
 }
 

@@ -248,6 +248,49 @@ TEST_F(ConfigServiceTest, LeaderWithoutTheStoreLearnsOfItsSuccessorFromTheFollow
   EXPECT_EQ(get_cluster_status(cluster_).config().term(), 2);
 }
 
+TEST_F(ConfigServiceTest, LeaderShowsNoChangeThatItCannotCommit) {
+  const auto submit_request = [&](const std::string& text) {
+    auto result = std::make_shared<std::optional<Result<admin::Response>>>();
+    cluster_.get_node(get_leader())
+        .config->handle_admin_request(parse_admin_request(text),
+                                      [result](auto value) { *result = std::move(value); });
+    return result;
+  };
+  const auto describe_state = [&] {
+    const auto query = [&](const std::string& text) {
+      return submit_request(text)->value().value();
+    };
+    std::string text =
+        query("list_tenants {}").DebugString() + query("get_settings {}").DebugString();
+    for (const admin::Response list = query("list_volumes {}");
+         const auto& volume : list.volume_list().volumes()) {
+      text += fmt::format("{}:{} ", volume.name(), volume.size_bytes());
+    }
+    for (const admin::Response list = query("list_servers {}");
+         const auto& server : list.server_list().servers()) {
+      text += fmt::format("{}:{} ", server.id(), server.mode());
+    }
+    return text;
+  };
+  const std::string name = get_volume().spec().name();
+  const std::string initial_state = describe_state();
+  get_network().partition(get_leader(), kMetadataNode);
+
+  const std::string creation = "create_volume { name: 'new' size_bytes: 65536 }";
+  for (const std::string& change :
+       {creation, fmt::format("update_volume {{ name: '{}' size_bytes: 1048576 }}", name),
+        fmt::format("delete_volume {{ name: '{}' force: true }}", name),
+        std::string("set_tenant { name: 'tenant' }"), std::string("pause_recovery {}"),
+        std::string("add_server { server: 'storage-99' }"),
+        fmt::format("drain_server {{ server: '{}' }}", chain_[0])}) {
+    EXPECT_FALSE(submit_request(change)->has_value()) << change;
+    EXPECT_EQ(describe_state(), initial_state) << change;
+  }
+  EXPECT_FALSE(submit_request(creation)->has_value());
+  EXPECT_EQ(submit_request("show_volume { name: 'new' }")->value().error().code,
+            ErrorCode::kNotFound);
+}
+
 TEST_F(ConfigServiceTest, LeaderStaysWhenEveryServerIsDown) {
   for (const NodeId server : cluster_.list_nodes(Role::kStorage)) {
     cluster_.stop_node(server, StopMode::kPowerLoss);

@@ -26,6 +26,23 @@ std::uint64_t parse_key_number(std::string_view key, std::string_view prefix) {
   return number;
 }
 
+// What the names and the tenants' usage hold of one volume. It is empty for a deleted one.
+struct Listing {
+  std::string name;
+  std::string tenant;
+  std::uint64_t size_bytes = 0;
+
+  bool operator==(const Listing&) const = default;
+};
+
+Listing get_listing(const proto::VolumeRecord* record) {
+  if (record == nullptr || record->volume().is_deleted()) {
+    return {};
+  }
+  const proto::VolumeSpec& spec = record->volume().spec();
+  return {spec.name(), spec.tenant(), spec.size_bytes()};
+}
+
 template <typename Map>
 void apply_map_change(Map& records, const typename Map::key_type& key,
                       const MetadataChange& change) {
@@ -113,22 +130,28 @@ void MetadataState::prefetch_volumes(std::span<const VolumeId> volumes) const {
 }
 
 void MetadataState::apply_volume_change(VolumeId volume, const MetadataChange& change) {
-  const auto get_listed_name = [&] {
-    const proto::VolumeRecord* record = find_volume(volume);
-    return record == nullptr || record->volume().is_deleted() ? "" : record->volume().spec().name();
-  };
-  const std::string previous_name = get_listed_name();
+  const Listing previous = get_listing(find_volume(volume));
   apply_map_change(volumes_, volume, change);
-  const std::string name = get_listed_name();
-  if (name == previous_name) {
+  const Listing current = get_listing(find_volume(volume));
+  if (current == previous) {
     return;
   }
-  if (const auto named = volume_names_.find(previous_name);
+  if (!previous.name.empty()) {
+    TenantUsage& usage = tenant_usages_[previous.tenant];
+    usage.provisioned_bytes -= previous.size_bytes;
+    if (--usage.volume_count == 0) {
+      tenant_usages_.erase(previous.tenant);
+    }
+  }
+  if (const auto named = volume_names_.find(previous.name);
       named != volume_names_.end() && named->second == volume) {
     volume_names_.erase(named);
   }
-  if (!name.empty()) {
-    volume_names_[name] = volume;
+  if (!current.name.empty()) {
+    volume_names_[current.name] = volume;
+    TenantUsage& usage = tenant_usages_[current.tenant];
+    usage.provisioned_bytes += current.size_bytes;
+    ++usage.volume_count;
   }
 }
 

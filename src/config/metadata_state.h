@@ -24,6 +24,11 @@ std::string make_volume_key(VolumeId volume);
 std::string make_tenant_key(std::string_view name);
 std::string make_revocation_key(std::string_view identity);
 
+struct TenantUsage {
+  std::uint64_t provisioned_bytes = 0;
+  std::uint64_t volume_count = 0;
+};
+
 // The committed content of the metadata store, parsed. Every config replica has one.
 class MetadataState {
  public:
@@ -39,6 +44,8 @@ class MetadataState {
   [[nodiscard]] const auto& get_volumes() const { return volumes_; }
   // Excludes deleted volumes.
   [[nodiscard]] const auto& get_volume_names() const { return volume_names_; }
+  // Of the tenants that have volumes.
+  [[nodiscard]] const auto& get_tenant_usages() const { return tenant_usages_; }
   [[nodiscard]] const proto::VolumeRecord* find_volume(VolumeId volume) const;
   void prefetch_volumes(std::span<const VolumeId> volumes) const;
   // Returns whether `volume`, which has no record, is known to have been deleted.
@@ -54,6 +61,7 @@ class MetadataState {
   std::map<std::string, proto::RevocationRecord> revocations_;
   absl::node_hash_map<VolumeId, proto::VolumeRecord> volumes_;
   absl::btree_map<std::string, VolumeId> volume_names_;
+  std::map<std::string, TenantUsage> tenant_usages_;
 };
 
 }  // namespace catena

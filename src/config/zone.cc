@@ -126,7 +126,9 @@ VolumeState& Zone::add_volume(VolumeId id) {
 void Zone::list_volume(const VolumeState& volume) {
   const proto::VolumeSpec& spec = volume.record.volume().spec();
   volume_names[spec.name()] = volume.id;
-  count_tenant_volume(tenants, spec);
+  TenantState& tenant = tenants[spec.tenant()];
+  tenant.provisioned_bytes += spec.size_bytes();
+  ++tenant.volume_count;
   if (volume.record.volume().epoch() == 0) {
     creating_volumes.insert(volume.id);
   }
@@ -306,15 +308,11 @@ TenantStates load_tenants(const MetadataState& committed) {
   for (const auto& [name, record] : committed.get_tenants()) {
     tenants[name].record = record;
   }
-  return tenants;
-}
-
-void count_tenant_volume(TenantStates& tenants, const proto::VolumeSpec& spec) {
   // After a rebuild a tenant may have volumes and no record.
-  TenantState& tenant = tenants[spec.tenant()];
-  tenant.record.set_name(spec.tenant());
-  tenant.provisioned_bytes += spec.size_bytes();
-  ++tenant.volume_count;
+  for (const auto& [name, usage] : committed.get_tenant_usages()) {
+    tenants[name].record.set_name(name);
+  }
+  return tenants;
 }
 
 bool is_commandable(const ServerState& server) {

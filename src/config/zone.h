@@ -130,8 +130,6 @@ RecoverySettings merge_settings(const ConfigOptions& options, const proto::Clust
 
 // Returns the committed tenants and the default one, without their volumes.
 TenantStates load_tenants(const MetadataState& committed);
-// Adds the volume with `spec` to its tenant's totals.
-void count_tenant_volume(TenantStates& tenants, const proto::VolumeSpec& spec);
 
 // Returns whether the leader can send `server` commands and expect reports.
 bool is_commandable(const ServerState& server);

@@ -60,7 +60,8 @@ bool ChangeWindow::may_run(std::size_t running_count) const {
 
 void ChangeWindow::begin_round(bool has_backlog) {
   using Level = GuestLatencyMonitor::Level;
-  const std::optional<Level> level = guest_latency_.finish_period(zone_.now, !has_backlog);
+  const std::optional<Level> level =
+      guest_latency_.finish_period(zone_.now, !has_backlog, zone_.get_servers().size());
   if (level == Level::kNoLoad) {
     rate_ = kUnlimitedRate;
   } else if (level) {

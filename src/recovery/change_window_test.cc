@@ -90,6 +90,23 @@ TEST_F(ChangeWindowTest, ShortDisturbanceDoesNotRaiseTheBaseline) {
   EXPECT_NEAR(run_rounds(20s, true, make_constant(3ms)), kRequiredRate, 2);
 }
 
+TEST(SmallZoneChangeWindowTest, FewSamplesSufficeToKeepTheRequiredRate) {
+  Zone zone({}, TimePoint());
+  for (std::uint32_t number = 1; number <= 8; ++number) {
+    zone.update_server({.id = make_node_id(Role::kStorage, number)});
+  }
+  ChangeWindow window(zone);
+  int start_count = 0;
+  for (; zone.now < TimePoint(20s); zone.now += 100ms) {
+    const bool has_backlog = zone.now >= TimePoint(10s);
+    window.add_latency_sample(has_backlog ? 6ms : 1ms);
+    for (window.begin_round(has_backlog); has_backlog && window.has_capacity(0); ++start_count) {
+      window.record_start();
+    }
+  }
+  EXPECT_NEAR(start_count, 500, 10);
+}
+
 TEST_F(ChangeWindowTest, LimitsRunningChangesByServerCountAndSetting) {
   EXPECT_TRUE(window_.has_capacity(399));
   EXPECT_FALSE(window_.has_capacity(400));

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMinPeriod = 250ms;
 constexpr Duration kMaxPeriod = 1s;
 constexpr std::size_t kSampleCount = 100;
+// Fewer samples, or in a small zone fewer than one for two servers, show no load worth protecting.
 constexpr std::size_t kMinSampleCount = 20;
 // Bounds the memory while the leader schedules nothing.
 constexpr std::size_t kMaxSampleCount = 16384;
@@ -34,7 +35,7 @@ void GuestLatencyMonitor::add_sample(Duration latency) {
 }
 
 std::optional<GuestLatencyMonitor::Level> GuestLatencyMonitor::finish_period(
-    TimePoint now, bool is_recovery_idle) {
+    TimePoint now, bool is_recovery_idle, std::size_t server_count) {
   is_period_idle_ = is_period_idle_ && is_recovery_idle;
   if (now < period_start_ + (samples_.size() >= kSampleCount ? kMinPeriod : kMaxPeriod)) {
     return std::nullopt;
@@ -42,7 +43,7 @@ std::optional<GuestLatencyMonitor::Level> GuestLatencyMonitor::finish_period(
   period_start_ = now;
   const bool was_idle = std::exchange(is_period_idle_, true);
   std::vector<Duration> samples = std::exchange(samples_, {});
-  if (samples.size() < kMinSampleCount) {
+  if (samples.size() < std::clamp<std::size_t>(server_count / 2, 1, kMinSampleCount)) {
     return Level::kNoLoad;
   }
   const Duration latency = get_quantile(std::move(samples), kQuantile);

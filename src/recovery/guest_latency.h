@@ -18,7 +18,8 @@ class GuestLatencyMonitor {
   void add_sample(Duration latency);
   // Returns the level of a period that has just ended, or nullopt while it needs more samples.
   // The periods in which `is_recovery_idle` always held form the baseline.
-  std::optional<Level> finish_period(TimePoint now, bool is_recovery_idle);
+  std::optional<Level> finish_period(TimePoint now, bool is_recovery_idle,
+                                     std::size_t server_count);
 
  private:
   std::vector<Duration> samples_;

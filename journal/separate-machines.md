@@ -121,3 +121,27 @@ scaled budgets, had also run a third cut and the permanent loss:
 | Servers evicted | | 0 | 0 | |
 
 Its steady state had a write p50, p99 and p99.9 of 36, 187 and 3,960 ms.
+
+## The third campaign
+
+The machine time for the full zone was spent, so the [pacing](recovery-pacing.md) and the
+[handling of slow servers](slow-servers.md) ran with 360 servers at most. That size had a permanent loss in the
+second campaign, at `328c96a` with the same load, budget and number of servers:
+
+| | `328c96a` | `5c5d6a6` |
+|---|---|---|
+| Untouched p99 against the baseline | 2.48x | 1.16x |
+| Touched volumes' write p99 | 0.63 s | 0.43 s |
+| Three copies after | 31 s | 48 s |
+| Highest use of the zone's budget in 1 s | 87% | 88% |
+
+The machines differ between the two, and so does the time that the returning servers were away.
+
+- **The default budget no longer floods the network.** In the second campaign it let copies reach 2 GiB/s and
+  caused 120 evictions. A catch-up cannot start before its rejoin, so paced rejoins also pace the copies: they
+  reached 0.7 GiB/s, and nobody was evicted, in the prefill either.
+- **The power loss still doubles the untouched p99.** Most of that is three bursts of 2 to 7 s during the heal,
+  with a p99 of 0.4 to 1 s. During the last, the rate of changes rose instead of falling. The monitor takes the
+  zone's p90, which one slow host does not move, so one host is the guess. It was not confirmed.
+- **Whether 900 servers now meet the 3 s is unknown.** The stall with 15,600 changes was 1.5 s. The full zone
+  has 38,000, and took 3.5 s when unpaced backlogs delayed every answer.

@@ -79,15 +79,16 @@ def find_outdated_reads(writes: list[Any], reads: list[Any]) -> Iterator[Any]:
     returns its value. It is overwritten once a write that started after that has taken effect.
     """
     start_times = {write["value"]: write["start_time"] for write in writes}
-    effect_times: dict[int, float] = {0: -math.inf}
+    # A value that no write has is the initial one.
+    effect_times = {read["value"]: -math.inf for read in reads if read["value"] not in start_times}
     for entry in sorted([*(write for write in writes if write["is_acknowledged"]),
                          *(read for read in reads if not read["is_marked_stale"])],
                         key=lambda entry: entry["end_time"]):
         effect_times.setdefault(entry["value"], entry["end_time"])
     latest_starts = list(itertools.accumulate(
-        (start_times.get(value, -math.inf) for value in effect_times), max))
+        (start_times.get(value, -math.inf) for value in effect_times), max, initial=-math.inf))
     ordered_times = list(effect_times.values())
     for read in reads:
-        latest_start = latest_starts[bisect.bisect_left(ordered_times, read["start_time"]) - 1]
+        latest_start = latest_starts[bisect.bisect_left(ordered_times, read["start_time"])]
         if effect_times.get(read["value"], math.inf) < latest_start:
             yield read

@@ -59,6 +59,8 @@ SCENARIO_WEIGHTS = {
     space_scenarios.fail_full_servers: 1,
     space_scenarios.measure_recovery_traffic: 1,
     staleness_scenarios.depose_leaders_under_reads: 1,
+    staleness_scenarios.depose_leaders_under_volume_reads: 1,
+    staleness_scenarios.depose_leaders_under_setting_reads: 1,
     staleness_scenarios.cut_leader_from_etcd: 1,
     staleness_scenarios.slow_down_etcd: 1,
     volume_scenarios.change_volumes_during_moves: 1,

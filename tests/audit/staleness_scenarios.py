@@ -8,7 +8,7 @@ import json
 import random
 import threading
 import time
-from typing import ContextManager, Iterator
+from typing import Any, Callable, ContextManager, Iterator, NamedTuple
 
 from admin_connection import AdminConnection, create_connection, create_headers
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
@@ -18,8 +18,8 @@ from scenarios import fail_config_nodes
 from transient_faults import (TRANSIENT_FAULTS, Fault, delay_flushes, filter_links, install_rules,
                               match_packets, partition_nodes, pause_nodes, record_fault)
 
-TENANT_NAME = "counter"
-COUNTER_VALUES = itertools.count(1)
+# As a limit, none of these values delays a request or a chain change.
+COUNTER_VALUES = itertools.count(100_000)
 # The longest delay before each connection's next read. A paused replica blocks a connection, so
 # only those with a long delay still send a read after its successor has committed a change.
 READ_DELAYS_SECONDS = [0.02, 0.1] + [4.0] * 16
@@ -29,23 +29,45 @@ ROUND_COUNT = 6
 SUCCESSION_SECONDS = 4
 
 
-def write_counter(run: AuditRun, connection: AdminConnection) -> bool:
-    """Set the tenant's quota to a new value, and return whether that was acknowledged."""
+class Counter(NamedTuple):
+    """A number in the config store, with the requests that write and read it."""
+
+    write_method: str
+    write_path: str
+    create_body: Callable[[int], Any]
+    read_path: str
+    parse_value: Callable[[Any], int]
+
+
+TENANT_QUOTA = Counter(
+    "PUT", "/v1/tenants/counter", lambda value: {"quota_bytes": value}, "/v1/tenants",
+    lambda reply: sum(tenant["quota_bytes"] for tenant in reply["tenants"]
+                      if tenant["name"] == "counter"))
+VOLUME_LIMIT = Counter("PATCH", "/v1/volumes/v0", lambda value: {"iops_limit": value},
+                       "/v1/volumes/v0", lambda reply: int(reply["iops_limit"]))
+SETTING_VALUE = Counter(
+    "PUT", "/v1/settings/recovery.max_chain_changes", lambda value: {"value": str(value)},
+    "/v1/settings", lambda reply: int(reply["settings"]["recovery.max_chain_changes"]))
+
+
+def write_counter(run: AuditRun, counter: Counter, connection: AdminConnection) -> bool:
+    """Set `counter` to a new value, and return whether that was acknowledged."""
     start_time, value = get_time(), next(COUNTER_VALUES)
-    reply = connection.send_request("PUT", f"/v1/tenants/{TENANT_NAME}", {"quota_bytes": value})
+    reply = connection.send_request(counter.write_method, counter.write_path,
+                                    counter.create_body(value))
     append_line(run.record_directory / "counter_writes.jsonl",
                 {"start_time": start_time, "end_time": get_time(), "value": value,
-                 "is_acknowledged": bool(reply)})
-    return bool(reply)
+                 "is_acknowledged": reply is not None})
+    return reply is not None
 
 
-def run_writer(run: AuditRun, replica: str, stop_event: threading.Event) -> None:
+def run_writer(run: AuditRun, counter: Counter, replica: str, stop_event: threading.Event) -> None:
     connection = AdminConnection(run.cluster, [replica])
     while not stop_event.wait(0.01):
-        write_counter(run, connection)
+        write_counter(run, counter, connection)
 
 
-def run_reader(run: AuditRun, replica: str, delay_seconds: float,
+def run_reader(run: AuditRun, counter: Counter, replica: str, delay_seconds: float,
                stop_event: threading.Event) -> None:
     connection = create_connection(run.cluster, replica, READ_TIMEOUT_SECONDS)
     headers = create_headers(run.cluster)
@@ -54,31 +76,33 @@ def run_reader(run: AuditRun, replica: str, delay_seconds: float,
                                             for milliseconds in (0, 600, 1500))])
         start_time = get_time()
         try:
-            connection.request("GET", "/v1/tenants", headers=headers | stale_header)
+            connection.request("GET", counter.read_path, headers=headers | stale_header)
             response = connection.getresponse()
             text = response.read()
         except (OSError, http.client.HTTPException):
             connection.close()
             continue
         if response.status == http.HTTPStatus.OK:
-            quotas = {entry["name"]: entry["quota_bytes"] for entry in json.loads(text)["tenants"]}
             append_line(run.record_directory / "counter_reads.jsonl",
                         {"start_time": start_time, "end_time": get_time(), "replica": replica,
-                         "value": quotas.get(TENANT_NAME, 0), "accepts_stale": bool(stale_header),
+                         "value": counter.parse_value(json.loads(text)),
+                         "accepts_stale": bool(stale_header),
                          "is_marked_stale": "Catena-Stale" in response.headers})
 
 
 @contextlib.contextmanager
-def record_counter(run: AuditRun) -> Iterator[None]:
+def record_counter(run: AuditRun, counter: Counter = TENANT_QUOTA) -> Iterator[None]:
     replicas = run.cluster.list_nodes("config")
     stop_event = threading.Event()
     # An earlier loss of the config store may have reset the counter.
     connection = AdminConnection(run.cluster)
-    wait_until(lambda: write_counter(run, connection), HEAL_TIMEOUT_SECONDS, "the first write")
+    wait_until(lambda: write_counter(run, counter, connection), HEAL_TIMEOUT_SECONDS,
+               "the first write")
     with concurrent.futures.ThreadPoolExecutor(
             len(replicas) * (len(READ_DELAYS_SECONDS) + 1)) as executor:
-        clients = [executor.submit(run_writer, run, replica, stop_event) for replica in replicas]
-        clients += [executor.submit(run_reader, run, replica, delay_seconds, stop_event)
+        clients = [executor.submit(run_writer, run, counter, replica, stop_event)
+                   for replica in replicas]
+        clients += [executor.submit(run_reader, run, counter, replica, delay_seconds, stop_event)
                     for replica in replicas for delay_seconds in READ_DELAYS_SECONDS]
         try:
             time.sleep(max(READ_DELAYS_SECONDS))
@@ -125,9 +149,9 @@ LEADER_FAULTS: list[Fault] = [pause_nodes, partition_nodes, cut_etcd_links, cut_
                               cut_one_peer]
 
 
-def depose_leaders_under_reads(run: AuditRun) -> None:
+def depose_leaders_under_reads(run: AuditRun, counter: Counter = TENANT_QUOTA) -> None:
     """Fail the leader, at times beside slow etcd members or a fault of a follower."""
-    with record_counter(run):
+    with record_counter(run, counter):
         for index in range(ROUND_COUNT):
             run.wait_for_healing()
             leader = run.cluster.get_leader()
@@ -144,6 +168,14 @@ def depose_leaders_under_reads(run: AuditRun) -> None:
                     with run.random.choice(TRANSIENT_FAULTS)(run, [follower]):
                         run.sleep_randomly(0, 1.5)
                 run.sleep_randomly(2, 4)
+
+
+def depose_leaders_under_volume_reads(run: AuditRun) -> None:
+    depose_leaders_under_reads(run, VOLUME_LIMIT)
+
+
+def depose_leaders_under_setting_reads(run: AuditRun) -> None:
+    depose_leaders_under_reads(run, SETTING_VALUE)
 
 
 def cut_leader_from_etcd(run: AuditRun) -> None:

@@ -213,3 +213,19 @@ acknowledged, nor commit it alone, because a resend would then be acknowledged w
 store it, so even reads wait for space. The oracle had counted only writes that no server had committed. For a
 server without a replica it now also counts the only copy's uncommitted records. Letting that server go below its
 reserve would end the stall, but would break the promise of 5% by up to a window for each volume.
+
+## The million at `d712349`
+
+| Run | Commit | Result |
+|---|---|---|
+| 390,000 seeds, and 90,000 with `--full-disks` | `efcfb22` | All pass |
+| Seeds 1 to 1,000,000 | `d712349` | All pass |
+| 24 mutations | `d712349` | All caught, the last by seed 2,794 |
+| Spin: 12 bounds and 13 mistakes | The model is unchanged | No violation; every mistake found |
+| ASan, UBSan and TSan | `d712349` | No report |
+
+The first ASan run crashed at the start of every simulated cluster. A header had changed while the build ran, so
+six objects had an old layout of `MetadataState`. Recompiling changed exactly those six, and none of the TSan build.
+
+Review, not the simulator, found that the members' list of retained replicas grew with each move
+(`delegated-change.md`). Its limit is 16 entries, and a seed has fewer servers than that.

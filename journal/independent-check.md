@@ -20,6 +20,8 @@ and could not record a request that was never answered.
 | Hitting a chain change, which takes milliseconds | Poll the leader's count of changes every 0.5 ms, pause the victims by their pids at a random count, and then inject the real fault | A command takes 50 ms, and random times hit such a change only once in the earlier runs. This method stalled the old code in its first run. |
 | Reading a write whose commit message is delayed | One idle volume, whose client fails members right after its last write | On a busy volume the next write carries the commit. |
 | A stale answer of the config service | It counts as an answer only in a fault of the config service. At other times it fails the run. | Accepting exit status 3 everywhere would pass a service that never has a leader. |
+| Finding an unmarked stale answer | 18 open connections to each replica read a number that is written continuously. Most wait up to 4 s between reads. | A command once a second reads too rarely. A paused leader blocks a busy connection before it has a successor, so that read may legally be old. |
+| A slow server | Its process runs for 10 ms between pauses of 0.5 s | A longer pause is a failure. A capped link was not tried; `bench/saturated_links.py` does that. |
 | Latency of untouched volumes | Only a stall of 1 s fails | On shared cores the baseline p99 alone ranged from 3 to 111 ms. |
 
 ## What it found
@@ -61,6 +63,17 @@ created and deleted, and the store was lost and rebuilt again. Servers report on
 rebuild handed out the deleted volumes' ids again. `create_volumes_after_rebuilds` reproduces it, and passes now that
 each further rebuild skips more ids.
 
+**The leader showed changes that it then lost.** It applied a change in memory before the commit, and answered
+reads from that state without a mark. A quota that was never acknowledged was read 25 times in 0.3 s from a leader that
+had just lost its etcd links, and the successor then returned the previous one. That happened in three leader faults of
+one run. No acknowledged change was missing. Answers now show only committed changes, and 45,000 unmarked
+answers under the same faults were current.
+
+**A small zone never paced its rejoins.** With a limit of 6.7 chain changes a second, and the median write seven times
+slower than before the fault, about 980 changes ran in under 3 s. No check failed, because the deadline held; the
+heal was suspiciously short. The zone had too few latency samples to count as writing. The same scenario now heals in
+122 s, within its deadline.
+
 **A volume can stall for a second after a partition has healed. Not fixed.** It happened once. Writes
 stopped 0.4 s after a server returned from a partition of 1.6 s, and resumed 1.13 s later, just after another
 server's old connection to it had timed out. The likely cause is that the server rejoined the chain over that connection.
@@ -76,6 +89,10 @@ server's old connection to it had timed out. The likely cause is that the server
   A run now turns rebalancing off and waits for healing before it stops.
 - The first version of the 2 s check also judged reads while no replica was reachable, which no document
   promises.
+- The first check of automatic drains cancelled one drain 0.5 s after a second server had stopped being slow, and
+  did not expect that server's drain, which only the limit had prevented. It now cancels while the server is
+  still slow, and requires the drain.
+- One trial of `pace_rejoins` created 1,500 volumes, more than the stores' replica limit allows.
 - The build without a flush was expected to return stale data at once. In its first run the power
   losses also discarded its epochs, Catena recognized the disks as old, and all 16 volumes stalled:
   a failure, but with no wrong read. After a `sync` five seconds before the power loss, the disks
@@ -161,6 +178,38 @@ No run had a wrong read, apart from those that lose writes on purpose.
 The runs of `b8d43a4` had little other work beside them. Its three thirds ran side by side, and together ran every
 scenario at least once.
 
+### With the scenarios for stale answers, drains and pacing
+
+Every run is listed. All kept their stores and etcd's data in **tmpfs**, where other work on the disk cannot stall
+them, and shared 20 cores with each other and with other work.
+
+| Commit | Run | Requests | Faults | Verdict |
+|---|---|---|---|---|
+| `9004914` | The 32 earlier scenarios, in five runs | 891,410 | 146 | Pass |
+| `9004914` | The first three scenarios for stale answers | 128,839 | 11 | Pass |
+| `9004914` | Volume changes during moves, backlogs and rejoins | 185,774 | 18 | Pass |
+| `9004914` | The first check of automatic drains | 167,612 | 2 | **Fail**: a mistake of the check |
+| `9004914` | `drain_slow_servers` | 179,516 | 2 | Pass |
+| `9004914` | The same with `recovery.automatic_drain=false` | 189,093 | 1 | Fails, as it must: no drain |
+| `9004914` | `depose_leaders_under_reads`, `--seconds 130 --seed 214` | 274,707 | 41 | **Fail**: the uncommitted changes |
+| `9004914` | The same for volumes and settings, 200 s | 343,600 | 48 | **Fail**: the same |
+| `811164a` | `cut_leader_from_etcd` and `slow_down_etcd` | 51,182 | 2 | Fails, as it must: 5 of 17 reads were unconfirmed |
+| `abb14aa` | `resume_volumes` with `failure_timeout=7s` | 16,031 | 1 | Fails, as it must: requests waited for 8 s |
+| `abb14aa` | `rebuild_changed_volumes`, altered to roll back the servers too | 38,488 | 7 | Fails, as it must: the old size and limit |
+| `abb14aa` | Volume changes and fencing during moves, 140 s | 265,949 | 27 | Pass |
+| `abb14aa` | Six trials of `pace_rejoins`, with 16 to 1,116 volumes | 335,540 | 120 | Pass, but no rejoin was paced |
+| `abb14aa` | A trial with 1,500 volumes | 3,703 | 0 | **Fail**: a mistake of the check |
+| `d712349` | `--seconds 1320 --seed 301`, one continuous run of 23 minutes | 1,900,975 | 254 | Pass; 90.3% of the budget on the network, 7.9% free, slowest read of the config service 1.05 s |
+| `d712349` | 41 scenarios once each, in two runs | 1,397,050 | 202 | Pass |
+| `d712349` | The other two: reads of volumes and settings, 400 s | 601,343 | 88 | Pass; 32,543 unmarked answers, and 3,173 marked ones that were out of date |
+| `d712349` | `depose_leaders_under_reads`, `--seconds 130 --seed 214` | 272,042 | 41 | Pass; 12,437 unmarked answers |
+| `d712349` | `cut_leader_from_etcd` and `slow_down_etcd`, 120 s | 185,152 | 8 | Pass |
+| `d712349` | `pace_rejoins` | 196,729 | 6 | Pass; healed in 122 s |
+| `d712349` | Faults and volume changes during moves, with buffered I/O and TLS, 480 s | 721,372 | 105 | Pass |
+| `d712349` | Config outage of 300 s during rebalancing | 460,981 | 2 | Pass; longest small write 95 ms |
+| `d712349` | `roll_back_cluster` | 11,166 | 3 | Fails, as it must: 8,347 wrong sector reads, and lost tenants |
+| `d712349` | `measure_recovery_traffic` with `recovery.reflex` | 9,848 | 2 | Fails, as it must: 200% of the budget |
+
 ## Runs on separate machines
 
 Eight virtual machines: four storage hosts with two servers each, three config hosts, and a client
@@ -174,6 +223,11 @@ From `7d18864` on, a drain or a readmission started about 0.4 s before most faul
 losses (4 of one storage host, 4 of three, 2 of all config hosts and 5 of all of them), 9 partitions, of which 4 cut
 off config hosts alone, and 10 s with 20 disk operations per second on the config hosts. A preloaded library
 dropped the flushes.
+
+On `d712349` there were 20 faults, each just after a drain or a readmission: 11 power losses (3 of one storage host,
+4 of all four, 1 of the config hosts and 3 of all of them), 7 partitions, a pause of two hosts, and the slow disks. After
+two of the power losses a host returned on empty disks, and after one on disks that were two minutes old. Each host had
+two cores, and the client four. The run without the flush was not repeated.
 
 | Commit | I/O | Requests | Faults | Verdict |
 |---|---|---|---|---|
@@ -189,6 +243,8 @@ dropped the flushes.
 | `603aab4` | Direct | 414,339 | 25 | Pass; longest request 13.7 s, slowest read of the config service 1.53 s |
 | `603aab4` | Buffered | 413,142 | 25 | Pass; 13.6 s and 1.53 s |
 | `603aab4` without the flush | Buffered | 22,901 | 1 | Fails, as it must: 16,714 wrong sector reads |
+| `d712349` | Direct | 560,956 | 20 | Pass; longest request 14.3 s, slowest read of the config service 1.42 s |
+| `d712349` | Buffered | 553,686 | 20 | Pass; 14.4 s and 0.91 s |
 
 These power losses tear no 4 KiB block and keep `O_DIRECT` writes, so only the buffered runs test the
 flush, and only the simulator tests torn writes.

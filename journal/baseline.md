@@ -73,3 +73,22 @@ Rounds of 1 s, and seven prefills on tmpfs. One round of most write cases met a 
 | tmpfs | Writes/s | 115,000 (109,000) | 323,000 (296,000) | 342,000 (311,000) |
 | | Server CPU per write, µs | 41 (44) | 19 (20) | 18 (19) |
 | | Reads/s | 472,000 (472,000) | 913,000 (874,000) | 891,000 (886,000) |
+
+## Commit `5c5d6a6`
+
+Rounds of 1 s with `--write-limit 600`, and seven prefills on tmpfs. The host withheld under 2 s of CPU time.
+
+| | | Baseline | `5c5d6a6` |
+|---|---|---|---|
+| Disk | Write at depth 1, p50, µs | 729 (729) | 336 (344) |
+| | Write at depth 1, p99, µs | 1,491 (1,507) | 582 (606) |
+| | Read at depth 1, p50, µs | 238 (238) | 109 (116) |
+| | Writes/s, one volume at depth 16 | 11,700 (11,400) | 27,200 (25,600) |
+| | Writes/s, 8 volumes at depth 32 | 82,500 (81,700) | 110,000 (110,000) |
+| | Reads/s | 119,000 (114,000) | 134,000 (131,000) |
+| | 1 MiB writes, MiB/s | 636 (634) | 962 (836) |
+| | 1 MiB reads, MiB/s | 1,447 (1,272) | 2,942 (2,328) |
+| tmpfs | Write at depth 1, p50 and p99, µs | 479 (487), 1,212 (1,245) | 87 (93), 176 (211) |
+| | Writes/s | 108,000 (106,000) | 326,000 (323,000) |
+| | Server CPU per write, µs | 45 (46) | 18 (18) |
+| | Reads/s | 460,000 (448,000) | 869,000 (864,000) |

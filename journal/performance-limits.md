@@ -14,7 +14,7 @@ disk with a single queue, so most bounds below are that disk's, and would differ
 | Copies per server | Socket to user space, into the aligned commit buffer, to the next socket; one more for a small receive |
 | Checksums | Computed once, and verified on each server |
 
-## Latency at depth 1: 1.9x nbdkit, target 1.5x; p99 2.4x below Vitastor, target 2.5x
+## Latency at depth 1: 1.5x nbdkit, target 1.5x
 
 Three concurrent durable writes take 277 µs on this disk, where one takes 157 µs. The disk's counters show
 two flushes per replicated write, since the three copies arrive too far apart to share one. That alone is
@@ -23,7 +23,12 @@ to 352 µs), one write per commit (467 to 352 µs), three ways to flush (no diff
 inline blocks (no lower p99), delayed commit messages, and Reno instead of BBR (both within the 10% by which
 rounds differ). Left: a shared-memory transport to the VM, which would remove two hops.
 
-## One volume at depth 16: 19,600 to 27,400 writes/s, target 25,000
+The ratio moved from 1.9x to 1.5x because nbdkit took 238 µs instead of 188; Catena did not change. In a block trace
+of one write, the three log writes take 75 to 95 µs together, and the two flushes 130 µs. All three writes complete
+in one interrupt, but the kernel starts a flush for the first before it has queued the others. The remaining 130 µs,
+with the tracing, are the six hops. [Inode writes](disk-io.md#inode-writes) add to the p99.
+
+## One volume at depth 16: 24,900 to 27,200 writes/s, target 25,000
 
 Each server turns 16 requests into one or two commits, and the disk completes about 11,000 durable writes
 per second in total, whatever their size up to 64 KiB. A single copy in a plain file reaches 29,600. Larger
@@ -32,7 +37,13 @@ best rounds gave 25,400 to 29,400. With delayed commits the medians of five runs
 19,600. In the last two the p99 was 4.5 ms instead of 1.2, and other cases and older commits had slow rounds too.
 Switching the delay off gave 24,900 against 26,100, so most of the difference from the earlier 22,200 is the machine's.
 
-## Writes on disk: 6.0x Ceph, target 7x
+Those runs suggested a regression since `1faff9f`. There is none: with pauses for the disk's cache, nine alternating
+rounds gave 26,300 (23,400) against its 23,100 (20,500). Without pauses they gave 19,500 against 22,100, and
+[the device itself stalled](disk-io.md#a-wrong-guess) in such rounds. Relative to the default, in slices of 0.25 s: 4 inline blocks 0.78,
+32 inline blocks 1.00, always two groups 0.93, a wait before each group 0.94, and batches of 64 groups 1.05 with a p99 of
+1.8 ms instead of 1.1.
+
+## Writes on disk: 6.6x and 7.9x Ceph, target 7x
 
 7x would be 114,000 writes/s. At this load the disk completes about 3,000 flushes per second, against up to
 9,000 under small commits, and a commit holds about 40 blocks. For batches of that size the disk's limit lies
@@ -58,7 +69,14 @@ None was kept. The wait pays only because other servers use the disk meanwhile, 
 nothing (90 against 99). Mixing helps a young store, and [costs an aged one](store-ageing.md) three quarters
 more requests. Together they still stay below 7x.
 
-## 4 KiB reads: 77% of plain files, target 90%
+A block trace shows why fewer requests gain so little. The device serves its queue in order and completes it in
+batches, each of about 250 µs under this load. A commit needs one batch for its writes, often one while an earlier flush
+runs, and one for its own flush. Starting the next group during that flush, a blocking flush, a durable write for each
+run, and 4 inline blocks instead of 16 all stayed within 5% of the default. A wait of 30% for groups below 0.7 of the
+average gave Zipf writes 7 to 10% on slowed disks, and uniform ones nothing. The ratio mostly follows Ceph, whose rounds
+range from 13,300 to 20,000.
+
+## 4 KiB reads: 76 to 86% of plain files, target 90%
 
 The disk's queue is always full, and the store alone is within 7% of plain files on average. But this virtual disk
 becomes 6 to 23% slower while 18 other threads are busy, for plain files too, and the cluster and its load
@@ -66,11 +84,20 @@ generator are that many. Tried: no polling and [larger batches](adaptive-polling
 (no gain), and one request for concurrent reads of a block (80 to 88%, under skew only).
 [The disk's entry](disk-io.md#small-reads) has the figures.
 
-## 1 MiB writes and reads
+The ratio depends on the host. On another machine, two alternating rounds gave 108,000 and 111,000 uniform reads against
+122,000 for plain files (90%), and 137,000 and 134,000 against 116,000 and 125,000 under skew (112%). A block trace there shows the
+same pattern for both: batches of 82 and 85 requests, which is the device's ring, and 356 and 364 µs between them.
+[Suspending the polling](adaptive-polling.md#polling-and-reads-from-the-disk) gained 15% on one host and lost 10% on another.
 
-These reached 68% and 52% of plain files until the buffers moved to [huge pages](disk-io.md#huge-pages). The
-targets are met for data that was written sequentially. [Overwritten data](store-ageing.md#large-reads-of-overwritten-data)
+## Large writes and reads
+
+These reached 68% and 52% of plain files until the buffers moved to [huge pages](disk-io.md#huge-pages). For
+data that was written sequentially, runs have since given 91% and 95%, and 85% and 73% on a host that withheld CPU
+time. Minutes after the latter, the same program wrote 962 and read 2,942 MiB/s instead of 785 and 2,201. [Overwritten data](store-ageing.md#large-reads-of-overwritten-data)
 is bound by the disk's request rate.
+
+64 KiB writes once measured 188 MiB/s. Three copies make that the [slowed disk's](disk-io.md#a-wrong-guess) 550 MiB/s. With pauses
+they reach 763 MiB/s, more than a third of what plain files do, and no code changed.
 
 ## Open loop at half of peak: p99 12x the median at depth 1, target 3x
 
@@ -98,12 +125,13 @@ flight at any load raised it to 4.1 ms.
 A wrong guess: tmpfs first showed a p99 of 3 to 9 ms, which looked like a stall in the servers. It disappeared
 after seven prefills, so the likely cause is the virtual machine's first access to each page.
 
-## Large transfers beside a quiet volume
+## A quiet volume beside bulk writers: p99 2.2x and 2.0x, target 2x
 
-The quiet volume's p99 is 2.8x and 2.4x its value alone, where it was 1.8x and 1.7x and the target is 2x. Its p99
-alone fell from 2.0 to 1.5 ms, and beside writers on its gateway it rose from 3.6 to 4.1 ms. A disturbed run beside
-`1faff9f` gave 11.5 against 5.9 ms, and 7.3 against 5.0 ms across gateways, with 1.4 times the bulk bandwidth. So
-this is probably a regression, and the larger pacing window is the first suspect. It has not been bisected.
+It was 2.8x and 2.4x. [A lower target](gateway-flow-control.md#a-regression-and-a-lower-target) brought the p99 beside the
+writers to 2.8 to 3.3 ms, at the price of up to half their bandwidth. The p99 alone is 1.5 to 2.4 ms, depending on
+the host, so the ratio was 1.3x and 1.6x in two other runs. A quiet write passes through the device's queue two or three
+times, and one transfer of 256 KiB puts about 0.4 ms into that queue for its three copies. Targets of 1.1 and 1 ms gave 3.0
+and 2.5 ms, and left a single writer 300 to 390 MiB/s. Left: smaller transfers while the disk is shared.
 
 No target covers their bandwidth. [Flow control](gateway-flow-control.md#the-price) has what they lose, and why.
 
@@ -111,9 +139,13 @@ No target covers their bandwidth. [Flow control](gateway-flow-control.md#the-pri
 
 [The store's entry](store-ageing.md) has the bound.
 
+## Idle memory
+
+A new server held 20.6 MiB, of which 14.5 were shared program pages, and about 1.4 were buffers that recovery had freed.
+Returning those at the start gave 18.4 MiB; runs differ by some tenths. Linking with `--gc-sections` saved another 0.7 MiB of shared
+pages, and was not needed.
+
 ## Disturbed runs
 
-The host withheld 51 s of CPU time in the 213 s of the first disk table. Minutes later, with none withheld, the same
-program took 307 µs at depth 1 instead of 360, and read 147,000 blocks/s instead of 130,000. The page keeps the
-first run, because only that one has the peers. A lone write with TLS had a p50 of 1.5 ms and a p99 of 26 ms in its
-one run, against 0.91 and 1.6 ms without; that run was not repeated, and the cause is unknown.
+The published run was not repeated to obtain better figures. Its backfill of a sequential volume, a single run, gave
+551 MiB/s where an earlier commit gave 880. That equals the slowed disk's rate, but the cause was not examined.

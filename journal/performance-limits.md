@@ -72,7 +72,7 @@ more requests. Together they still stay below 7x.
 A block trace shows why fewer requests gain so little. The device serves its queue in order and completes it in
 batches, each of about 250 µs under this load. A commit needs one batch for its writes, often one while an earlier flush
 runs, and one for its own flush. Starting the next group during that flush, a blocking flush, a durable write for each
-run, and 4 inline blocks instead of 16 all stayed within 5% of the default. A wait of 30% for groups below 0.7 of the
+run, and 4 inline blocks instead of 16 each gained at most 5%. A wait of 30% for groups below 0.7 of the
 average gave Zipf writes 7 to 10% on slowed disks, and uniform ones nothing. The ratio mostly follows Ceph, whose rounds
 range from 13,300 to 20,000.
 
@@ -147,5 +147,6 @@ pages, and was not needed.
 
 ## Disturbed runs
 
-The published run was not repeated to obtain better figures. Its backfill of a sequential volume, a single run, gave
-551 MiB/s where an earlier commit gave 880. That equals the slowed disk's rate, but the cause was not examined.
+Single runs of bulk transfers vary widely. The backfill of a sequential volume gave 880 MiB/s on an earlier commit, and
+then 551 and 731 on two machines with the same data path. `nbdcopy` into a volume took 0.65 and 1.2 s on those two.
+The page holds the later run of each. The cause was not examined.

@@ -107,3 +107,18 @@ In `leader-partition` the reads wait for the new leader: p99 was 323 ms with 60 
 could answer them at once. But to meet 200 ms, the client must take that answer whenever the leader is about 150 ms
 late, and a working leader in a storm of the full zone took up to 827 ms. `catena status` would then say `UNKNOWN`
 when it is needed most, and scripts would get exit status 3 without any fault of the service. So this was not built.
+
+## Reads of uncommitted changes
+
+The leader answered reads from its working state. The independent check saw a quota in 25 confirmed answers, and then
+the older one from the successor, because the leader had lost etcd before the commit. No acknowledged change was lost.
+
+| Option | Verdict |
+|---|---|
+| Hold each answer until the commits before it have ended | Reads would again wait for a slow etcd, and miss the 2 s |
+| Mark the answer as stale while any change is uncommitted | A busy zone always has one |
+| Read names, specs, tenants, modes and settings from the committed state, and add the leader's view of health | Chosen |
+
+Counting a tenant's committed volumes on each request would visit all 60,000, so the committed state keeps the totals.
+An error such as "already exists" can also come from an uncommitted change, so errors now wait for a commit as
+successes do. That includes invalid requests, which would not need to.

@@ -84,3 +84,10 @@ The second was found while other work took half of the machine. Giving the gatew
 service a larger CPU share, which the drill now does, kept the leader under 800 ms and hid it.
 
 [storm-latency.md](storm-latency.md) continues with the latency of writes.
+
+## The reflex policy beside the later guards
+
+At `870fbd9` the reflex policy left the untouched volumes' p99 at 47 s after a cut and at 60 s after a restart, and
+neither zone healed within 40 s. At `d712349` the same drills gave 8.0 and 1.8 s, and healed. The policy turns off
+budgets, hold-downs, reuse, backoff and pacing, but not the longer verdicts under congestion or the cheaper changes.
+Those are the likely difference; they were not separated from the host's noise.

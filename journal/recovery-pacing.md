@@ -106,12 +106,29 @@ A review found two mistakes in the first version. The wait for a turn was report
 And the usual rate decayed while all of a gateway's volumes were stalled, so it resumed at 200 requests a
 second.
 
+## Result
+
+The untouched p99 against the baseline on one machine, one run each. The two other cuts with 900 servers lasted 30 s
+before and 90 s after, and the cut with 100 servers 60 and 90 s. A longer cut lowers the ratio by itself.
+
+| | `870fbd9` | `d712349` |
+|---|---|---|
+| 900 servers: `partition`, `rack-partition`, `leader-partition`, `restart` | 4.2x, 5.7x, 16x, 11x | 0.93x, 1.30x, 3.0x, 4.5x |
+| 100 servers: `partition`, `return`, `loss`, `flapping` | 3.4x, 1.40x, 1.85x, 8.9x | 1.15x, 1.08x, 1.33x, 1.69x |
+| Capped links, as the p99 itself | 281 ms | 10 ms |
+| The last chain after `restart` | 10.7 s | 36 s, or 6.4 s at full speed |
+
+The independent check found that a zone of eight servers never paced. It gave fewer than the 20 samples a second
+that counted as load, so the threshold now follows the number of servers.
+
 ## What remains on one machine
 
 - **Killing and starting processes** is part of the drill `restart`. With 133 of 300 servers on 12 cores,
   their exit took 2 cores for half a second and their start 1 to 2 cores for 2 s, while no core was idle.
   Those seconds alone are over 1% of a run. Separate machines do not share that cost.
 - **The chains of busy volumes** must change within a second of the verdict, at 4,000 to 8,000 a second.
+- **Cut-off gateways** send their whole backlog after the heal, at up to three times their usual rate. They have no
+  other volumes whose latency could slow them, and they do not see that of other gateways.
 - **At the floor,** rejoins still add a fifth to the servers' CPU time, and at two thirds of the cores the p99
   rises steeply with it.
 - **Shorter scheduler slices** (`sched_setattr`, 0.1 or 0.5 ms instead of 2.8 ms) lowered the p99 by up to a

@@ -3,13 +3,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "sim/cluster/cluster.h"
+#include "config/zone_fixture.h"
 
 namespace catena::config {
 namespace {
 
 // A leader's state in which no chain changes by itself, so a creation stays pending.
-class VolumeCreationTest : public testing::Test {
+class VolumeCreationTest : public ZoneFixture {
  protected:
   VolumeCreationTest() {
     for (std::uint32_t number = 1; number <= kCopyCount; ++number) {
@@ -44,20 +44,6 @@ class VolumeCreationTest : public testing::Test {
       }
     }
   }
-
-  sim::World world_{1};
-  sim::Network network_{world_};
-  sim::MetadataCluster metadata_{network_};
-  ConfigOptions options_{.self = make_node_id(Role::kConfig, 1)};
-  sim::Process process_{network_, options_.self};
-  std::unique_ptr<MetadataStore> store_ = metadata_.connect(options_.self, process_.get_loop());
-  MetadataState committed_;
-  GatewayDirectory gateways_{process_.get_loop(), process_.get_transport(), committed_};
-  ServiceCounters counters_;
-  Zone zone_{{process_.get_loop(), process_.get_transport(), *store_, options_, committed_,
-              gateways_, counters_},
-             [](const Result<MetadataBatch>&) {},
-             [](VolumeState&) {}};
 };
 
 TEST_F(VolumeCreationTest, WaitingBehindAnotherCreationAsksForARetry) {

@@ -46,6 +46,14 @@ class LargeFaultTest : public ::testing::Test {
     }
   }
 
+  // Blocks the servers' links for 4 s, and continues the load for 10 s after that.
+  void run_link_outage() {
+    block_server_links();
+    run_load(4s);
+    cluster_.get_network().heal();
+    run_load(10s);
+  }
+
   // Delays a tenth of all messages, and those behind them on their connections.
   void congest_network(Duration maximum_delay) {
     NetworkOptions& options = cluster_.get_network().get_options();
@@ -64,19 +72,13 @@ TEST_F(LargeFaultTest, CongestionAfterManyFailuresEvictsNoServer) {
   for (std::size_t index = 0; index < kCutServerCount; ++index) {
     cluster_.stop_node(servers_[index], StopMode::kCrash);
   }
-  block_server_links();
-  run_load(4s);
-  cluster_.get_network().heal();
-  run_load(10s);
+  run_link_outage();
   EXPECT_EQ(get_eviction_count(), initial_count);
 }
 
 TEST_F(LargeFaultTest, CongestionOfEveryLinkEvictsFewServers) {
   const std::uint64_t initial_count = get_eviction_count();
-  block_server_links();
-  run_load(4s);
-  cluster_.get_network().heal();
-  run_load(10s);
+  run_link_outage();
   EXPECT_LE(get_eviction_count() - initial_count, 8);
   workload_.wait_until_idle("writes after the congestion", 1s);
 }
@@ -85,10 +87,7 @@ TEST_F(LargeFaultTest, CongestionThatAlsoDelaysHeartbeatsEvictsNoServer) {
   const std::uint64_t initial_count = get_eviction_count();
   congest_network(700ms);
   run_load(15s);
-  block_server_links();
-  run_load(4s);
-  cluster_.get_network().heal();
-  run_load(10s);
+  run_link_outage();
   EXPECT_EQ(get_eviction_count(), initial_count);
 }
 
@@ -99,10 +98,7 @@ TEST_F(LargeFaultTest, SilenceAmongSlowWritesEvictsNoServerWhileHeartbeatsAreTim
     faults.min_latency = faults.max_latency = 400ms;
   }
   run_load(15s);
-  block_server_links();
-  run_load(4s);
-  cluster_.get_network().heal();
-  run_load(10s);
+  run_link_outage();
   EXPECT_EQ(get_eviction_count(), initial_count);
 }
 

@@ -6,19 +6,17 @@
 
 #include "config/chain_change.h"
 #include "config/delegated_change.h"
-#include "sim/cluster/metadata_cluster.h"
-#include "sim/runtime/process.h"
+#include "config/zone_fixture.h"
 
 namespace catena::config {
 namespace {
 
-constexpr NodeId kLeader = make_node_id(Role::kConfig, 0);
 constexpr std::uint32_t kMemberCount = 3;
 constexpr Epoch kOldEpoch = 5;
 constexpr Epoch kNewEpoch = 6;
 
 // A leader whose only volume is active in kOldEpoch. It commits and sends nothing.
-class VolumeControllerTest : public ::testing::Test {
+class VolumeControllerTest : public ZoneFixture {
  protected:
   VolumeControllerTest() {
     proto::Volume& record = *volume_.record.mutable_volume();
@@ -81,19 +79,6 @@ class VolumeControllerTest : public ::testing::Test {
     EXPECT_EQ(volume_.change->members[1].server, get_member(second_index));
   }
 
-  sim::World world_{1};
-  sim::Network network_{world_};
-  sim::Process process_{network_, kLeader};
-  sim::MetadataCluster metadata_cluster_{network_};
-  std::unique_ptr<MetadataStore> store_ = metadata_cluster_.connect(kLeader, process_.get_loop());
-  ConfigOptions options_{.self = kLeader};
-  MetadataState committed_;
-  GatewayDirectory gateways_{process_.get_loop(), process_.get_transport(), committed_};
-  ServiceCounters counters_;
-  Zone zone_{{process_.get_loop(), process_.get_transport(), *store_, options_, committed_,
-              gateways_, counters_},
-             [](const Result<MetadataBatch>&) {},
-             [](VolumeState&) {}};
   FailureDetector detector_{zone_};
   VolumeState& volume_ = zone_.add_volume(1);
 };

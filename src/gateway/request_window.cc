@@ -152,8 +152,8 @@ void RequestWindow::transmit_all(State state) {
   }
 }
 
-// The guest holds further requests, and sends them as the first ones finish. At the pacer's
-// rate they take at most twice as long as the stall did.
+// The guest holds further requests, and sends them as the first ones finish. They are paced for
+// twice as long as the stall took, and any that remain then go at once.
 void RequestWindow::start_backlog(TimePoint stall_start_time) {
   const TimePoint now = context_.loop.get_time();
   if (stall_start_time <= now - kMinPacedStall && !context_.is_plain_retry_enabled) {

@@ -29,7 +29,7 @@ class ChangeWindow {
  private:
   const Zone& zone_;
   GuestLatencyMonitor guest_latency_;
-  double rate_;  // Before the bounds, which depend on the zone's size and settings.
+  double rate_;  // Changes per second. Each round bounds it by the zone's size and settings.
   TokenBucket starts_;
 };
 

@@ -1,5 +1,6 @@
 #include "io/handshake.h"
 
+#include <algorithm>
 #include <string>
 
 namespace catena {
@@ -8,7 +9,9 @@ Handshake::Handshake(const NodeIdentity& identity, bool is_client, bool requires
     : is_client_(is_client),
       secret_(identity.credentials.secret),
       alternate_secret_(identity.credentials.alternate_secret),
-      hello_{.requires_tls = static_cast<std::uint8_t>(requires_tls),
+      hello_{.max_version = identity.versions.maximum,
+             .requires_tls = static_cast<std::uint8_t>(requires_tls),
+             .min_version = identity.versions.minimum,
              .sender = identity.node,
              .cluster_id = identity.credentials.cluster_id,
              .incarnation = identity.incarnation,
@@ -67,6 +70,10 @@ Status Handshake::handle_input(Buffer input, ByteQueue& output) {
   return {};
 }
 
+std::uint32_t Handshake::get_version() const {
+  return std::min(hello_.max_version, peer_hello_.max_version);
+}
+
 std::optional<Secret> Handshake::get_tls_key() const {
   if (hello_.requires_tls == 0 && peer_hello_.requires_tls == 0) {
     return std::nullopt;
@@ -80,9 +87,10 @@ Status Handshake::check_peer_hello() const {
   if (peer.magic != Hello::kMagic) {
     return make_error(kCode, "the peer is not a Catena node: magic={:#x}", peer.magic);
   }
-  if (peer.version != Hello::kVersion) {
-    return make_error(kCode, "the peer has protocol version {}, expected {}", peer.version,
-                      Hello::kVersion);
+  if (get_version() < std::max(hello_.min_version, peer.min_version)) {
+    return make_error(kCode, "{} supports wire format {} to {}, but {} supports {} to {}",
+                      peer.sender, std::max<std::uint16_t>(peer.min_version, 1), peer.max_version,
+                      hello_.sender, hello_.min_version, hello_.max_version);
   }
   if (peer.cluster_id != hello_.cluster_id) {
     return make_error(kCode, "{} belongs to cluster {:016x}, expected {:016x}", peer.sender,

@@ -11,16 +11,24 @@
 
 namespace catena {
 
+// A wire format version covers the frames and the messages. The layout of Hello never changes.
+struct VersionRange {
+  std::uint16_t minimum = 0;
+  std::uint16_t maximum = 0;
+};
+
+// A release that can be installed node by node keeps the previous release's maximum in its range.
+inline constexpr VersionRange kWireVersions{.minimum = 2, .maximum = 2};
+
 // The first bytes in each direction of a connection. Little-endian.
 struct Hello {
   static constexpr std::uint64_t kMagic = 0x0a0d414e45544143;  // "CATENA\r\n"
-  static constexpr std::uint32_t kVersion = 1;  // Covers the handshake, frames and messages.
 
   std::uint64_t magic = kMagic;
-  std::uint32_t version = kVersion;
+  std::uint32_t max_version = 0;
   Lane lane = Lane::kControl;
   std::uint8_t requires_tls = 0;
-  std::uint16_t reserved = 0;
+  std::uint16_t min_version = 0;
   NodeId sender = NodeId::kNone;
   NodeId receiver = NodeId::kNone;
   std::uint64_t cluster_id = 0;
@@ -33,6 +41,7 @@ struct NodeIdentity {
   NodeId node = NodeId::kNone;
   Credentials credentials;
   std::uint64_t incarnation = 0;
+  VersionRange versions = kWireVersions;
 };
 
 // Mutual authentication by challenge and response, without I/O:
@@ -57,6 +66,8 @@ class Handshake {
   [[nodiscard]] bool is_client() const { return is_client_; }
   // These require an authenticated peer.
   [[nodiscard]] const Hello& get_peer_hello() const { return peer_hello_; }
+  // Returns the highest wire format version that both sides support.
+  [[nodiscard]] std::uint32_t get_version() const;
   // Returns nullopt if neither side requires TLS.
   [[nodiscard]] std::optional<Secret> get_tls_key() const;
 

@@ -1,5 +1,6 @@
 """Fixtures that start local clusters and always stop them."""
 
+import itertools
 import os
 import re
 import shutil
@@ -35,22 +36,17 @@ def work_directory() -> Iterator[Path]:
 
 
 @pytest.fixture
-def make_cluster(request: pytest.FixtureRequest,
-                 work_directory: Path) -> Iterator[Callable[..., Cluster]]:
-    """Returns a function that starts a cluster. The test fails if one of its nodes crashes."""
+def register_cluster(request: pytest.FixtureRequest,
+                     work_directory: Path) -> Iterator[Callable[[Path], Cluster]]:
+    """Returns a function that returns the cluster in a directory, which is stopped after the test.
+    The test fails if one of its nodes crashes."""
     clusters = request.node.stash.setdefault(CLUSTERS_KEY, [])
 
-    def start_cluster(servers: int = 4, racks: int = 3, gateways: int = 1, capacity: str = "64M",
-                      settings: dict[str, object] | None = None,
-                      name: str | None = None) -> Cluster:
-        cluster = Cluster(work_directory / (name or f"cluster{len(clusters)}"))
-        clusters.append(cluster)
-        cluster.up("--servers", servers, "--racks", racks, "--gateways", gateways,
-                   "--capacity", capacity,
-                   *(f"--set={key}={value}" for key, value in (settings or {}).items()))
+    def add_cluster(directory: Path) -> Cluster:
+        clusters.append(cluster := Cluster(directory))
         return cluster
 
-    yield start_cluster
+    yield add_cluster
     for cluster in clusters:
         cluster.run("dev", "stop", "--force", "--dir", cluster.directory, check=False)
     crashes = [f"{path.name}: {line}"
@@ -58,6 +54,24 @@ def make_cluster(request: pytest.FixtureRequest,
                for line in path.read_text(errors="replace").splitlines()
                if CRASH_PATTERN.search(line)]
     assert not crashes, "\n".join(crashes)
+
+
+@pytest.fixture
+def make_cluster(register_cluster: Callable[[Path], Cluster],
+                 work_directory: Path) -> Callable[..., Cluster]:
+    """Returns a function that starts a new cluster."""
+    indexes = itertools.count()
+
+    def start_cluster(servers: int = 4, racks: int = 3, gateways: int = 1, capacity: str = "64M",
+                      settings: dict[str, object] | None = None,
+                      name: str | None = None) -> Cluster:
+        cluster = register_cluster(work_directory / (name or f"cluster{next(indexes)}"))
+        cluster.up("--servers", servers, "--racks", racks, "--gateways", gateways,
+                   "--capacity", capacity,
+                   *(f"--set={key}={value}" for key, value in (settings or {}).items()))
+        return cluster
+
+    return start_cluster
 
 
 @pytest.fixture

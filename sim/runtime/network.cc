@@ -23,6 +23,9 @@ void Network::heal() {
 }
 
 bool Network::is_blocked(NodeId sender, NodeId receiver) const {
+  if (link_model_ != nullptr && link_model_->is_blocked(sender, receiver)) {
+    return true;
+  }
   if (!isolated_nodes_.empty() &&
       (isolated_nodes_.contains(sender) || isolated_nodes_.contains(receiver))) {
     return true;

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -33,6 +34,18 @@ struct Message {
   Buffer body;
 };
 
+// Gives the links a capacity and gray faults.
+class LinkModel {
+ public:
+  virtual ~LinkModel() = default;
+
+  // Returns the queueing and transmission time of one message, or nullopt if a packet of it is
+  // lost.
+  virtual std::optional<Duration> transmit_message(NodeId sender, NodeId receiver,
+                                                   std::size_t byte_count) = 0;
+  [[nodiscard]] virtual bool is_blocked(NodeId sender, NodeId receiver) const = 0;
+};
+
 // The links between simulated processes. It must outlive them.
 class Network {
  public:
@@ -54,6 +67,9 @@ class Network {
   void heal();
   [[nodiscard]] bool is_blocked(NodeId sender, NodeId receiver) const;
 
+  // `model` must outlive this network. Without one, links have no limit.
+  void set_link_model(LinkModel* model) { link_model_ = model; }
+
   // The first sees each message inside Transport::send, the second just before its handler.
   void set_send_observer(Observer observer) { send_observer_ = std::move(observer); }
   void set_delivery_observer(Observer observer) { delivery_observer_ = std::move(observer); }
@@ -65,6 +81,7 @@ class Network {
 
   World& world_;
   NetworkOptions options_;
+  LinkModel* link_model_ = nullptr;
   absl::flat_hash_set<std::pair<NodeId, NodeId>> blocked_links_;
   absl::flat_hash_set<NodeId> isolated_nodes_;
   // An address without an entry refuses connections. A null entry is a host without power.

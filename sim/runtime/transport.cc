@@ -11,6 +11,11 @@ namespace {
 
 constexpr Duration kMinimumRetransmitDelay = 50ms;
 constexpr Duration kMaximumRetransmitDelay = 300ms;
+// Linux repeats a lost packet after a few round trips if later ones reveal the loss, and otherwise
+// after its retransmission timeout, which doubles with each loss.
+constexpr double kFastRetransmitProbability = 0.5;
+constexpr Duration kMaximumFastRetransmitDelay = 10ms;
+constexpr Duration kRetransmissionTimeout = 200ms;
 
 Buffer concatenate(ByteSpan header, const Buffer& first, const Buffer& second) {
   if (header.empty() && second.empty()) {
@@ -34,7 +39,8 @@ struct SimulatedTransport::Socket {
   std::deque<Message> messages;  // Sent from this end and not yet delivered.
   std::size_t held_count = 0;    // The last messages, which have no arrival time yet.
   Duration last_arrival_time{0};
-  Duration timeout_time{0};  // Nonzero while messages are held on a blocked link.
+  Duration timeout_time{0};   // Nonzero while messages are held for a retransmission.
+  Duration loss_duration{0};  // For which the first held message has been lost again and again.
 };
 
 SimulatedTransport::SimulatedTransport(Network& network, SimulatedLoop& loop, NodeId node,
@@ -64,6 +70,7 @@ void SimulatedTransport::send(NodeId peer, Lane lane, MessageType type, ByteSpan
   }
   Message message{node_, peer, lane, type, concatenate(header, first, second)};
   CATENA_CHECK(message.body.size() <= kMaxMessageSize, "size={}", message.body.size());
+  loop_.consume_message_cost(message.body.size());
   if (network_.send_observer_) {
     network_.send_observer_(message);
   }
@@ -155,6 +162,7 @@ SimulatedTransport::SocketPointer SimulatedTransport::add_socket(NodeId peer, La
   socket->lane = lane;
   socket->is_accepted = is_accepted;
   get_channel(peer, lane).sockets.push_back(socket);
+  loop_.consume_processor(loop_.get_costs().connection);
   return socket;
 }
 
@@ -219,9 +227,40 @@ void SimulatedTransport::transmit(const SocketPointer& socket) {
     return;
   }
   for (; socket->held_count > 0; --socket->held_count) {
-    socket->last_arrival_time = std::max(socket->last_arrival_time, now + network_.draw_latency());
+    std::optional<Duration> link_delay = 0ns;
+    if (network_.link_model_ != nullptr) {
+      const Message& message = socket->messages[socket->messages.size() - socket->held_count];
+      link_delay = network_.link_model_->transmit_message(node_, socket->peer, message.body.size());
+    }
+    if (!link_delay) {
+      retransmit_lost_message(socket);
+      return;
+    }
+    socket->loss_duration = 0ns;
+    socket->last_arrival_time = std::max(
+        socket->last_arrival_time, loop_.get_world_time() + *link_delay + network_.draw_latency());
     remote->owner->loop_.post(socket->last_arrival_time, [socket] { deliver(*socket); });
   }
+}
+
+void SimulatedTransport::retransmit_lost_message(const SocketPointer& socket) {
+  Random& random = world_.get_random();
+  const Duration delay =
+      socket->loss_duration == 0ns && random.draw_chance(kFastRetransmitProbability)
+          ? random.draw_duration(1ms, kMaximumFastRetransmitDelay)
+          : kRetransmissionTimeout + socket->loss_duration;
+  socket->loss_duration += delay;
+  socket->timeout_time = world_.get_time() + delay;
+  if (socket->loss_duration > network_.options_.connection_timeout) {
+    fail_socket(socket, socket->timeout_time);
+    return;
+  }
+  world_.get_loop().post(socket->timeout_time, [socket] {
+    if (socket->owner != nullptr) {
+      socket->timeout_time = 0ns;
+      socket->owner->transmit(socket);
+    }
+  });
 }
 
 void SimulatedTransport::retransmit(const SocketPointer& socket) {
@@ -252,6 +291,7 @@ void SimulatedTransport::deliver(Socket& sender) {
   Message message = std::move(sender.messages.front());
   sender.messages.pop_front();
   const SimulatedTransport& transport = *receiver->owner;
+  transport.loop_.consume_message_cost(message.body.size());
   if (transport.network_.delivery_observer_) {
     transport.network_.delivery_observer_(message);
   }

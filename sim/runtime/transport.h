@@ -58,6 +58,7 @@ class SimulatedTransport final : public Transport {
   void accept_connection(const SocketPointer& remote);
   void transmit(const SocketPointer& socket);
   void retransmit(const SocketPointer& socket);
+  void retransmit_lost_message(const SocketPointer& socket);
   static void deliver(Socket& sender);
   void close_socket(SocketPointer socket, bool is_silent);
   // Closes `socket` at `world_time` and then notifies the handler.

@@ -20,7 +20,22 @@ SimulatedLoop::~SimulatedLoop() {
 
 TimePoint SimulatedLoop::get_time() const {
   return TimePoint(clock_offset_ +
-                   std::chrono::duration_cast<Duration>(world_.get_time() * clock_rate_));
+                   std::chrono::duration_cast<Duration>(get_world_time() * clock_rate_));
+}
+
+Duration SimulatedLoop::get_world_time() const {
+  return std::max(world_.get_time(), busy_end_time_) +
+         (measurement_start_time_ ? std::chrono::steady_clock::now() - *measurement_start_time_
+                                  : 0ns);
+}
+
+void SimulatedLoop::consume_processor(Duration duration) {
+  busy_end_time_ = std::max(world_.get_time(), busy_end_time_) + duration;
+  consumed_time_ += duration;
+}
+
+void SimulatedLoop::consume_message_cost(std::size_t byte_count) {
+  consume_processor(costs_.message + (costs_.kibibyte * byte_count / 1024));
 }
 
 std::uint64_t SimulatedLoop::get_random() { return world_.get_random().draw_bits(); }
@@ -35,7 +50,7 @@ Duration SimulatedLoop::to_world_duration(Duration duration) const {
 
 TimerId SimulatedLoop::start_timer(Duration delay, Callback callback) {
   const Duration world_delay = to_world_duration(std::clamp<Duration>(delay, 0ns, 100000h));
-  return add_event(world_.get_time() + world_delay, true, std::move(callback));
+  return add_event(get_world_time() + world_delay, true, std::move(callback));
 }
 
 void SimulatedLoop::post(Duration world_time, Callback callback) {
@@ -119,8 +134,8 @@ void SimulatedLoop::request_wakeup() {
     return;
   }
   const Duration event_time = deferred_callbacks_.empty() ? events_.front().world_time : 0ns;
-  const Duration time =
-      std::max({event_time, world_.get_time(), pause_end_time_, next_iteration_time_});
+  const Duration time = std::max(
+      {event_time, world_.get_time(), pause_end_time_, next_iteration_time_, busy_end_time_});
   if (time < wakeup_time_) {
     wakeup_time_ = time;
     world_.wakeups_.push({time, index_});
@@ -129,6 +144,10 @@ void SimulatedLoop::request_wakeup() {
 
 void SimulatedLoop::run_ready_events() {
   const TimerId first_later_id = (event_count_ + 1) << kSlotBits;
+  consume_processor(costs_.iteration);
+  if (costs_.is_measured) {
+    measurement_start_time_ = std::chrono::steady_clock::now();
+  }
   while (!is_paused() && !events_.empty() && events_.front().world_time <= world_.get_time() &&
          events_.front().id < first_later_id) {
     if (Callback callback = take_callback(pop_event().id)) {
@@ -141,6 +160,9 @@ void SimulatedLoop::run_ready_events() {
     callback();
   }
   deferred_callbacks_.clear();
+  if (const auto start_time = std::exchange(measurement_start_time_, std::nullopt)) {
+    consume_processor(std::chrono::steady_clock::now() - *start_time);
+  }
   while (!events_.empty() && slots_[get_slot_index(events_.front().id)].id != events_.front().id) {
     pop_event();
   }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <queue>
 #include <vector>
 
@@ -13,6 +14,16 @@
 namespace catena::sim {
 
 class World;
+
+// The processor time that one process needs. By default its work takes no time.
+struct ProcessorCosts {
+  Duration iteration{0};
+  Duration message{0};   // Sent or received.
+  Duration kibibyte{0};  // Of the messages.
+  Duration connection{0};
+  // Also charges the real time that the callbacks take, so the run cannot be replayed.
+  bool is_measured = false;
+};
 
 // The event loop of one simulated process. It has its own clock, with a random offset.
 class SimulatedLoop final : public EventLoop {
@@ -37,6 +48,14 @@ class SimulatedLoop final : public EventLoop {
   // Makes the loop wait for a random time up to `delay` after each iteration, like a process that
   // competes for its CPU.
   void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
+  ProcessorCosts& get_costs() { return costs_; }
+  // Advances this process's clock by `duration`, and delays its next iteration until then.
+  void consume_processor(Duration duration);
+  void consume_message_cost(std::size_t byte_count);
+  // Returns the world's time plus the processor time that the current iteration has consumed.
+  [[nodiscard]] Duration get_world_time() const;
+  // Returns the processor time that all iterations have consumed.
+  [[nodiscard]] Duration get_consumed_time() const { return consumed_time_; }
   // Advances the clock at once, so that timers expire early in the world's time.
   void advance_clock(Duration amount);
   // Destroys the pending callbacks and ignores later ones.
@@ -74,6 +93,10 @@ class SimulatedLoop final : public EventLoop {
   Duration pause_end_time_{0};
   Duration scheduling_delay_{0};
   Duration next_iteration_time_{0};
+  ProcessorCosts costs_;
+  Duration busy_end_time_{0};
+  Duration consumed_time_{0};
+  std::optional<std::chrono::steady_clock::time_point> measurement_start_time_;
   Duration wakeup_time_ = Duration::max();
   bool is_stopped_ = false;
   std::uint64_t event_count_ = 0;

@@ -1,0 +1,4 @@
+catena_add_component(sim_capacity DEPENDS catena_sim_cluster)
+
+add_executable(catena_capacity_sim capacity_main.cc)
+target_link_libraries(catena_capacity_sim PRIVATE catena_sim_capacity CLI11::CLI11)

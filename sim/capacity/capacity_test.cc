@@ -1,0 +1,43 @@
+#include <gtest/gtest.h>
+
+#include "sim/capacity/experiment.h"
+
+namespace catena::sim {
+namespace {
+
+TEST(CapacityTest, ProcessorTimeDelaysTheNextIteration) {
+  World world(1);
+  SimulatedLoop loop(world);
+  Duration second_time{0};
+  loop.post(1ms, [&] { loop.consume_processor(5ms); });
+  loop.post(2ms, [&] { second_time = world.get_time(); });
+  world.run_for(1s);
+  EXPECT_EQ(second_time, 6ms);
+}
+
+TEST(CapacityTest, LinkQueuesMessagesAndDropsThemWhenItsQueueIsFull) {
+  World world(1);
+  HostLinks links(world);
+  const NodeId sender = make_node_id(Role::kStorage, 0);
+  const NodeId receiver = make_node_id(Role::kStorage, 1);
+  links.attach_node(sender, links.add_link({.bytes_per_second = 1e6, .max_queue_delay = 1500us}));
+  links.attach_node(receiver, links.add_link({}));
+  EXPECT_EQ(links.transmit_message(sender, receiver, 910), 1ms);
+  EXPECT_EQ(links.transmit_message(sender, receiver, 910), 2ms);
+  EXPECT_EQ(links.transmit_message(sender, receiver, 910), std::nullopt);
+}
+
+TEST(CapacityTest, DiskServesOneRequestPerChannel) {
+  World world(1);
+  DiskDevice device{.size = kMiB};
+  QueuedDisk disk(world.get_loop(), device, {.channel_count = 1, .flush_latency = 1ms});
+  int completed_count = 0;
+  for (int count = 0; count < 100; ++count) {
+    disk.flush([&](const Status&) { ++completed_count; });
+  }
+  world.run_for(50ms);
+  EXPECT_NEAR(completed_count, 50, 5);
+}
+
+}  // namespace
+}  // namespace catena::sim

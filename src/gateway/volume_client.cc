@@ -153,8 +153,7 @@ void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
     if (request.attachment != attachment) {
       continue;
     }
-    request.attachment = nullptr;
-    request.completion = nullptr;
+    request.attachment = nullptr;  // The completion stays, since it may own the request's memory.
     if (request.is_write()) {
       count_probe("gateway.abandoned_write");
       write_window_.drain_current_writes();

@@ -41,10 +41,19 @@ void write_request_metrics(MetricsWriter& writer, const nbd::ServerStatistics& s
 }  // namespace
 
 void write_gateway_metrics(MetricsWriter& writer, const GatewayStatistics& gateway,
-                           const nbd::ServerStatistics& server) {
+                           const nbd::ServerStatistics& server,
+                           const nbd::MemoryBudget& memory_budget) {
   write_request_metrics(writer, server);
   writer.add_gauge("gateway_connections", "NBD connections that have opened a volume.",
                    static_cast<double>(server.connection_count));
+  writer.add_gauge("gateway_request_memory_bytes",
+                   "Memory reserved for requests and unsent replies.",
+                   static_cast<double>(memory_budget.get_reserved_bytes()));
+  writer.add_gauge("gateway_memory_waiting_connections", "NBD connections that wait for memory.",
+                   static_cast<double>(memory_budget.get_waiting_count()));
+  writer.add_counter("gateway_stalled_connections_closed_total",
+                     "NBD connections that were closed because others needed their memory.",
+                     static_cast<double>(server.stalled_connection_count));
   writer.add_gauge("gateway_attached_volumes", "Volumes that have an NBD client.",
                    static_cast<double>(gateway.attached_volume_count));
   writer.add_gauge("gateway_stalled_volumes", "Volumes whose I/O waits for their chain.",

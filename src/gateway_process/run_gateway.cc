@@ -83,7 +83,8 @@ class GatewayProcess {
     for (const auto& shard : shards_) {
       sources.push_back({shard->loop.get(), [&shard](MetricsWriter& writer) {
                            write_gateway_metrics(writer, shard->gateway->get_statistics(),
-                                                 shard->server->get_statistics());
+                                                 shard->server->get_statistics(),
+                                                 *shard->memory_budget);
                          }});
     }
     return sources;

@@ -11,6 +11,7 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
   auto shard = std::make_unique<Shard>();
   CATENA_ASSIGN_OR_RETURN(shard->loop, UringLoop::create(config.max_poll_duration));
   CATENA_ASSIGN_OR_RETURN(shard->transport, create_node_transport(*shard->loop, config, index));
+  shard->memory_budget = std::make_unique<nbd::MemoryBudget>(*shard->loop);
   shard->gateway = std::make_unique<Gateway>(
       *shard->loop, *shard->transport,
       GatewayOptions{.node = make_node_id(Role::kGateway, get_number(config.id), index),
@@ -18,8 +19,8 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
                      .credentials_callback = [self = shard.get()](const auto& credentials) {
                        self->server->set_credentials(credentials);
                      }});
-  shard->server =
-      std::make_unique<nbd::Server>(*shard->loop, *shard->gateway, std::move(select_server));
+  shard->server = std::make_unique<nbd::Server>(*shard->loop, *shard->gateway,
+                                                *shard->memory_budget, std::move(select_server));
   if (!config.gateway.nbd_tls_address.empty()) {
     const CredentialFiles& files = config.credentials;
     CATENA_RETURN_IF_ERROR(shard->server->initialize_tls(
@@ -33,6 +34,7 @@ void Shard::run(std::latch& stopped) {
   stopped.arrive_and_wait();
   server.reset();
   gateway.reset();
+  memory_budget.reset();
   transport.reset();
 }
 

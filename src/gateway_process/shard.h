@@ -24,6 +24,7 @@ struct Shard {
 
   std::unique_ptr<UringLoop> loop;
   std::unique_ptr<SocketTransport> transport;
+  std::unique_ptr<nbd::MemoryBudget> memory_budget;  // Abandoned requests in `gateway` refer to it.
   std::unique_ptr<Gateway> gateway;
   std::unique_ptr<nbd::Server> server;
 };

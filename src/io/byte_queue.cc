@@ -17,6 +17,14 @@ void ByteQueue::append(Buffer buffer) {
   }
 }
 
+void ByteQueue::append_compactly(Buffer buffer) {
+  if (empty() || buffer.size() > kChunkSize / 2) {
+    append(std::move(buffer));
+  } else {
+    append_copy(buffer.get_bytes());
+  }
+}
+
 void ByteQueue::append_copy(ByteSpan bytes) {
   if (bytes.size() > kChunkSize / 2) {
     append(Buffer::copy_from(bytes));

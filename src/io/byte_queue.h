@@ -17,6 +17,8 @@ class ByteQueue {
   [[nodiscard]] bool empty() const { return size_ == 0; }
 
   void append(Buffer buffer);
+  // Like append, but bytes that arrive a few at a time do not cost a segment each.
+  void append_compactly(Buffer buffer);
   // Small copies share an allocation, and consecutive ones form one segment.
   void append_copy(ByteSpan bytes);
 

@@ -12,8 +12,6 @@
 namespace catena {
 namespace {
 
-// The most that one connection reads per iteration, which keeps the loop fair.
-constexpr std::size_t kReceiveSize = 256 * kKiB;
 // Less than this is copied out of the receive buffer, so that a slice never pins more than a few
 // times the bytes that arrived with it. An awaited range of this size is received in place.
 constexpr std::size_t kLargeInputSize = 64 * kKiB;
@@ -28,7 +26,7 @@ constexpr Duration kLingerTimeout = 2s;
 const Buffer& get_receive_buffer() {
   thread_local Buffer buffer;
   if (!buffer.is_unique()) {
-    buffer = Buffer::allocate(kReceiveSize);
+    buffer = Buffer::allocate(Stream::kReceiveSize);
   }
   return buffer;
 }
@@ -163,7 +161,8 @@ void Stream::receive() {
   if (is_paused_) {
     return;
   }
-  const bool has_new_input = is_readable_ && !input_end_ && read_socket();
+  // Input that was left at a pause goes first, so that repeated pauses accumulate none.
+  const bool has_new_input = !has_unreported_input_ && is_readable_ && !input_end_ && read_socket();
   if (std::exchange(has_unreported_input_, false) || has_new_input) {
     const std::shared_ptr<bool> is_open = is_open_;
     handler_.handle_input();
@@ -197,13 +196,14 @@ bool Stream::read_socket() {
     return read_into_large_buffer();
   }
   const Buffer& buffer = get_receive_buffer();
-  const std::size_t length = receive_bytes(buffer.get_bytes());
+  const std::size_t length = receive_bytes(buffer.get_bytes().first(receive_size_));
   if (length == 0) {
     return false;
   }
   const ByteSpan received = buffer.get_bytes().first(length);
   if (!connection_.tls) {
-    input.append(length < kLargeInputSize ? Buffer::copy_from(received) : buffer.slice(0, length));
+    input.append_compactly(length < kLargeInputSize ? Buffer::copy_from(received)
+                                                    : buffer.slice(0, length));
     return true;
   }
   const std::size_t previous_size = input.size();

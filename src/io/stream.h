@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/block.h"
 #include "base/buffer.h"
 #include "base/error.h"
 #include "io/byte_queue.h"
@@ -42,6 +43,9 @@ struct DetachedStream {
 // and drops unsent output.
 class Stream {
  public:
+  // The most that one connection reads per iteration, which keeps the loop fair.
+  static constexpr std::size_t kReceiveSize = 256 * kKiB;
+
   Stream(UringLoop& loop, FileDescriptor socket, StreamHandler& handler);
   // Continues a detached connection. Reading is not paused.
   Stream(UringLoop& loop, DetachedStream connection, StreamHandler& handler);
@@ -60,6 +64,8 @@ class Stream {
   // handle_input is called if any input is buffered.
   void pause_reading() { is_paused_ = true; }
   void resume_reading();
+  // Lowers kReceiveSize, and with it the input that a paused stream holds.
+  void limit_receive_size(std::size_t size) { receive_size_ = size; }
   // Lets TCP acknowledge input with later output, which saves packets on a sparse connection.
   void delay_acknowledgments() { delays_acknowledgments_ = true; }
 
@@ -67,6 +73,8 @@ class Stream {
   // is unbounded: limit it with get_queued_bytes.
   void write(const Buffer& buffer);
   void write_copy(ByteSpan bytes);
+  // Returns whether the socket's send buffer is full.
+  [[nodiscard]] bool is_send_blocked() const { return is_send_blocked_; }
   [[nodiscard]] std::size_t get_queued_bytes() const {
     return connection_.output.size() + connection_.plaintext_output.size();
   }
@@ -108,6 +116,7 @@ class Stream {
   // False once the stream is closed, detached or destroyed. Shared with scheduled callbacks.
   std::shared_ptr<bool> is_open_ = std::make_shared<bool>(true);
 
+  std::size_t receive_size_ = kReceiveSize;
   std::size_t awaited_length_ = 0;  // The length of the last read, if it returned nullopt.
   Buffer large_buffer_;             // Receives a large awaited range in place.
   std::optional<Error> input_end_;  // Why no more input will arrive.

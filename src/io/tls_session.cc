@@ -68,7 +68,7 @@ Status TlsSession::decrypt(ByteSpan received, ByteQueue& plaintext, ByteQueue& o
   int result = 1;
   while (result > 0) {
     if (used == destination.size()) {
-      plaintext.append(destination);
+      plaintext.append_compactly(destination);
       destination = Buffer::allocate(received_.size() + SSL_pending(ssl_.get()) + 1);
       used = 0;
     }
@@ -80,7 +80,11 @@ Status TlsSession::decrypt(ByteSpan received, ByteQueue& plaintext, ByteQueue& o
       break;
     }
   }
-  plaintext.append(destination.slice(0, used));
+  if (used < destination.size() / 2) {  // Short or padded records must not pin a large buffer.
+    plaintext.append_copy(destination.get_bytes().first(used));
+  } else {
+    plaintext.append_compactly(destination.slice(0, used));
+  }
   received_ = {};
   return result > 0 ? Status() : check_result(result);
 }

@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace catena::nbd {
@@ -10,6 +12,12 @@ namespace {
 
 constexpr std::size_t kMaxRequestCount = 512;
 constexpr std::size_t kMaxBufferedBytes = 8 * kMiB;
+// The memory of a request without its payload, and of a reply with an error message.
+constexpr std::size_t kRequestOverheadBytes = kKiB;
+// A storage server reports at most 16,384 intervals, which are then encoded as extents.
+constexpr std::size_t kMaxBlockStatusBytes = 512 * kKiB;
+// A client that transfers this much is slow, and not stalled.
+constexpr std::uint64_t kMinProgressBytes = kMiB;
 
 // More than the send and receive buffers of a TCP connection hold with Linux's default limits.
 constexpr std::uint64_t kMaxBacklogBytes = 16 * kMiB;
@@ -24,6 +32,16 @@ bool is_modifying(Command command) {
 
 bool has_payload(Command command) {
   return command == Command::kRead || command == Command::kWrite;
+}
+
+std::size_t get_payload_memory(const Request& request) {
+  const std::size_t length = request.length.get();
+  if (request.command.get() == Command::kBlockStatus) {
+    return (request.flags.get() & kCommandRequestOne) != 0
+               ? 0
+               : std::min(count_blocks(length) * sizeof(Interval), kMaxBlockStatusBytes);
+  }
+  return has_payload(request.command.get()) && length <= kMaxPayloadSize ? length : 0;
 }
 
 unsigned get_permitted_flags(Command command) {
@@ -69,7 +87,8 @@ Failure describe_failure(IoStatus status, Command command) {
 }  // namespace
 
 Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state,
-                       proto::VolumeSpec volume, ServerStatistics& statistics, Handler& handler)
+                       proto::VolumeSpec volume, MemoryBudget& memory_budget,
+                       ServerStatistics& statistics, Handler& handler)
     : loop_(loop),
       statistics_(statistics),
       handler_(handler),
@@ -77,7 +96,8 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       volume_(std::move(volume)),
       stream_(loop, std::move(stream), *this),
       writer_(stream_, state_.has_structured_replies),
-      predecessor_timer_(loop) {
+      predecessor_timer_(loop),
+      memory_account_(memory_budget, volume_.id(), volume_.tenant(), *this) {
   stream_.pause_reading();
 }
 
@@ -120,6 +140,19 @@ bool Connection::has_marked_backlog() {
   return received_bytes_ < backlog_end_;
 }
 
+int Connection::count_stalled_checks() {
+  const std::uint64_t progress = received_bytes_ + stream_.get_input_size() + total_reply_bytes_ -
+                                 std::min(stream_.get_queued_bytes(), queued_reply_bytes_);
+  const bool is_waiting_for_client = (pending_memory_ && !is_paused_) || !queued_replies_.empty();
+  if (is_waiting_for_client && progress < progress_mark_ + kMinProgressBytes &&
+      memory_account_.is_blocking_others()) {
+    return ++stalled_check_count_;
+  }
+  progress_mark_ = progress;
+  stalled_check_count_ = 0;
+  return 0;
+}
+
 void Connection::handle_spec_changed() {
   if (phase_ == Phase::kServing &&
       attachment_->get_spec().reconnect_sequence() > volume_.reconnect_sequence()) {
@@ -129,8 +162,9 @@ void Connection::handle_spec_changed() {
 
 bool Connection::has_capacity() const {
   return phase_ == Phase::kServing && attachment_ != nullptr && !predecessor_timer_.is_running() &&
-         request_count_ < kMaxRequestCount &&
-         payload_bytes_ + stream_.get_queued_bytes() < kMaxBufferedBytes;
+         !is_waiting_for_memory_ &&
+         (pending_request_ || (request_count_ < kMaxRequestCount &&
+                               memory_account_.get_reserved_bytes() < kMaxBufferedBytes));
 }
 
 void Connection::handle_input() {
@@ -143,7 +177,24 @@ void Connection::handle_input() {
   stream_.pause_reading();
 }
 
-void Connection::handle_output_sent() { resume_if_possible(); }
+void Connection::handle_output_sent() {
+  while (!queued_replies_.empty() &&
+         queued_reply_bytes_ - queued_replies_.front().byte_count >= stream_.get_queued_bytes()) {
+    queued_reply_bytes_ -= queued_replies_.front().byte_count;
+    queued_replies_.pop_front();
+  }
+  if (is_waiting_for_memory_ && reserve_memory()) {
+    handle_memory_granted();
+  } else {
+    resume_if_possible();
+  }
+}
+
+void Connection::handle_memory_granted() {
+  is_waiting_for_memory_ = false;
+  resume_if_possible();
+  handle_input();  // The stream reports nothing if pending_request_ was its last input.
+}
 
 void Connection::resume_if_possible() {
   if (is_paused_ && has_capacity()) {
@@ -175,7 +226,7 @@ bool Connection::read_request() {
     close_stream();
     return true;
   }
-  if (is_modifying(command) && !check_predecessors()) {
+  if ((is_modifying(command) && !check_predecessors()) || !reserve_memory()) {
     return true;
   }
   const std::size_t payload_length = command == Command::kWrite ? request.length.get() : 0;
@@ -185,12 +236,49 @@ bool Connection::read_request() {
   }
   pending_request_.reset();
   received_bytes_ += sizeof(Request) + payload_length;
+  const std::size_t queued_bytes = stream_.get_queued_bytes();
   if (command == Command::kDisconnect) {
+    pending_memory_.reset();
     disconnect_cleanly();
   } else {
     execute_request(request, *std::move(payload));
   }
+  if (pending_memory_) {  // The request was answered at once.
+    hold_reply_memory(take_pending_memory(), queued_bytes);
+  }
   return true;
+}
+
+bool Connection::reserve_memory() {
+  if (pending_memory_) {
+    return true;
+  }
+  const Request& request = pending_request_.value();
+  std::size_t byte_count = kRequestOverheadBytes + get_payload_memory(request);
+  if (request.command.get() == Command::kWrite) {
+    // A payload keeps its receive buffer allocated, with whatever arrived between two writes.
+    byte_count += std::min<std::uint64_t>(received_bytes_ - last_write_end_, Stream::kReceiveSize);
+  }
+  if (auto memory = memory_account_.reserve(byte_count)) {
+    pending_memory_.emplace(*std::move(memory));
+  }
+  is_waiting_for_memory_ = !pending_memory_;
+  return !is_waiting_for_memory_;
+}
+
+MemoryBudget::Reservation Connection::take_pending_memory() {
+  MemoryBudget::Reservation memory = std::move(pending_memory_.value());
+  pending_memory_.reset();
+  return memory;
+}
+
+void Connection::hold_reply_memory(MemoryBudget::Reservation memory, std::size_t queued_bytes) {
+  const std::size_t byte_count = stream_.get_queued_bytes() - queued_bytes;
+  if (byte_count > 0) {  // A closed stream drops its output.
+    queued_replies_.push_back({byte_count, std::move(memory)});
+    queued_reply_bytes_ += byte_count;
+    total_reply_bytes_ += byte_count;
+  }
 }
 
 bool Connection::check_predecessors() {
@@ -247,6 +335,7 @@ void Connection::execute_request(const Request& request, Buffer payload) {
       attachment_->read(offset, length, make_completion(request));
       break;
     case Command::kWrite:
+      last_write_end_ = received_bytes_;
       attachment_->write(offset, std::move(payload), make_completion(request));
       break;
     case Command::kTrim:
@@ -286,17 +375,17 @@ void Connection::execute_write_zeroes(const Request& request) {
 
 Attachment::Completion Connection::make_completion(const Request& request) {
   ++request_count_;
-  payload_bytes_ += has_payload(request.command.get()) ? request.length.get() : 0;
-  return [this, request, start_time = loop_.get_time()](const IoResult& result) {
-    finish_request(request, start_time, result);
+  return [this, request, start_time = loop_.get_time(),
+          memory = take_pending_memory()](const IoResult& result) mutable {
+    finish_request(request, start_time, result, std::move(memory));
   };
 }
 
 void Connection::finish_request(const Request& request, TimePoint start_time,
-                                const IoResult& result) {
+                                const IoResult& result, MemoryBudget::Reservation memory) {
   const Command command = request.command.get();
   --request_count_;
-  payload_bytes_ -= has_payload(command) ? request.length.get() : 0;
+  const std::size_t queued_bytes = stream_.get_queued_bytes();
   if (result.status == IoStatus::kOk) {
     statistics_.commands[std::to_underlying(command)].add_request(request.length.get(),
                                                                   loop_.get_time() - start_time);
@@ -309,6 +398,7 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
                    volume_.name(), request.offset.get(), request.length.get(), failure.cause);
     }
   }
+  hold_reply_memory(std::move(memory), queued_bytes);
   if (phase_ == Phase::kDraining && request_count_ == 0) {
     close_stream();
   }

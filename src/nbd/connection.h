@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
 #include "gateway/attachment.h"
 #include "io/stream.h"
+#include "nbd/memory_budget.h"
 #include "nbd/negotiation.h"
 #include "nbd/reply_writer.h"
 #include "nbd/statistics.h"
@@ -12,8 +14,8 @@
 namespace catena::nbd {
 
 // One connection in the transmission phase. It stops reading its socket while too many requests or
-// reply bytes are outstanding.
-class Connection final : private StreamHandler {
+// reply bytes are outstanding, and while its next request waits for the MemoryBudget.
+class Connection final : private StreamHandler, private MemoryBudget::GrantHandler {
  public:
   class Handler {
    public:
@@ -28,7 +30,7 @@ class Connection final : private StreamHandler {
 
   // Reads no request before start. `volume` is what the client has been told.
   Connection(UringLoop& loop, DetachedStream stream, ClientState state, proto::VolumeSpec volume,
-             ServerStatistics& statistics, Handler& handler);
+             MemoryBudget& memory_budget, ServerStatistics& statistics, Handler& handler);
 
   // Disconnects if `attachment` is null.
   void start(std::unique_ptr<Attachment> attachment);
@@ -41,6 +43,9 @@ class Connection final : private StreamHandler {
   void mark_backlog();
   // Returns whether some of the marked requests may still be unread.
   bool has_marked_backlog();
+  // Called periodically. Returns for how many calls in a row the client has kept memory from other
+  // connections, by not sending a payload or not reading its replies.
+  int count_stalled_checks();
   [[nodiscard]] VolumeId get_volume_id() const { return volume_.id(); }
   [[nodiscard]] const ClientState& get_state() const { return state_; }
 
@@ -48,6 +53,7 @@ class Connection final : private StreamHandler {
   void handle_input() override;
   void handle_output_sent() override;
   void handle_close(const Error& reason) override;
+  void handle_memory_granted() override;
   void handle_spec_changed();
 
   [[nodiscard]] bool poll_socket(short events) const;
@@ -55,6 +61,11 @@ class Connection final : private StreamHandler {
   void resume_if_possible();
   // Returns false if it needs more input.
   bool read_request();
+  // Returns false, and pauses the connection, while pending_request_ waits for memory.
+  bool reserve_memory();
+  MemoryBudget::Reservation take_pending_memory();
+  // Keeps `memory` until the socket has accepted the output that was queued after `queued_bytes`.
+  void hold_reply_memory(MemoryBudget::Reservation memory, std::size_t queued_bytes);
   // Returns false, and pauses the connection, while it may not start to write.
   bool check_predecessors();
   std::optional<Buffer> read_write_payload(std::size_t length);
@@ -62,7 +73,8 @@ class Connection final : private StreamHandler {
   void execute_request(const Request& request, Buffer payload);
   void execute_write_zeroes(const Request& request);
   Attachment::Completion make_completion(const Request& request);
-  void finish_request(const Request& request, TimePoint start_time, const IoResult& result);
+  void finish_request(const Request& request, TimePoint start_time, const IoResult& result,
+                      MemoryBudget::Reservation memory);
   void send_error(const Request& request, ErrorNumber error, std::string_view message);
 
   // Ends the session's use by this connection, once its requests are answered.
@@ -93,10 +105,23 @@ class Connection final : private StreamHandler {
   bool may_write_ = false;
   Timer predecessor_timer_;
 
-  std::optional<Request> pending_request_;  // It waits for its payload or for a predecessor.
+  std::optional<Request> pending_request_;  // It waits for a predecessor, memory or its payload.
   std::size_t discarded_byte_count_ = 0;    // Of the payload of an oversized write.
   std::size_t request_count_ = 0;
-  std::size_t payload_bytes_ = 0;
+
+  struct QueuedReply {
+    std::size_t byte_count;
+    MemoryBudget::Reservation memory;
+  };
+  MemoryBudget::Account memory_account_;
+  std::optional<MemoryBudget::Reservation> pending_memory_;  // Of pending_request_.
+  bool is_waiting_for_memory_ = false;
+  std::uint64_t last_write_end_ = 0;  // A value of received_bytes_.
+  std::deque<QueuedReply> queued_replies_;
+  std::size_t queued_reply_bytes_ = 0;
+  std::uint64_t total_reply_bytes_ = 0;
+  std::uint64_t progress_mark_ = 0;  // The bytes transferred when stalled_check_count_ was reset.
+  int stalled_check_count_ = 0;
 };
 
 }  // namespace catena::nbd

@@ -10,8 +10,9 @@ namespace catena::nbd {
 namespace {
 
 constexpr Duration kNegotiationTimeout = 30s;
-constexpr std::size_t kMaxOptionSize = 64 * kKiB;
-constexpr std::size_t kMaxQueuedOutputBytes = 64 * kKiB;
+constexpr std::size_t kMaxOptionSize = 16 * kKiB;
+constexpr std::size_t kReceiveSize = 4 * kKiB;
+constexpr std::size_t kMaxQueuedOutputBytes = 4 * kKiB;
 constexpr std::size_t kMaxQuotedNameSize = 128;
 
 template <typename Value>
@@ -60,7 +61,7 @@ Negotiation::Negotiation(const Context& context, FileDescriptor socket, bool req
       state_{.requires_tls = requires_tls},
       timeout_timer_(context.loop),
       transfer_timer_(context.loop) {
-  start_timeout();
+  start_limits();
   stream_.write_copy(
       get_object_bytes(Greeting{.flags = kHandshakeFixedNewstyle | kHandshakeNoZeroes}));
 }
@@ -73,11 +74,12 @@ Negotiation::Negotiation(const Context& context, DetachedStream stream, ClientSt
       has_client_flags_(true),
       timeout_timer_(context.loop),
       transfer_timer_(context.loop) {
-  start_timeout();
+  start_limits();
   look_up_export(std::move(request));
 }
 
-void Negotiation::start_timeout() {
+void Negotiation::start_limits() {
+  stream_.limit_receive_size(kReceiveSize);
   timeout_timer_.start(kNegotiationTimeout, [this] { context_.handler.remove_negotiation(this); });
 }
 
@@ -90,7 +92,13 @@ void Negotiation::handle_input() {
   stream_.pause_reading();
 }
 
-void Negotiation::handle_output_sent() { set_waiting(is_waiting_); }
+void Negotiation::handle_output_sent() {
+  is_listing_ = is_listing_ && (is_waiting_ || stream_.get_queued_bytes() > 0);
+  // Resuming reads more input, which must not accumulate behind unsent output.
+  if (stream_.get_queued_bytes() < kMaxQueuedOutputBytes) {
+    set_waiting(is_waiting_);
+  }
+}
 
 void Negotiation::handle_close(const Error& /*reason*/) {
   context_.handler.remove_negotiation(this);
@@ -207,10 +215,14 @@ void Negotiation::handle_start_tls() {
 }
 
 void Negotiation::handle_list() {
+  if (!context_.handler.has_listing_capacity(*this)) {
+    send_error(Option::kList, OptionReplyType::kPolicy, "too many clients are listing volumes");
+    return;
+  }
+  is_listing_ = true;
   set_waiting(true);
   context_.directory.list_volumes(
-      state_.principal ? state_.principal->credential.tenant() : "",
-      lifetime_.guard([this](Result<std::vector<proto::VolumeSpec>> volumes) {
+      get_tenant(), lifetime_.guard([this](Result<std::vector<proto::VolumeSpec>> volumes) {
         set_waiting(false);
         if (!volumes) {
           send_error(Option::kList, OptionReplyType::kPolicy, volumes.error().message);
@@ -292,9 +304,9 @@ void Negotiation::answer_export_request(const ExportRequest& request,
   if (volume && state_.principal && state_.principal->credential.tenant() != volume->tenant()) {
     volume = make_error(ErrorCode::kNotFound, "wrong tenant");
   }
-  if (volume && option != Option::kInfo &&
-      !context_.handler.has_connection_capacity(volume->id())) {
-    volume = make_error(ErrorCode::kUnavailable, "it has too many connections");
+  if (volume && option != Option::kInfo && !context_.handler.has_connection_capacity(*volume)) {
+    volume = make_error(ErrorCode::kUnavailable,
+                        "it, its tenant or the gateway has too many connections");
   }
   if (!volume) {
     const bool is_missing = volume.error().code == ErrorCode::kNotFound;

@@ -37,7 +37,8 @@ class Negotiation final : private StreamHandler {
    public:
     virtual ~Handler() = default;
     [[nodiscard]] virtual bool is_export_local(const std::string& name) const = 0;
-    [[nodiscard]] virtual bool has_connection_capacity(VolumeId volume) const = 0;
+    [[nodiscard]] virtual bool has_connection_capacity(const proto::VolumeSpec& volume) const = 0;
+    [[nodiscard]] virtual bool has_listing_capacity(const Negotiation& negotiation) const = 0;
     // Continues the negotiation on the thread that serves the export.
     virtual void transfer_negotiation(Negotiation* negotiation, DetachedStream stream,
                                       ClientState state, ExportRequest request) = 0;
@@ -59,13 +60,20 @@ class Negotiation final : private StreamHandler {
               ExportRequest request);
 
   [[nodiscard]] const ClientState& get_state() const { return state_; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  // Returns the empty string for a client that may open every volume.
+  [[nodiscard]] std::string get_tenant() const {
+    return state_.principal ? state_.principal->credential.tenant() : "";
+  }
+  // Returns whether a list of volumes is being fetched or sent.
+  [[nodiscard]] bool is_listing() const { return is_listing_; }
 
  private:
   void handle_input() override;
   void handle_output_sent() override;
   void handle_close(const Error& reason) override;
 
-  void start_timeout();
+  void start_limits();
   // Each of these returns false if it needs more input.
   bool read_client_flags();
   bool read_option();
@@ -89,7 +97,9 @@ class Negotiation final : private StreamHandler {
   Stream stream_;
   ClientState state_;
   std::optional<Principal> offered_principal_;
+  TimePoint start_time_ = context_.loop.get_time();
   bool has_client_flags_ = false;
+  bool is_listing_ = false;
   std::optional<OptionHeader> option_header_;  // Its data has not arrived yet.
   bool is_waiting_ = false;                    // For the directory, or for the stream to close.
   Timer timeout_timer_;

@@ -42,7 +42,12 @@ void ReplyWriter::send_success(const Request& request, const IoResult& result) {
     stream_.write_copy(get_object_bytes(SimpleReply{.cookie = request.cookie}));
   }
   for (const Buffer& buffer : result.data) {
-    stream_.write(buffer);
+    // A reply that waits for the client must not pin the larger buffer in which it was received.
+    if (stream_.is_send_blocked() && buffer.size() < Stream::kReceiveSize / 2) {
+      stream_.write_copy(buffer.get_bytes());
+    } else {
+      stream_.write(buffer);
+    }
   }
 }
 

@@ -1,20 +1,33 @@
 #include "nbd/server.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 
 namespace catena::nbd {
 namespace {
 
-constexpr std::size_t kMaxConnectionsPerVolume = 128;
-// While this many negotiations are open, new remote clients are refused.
-constexpr std::size_t kMaxNegotiationCount = 4096;
+// A TLS handshake needs several times the memory of a local client's negotiation.
+constexpr std::size_t kMaxTlsNegotiationCount = 1024;
+constexpr std::size_t kMaxLocalNegotiationCount = 4096;
+constexpr std::ptrdiff_t kMaxListingsPerTenant = 4;
+constexpr Duration kStallCheckInterval = 1s;
+constexpr int kMaxStalledCheckCount = 10;
 
 }  // namespace
 
-Server::Server(UringLoop& loop, VolumeDirectory& directory, ServerSelector select_server)
-    : loop_(loop), directory_(directory), select_server_(std::move(select_server)) {}
+Server::Server(UringLoop& loop, VolumeDirectory& directory, MemoryBudget& memory_budget,
+               ServerSelector select_server)
+    : loop_(loop),
+      directory_(directory),
+      memory_budget_(memory_budget),
+      select_server_(std::move(select_server)),
+      stall_timer_(loop) {
+  close_stalled_connections();
+}
 
 template <typename... Arguments>
 void Server::add_negotiation(Arguments&&... arguments) {
@@ -23,13 +36,27 @@ void Server::add_negotiation(Arguments&&... arguments) {
                                     std::forward<Arguments>(arguments)...);
   Negotiation* key = negotiation.get();
   negotiations_.emplace(key, std::move(negotiation));
+  limit_negotiations(key->get_state().requires_tls);
+}
+
+// The oldest negotiation makes room, because refusing the newest would let idle sockets lock every
+// client out.
+void Server::limit_negotiations(bool requires_tls) {
+  const std::size_t limit = requires_tls ? kMaxTlsNegotiationCount : kMaxLocalNegotiationCount;
+  if (negotiations_.size() <= limit) {
+    return;
+  }
+  auto candidates = negotiations_ | std::views::keys |
+                    std::views::filter([requires_tls](const Negotiation* negotiation) {
+                      return negotiation->get_state().requires_tls == requires_tls;
+                    });
+  if (std::cmp_greater(std::ranges::distance(candidates), limit)) {
+    count_probe("nbd.too_many_negotiations");
+    remove_negotiation(std::ranges::min(candidates, {}, &Negotiation::get_start_time));
+  }
 }
 
 void Server::add_connection(FileDescriptor socket, bool requires_tls) {
-  if (requires_tls && negotiations_.size() >= kMaxNegotiationCount) {
-    count_probe("nbd.too_many_negotiations");
-    return;
-  }
   add_negotiation(std::move(socket), requires_tls);
 }
 
@@ -59,9 +86,35 @@ bool Server::is_export_local(const std::string& name) const {
   return &select_server_(name) == this;
 }
 
-bool Server::has_connection_capacity(VolumeId volume) const {
-  const auto entry = connections_.find(volume);
-  return entry == connections_.end() || entry->second.size() < kMaxConnectionsPerVolume;
+bool Server::has_connection_capacity(const proto::VolumeSpec& volume) const {
+  return memory_budget_.has_connection_capacity(volume.id(), volume.tenant());
+}
+
+bool Server::has_listing_capacity(const Negotiation& negotiation) const {
+  const std::string tenant = negotiation.get_tenant();
+  return std::ranges::count_if(negotiations_, [&tenant](const auto& entry) {
+           return entry.first->is_listing() && entry.first->get_tenant() == tenant;
+         }) < kMaxListingsPerTenant;
+}
+
+void Server::close_stalled_connections() {
+  std::vector<Connection*> stalled;
+  for (const auto& [volume, connections] : connections_) {
+    for (const auto& connection : connections) {
+      if (connection->count_stalled_checks() >= kMaxStalledCheckCount) {
+        stalled.push_back(connection.get());
+      }
+    }
+  }
+  for (Connection* connection : stalled) {
+    spdlog::warn(
+        "closing a connection to volume id={}: others have waited {} s for its memory, and its "
+        "client neither finishes its write nor reads its replies",
+        connection->get_volume_id(), kMaxStalledCheckCount);
+    ++statistics_.stalled_connection_count;
+    remove_connection(connection);
+  }
+  stall_timer_.start(kStallCheckInterval, [this] { close_stalled_connections(); });
 }
 
 void Server::transfer_negotiation(Negotiation* negotiation, DetachedStream stream,
@@ -85,7 +138,7 @@ void Server::start_transmission(Negotiation* negotiation, DetachedStream stream,
     connection->mark_backlog();
   }
   connections.push_back(std::make_unique<Connection>(loop_, std::move(stream), std::move(state),
-                                                     volume, statistics_, handler));
+                                                     volume, memory_budget_, statistics_, handler));
   ++statistics_.connection_count;
   start_waiting_connections(volume.id());
 }

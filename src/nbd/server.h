@@ -9,6 +9,7 @@
 #include "gateway/volume_directory.h"
 #include "nbd/authenticator.h"
 #include "nbd/connection.h"
+#include "nbd/memory_budget.h"
 #include "nbd/negotiation.h"
 #include "nbd/statistics.h"
 
@@ -20,7 +21,8 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   // Returns the server, possibly on another thread, whose directory holds the named export.
   using ServerSelector = std::function<Server&(const std::string& export_name)>;
 
-  Server(UringLoop& loop, VolumeDirectory& directory, ServerSelector select_server);
+  Server(UringLoop& loop, VolumeDirectory& directory, MemoryBudget& memory_budget,
+         ServerSelector select_server);
 
   // Must succeed before a connection that requires TLS is added.
   Status initialize_tls(const CertificateFiles& files) {
@@ -37,7 +39,8 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   using ConnectionList = std::vector<std::unique_ptr<Connection>>;
 
   [[nodiscard]] bool is_export_local(const std::string& name) const override;
-  [[nodiscard]] bool has_connection_capacity(VolumeId volume) const override;
+  [[nodiscard]] bool has_connection_capacity(const proto::VolumeSpec& volume) const override;
+  [[nodiscard]] bool has_listing_capacity(const Negotiation& negotiation) const override;
   void transfer_negotiation(Negotiation* negotiation, DetachedStream stream, ClientState state,
                             ExportRequest request) override;
   void start_transmission(Negotiation* negotiation, DetachedStream stream, ClientState state,
@@ -49,15 +52,19 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
 
   template <typename... Arguments>
   void add_negotiation(Arguments&&... arguments);
+  void limit_negotiations(bool requires_tls);
+  void close_stalled_connections();
   [[nodiscard]] bool is_revoked(const ClientState& state) const;
 
   UringLoop& loop_;
   VolumeDirectory& directory_;
+  MemoryBudget& memory_budget_;
   ServerSelector select_server_;
   Authenticator authenticator_;
   ServerStatistics statistics_;
   absl::flat_hash_map<Negotiation*, std::unique_ptr<Negotiation>> negotiations_;
   absl::flat_hash_map<VolumeId, ConnectionList> connections_;  // Oldest first.
+  Timer stall_timer_;
 };
 
 }  // namespace catena::nbd

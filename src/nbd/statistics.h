@@ -31,7 +31,8 @@ struct ServerStatistics {
   // Indexed by Command. Only successful requests that reached a volume.
   std::array<CommandStatistics, std::to_underlying(Command::kBlockStatus) + 1> commands;
   std::map<ErrorNumber, std::uint64_t> error_counts;
-  std::uint64_t connection_count = 0;  // In the transmission phase now.
+  std::uint64_t connection_count = 0;          // In the transmission phase now.
+  std::uint64_t stalled_connection_count = 0;  // Closed because others needed their memory.
 };
 
 }  // namespace catena::nbd

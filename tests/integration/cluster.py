@@ -3,9 +3,11 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
@@ -138,6 +140,15 @@ class Cluster:
     def get_status(self) -> dict[str, Any]:
         status: dict[str, Any] = self.run_json("status")
         return status
+
+    def get_metric(self, node_id: str, name: str) -> float:
+        """Returns the sum of the node's samples of the metric `catena_<name>`."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{self.get_node(node_id)['metrics_address']}/metrics") as response:
+            text = response.read().decode()
+        values = re.findall(rf"^catena_{name}(?:{{.*}})? (\S+)$", text, re.MULTILINE)
+        assert values, name
+        return sum(map(float, values))
 
     def wait_until_healthy(self, timeout: float = TIMEOUT_SECONDS) -> None:
         """Waits until every volume has exactly three reachable full copies."""

@@ -2,10 +2,8 @@
 
 import os
 import random
-import re
 import struct
 import threading
-import urllib.request
 from collections.abc import Callable
 
 import nbd
@@ -97,14 +95,15 @@ def test_io_waits_while_the_whole_chain_is_down(make_cluster: Callable[..., Clus
     writer.wait_for_writes()
 
     cluster.kill(*cluster.get_chain("disk"))
-    wait_until(lambda: get_metric(cluster, "catena_gateway_stalled_volumes") == 1,
+    wait_until(lambda: cluster.get_metric("gateway-1", "gateway_stalled_volumes") == 1,
                "the gateway reports the stall")
     cluster.start()
     writer.wait_for_writes()
     writer.verify_volume(cluster, "disk")
-    assert get_metric(cluster, "catena_gateway_errors_total") == 0
-    assert get_metric(cluster, "catena_gateway_resent_messages_total") > 0
-    assert get_metric(cluster, "catena_gateway_request_bytes_total") >= 4096 * writer.write_count
+    assert cluster.get_metric("gateway-1", "gateway_errors_total") == 0
+    assert cluster.get_metric("gateway-1", "gateway_resent_messages_total") > 0
+    assert (cluster.get_metric("gateway-1", "gateway_request_bytes_total")
+            >= 4096 * writer.write_count)
 
 
 def test_cached_volumes_accept_new_connections_without_the_config_service(cluster: Cluster) -> None:
@@ -120,13 +119,3 @@ def test_cached_volumes_accept_new_connections_without_the_config_service(cluste
         assert handle.pread(8192, 0) == data * 2
     writer.wait_for_writes()
     writer.verify_volume(cluster, "busy")
-
-
-def get_metric(cluster: Cluster, name: str) -> float:
-    """Returns the sum of the gateway's samples of the metric `name`."""
-    address = cluster.get_node("gateway-1")["metrics_address"]
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-            f"http://{address}/metrics") as response:
-        values = re.findall(rf"^{name}(?:{{.*}})? (\S+)$", response.read().decode(), re.MULTILINE)
-    assert values, name
-    return sum(map(float, values))

@@ -1,3 +1,3 @@
 catena_add_component(base DEPENDS fmt::fmt spdlog::spdlog absl::btree absl::flat_hash_map
                      absl::flat_hash_set absl::inlined_vector absl::strings absl::time
-                     PkgConfig::isal)
+                     PkgConfig::isal PkgConfig::xxhash)

@@ -1,6 +1,10 @@
 #include "base/checksum.h"
 
 #include <isa-l/crc.h>
+#include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Selects the widest vector instructions at run time.
+#endif
 
 #include <algorithm>
 #include <bit>
@@ -17,10 +21,14 @@ std::uint32_t compute_crc32c(ByteSpan bytes, std::uint32_t previous) {
   return ~crc32_iscsi(input, static_cast<int>(bytes.size()), ~previous);
 }
 
+std::uint32_t compute_block_checksum(ByteSpan block) {
+  return static_cast<std::uint32_t>(XXH3_64bits(block.data(), block.size()));
+}
+
 BlockData BlockData::compute_checksums(Buffer data) {
   BlockData blocks{Buffer::allocate(count_blocks(data.size()) * kChecksumSize), std::move(data)};
   for (std::size_t index = 0; index < blocks.get_block_count(); ++index) {
-    const std::uint32_t checksum = compute_crc32c(blocks.get_block(index));
+    const std::uint32_t checksum = compute_block_checksum(blocks.get_block(index));
     std::memcpy(blocks.checksums.data() + (index * kChecksumSize), &checksum, kChecksumSize);
   }
   return blocks;
@@ -33,7 +41,7 @@ std::optional<BlockData> BlockData::take_verified(Buffer& body, std::size_t byte
   }
   BlockData blocks{body.take_prefix(checksum_bytes), body.take_prefix(byte_count)};
   for (std::size_t index = 0; index < blocks.get_block_count(); ++index) {
-    if (compute_crc32c(blocks.get_block(index)) != blocks.get_checksum(index)) {
+    if (compute_block_checksum(blocks.get_block(index)) != blocks.get_checksum(index)) {
       return std::nullopt;
     }
   }

@@ -9,11 +9,14 @@ namespace catena {
 
 inline constexpr std::size_t kChecksumSize = sizeof(std::uint32_t);
 
-// Returns the CRC32C of `bytes`. `previous` continues the checksum of preceding bytes.
+// Returns the CRC32C of `bytes`. `previous` continues the checksum of preceding bytes. Not for
+// guest data: all blocks that embed a CRC32C of their own content have the same one.
 std::uint32_t compute_crc32c(ByteSpan bytes, std::uint32_t previous = 0);
+// Returns the checksum of guest data, which is the low 32 bits of its XXH3 hash.
+std::uint32_t compute_block_checksum(ByteSpan block);
 
-// Bytes with one little-endian CRC32C for every kBlockSize of them. The last block is shorter than
-// kBlockSize only in a sub-block write.
+// Bytes with one little-endian checksum for every kBlockSize of them. The last block is shorter
+// than kBlockSize only in a sub-block write.
 struct BlockData {
   Buffer checksums;
   Buffer data;

@@ -32,13 +32,11 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
     fetched.batch.extents.push_back(
         {extent.first_block(), extent.block_count(), extent.version(), extent.is_zero()});
   }
-  if (data_block_count > kMaxTransferBlockCount ||
-      payload.size() < data_block_count * kChecksumSize) {
+  if (data_block_count > kMaxTransferBlockCount) {
     return make_failure();
   }
-  if (!query.include_data) {
-    fetched.batch.blocks.checksums = payload.take_prefix(data_block_count * kChecksumSize);
-  } else if (auto blocks = BlockData::take_verified(payload, data_block_count * kBlockSize)) {
+  if (auto blocks = BlockData::take_verified(
+          payload, query.include_data ? data_block_count * kBlockSize : 0)) {
     fetched.batch.blocks = std::move(*blocks);
   } else {
     return make_failure();

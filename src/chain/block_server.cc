@@ -58,10 +58,10 @@ void keep_first_extents(ScanResult& result, std::size_t count) {
   extents.resize(count);
   std::uint64_t block_count = 0;
   for (const Extent& extent : extents) {
-    block_count += extent.is_zero == 0 ? extent.block_count : 0;
+    block_count += extent.is_zero == 0 && !blocks.data.empty() ? extent.block_count : 0;
   }
   blocks.checksums = blocks.checksums.take_prefix(block_count * kChecksumSize);
-  blocks.data = blocks.data.take_prefix(blocks.data.empty() ? 0 : block_count * kBlockSize);
+  blocks.data = blocks.data.take_prefix(block_count * kBlockSize);
 }
 
 }  // namespace

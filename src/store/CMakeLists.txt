@@ -1,8 +1,12 @@
-catena_add_component(store DEPENDS catena_io OpenSSL::Crypto TEST_DEPENDS catena_store_testing)
+find_package(ZLIB REQUIRED)
+catena_add_component(store DEPENDS catena_io OpenSSL::Crypto
+                           TEST_DEPENDS catena_store_testing ZLIB::ZLIB)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   target_compile_options(catena_store PRIVATE -mpopcnt)  # The allocator counts bits for every block.
 endif()
 if(CATENA_BUILD_TESTS)
+  target_compile_definitions(
+    store_test PRIVATE CATENA_FORMAT1_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/testing/format1")
   add_subdirectory(bench)
   add_subdirectory(testing)
 endif()

@@ -14,16 +14,17 @@ namespace {
 constexpr std::uint64_t kMaxGapBlocks = 3;
 
 std::uint32_t get_zero_checksum() {
-  static const std::uint32_t checksum = compute_crc32c(std::array<std::byte, kBlockSize>{});
+  static const std::uint32_t checksum = compute_block_checksum(std::array<std::byte, kBlockSize>{});
   return checksum;
 }
 
 // The state of one call of load_blocks, shared by its disk requests.
 class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
  public:
-  BlockLoad(StoreState& state, const StoredBlocks& blocks, LoadCallback callback)
+  BlockLoad(StoreState& state, const DataReferences& blocks, LoadCallback callback)
       : state_(state),
-        result_{.blocks = {collect_checksums(blocks),
+        references_(blocks),
+        result_{.blocks = {Buffer::allocate(blocks.size() * kChecksumSize),
                            Buffer::allocate_aligned(blocks.size() * kBlockSize)}},
         callback_(std::move(callback)),
         protection_(state.releases.protect_blocks()) {
@@ -31,6 +32,7 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
       const Location location = blocks[index].location;
       if (location == kNoLocation) {
         std::ranges::fill(get_output(index), std::byte{0});
+        references_[index] = {.checksum = get_zero_checksum()};
       } else if (const ByteSpan block = state.data.find_unwritten_block(location); !block.empty()) {
         copy_bytes(block, get_output(index).data());
       } else {
@@ -120,9 +122,22 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
     }
   }
 
+  // A damaged block keeps its stored checksum, so that no receiver accepts it.
+  [[nodiscard]] std::uint32_t compute_result_checksum(std::size_t index) const {
+    return references_[index].checksum_type == ChecksumType::kXxh3 ||
+                   std::ranges::binary_search(result_.damaged_indexes, index)
+               ? references_[index].checksum
+               : compute_block_checksum(get_output(index));
+  }
+
   void finish_load() {
     protection_.reset();
     std::ranges::sort(result_.damaged_indexes);
+    std::byte* output = result_.blocks.checksums.data();
+    for (std::size_t index = 0; index < references_.size(); ++index) {
+      const std::uint32_t checksum = compute_result_checksum(index);
+      output = copy_bytes(get_object_bytes(checksum), output);
+    }
     callback_(std::move(result_));
   }
 
@@ -130,7 +145,7 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
     for (const auto [location, index] : sources) {
       const ByteSpan block =
           data.get_bytes().subspan((location - sources.front().location) * kBlockSize, kBlockSize);
-      if (!status || compute_crc32c(block) != result_.blocks.get_checksum(index)) {
+      if (!status || !references_[index].matches(block)) {
         count_probe("store.block_damaged");
         result_.damaged_indexes.push_back(index);
       } else if (block.data() != get_output(index).data()) {
@@ -143,6 +158,7 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
   }
 
   StoreState& state_;
+  DataReferences references_;
   LoadedBlocks result_;
   LoadCallback callback_;
   absl::InlinedVector<Source, 4> sources_;  // The blocks to read from the disk, by location.
@@ -153,18 +169,7 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
 
 }  // namespace
 
-Buffer collect_checksums(const StoredBlocks& blocks) {
-  Buffer checksums = Buffer::allocate(blocks.size() * kChecksumSize);
-  std::byte* output = checksums.data();
-  for (const StoredBlock& block : blocks) {
-    const std::uint32_t checksum =
-        block.location == kNoLocation ? get_zero_checksum() : block.checksum;
-    output = copy_bytes(get_object_bytes(checksum), output);
-  }
-  return checksums;
-}
-
-void load_blocks(StoreState& state, const StoredBlocks& blocks, LoadCallback callback) {
+void load_blocks(StoreState& state, const DataReferences& blocks, LoadCallback callback) {
   std::make_shared<BlockLoad>(state, blocks, std::move(callback))->start();
 }
 

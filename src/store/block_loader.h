@@ -7,10 +7,8 @@
 
 namespace catena {
 
-using StoredBlocks = absl::InlinedVector<StoredBlock, 4>;
-
 struct LoadedBlocks {
-  BlockData blocks;
+  BlockData blocks;                          // With XXH3 checksums, whatever type is stored.
   std::vector<std::size_t> damaged_indexes;  // Ascending.
   Status io_status;                          // The last failed read, whose blocks count as damaged.
   std::uint32_t disk_request_count = 0;
@@ -18,11 +16,8 @@ struct LoadedBlocks {
 
 using LoadCallback = std::move_only_function<void(LoadedBlocks)>;
 
-// Returns the checksums of `blocks`. Those without a location are zero blocks.
-Buffer collect_checksums(const StoredBlocks& blocks);
-
 // Reads and verifies the content of `blocks`. Those without a location are zero. No location is
 // reused before `callback` runs.
-void load_blocks(StoreState& state, const StoredBlocks& blocks, LoadCallback callback);
+void load_blocks(StoreState& state, const DataReferences& blocks, LoadCallback callback);
 
 }  // namespace catena

@@ -123,17 +123,17 @@ void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
     }
     completion(std::move(result));
   };
-  StoredBlocks blocks(range.end - range.begin);
+  DataReferences blocks(range.end - range.begin);
   for (const MapEntry& entry : lookup.entries) {
     if (entry.is_data()) {
-      blocks[entry.get_begin() - range.begin] = entry.get_stored_block();
+      blocks[entry.get_begin() - range.begin] = entry.get_data_reference();
     }
   }
   blocks.size() == 1 ? load_single_block(blocks.front(), std::move(finish))
                      : load_blocks(state_, blocks, std::move(finish));
 }
 
-void BlockReader::load_single_block(StoredBlock block, LoadCallback callback) {
+void BlockReader::load_single_block(DataReference block, LoadCallback callback) {
   auto& callbacks = pending_loads_[block.location];
   callbacks.push_back(std::move(callback));
   if (callbacks.size() > 1) {
@@ -164,16 +164,15 @@ void BlockReader::scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& 
     return;
   }
   select_entries(lookup.entries, request, next_block);
-  StoredBlocks blocks;
+  DataReferences blocks;
   for (const MapEntry& entry : lookup.entries) {
     if (entry.is_data()) {
-      blocks.push_back(entry.get_stored_block());
+      blocks.push_back(entry.get_data_reference());
     }
   }
   if (!request.include_data || blocks.empty()) {
-    LoadedBlocks loaded{.blocks = {collect_checksums(blocks), {}}};
     complete_later(state_.io, std::move(completion),
-                   make_scan_result(lookup.entries, next_block, std::move(loaded)));
+                   make_scan_result(lookup.entries, next_block, {}));
     return;
   }
   load_blocks(state_, blocks,

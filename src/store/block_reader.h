@@ -35,7 +35,7 @@ class BlockReader {
                         Store::Completion<Value>& completion, Retry retry);
 
   // Like load_blocks, but joins a pending load of the same block.
-  void load_single_block(StoredBlock block, LoadCallback callback);
+  void load_single_block(DataReference block, LoadCallback callback);
 
   StoreState& state_;
   // A location keeps its content while it is being loaded, because the load delays its reuse.

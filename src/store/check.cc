@@ -12,9 +12,9 @@ namespace {
 
 constexpr std::uint64_t kCachePages = 256;
 
-std::uint64_t extend_digest(std::uint64_t digest, const MapEntry& entry) {
+std::uint64_t extend_digest(std::uint64_t digest, const MapEntry& entry, std::uint32_t checksum) {
   const std::array<std::uint64_t, 4> input = {digest, entry.get_begin(), entry.get_version(),
-                                              entry.get_stored_block().checksum};
+                                              checksum};
   std::array<unsigned char, SHA256_DIGEST_LENGTH> output{};
   SHA256(reinterpret_cast<const unsigned char*>(input.data()), sizeof(input), output.data());
   std::memcpy(&digest, output.data(), sizeof(digest));
@@ -64,19 +64,24 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
     }
     MapLookup lookup{.max_entry_count = kMaxPageEntries};
     block_ = map.look_up(range, lookup);
-    StoredBlocks blocks;
+    std::vector<MapEntry> entries;
+    DataReferences blocks;
     for (const MapEntry& entry : lookup.entries) {
       if (entry.is_data()) {
         add_live_reference(entry.get_location());
-        replica_.digest = extend_digest(replica_.digest, entry);
-        blocks.push_back(entry.get_stored_block());
+        entries.push_back(entry);
+        blocks.push_back(entry.get_data_reference());
       }
     }
     if (blocks.empty()) {
       return true;
     }
     replica_.used_blocks += blocks.size();
-    load_blocks(*state_, blocks, [self = shared_from_this()](const LoadedBlocks& loaded) {
+    load_blocks(*state_, blocks, [self = shared_from_this(), entries](const LoadedBlocks& loaded) {
+      for (std::size_t index = 0; index < entries.size(); ++index) {
+        self->replica_.digest =
+            extend_digest(self->replica_.digest, entries[index], loaded.blocks.get_checksum(index));
+      }
       self->replica_.damaged_blocks += loaded.damaged_indexes.size();
       self->check_remaining_maps();
     });

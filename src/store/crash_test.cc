@@ -257,7 +257,7 @@ class CrashRun {
     LogIndex version = 0;
     if (!blocks.data.empty()) {
       const ByteSpan bytes = blocks.get_block(block - range.begin);
-      EXPECT_EQ(compute_crc32c(bytes), blocks.get_checksum(block - range.begin));
+      EXPECT_EQ(compute_block_checksum(bytes), blocks.get_checksum(block - range.begin));
       std::memcpy(&version, bytes.data() + sizeof(block), sizeof(version));
       EXPECT_TRUE(version == 0 ||
                   (version >= expected.version && has_content(bytes, {block, block + 1}, version)));

@@ -49,7 +49,8 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
                }),
       temperatures_(state_->superblock.geometry.get_data_blocks()),
       recovered_(std::move(recovered)) {
-  // The flush settles the recovered groups. The write replaces a stale or damaged superblock copy.
+  // The flush settles the recovered groups. The write replaces a stale or damaged superblock copy,
+  // and raises the format version before any entry that needs it is written.
   const auto settle = [this] {
     state_->data.flush([this] {
       state_->io.write(0, encode_superblock(state_->superblock), Durability::kDurable,
@@ -495,11 +496,10 @@ bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
   const bool is_complete = entries.size() + plan.data_entries.size() <= max_entry_count;
   if (is_complete) {
     for (const MapEntry& entry : plan.data_entries) {
-      const auto [index, checksum] = entry.get_stored_block();
-      const Location location =
-          journal_.add_block(task.batch.blocks.get_block(index), Temperature::kCold);
-      entries.push_back(
-          MapEntry::for_data(entry.get_begin(), entry.get_version(), {location, checksum}));
+      DataReference data = entry.get_data_reference();
+      data.location =
+          journal_.add_block(task.batch.blocks.get_block(data.location), Temperature::kCold);
+      entries.push_back(MapEntry::for_data(entry.get_begin(), entry.get_version(), data));
     }
   } else {
     entries.resize(std::min(entries.size(), max_entry_count));

@@ -11,6 +11,14 @@ std::uint32_t GroupHeader::compute_header_checksum() const {
   return compute_crc32c(get_object_bytes(*this).first(offsetof(GroupHeader, header_checksum)));
 }
 
+DataReferences StoredRecord::list_data_references() const {
+  DataReferences references;
+  for (const StoredBlock& block : blocks) {
+    references.push_back({block.location, block.checksum, checksum_type});
+  }
+  return references;
+}
+
 void EntryEncoder::add_entry(EntryType type, std::uint64_t key, ByteSpan first, ByteSpan second) {
   const EntryHeader header{type, static_cast<std::uint32_t>(first.size() + second.size()), key};
   for (const ByteSpan part : {get_object_bytes(header), first, second}) {
@@ -19,8 +27,9 @@ void EntryEncoder::add_entry(EntryType type, std::uint64_t key, ByteSpan first, 
 }
 
 void EntryEncoder::add_record(VolumeId volume, const StoredRecord& record) {
-  add_entry(EntryType::kAppend, volume, get_object_bytes(record.header),
-            std::as_bytes(std::span(record.blocks)));
+  add_entry(record.checksum_type == ChecksumType::kXxh3 ? EntryType::kAppend
+                                                        : EntryType::kAppendWithCrc32c,
+            volume, get_object_bytes(record.header), std::as_bytes(std::span(record.blocks)));
 }
 
 void EntryEncoder::splice(EntryEncoder& other) {
@@ -68,7 +77,8 @@ Status parse_entries(Buffer bytes, absl::FunctionRef<bool(LogEntry&)> handle_ent
   return {};
 }
 
-std::optional<StoredRecord> decode_record(Buffer payload, std::uint64_t data_blocks) {
+std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t data_blocks) {
+  Buffer payload = entry.payload;
   const std::optional<StoredRecordHeader> header = payload.take_value<StoredRecordHeader>();
   if (!header || header->index > MapEntry::kMaxVersion ||
       !is_valid_block_range(header->first_block, header->block_count) ||
@@ -76,7 +86,8 @@ std::optional<StoredRecord> decode_record(Buffer payload, std::uint64_t data_blo
                             payload.size() != header->block_count * sizeof(StoredBlock)))) {
     return std::nullopt;
   }
-  StoredRecord record{*header, {}};
+  StoredRecord record{
+      *header, {}, entry.type == EntryType::kAppend ? ChecksumType::kXxh3 : ChecksumType::kCrc32c};
   while (const std::optional<StoredBlock> block = payload.take_value<StoredBlock>()) {
     if (block->location >= data_blocks) {
       return std::nullopt;
@@ -95,15 +106,15 @@ std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uin
   return entries;
 }
 
-Result<std::vector<StoredBlock>> list_group_blocks(Buffer payload, std::uint64_t data_blocks) {
-  std::vector<StoredBlock> blocks;
+Result<DataReferences> list_group_blocks(Buffer payload, std::uint64_t data_blocks) {
+  DataReferences blocks;
   const Status status = parse_entries(std::move(payload), [&](LogEntry& entry) {
-    if (entry.type == EntryType::kAppend) {
-      const std::optional<StoredRecord> record = decode_record(entry.payload, data_blocks);
+    if (entry.type == EntryType::kAppend || entry.type == EntryType::kAppendWithCrc32c) {
+      const std::optional<StoredRecord> record = decode_record(entry, data_blocks);
       if (!record) {
         return false;
       }
-      blocks.insert(blocks.end(), record->blocks.begin(), record->blocks.end());
+      std::ranges::copy(record->list_data_references(), std::back_inserter(blocks));
     } else if (entry.type == EntryType::kPut) {
       const auto entries = decode_map_entries(entry.payload, data_blocks);
       if (!entries) {
@@ -111,7 +122,7 @@ Result<std::vector<StoredBlock>> list_group_blocks(Buffer payload, std::uint64_t
       }
       for (const MapEntry& map_entry : *entries) {
         if (map_entry.is_data()) {
-          blocks.push_back(map_entry.get_stored_block());
+          blocks.push_back(map_entry.get_data_reference());
         }
       }
     }

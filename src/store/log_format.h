@@ -20,7 +20,7 @@ namespace catena {
 enum class EntryType : std::uint32_t {
   kMetadata = 1,
   kRemove,
-  kAppend,
+  kAppendWithCrc32c,  // A record of disk format 1.
   kCommit,
   kDiscard,
   kPut,
@@ -30,6 +30,8 @@ enum class EntryType : std::uint32_t {
   kMappedBlocks,
   kExtraReferences,
   kSweepPending,
+  // The following occur anywhere.
+  kAppend,
 };
 
 struct EntryHeader {
@@ -45,10 +47,15 @@ struct StoredRecordHeader {
   std::array<std::byte, 40> tag{};
 };
 
+using DataReferences = absl::InlinedVector<DataReference, 4>;
+
 // A Record whose data is on the disk. `blocks` is empty if it has no data.
 struct StoredRecord {
   StoredRecordHeader header;
   absl::InlinedVector<StoredBlock, 4> blocks;
+  ChecksumType checksum_type = ChecksumType::kXxh3;
+
+  [[nodiscard]] DataReferences list_data_references() const;
 };
 
 // A PageSummary in a checkpoint.
@@ -146,9 +153,9 @@ std::optional<std::vector<Value>> decode_array(Buffer payload) {
   return payload.empty() ? std::optional(std::move(values)) : std::nullopt;
 }
 
-std::optional<StoredRecord> decode_record(Buffer payload, std::uint64_t data_blocks);
+std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t data_blocks);
 std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uint64_t data_blocks);
 // Returns the data blocks that were written together with a group.
-Result<std::vector<StoredBlock>> list_group_blocks(Buffer payload, std::uint64_t data_blocks);
+Result<DataReferences> list_group_blocks(Buffer payload, std::uint64_t data_blocks);
 
 }  // namespace catena

@@ -56,7 +56,7 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
       return;
     }
     ++pending_count_;
-    load_blocks(*state_, stored.blocks,
+    load_blocks(*state_, stored.list_data_references(),
                 [self = shared_from_this(), replica_index, record_index](LoadedBlocks loaded) {
                   std::vector<Record>& result = self->replicas_[replica_index].uncommitted_records;
                   if (record_index < result.size() && loaded.damaged_indexes.empty()) {

@@ -219,12 +219,12 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return finish();
     }
     const Group& group = groups_.front();
-    CATENA_ASSIGN_OR_RETURN(const std::vector<StoredBlock> blocks, list_blocks(group));
+    CATENA_ASSIGN_OR_RETURN(const DataReferences blocks, list_blocks(group));
     const auto resume = [self = shared_from_this()](const LoadedBlocks& loaded) {
       self->finish_step(self->handle_group_data(loaded));
     };
     if (group.inline_blocks.empty()) {
-      load_blocks(*state_, {blocks.begin(), blocks.end()}, resume);
+      load_blocks(*state_, blocks, resume);
       return {};
     }
     LoadedBlocks loaded;
@@ -240,7 +240,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   // Stages the inline blocks that may be missing from the data area, and completes the recovery.
   Status finish() {
     for (const Group& group : unsettled_groups_) {
-      CATENA_ASSIGN_OR_RETURN(const std::vector<StoredBlock> blocks, list_blocks(group));
+      CATENA_ASSIGN_OR_RETURN(const DataReferences blocks, list_blocks(group));
       for (std::size_t index = 0; index < blocks.size(); ++index) {
         if (const ByteSpan block = get_inline_block(group, blocks, index); !block.empty()) {
           count_probe("store.inline_block_recovered");
@@ -252,7 +252,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return {};
   }
 
-  [[nodiscard]] Result<std::vector<StoredBlock>> list_blocks(const Group& group) const {
+  [[nodiscard]] Result<DataReferences> list_blocks(const Group& group) const {
     auto blocks = list_group_blocks(group.payload, get_geometry().get_data_blocks());
     const std::size_t inline_count = group.header.inline_block_count;
     if (blocks && inline_count != 0 && inline_count != blocks->size()) {
@@ -263,10 +263,10 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   }
 
   // Returns an empty span if the block fails its checksum.
-  static ByteSpan get_inline_block(const Group& group, const std::vector<StoredBlock>& blocks,
+  static ByteSpan get_inline_block(const Group& group, const DataReferences& blocks,
                                    std::size_t index) {
     const ByteSpan block = group.inline_blocks.get_bytes().subspan(index * kBlockSize, kBlockSize);
-    return compute_crc32c(block) == blocks[index].checksum ? block : ByteSpan();
+    return blocks[index].matches(block) ? block : ByteSpan();
   }
 
   Status handle_group_data(const LoadedBlocks& loaded) {

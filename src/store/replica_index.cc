@@ -70,7 +70,8 @@ bool ReplicaIndex::replay(LogEntry& entry, std::uint64_t data_blocks) {
       maps_.mark_complete(*replica->map);
       return true;
     case EntryType::kAppend:
-      if (auto record = decode_record(entry.payload, data_blocks)) {
+    case EntryType::kAppendWithCrc32c:
+      if (auto record = decode_record(entry, data_blocks)) {
         append(*replica, std::move(*record));
         return true;
       }
@@ -138,8 +139,8 @@ std::size_t ReplicaIndex::apply_record(BlockMap& map, const StoredRecord& record
     return 1;
   }
   std::uint64_t block = header.first_block;
-  for (const StoredBlock& stored : record.blocks) {
-    maps_.put(map, MapEntry::for_data(block++, header.index, stored));
+  for (const DataReference& data : record.list_data_references()) {
+    maps_.put(map, MapEntry::for_data(block++, header.index, data));
   }
   uncommitted_blocks_ -= record.blocks.size();
   return record.blocks.size();

@@ -62,7 +62,7 @@ struct ScanRequest {
   IntervalSet versions;  // Selects the blocks and tombstones whose version is in this set.
   // At most kMaxTransferBlockCount if `include_data` is set.
   std::uint32_t max_block_count = kMaxTransferBlockCount;
-  bool include_data = true;  // If false, the batch has checksums but no data, and none is read.
+  bool include_data = true;  // If false, the batch has only extents, and no data is read.
 };
 
 struct ScanResult {

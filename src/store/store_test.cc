@@ -133,8 +133,8 @@ TEST(StoreOpenTest, TellsBlankForeignAndMisdirectedDisksApart) {
               FailsWith(ErrorCode::kFailedPrecondition, "cluster 0000000000000007"));
   EXPECT_THAT(harness.open({7, make_node_id(Role::kStorage, 4)}),
               FailsWith(ErrorCode::kFailedPrecondition, "storage-3"));
-  harness.image.flip_bit(8, 1);
-  harness.image.flip_bit(2048 + 8, 1);
+  harness.image.flip_bit(8, 0);
+  harness.image.flip_bit(2048 + 8, 0);
   EXPECT_THAT(harness.open(), FailsWith(ErrorCode::kFailedPrecondition, "format version 3"));
 }
 
@@ -167,6 +167,25 @@ TEST(StoreDamageTest, DamageInTheLastConfirmedGroupIsCorruption) {
   EXPECT_THAT(test.restart(), FailsWith(ErrorCode::kCorruption, "log group at offset 8192"));
 }
 
+TEST(StoreDamageTest, TornWriteIsDetectedAlthoughTheOldContentHasTheSameCrc) {
+  const auto make_self_checksummed_block = [](char content) {
+    std::string block(kBlockSize - kChecksumSize, content);
+    const std::uint32_t crc = compute_crc32c(to_bytes(block));
+    return Buffer::copy_from(to_bytes(block.append(to_string_view(get_object_bytes(crc)))));
+  };
+  TestStore test;
+  test.wait_until_idle();
+  test.store->append(kVolume,
+                     {1, 0, 1, {}, BlockData::compute_checksums(make_self_checksummed_block('n'))});
+  test.store->commit(kVolume, 1, {});
+  test.sync();
+  test.crash();
+  test.image.write(test.geometry.get_data_offset(), make_self_checksummed_block('o').get_bytes());
+  ASSERT_TRUE(test.open());
+  EXPECT_EQ(test.store->take_recovered_replicas().at(0).commit_index, 0);
+  EXPECT_EQ(test.read_version(0), 0);
+}
+
 TEST(StoreDamageTest, DamagedCheckpointIsCorruption) {
   TestStore test;
   test.force_checkpoint();
@@ -182,7 +201,7 @@ TEST(StoreTest, ConcurrentReadsShareARequestOnlyForTheSameVersion) {
   std::map<int, std::uint32_t> checksums;
   const auto start_read = [&](int read_index) {
     test.store->read(kVolume, {5, 6}, [&, read_index](const Result<ReadResult>& result) {
-      checksums[read_index] = compute_crc32c(result->blocks.get_block(0));
+      checksums[read_index] = compute_block_checksum(result->blocks.get_block(0));
     });
   };
   start_read(0);
@@ -210,7 +229,7 @@ TEST(StoreDamageTest, DamagedBlockIsReportedAndRepairedByAnEqualVersion) {
   const ScanResult scan = test.scan(kVolume, {{0, 100}, kAllVersions}).value();
   EXPECT_THAT(scan.damaged_blocks, ElementsAre(11));
   EXPECT_THAT(scan.batch.extents, ElementsAre(FieldsAre(10, 1, 1, 0), FieldsAre(12, 1, 1, 0)));
-  EXPECT_EQ(compute_crc32c(scan.batch.blocks.get_block(1)),
+  EXPECT_EQ(compute_block_checksum(scan.batch.blocks.get_block(1)),
             make_test_blocks({12, 13}, 1).get_checksum(0));
 
   ASSERT_TRUE(test.install(kVolume, {{{11, 1, 1, 0}}, make_test_blocks({11, 12}, 1)}, 0));
@@ -230,7 +249,7 @@ TEST(StoreDamageTest, ReadSpansSmallGapsUnlessTheyAreUnreadable) {
     EXPECT_THAT(result.damaged_blocks, ElementsAre());
     for (std::uint64_t block = 0; block < 64; ++block) {
       const LogIndex version = block == 10 || block == 11 ? 2 : (block == 30 ? 3 : 1);
-      EXPECT_EQ(compute_crc32c(result.blocks.get_block(block)),
+      EXPECT_EQ(compute_block_checksum(result.blocks.get_block(block)),
                 make_test_blocks({block, block + 1}, version).get_checksum(0));
     }
     EXPECT_EQ(result.disk_request_count, test.disk->get_counters().read_count - start_count);

@@ -9,7 +9,10 @@ namespace catena {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'C', 'A', 'T', 'E', 'N', 'A', 'S', 'T'};
-constexpr std::uint32_t kFormatVersion = 1;
+// Each version can represent all that the earlier ones wrote, so an upgrade rewrites only this
+// number.
+constexpr std::uint32_t kOldestFormatVersion = 1;
+constexpr std::uint32_t kFormatVersion = 2;
 constexpr std::array<std::size_t, 2> kCopyOffsets = {0, kBlockSize / 2};
 
 struct SuperblockSector {
@@ -21,10 +24,10 @@ struct SuperblockSector {
 static_assert(sizeof(SuperblockSector) == 136 && sizeof(SuperblockSector) <= kSectorSize);
 
 Result<Superblock> decode_sector(const SuperblockSector& sector, std::uint64_t disk_size) {
-  if (sector.format_version != kFormatVersion) {
+  if (sector.format_version < kOldestFormatVersion || sector.format_version > kFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "store has format version {}, but this program supports version {}",
-                      sector.format_version, kFormatVersion);
+                      "store has format version {}, but this program supports versions {} to {}",
+                      sector.format_version, kOldestFormatVersion, kFormatVersion);
   }
   const Superblock& superblock = sector.superblock;
   if (sector.checksum != compute_crc32c(get_object_bytes(superblock)) ||

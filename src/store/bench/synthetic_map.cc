@@ -21,7 +21,7 @@ SyntheticMap::SyntheticMap(const StoreGeometry& geometry, std::uint64_t volume_c
       volume_count_(volume_count),
       volume_blocks_(volume_blocks),
       volume_pages_((volume_blocks + kPageEntries - 1) / kPageEntries),
-      zero_checksum_(compute_crc32c(std::array<std::byte, kBlockSize>{})) {}
+      zero_checksum_(compute_block_checksum(std::array<std::byte, kBlockSize>{})) {}
 
 Buffer SyntheticMap::encode_checkpoint(Superblock& superblock) const {
   EntryEncoder encoder;
@@ -59,7 +59,7 @@ Buffer SyntheticMap::encode_checkpoint(Superblock& superblock) const {
 void SyntheticMap::supply_page(std::uint64_t offset, const Buffer& block) const {
   const std::uint64_t page_index = (offset - geometry_.get_page_offset()) / kBlockSize;
   if (offset >= geometry_.get_page_offset() && page_index < volume_count_ * volume_pages_ &&
-      compute_crc32c(block.get_bytes()) == zero_checksum_) {
+      compute_block_checksum(block.get_bytes()) == zero_checksum_) {
     encode_page(page_index, block.get_bytes());
   }
 }
@@ -75,7 +75,7 @@ std::uint16_t SyntheticMap::encode_page(std::uint64_t page_index,
   const std::uint64_t count = std::min(kPageEntries, volume_blocks_ - first_block);
   std::byte* output = block.data();
   for (std::uint64_t number = first_block; number < first_block + count; ++number) {
-    const StoredBlock stored{get_data_location(volume_start + number), zero_checksum_};
+    const DataReference stored{get_data_location(volume_start + number), zero_checksum_};
     output = copy_bytes(get_object_bytes(MapEntry::for_data(number, kVersion, stored)), output);
   }
   return count;

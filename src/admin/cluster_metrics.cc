@@ -25,6 +25,20 @@ void write_volume_metrics(const ClusterStatus::Volumes& volumes, MetricsWriter& 
                    volumes.retained_replicas());
   writer.add_gauge("pending_deletions", "Delete orders that are not confirmed.",
                    volumes.pending_deletions());
+  writer.add_gauge("volumes_underspread", "Volumes in fewer failure domains than the zone has.",
+                   volumes.underspread());
+  writer.add_gauge("volumes_on_one_host", "Volumes with all their reachable copies on one host.",
+                   volumes.on_one_host());
+}
+
+void write_survival_metrics(const ClusterStatus::Survives& survives, MetricsWriter& writer) {
+  for (const auto& [level, count] : {std::pair{"row", survives.rows()},
+                                     {"rack", survives.racks()},
+                                     {"host", survives.hosts()},
+                                     {"server", survives.servers()}}) {
+    writer.add_gauge("survivable_losses", "Failure domains whose loss leaves every volume a copy.",
+                     count, {{"level", level}});
+  }
 }
 
 void write_server_metrics(const ClusterStatus& status, MetricsWriter& writer) {
@@ -76,6 +90,10 @@ void write_recovery_metrics(const ClusterStatus::Recovery& recovery, MetricsWrit
                    recovery.volumes_blocked_on_space());
   writer.add_gauge("recovery_needed_capacity_bytes", "Capacity that the blocked volumes need.",
                    recovery.needed_capacity_bytes());
+  for (const std::string& setting : recovery.disabled_guards()) {
+    writer.add_gauge("recovery_guard_disabled", "Names a setting that switches a guard off.", 1,
+                     {{"setting", setting}});
+  }
   if (recovery.has_heal_deadline()) {
     writer.add_gauge("recovery_heal_deadline_timestamp_seconds", "The published heal deadline.",
                      recovery.heal_deadline());
@@ -110,6 +128,7 @@ void write_leader_metrics(const ClusterStatus::Config& config, MetricsWriter& wr
 
 void write_cluster_metrics(const ClusterStatus& status, MetricsWriter& writer) {
   write_volume_metrics(status.volumes(), writer);
+  write_survival_metrics(status.survives(), writer);
   write_server_metrics(status, writer);
   write_space_metrics(status.space(), writer);
   write_recovery_metrics(status.recovery(), writer);

@@ -19,10 +19,11 @@ Status list_servers(const CommandContext& context, admin::Request& request) {
   for (const admin::ServerInfo& server : response.server_list().servers()) {
     json.add_element(server);
     const bool is_known = server.state() != kUnknownState;
-    rows.push_back({server.id(), server.rack(), server.address(), server.state(), server.mode(),
-                    is_known ? std::to_string(server.replica_count()) : "?",
-                    is_known ? format_size(server.used_bytes()) : "?",
-                    format_size(server.capacity_bytes())});
+    rows.push_back(
+        {server.id(), server.row().empty() ? server.rack() : server.row() + "/" + server.rack(),
+         server.address(), server.state(), server.mode(),
+         is_known ? std::to_string(server.replica_count()) : "?",
+         is_known ? format_size(server.used_bytes()) : "?", format_size(server.capacity_bytes())});
   }
   context.is_json ? json.print() : print_table(rows);
   return {};

@@ -53,6 +53,10 @@ std::string describe_safety(const ClusterStatus& status) {
     dangers.push_back(
         fmt::format("AT RISK: {} with one reachable copy", format_count(count, "volume")));
   }
+  if (volumes.on_one_host() > 0) {
+    dangers.push_back(fmt::format("AT RISK: {} with all reachable copies on one host",
+                                  format_count(volumes.on_one_host(), "volume")));
+  }
   if (!dangers.empty()) {
     return absl::StrJoin(dangers, "; ");
   }
@@ -61,6 +65,28 @@ std::string describe_safety(const ClusterStatus& status) {
                        format_count(count, "volume"));
   }
   return "safe: every volume has three copies";
+}
+
+// Names each level that survives more losses than the levels above it.
+std::string describe_survivable_loss(const ClusterStatus& status) {
+  const ClusterStatus::Survives& survives = status.survives();
+  std::vector<std::string> losses;
+  std::uint64_t highest_count = 0;
+  for (const auto& [count, noun] : {std::pair{survives.rows(), "row"},
+                                    {survives.racks(), "rack"},
+                                    {survives.hosts(), "host"},
+                                    {survives.servers(), "server"}}) {
+    if (count > highest_count) {
+      highest_count = count;
+      losses.push_back("any " + format_count(count, noun));
+    }
+  }
+  std::string text =
+      losses.empty() ? "no further loss" : "the loss of " + absl::StrJoin(losses, ", or of ");
+  if (const std::uint64_t count = status.volumes().underspread(); count > 0) {
+    text += fmt::format("; {} not fully spread", format_count(count, "volume"));
+  }
+  return text;
 }
 
 std::string describe_space(const ClusterStatus::Space& space) {
@@ -111,6 +137,7 @@ std::vector<TableRow> describe_live_state(const ClusterStatus& status) {
   std::vector<TableRow> rows{
       {"Data:", (status.stale_reason().empty() ? "" : "UNCONFIRMED, last seen as ") +
                     describe_safety(status)},
+      {"Survives:", describe_survivable_loss(status)},
       {"Volumes:", format_counts({{volumes.healthy(), "healthy"},
                                   {volumes.degraded(), "degraded"},
                                   {volumes.unavailable(), "unavailable"},

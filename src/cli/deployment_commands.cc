@@ -15,6 +15,7 @@ namespace {
 struct AddServerOptions {
   std::string id;
   std::string inventory_file;
+  std::string row;
   std::string rack;
   std::uint32_t count = 1;
   std::uint64_t capacity_bytes = 0;
@@ -86,7 +87,7 @@ Status add_server(const ClusterConfig& cluster, const AddServerOptions& options)
   CATENA_RETURN_IF_ERROR(local_cluster);
   CATENA_ASSIGN_OR_RETURN(
       const std::vector<std::string> ids,
-      local_cluster->add_servers(options.count, options.rack, options.capacity_bytes));
+      local_cluster->add_servers(options.count, options.rack, options.capacity_bytes, options.row));
   fmt::print("{}\n", fmt::join(ids, "\n"));
   return {};
 }
@@ -131,6 +132,7 @@ void add_server_add_command(CLI::App& program) {
        {command.add_option("--count", options->count, "Local cluster: servers to start; default 1")
             ->check(CLI::Range(1, static_cast<int>(kMaxLocalNodeCount)).description("")),
         command.add_option("--rack", options->rack, "Local cluster: default the smallest rack"),
+        command.add_option("--row", options->row, "Local cluster: default the row of the rack"),
         add_size_option(command, "--capacity", options->capacity_bytes,
                         "Local cluster: default that of `dev up`")}) {
     option->excludes(id)->excludes(inventory);

@@ -54,6 +54,7 @@ nlohmann::ordered_json describe_node(const LocalNode& node) {
     }
   };
   add_if_set("host", node.config.source_host);
+  add_if_set("row", node.config.row);
   add_if_set("rack", node.config.rack);
   add_if_set("nbd_uri", node.config.gateway.nbd_address, "nbd://");
   add_if_set("nbd_socket", node.config.gateway.nbd_socket);
@@ -153,6 +154,7 @@ void add_cluster_commands(CLI::App& dev) {
   up.add_option("--servers", options->server_count, "Storage servers; default 6")
       ->check(make_range(kMinServerCount));
   up.add_option("--racks", options->rack_count, "Racks; default 3")->check(make_range(1));
+  up.add_option("--rows", options->row_count, "Rows of racks; default none")->check(make_range(1));
   up.add_option("--gateways", options->gateway_count, "Gateways; default 1")->check(make_range(1));
   const CLI::Option* capacity = add_size_option(up, "--capacity", options->capacity_bytes,
                                                 "Capacity of each server; default 8G");

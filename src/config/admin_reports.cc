@@ -17,6 +17,7 @@ constexpr std::uint64_t kMaxPageSize = 2000;
 constexpr std::size_t kMaxScannedPerPage = 20'000;
 constexpr int kMaxProblemCount = 20;
 constexpr int kMaxServerProblemCount = 12;
+constexpr std::size_t kMaxSpaceProblemCount = 6;
 
 std::string_view get_health(Zone& zone, const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
@@ -71,6 +72,9 @@ Blocker explain_state(Zone& zone, const VolumeState& volume) {
   if (const auto blocker = zone.blockers.find(volume.id); blocker != zone.blockers.end()) {
     return blocker->second;
   }
+  if (std::optional<Advice> advice = zone.scheduler.find_space_problem(volume.id)) {
+    return {std::move(advice->reason), std::move(advice->command)};
+  }
   if (volume.change) {
     return {fmt::format("the chain is changing to epoch {}", volume.change->epoch)};
   }
@@ -99,6 +103,9 @@ void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
       const double used = static_cast<double>(server.heartbeat.space().used_bytes()) /
                           static_cast<double>(server.record.capacity_bytes());
       space.set_lowest_free_fraction(std::clamp(1 - used, 0.0, space.lowest_free_fraction()));
+      if (zone.scheduler.is_server_full(id)) {
+        space.add_full_servers(format_node_id(id));
+      }
     }
     admin::ClusterStatus::Rack& rack = racks[server.record.rack()];
     rack.set_name(server.record.rack());
@@ -141,6 +148,15 @@ void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
   volumes.set_temporary_members(recovery.temporary_member_count);
   volumes.set_retained_replicas(zone.retained_replica_count);
   volumes.set_pending_deletions(zone.delete_order_count);
+  volumes.set_underspread(recovery.spread.underspread_volume_count);
+  volumes.set_on_one_host(recovery.spread.single_host_volume_count);
+}
+
+void add_survivable_losses(const SpreadStatus& spread, admin::ClusterStatus::Survives& survives) {
+  survives.set_rows(spread.survivable_row_count);
+  survives.set_racks(spread.survivable_rack_count);
+  survives.set_hosts(spread.survivable_host_count);
+  survives.set_servers(spread.survivable_server_count);
 }
 
 void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus& status) {
@@ -193,6 +209,15 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
   }
   if (zone.committer.is_stalled()) {
     add_problem(0, {"a commit to etcd is overdue, and every change waits for it"});
+  }
+  const RecoverySettings settings = merge_settings(zone.options, zone.committed.get_cluster());
+  for (const std::string& key : list_disabled_guards(settings)) {
+    add_problem(
+        0, {fmt::format("{}={} switches a guard off", key, *get_recovery_setting(settings, key)),
+            fmt::format("catena recovery set {} {}", key, *get_recovery_setting({}, key))});
+  }
+  for (const Advice& advice : zone.scheduler.list_space_problems(kMaxSpaceProblemCount)) {
+    add_problem(advice.volume_id, {advice.reason, advice.command});
   }
   for (const auto& [id, server] : zone.servers) {
     // The rest of the list is left for the volumes.
@@ -306,6 +331,9 @@ void describe_recovery_settings(const RecoverySettings& settings,
   recovery.set_copied_bytes(cluster.copied_bytes());
   recovery.set_new_copies_started(cluster.new_copies_started());
   recovery.set_paused(settings.is_paused);
+  for (const std::string& key : list_disabled_guards(settings)) {
+    recovery.add_disabled_guards(fmt::format("{}={}", key, *get_recovery_setting(settings, key)));
+  }
   recovery.set_zone_bandwidth(settings.zone_bandwidth);
   recovery.set_rack_bandwidth(settings.rack_bandwidth);
   recovery.set_server_bandwidth(settings.server_bandwidth);
@@ -332,6 +360,7 @@ admin::ServerInfo describe_server_record(const proto::ServerRecord& record) {
   admin::ServerInfo info;
   info.set_id(format_node_id(NodeId{record.id()}));
   info.set_address(record.address());
+  info.set_row(record.row());
   info.set_rack(record.rack());
   info.set_mode(absl::AsciiStrToLower(proto::ServerRecord::Mode_Name(record.mode())));
   info.set_capacity_bytes(record.capacity_bytes());
@@ -429,6 +458,7 @@ admin::Response get_status(Zone& zone, const admin::StatusRequest& request) {
   status.set_time(zone.options.get_unix_time());
   const RecoveryStatus recovery = zone.scheduler.get_status();
   add_volume_totals(zone, recovery, *status.mutable_volumes());
+  add_survivable_losses(recovery.spread, *status.mutable_survives());
   add_server_totals(zone, status);
   add_recovery(zone, recovery, status);
   add_config(zone, *status.mutable_config());

@@ -62,7 +62,7 @@ const VolumeState* find_dependent_volume(Zone& zone, const ServerState& server) 
 
 AdminResult add_server(Zone& zone, const admin::AddServerRequest& request) {
   CATENA_ASSIGN_OR_RETURN(const NodeId id, parse_server_id(request.server()));
-  for (const std::string& text : {request.address(), request.rack()}) {
+  for (const std::string& text : {request.address(), request.rack(), request.row()}) {
     if (text.size() > kMaxServerFieldLength) {
       return make_error(ErrorCode::kInvalidArgument, "{} is longer than {} bytes", quote_text(text),
                         kMaxServerFieldLength);
@@ -75,6 +75,9 @@ AdminResult add_server(Zone& zone, const admin::AddServerRequest& request) {
   }
   if (!server.is_registered && !request.rack().empty()) {
     server.record.set_rack(request.rack());
+  }
+  if (!server.is_registered && !request.row().empty()) {
+    server.record.set_row(request.row());
   }
   return set_mode(zone, server, proto::ServerRecord::ACTIVE);
 }

@@ -150,6 +150,7 @@ void update_server_record(Zone& zone, ServerState& server,
   proto::ServerRecord& record = server.record;
   const std::string previous = record.SerializeAsString();
   record.set_address(registration.address());
+  record.set_row(registration.row());
   record.set_rack(registration.rack());
   zone.transport.set_address(server.id, registration.address());
   if (registration.disk_id() == 0) {

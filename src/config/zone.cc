@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/host_and_port.h"
 #include "base/probe.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
@@ -212,8 +213,11 @@ void Zone::index_volume(VolumeState& volume) {
 
 void Zone::publish_server(const ServerState& server) {
   const proto::ServerRecord& record = server.record;
+  const Result<HostAndPort> address = parse_host_and_port(record.address());
   scheduler.update_server({.id = server.id,
+                           .row = record.row(),
                            .rack = record.rack(),
+                           .host = address ? address->host : "",
                            .disk_id = record.disk_id(),
                            .capacity_bytes = record.capacity_bytes(),
                            .used_bytes = server.heartbeat.space().used_bytes(),

@@ -1,5 +1,7 @@
 #include "deploy/inventory.h"
 
+#include <algorithm>
+#include <map>
 #include <set>
 
 #include "settings/schema.h"
@@ -28,6 +30,7 @@ Schema make_host_schema(Host& host) {
                        {
                            {"name", bind_name(host.name), kRequired},
                            {"address", bind_host(host.address)},
+                           {"row", bind_name(host.row)},
                            {"rack", bind_name(host.rack)},
                            {"config", bind_boolean(host.has_config_replica)},
                            {"gateways", bind_integer(host.gateway_count, 0, kMaxGatewaysPerHost)},
@@ -73,6 +76,9 @@ Status validate_host(const Host& host, const HostOptions& options) {
   if (std::string rack; !bind_name(rack).parse(host.rack)) {
     return make_host_error(fmt::format("invalid rack name '{}'", host.rack));
   }
+  if (std::string row; !bind_name(row).parse(host.row)) {
+    return make_host_error(fmt::format("invalid row name '{}'", host.row));
+  }
   if (host.server_count + host.devices.size() > kMaxServersPerHost) {
     return make_host_error(fmt::format("more than {} storage servers", kMaxServersPerHost));
   }
@@ -80,6 +86,29 @@ Status validate_host(const Host& host, const HostOptions& options) {
   for (const std::string& device : host.devices) {
     if (!device.starts_with('/') || !devices.insert(device).second) {
       return make_host_error(fmt::format("device '{}' is not a distinct absolute path", device));
+    }
+  }
+  return {};
+}
+
+// Requires that every storage host or none has a row, and that each rack is in one row.
+Status validate_rows(const Inventory& inventory) {
+  const bool has_rows =
+      std::ranges::any_of(inventory.hosts, [](const Host& host) { return !host.row.empty(); });
+  std::map<std::string_view, std::string_view> rows_by_rack;
+  for (const Host& host : inventory.hosts) {
+    if (host.server_count == 0 && host.devices.empty()) {
+      continue;
+    }
+    if (has_rows && host.row.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "host '{}': missing key 'row', which other hosts have", host.name);
+    }
+    const std::string_view row = rows_by_rack.try_emplace(host.rack, host.row).first->second;
+    if (row != host.row) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "host '{}': rack '{}' is in row '{}' and in row '{}'", host.name, host.rack,
+                        row, host.row);
     }
   }
   return {};
@@ -132,7 +161,7 @@ Status validate_inventory(const Inventory& inventory) {
     return make_error(ErrorCode::kInvalidArgument, "{} storage servers: expected at least {}",
                       server_count, kMinServerCount);
   }
-  return {};
+  return validate_rows(inventory);
 }
 
 }  // namespace catena

@@ -27,6 +27,7 @@ struct HostOptions {
 struct Host {
   std::string name;
   std::string address;  // Without a port.
+  std::string row;      // Empty in a zone without rows.
   std::string rack;
   bool has_config_replica = false;
   std::uint32_t gateway_count = 0;

@@ -92,12 +92,13 @@ Status LocalCluster::stop() const {
 
 Result<std::vector<std::string>> LocalCluster::add_servers(std::uint32_t count,
                                                            const std::string& rack,
-                                                           std::uint64_t capacity_bytes) {
+                                                           std::uint64_t capacity_bytes,
+                                                           const std::string& row) {
   std::vector<std::string> ids;
   {
     CATENA_ASSIGN_OR_RETURN(const FileDescriptor lock, wait_for_directory_lock(directory_));
     CATENA_ASSIGN_OR_RETURN(inventory_, load_inventory(directory_ / kInventoryFileName));
-    CATENA_ASSIGN_OR_RETURN(ids, add_local_servers(inventory_, count, rack, capacity_bytes));
+    CATENA_ASSIGN_OR_RETURN(ids, add_local_servers(inventory_, count, rack, capacity_bytes, row));
     CATENA_RETURN_IF_ERROR(write_configuration());
   }
   CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, select_nodes(nodes_, ids));

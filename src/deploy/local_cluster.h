@@ -34,7 +34,8 @@ class LocalCluster {
   // Adds and starts storage servers, and returns their ids once they have registered. The
   // parameters are those of add_local_servers.
   Result<std::vector<std::string>> add_servers(std::uint32_t count, const std::string& rack,
-                                               std::uint64_t capacity_bytes);
+                                               std::uint64_t capacity_bytes,
+                                               const std::string& row = "");
 
  private:
   LocalCluster(std::filesystem::path directory, Inventory inventory);

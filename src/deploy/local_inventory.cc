@@ -51,26 +51,59 @@ Host& add_host(Inventory& inventory, std::string_view role) {
 
 std::string get_rack_name(std::uint32_t index) { return fmt::format("rack-{}", index + 1); }
 
-// Returns the rack with the fewest servers, of those in use and the first `rack_count`.
-std::string find_smallest_rack(const Inventory& inventory, std::uint32_t rack_count) {
+// Returns the rack or row with the fewest servers, of those that hosts in `row` use and
+// `extra_names`. An empty `row` stands for all rows.
+std::string find_smallest_domain(const Inventory& inventory, std::string Host::* domain,
+                                 const std::string& row,
+                                 const std::vector<std::string>& extra_names = {}) {
   std::map<std::pair<std::size_t, std::string>, std::uint32_t> server_counts;  // In natural order.
-  for (std::uint32_t index = 0; index < rack_count; ++index) {
-    server_counts[{get_rack_name(index).size(), get_rack_name(index)}] = 0;
+  for (const std::string& name : extra_names) {
+    server_counts[{name.size(), name}] = 0;
   }
   for (const Host& host : inventory.hosts) {
-    if (host.server_count > 0) {
-      ++server_counts[{host.rack.size(), host.rack}];
+    if (host.server_count > 0 && (row.empty() || host.row == row)) {
+      ++server_counts[{(host.*domain).size(), host.*domain}];
     }
   }
-  return std::ranges::min_element(server_counts, {}, [](const auto& entry) { return entry.second; })
-      ->first.second;
+  const auto smallest =
+      std::ranges::min_element(server_counts, {}, [](const auto& entry) { return entry.second; });
+  return smallest == server_counts.end() ? "" : smallest->first.second;
 }
 
-Host& add_server_host(Inventory& inventory, const std::string& rack) {
+std::string choose_row(const Inventory& inventory, const std::string& rack) {
+  const auto neighbor = std::ranges::find(inventory.hosts, rack, &Host::rack);
+  return neighbor != inventory.hosts.end() ? neighbor->row
+                                           : find_smallest_domain(inventory, &Host::row, "");
+}
+
+// An empty `row` selects the row of the rack, or for a new rack the smallest row.
+Host& add_server_host(Inventory& inventory, const std::string& rack, const std::string& row) {
+  std::string host_row = row.empty() ? choose_row(inventory, rack) : row;
   Host& host = add_host(inventory, "storage");
+  host.row = std::move(host_row);
   host.rack = rack;
   host.server_count = 1;
   return host;
+}
+
+// Assigns the racks to `row_count` rows in turn.
+Status assign_rows(Inventory& inventory, std::uint32_t row_count) {
+  std::map<std::string, std::size_t> rack_indexes;
+  for (const Host& host : inventory.hosts) {
+    if (host.server_count > 0) {
+      rack_indexes.try_emplace(host.rack, rack_indexes.size());
+    }
+  }
+  if (row_count > rack_indexes.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} rows exceed the {} racks that have servers",
+                      row_count, rack_indexes.size());
+  }
+  for (Host& host : inventory.hosts) {
+    if (const auto rack = rack_indexes.find(host.rack); rack != rack_indexes.end()) {
+      host.row = fmt::format("row-{}", (rack->second % row_count) + 1);
+    }
+  }
+  return {};
 }
 
 Status check_node_count(std::uint64_t node_count) {
@@ -87,7 +120,8 @@ Status check_node_count(std::uint64_t node_count) {
 Result<Inventory> create_local_inventory(const std::filesystem::path& directory,
                                          LocalClusterOptions options) {
   options.server_count = options.server_count != 0 ? options.server_count : kDefaultServerCount;
-  options.rack_count = options.rack_count != 0 ? options.rack_count : kDefaultRackCount;
+  options.rack_count =
+      options.rack_count != 0 ? options.rack_count : std::max(kDefaultRackCount, options.row_count);
   options.gateway_count = std::max(options.gateway_count, 1U);
   Inventory inventory{.defaults = {.capacity_bytes = options.capacity_bytes != 0
                                                          ? options.capacity_bytes
@@ -123,8 +157,16 @@ Status update_local_inventory(Inventory& inventory, const LocalClusterOptions& o
   for (std::uint32_t index = gateway_count; index < options.gateway_count; ++index) {
     add_host(inventory, "gateway").gateway_count = 1;
   }
+  std::vector<std::string> racks;
+  racks.reserve(options.rack_count);
+  for (std::uint32_t index = 0; index < options.rack_count; ++index) {
+    racks.push_back(get_rack_name(index));
+  }
   for (std::uint32_t index = server_count; index < options.server_count; ++index) {
-    add_server_host(inventory, find_smallest_rack(inventory, options.rack_count));
+    add_server_host(inventory, find_smallest_domain(inventory, &Host::rack, "", racks), "");
+  }
+  if (options.row_count != 0) {
+    CATENA_RETURN_IF_ERROR(assign_rows(inventory, options.row_count));
   }
   for (const std::string& setting : options.settings) {
     const std::size_t separator = setting.find('=');
@@ -140,11 +182,17 @@ Status update_local_inventory(Inventory& inventory, const LocalClusterOptions& o
 
 Result<std::vector<std::string>> add_local_servers(Inventory& inventory, std::uint32_t count,
                                                    const std::string& rack,
-                                                   std::uint64_t capacity_bytes) {
+                                                   std::uint64_t capacity_bytes,
+                                                   const std::string& row) {
   CATENA_RETURN_IF_ERROR(check_node_count(inventory.hosts.size() + count));
   std::vector<std::string> ids;
   while (ids.size() < count) {
-    Host& host = add_server_host(inventory, rack.empty() ? find_smallest_rack(inventory, 0) : rack);
+    const std::string host_rack =
+        rack.empty() ? find_smallest_domain(inventory, &Host::rack, row) : rack;
+    if (host_rack.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "row '{}' has no rack: pass --rack", row);
+    }
+    Host& host = add_server_host(inventory, host_rack, row);
     host.options.capacity_bytes = capacity_bytes;
     ids.push_back(host.name);
   }

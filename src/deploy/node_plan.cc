@@ -20,8 +20,9 @@ constexpr std::uint32_t kPortsPerServer = 2;
 
 // Returns whether the planner chooses the value of `key` for each node.
 bool is_node_specific_key(std::string_view key) {
-  constexpr std::array<std::string_view, 9> kSuffixes = {
-      "id", "rack", "_address", "_host", "_directory", "_file", "_socket", ".capacity", ".device"};
+  constexpr std::array<std::string_view, 10> kSuffixes = {
+      "id",         "row",   "rack",    "_address",  "_host",
+      "_directory", "_file", "_socket", ".capacity", ".device"};
   return key != "storage.sparse_file" &&
          std::ranges::any_of(kSuffixes,
                              [key](std::string_view suffix) { return key.ends_with(suffix); });
@@ -145,6 +146,7 @@ class NodePlanner {
     }
     NodeConfig& config = node.config;
     config.id = id;
+    config.row = host.row;
     config.rack = host.rack;
     config.source_host = is_loopback(host) ? host.address : "";
     const bool is_own_loopback = is_loopback(host) && options.metrics_host == "127.0.0.1";

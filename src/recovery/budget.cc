@@ -50,12 +50,12 @@ void BudgetAccount::remove_grant(std::uint64_t rate, std::uint64_t preferred_bur
 
 Route BandwidthLedger::make_route(ServerIndex source, ServerIndex destination,
                                   std::uint64_t preferred_burst_bytes) const {
-  return {source, destination, zone_.get_server(source).rack, zone_.get_server(destination).rack,
-          preferred_burst_bytes};
+  return {source, destination, zone_.get_server(source).get_rack(),
+          zone_.get_server(destination).get_rack(), preferred_burst_bytes};
 }
 
 std::array<BandwidthLedger::Charge, 5> BandwidthLedger::list_charges(const Route& route) {
-  rack_accounts_.resize(zone_.get_rack_count());
+  rack_accounts_.resize(zone_.get_topology().get_rack_count());
   server_accounts_.resize(zone_.get_servers().size());
   const RecoverySettings& settings = zone_.settings;
   return {{{&zone_account_, settings.zone_bandwidth},

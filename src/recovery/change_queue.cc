@@ -248,8 +248,7 @@ ServerIndex ChangeQueue::choose_destination(const Volume& volume, const VolumePl
     const Server& server = zone_.get_server(member->server);
     if (member->is_temporary && placement_.is_eligible(server, request) &&
         (volume.is_full(*member) ||
-         (!placement_.is_busy(server) &&
-          placement_.count_rack_conflicts(server, request.peers) == 0))) {
+         (!placement_.is_busy(server) && placement_.has_best_spread(server, request.peers)))) {
       count_probe("recovery.convert_temporary_member");
       return member->server;
     }

@@ -418,7 +418,10 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   const Volume* volume = zone_.find_volume(key.volume_id);
   const Replica* destination = volume != nullptr ? volume->find_replica(key.destination) : nullptr;
   if (volume != nullptr && volume->is_changing) {
-    return StartResult::kSkipped;
+    // A change that waits for an operator must not keep other volumes out of the scrub queue.
+    return is_scrub(key.kind) && zone_.now >= volume->change_time + kReportTimeout
+               ? StartResult::kObsolete
+               : StartResult::kSkipped;
   }
   if (destination == nullptr || !volume->is_active(*destination) ||
       !zone_.is_present(*destination) || volume->is_full(*destination) != is_scrub(key.kind) ||

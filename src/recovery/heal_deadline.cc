@@ -160,12 +160,12 @@ double HealDeadline::get_budget_seconds(Estimate& estimate) const {
   double seconds = 0;
   for (const std::vector<double>* server_bytes :
        {&estimate.outbound_bytes, &estimate.inbound_bytes}) {
-    std::vector<double> rack_bytes(zone_.get_rack_count());
+    std::vector<double> rack_bytes(zone_.get_topology().get_rack_count());
     double zone_bytes = 0;
     for (const Server& server : zone_.get_servers()) {
       const double bytes = (*server_bytes)[server.index];
       seconds = std::max({seconds, divide(bytes, settings.server_bandwidth),
-                          divide(rack_bytes[server.rack] += bytes, settings.rack_bandwidth),
+                          divide(rack_bytes[server.get_rack()] += bytes, settings.rack_bandwidth),
                           divide(zone_bytes += bytes, settings.zone_bandwidth)});
     }
   }

@@ -22,13 +22,13 @@ bool HoldDown::detect_correlation() const {
     std::size_t unreachable = 0;
   };
   Counts zone_counts;
-  std::vector<Counts> rack_counts(std::max<std::size_t>(zone_.get_rack_count(), 1));
+  std::vector<Counts> rack_counts(zone_.get_topology().get_rack_count());
   for (const Server& server : zone_.get_servers()) {
     const bool is_planned_outage = server.view.is_in_maintenance && !server.view.is_reachable;
     if (server.view.is_lost || server.is_overdue || is_planned_outage) {
       continue;
     }
-    for (Counts* counts : {&zone_counts, &rack_counts[server.rack]}) {
+    for (Counts* counts : {&zone_counts, &rack_counts[server.get_rack()]}) {
       ++counts->total;
       counts->unreachable += server.view.is_reachable ? 0 : 1;
     }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <limits>
 
 #include "wire/grant.h"
 
@@ -10,8 +9,6 @@ namespace catena::recovery {
 namespace {
 
 constexpr std::size_t kSampleCount = 8;
-constexpr double kRackConflictCost = 1000;
-constexpr double kBusyCost = 100;
 constexpr double kExtraLinkCost = 0.25;
 constexpr double kMemberRatioCost = 0.5;  // Thin volumes are empty when they are placed.
 
@@ -60,12 +57,12 @@ Result<PlannedChain> Placement::place_volume() {
 
 ServerIndex Placement::choose_server(const PlacementRequest& request) {
   ServerIndex best_server = kNoServer;
-  double best_cost = std::numeric_limits<double>::infinity();
+  Cost best_cost;
   const auto consider_server = [&](const Server& server) {
     if (!is_eligible(server, request)) {
       return;
     }
-    if (const double cost = get_cost(server, request); cost < best_cost) {
+    if (const Cost cost = get_cost(server, request); best_server == kNoServer || cost < best_cost) {
       best_cost = cost;
       best_server = server.index;
     }
@@ -74,10 +71,8 @@ ServerIndex Placement::choose_server(const PlacementRequest& request) {
     for (const ServerIndex index : sample_candidates(request.peers)) {
       consider_server(zone_.get_server(index));
     }
-    const std::size_t unavoidable_conflict_count =
-        request.peers.size() / std::max<std::size_t>(zone_.get_rack_count(), 1);
-    if (best_cost <
-        (kRackConflictCost * static_cast<double>(unavoidable_conflict_count)) + kBusyCost) {
+    if (best_server != kNoServer && !best_cost.is_busy &&
+        has_best_spread(zone_.get_server(best_server), request.peers)) {
       return best_server;
     }
   }
@@ -143,15 +138,22 @@ bool Placement::is_busy(const Server& server) const {
          static_cast<double>(zone_.settings.server_bandwidth) * to_seconds(kAdmissionWindow);
 }
 
-std::size_t Placement::count_rack_conflicts(const Server& server, const ServerList& peers) const {
-  return std::ranges::count(peers, server.rack,
-                            [&](ServerIndex peer) { return zone_.get_server(peer).rack; });
+Conflicts Placement::count_conflicts(const Server& server, const ServerList& peers) const {
+  Conflicts conflicts{};
+  for (const ServerIndex peer : peers) {
+    for (std::size_t level = 0; level < kLevelCount; ++level) {
+      conflicts[level] += zone_.get_server(peer).location[level] == server.location[level] ? 1 : 0;
+    }
+  }
+  return conflicts;
 }
 
-double Placement::get_cost(const Server& server, const PlacementRequest& request) const {
-  double cost =
-      (kRackConflictCost * static_cast<double>(count_rack_conflicts(server, request.peers))) +
-      (request.bytes > 0 && is_busy(server) ? kBusyCost : 0);
+bool Placement::has_best_spread(const Server& server, const ServerList& peers) const {
+  return count_conflicts(server, peers) <=
+         zone_.get_topology().get_unavoidable_conflicts(peers.size());
+}
+
+Placement::Cost Placement::get_cost(const Server& server, const PlacementRequest& request) const {
   double load = get_usage(server) + (kMemberRatioCost * zone_.get_member_ratio(server));
   for (const ServerIndex index : request.peers) {
     const Server& peer = zone_.get_server(index);
@@ -162,7 +164,7 @@ double Placement::get_cost(const Server& server, const PlacementRequest& request
       load += kExtraLinkCost * fullness;
     }
   }
-  return cost + std::min(load, kBusyCost / 2);
+  return {count_conflicts(server, request.peers), request.bytes > 0 && is_busy(server), load};
 }
 
 }  // namespace catena::recovery

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <compare>
 #include <cstdint>
 #include <random>
 #include <span>
@@ -26,8 +27,8 @@ struct PlacementRequest {
   bool is_backfilled = false;  // It then replaces the blocks of a replica that the server has.
 };
 
-// Chooses servers by, in this order: distinct racks, an idle inbound budget, and the sum of load
-// and of a penalty for links beyond RecoverySettings::max_neighbors.
+// Chooses servers by, in this order: distinct rows, racks and hosts, an idle inbound budget, and
+// the sum of load and of a penalty for links beyond RecoverySettings::max_neighbors.
 class Placement {
  public:
   Placement(const Zone& zone, std::uint64_t seed) : zone_(zone), random_(seed) {}
@@ -41,11 +42,20 @@ class Placement {
   [[nodiscard]] bool is_admissible(const Server& server, const PlacementRequest& request) const;
   // Whether the copies to the server already fill the admission window.
   [[nodiscard]] bool is_busy(const Server& server) const;
-  [[nodiscard]] std::size_t count_rack_conflicts(const Server& server,
-                                                 const ServerList& peers) const;
+  [[nodiscard]] Conflicts count_conflicts(const Server& server, const ServerList& peers) const;
+  // Whether no available server could share fewer failure domains with `peers`.
+  [[nodiscard]] bool has_best_spread(const Server& server, const ServerList& peers) const;
 
  private:
-  [[nodiscard]] double get_cost(const Server& server, const PlacementRequest& request) const;
+  struct Cost {
+    Conflicts conflicts{};
+    bool is_busy = false;
+    double load = 0;
+
+    auto operator<=>(const Cost&) const = default;
+  };
+
+  [[nodiscard]] Cost get_cost(const Server& server, const PlacementRequest& request) const;
 
   std::vector<ServerIndex> sample_candidates(const ServerList& peers);
 

@@ -228,11 +228,15 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
   });
 }
 
-// Returns the server with the most free space as a last resort for a second member, or null.
+// Returns a server with any free space as a last resort for a second member, or null.
 // Waiting I/O goes before the space that copies are expected to need, and a replica that has no
 // space to catch up may still have space for new writes.
-const Server* find_emptiest_server(const Zone& zone, const Placement& placement,
-                                   const PlacementRequest& request) {
+const Server* find_last_resort_server(const Zone& zone, const Placement& placement,
+                                      const PlacementRequest& request) {
+  const auto get_rank = [&](const Server& server) {
+    return std::tuple(get_free_bytes(server) == 0, placement.count_conflicts(server, request.peers),
+                      ~get_free_bytes(server));
+  };
   const Server* best_server = nullptr;
   for (const Server& server : zone.get_servers()) {
     const Replica* replica = request.volume->find_replica(server.index);
@@ -240,7 +244,7 @@ const Server* find_emptiest_server(const Zone& zone, const Placement& placement,
                             std::ranges::count(request.peers, server.index) == 0 &&
                             std::ranges::count(request.excluded, server.view.id) == 0;
     if ((can_return || placement.is_admissible(server, request)) &&
-        (best_server == nullptr || get_free_bytes(server) > get_free_bytes(*best_server))) {
+        (best_server == nullptr || get_rank(server) < get_rank(*best_server))) {
       best_server = &server;
     }
   }
@@ -373,7 +377,7 @@ Result<PlannedChain> plan_urgent_chain(const Zone& zone, Placement& placement, c
     chain.push_back({zone.get_server(server).view.id, !is_new_volume});
   }
   if (may_add && !is_new_volume && chain.size() < kMinMemberCount) {
-    if (const Server* server = find_emptiest_server(zone, placement, request)) {
+    if (const Server* server = find_last_resort_server(zone, placement, request)) {
       count_probe("recovery.last_resort_member");
       chain.push_back({server->view.id, true});
     }

@@ -14,8 +14,8 @@ constexpr std::size_t kMaxServerMoveCount = 8;
 // Pairs of servers that one call compares, and whose volumes it examines.
 constexpr std::size_t kMaxPairCount = 50'000;
 constexpr std::size_t kMaxAttemptCount = 256;
-// Volumes that one call examines for shared racks, and for which it seeks another server.
-constexpr VolumeId kMaxDiversityScanCount = 2000;
+// Volumes that one call examines for shared domains, and for which it seeks another server.
+constexpr std::size_t kMaxSpreadScanCount = 2000;
 constexpr std::size_t kMaxConflictCount = 64;
 constexpr std::size_t kMaxReservationAttemptCount = 16;
 // A volume that makes its servers fail cannot be moved through the zone faster than this.
@@ -121,7 +121,7 @@ void Rebalancer::balance_servers() {
   }
 }
 
-// A move must not make the destination fuller than the source was, or reduce rack diversity.
+// A move must not make the destination fuller than the source was, or reduce the spread.
 bool Rebalancer::is_improvement(const Volume& volume, const Server& source,
                                 const Server& destination) const {
   const auto bytes = static_cast<std::int64_t>(volume.used_bytes);
@@ -137,8 +137,8 @@ bool Rebalancer::is_improvement(const Volume& volume, const Server& source,
                                  .peers = list_other_members(volume, source.index),
                                  .bytes = volume.used_bytes};
   return placement_.is_eligible(destination, request) &&
-         placement_.count_rack_conflicts(destination, request.peers) <=
-             placement_.count_rack_conflicts(source, request.peers);
+         placement_.count_conflicts(destination, request.peers) <=
+             placement_.count_conflicts(source, request.peers);
 }
 
 // Of the first few candidates, moves the one that adds the fewest neighbors to the destination.
@@ -168,39 +168,40 @@ void Rebalancer::move_one_replica(const Server& source, const Server& destinatio
   }
 }
 
-void Rebalancer::restore_rack_diversity() {
-  const VolumeId id_count = zone_.get_highest_volume_id();
+void Rebalancer::restore_spread() {
+  const std::size_t id_count = zone_.get_volume_ids().size();
   std::size_t conflict_count = 0;
-  for (VolumeId count = 0; count < std::min(id_count, kMaxDiversityScanCount) &&
-                           conflict_count < kMaxConflictCount && moves_.size() < kMaxMoveCount;
+  for (std::size_t count = 0; count < std::min(id_count, kMaxSpreadScanCount) &&
+                              conflict_count < kMaxConflictCount && moves_.size() < kMaxMoveCount;
        ++count) {
-    diversity_cursor_ = (diversity_cursor_ % id_count) + 1;
-    if (Volume* volume = zone_.find_volume(diversity_cursor_)) {
-      conflict_count += separate_members(*volume) ? 1 : 0;
-    }
+    Volume& volume = zone_.get_next_volume(spread_cursor_);
+    spread_cursor_ = volume.id;
+    conflict_count += separate_members(volume) ? 1 : 0;
   }
 }
 
 bool Rebalancer::separate_members(Volume& volume) {
+  if (!volume.is_healthy || volume.spread >= zone_.get_topology().get_best_spread()) {
+    return false;
+  }
   for (const Replica& replica : volume.replicas | std::views::reverse) {
     const Server& source = zone_.get_server(replica.server);
     const PlacementRequest request{.volume = &volume,
                                    .peers = list_other_members(volume, source.index),
                                    .bytes = volume.used_bytes};
-    const std::size_t conflict_count = placement_.count_rack_conflicts(source, request.peers);
-    if (conflict_count == 0 || !is_movable(volume, source)) {
+    if (!is_movable(volume, source) || placement_.has_best_spread(source, request.peers)) {
       continue;
     }
     const ServerIndex index = placement_.choose_server(request);
     if (index != kNoServer && projections_[index].move_count < kMaxServerMoveCount &&
         zone_.now >= zone_.get_server(index).reachability_time + kMinUptime &&
-        placement_.count_rack_conflicts(zone_.get_server(index), request.peers) < conflict_count) {
-      count_probe("recovery.separate_racks");
+        placement_.count_conflicts(zone_.get_server(index), request.peers) <
+            placement_.count_conflicts(source, request.peers)) {
+      count_probe("recovery.separate_members");
       start_move(volume, source.index, index);
     }
-    return true;
   }
-  return false;
+  return true;
 }
 
 void Rebalancer::free_space_for_copies(const BlockedVolumes& blocked_volumes) {
@@ -245,7 +246,7 @@ void Rebalancer::free_space_for_copies(const BlockedVolumes& blocked_volumes) {
 void Rebalancer::reserve_server(const Volume& volume, std::uint64_t bytes) {
   const PlacementRequest request = make_new_copy_request(volume, plan_volume(zone_, volume));
   const auto get_rank = [&](const Server& server) {
-    return std::pair(placement_.count_rack_conflicts(server, request.peers),
+    return std::pair(placement_.count_conflicts(server, request.peers),
                      ~server.get_headroom(kNewCopyFloorPercent));
   };
   Server* best_server = nullptr;

@@ -21,8 +21,9 @@ class Rebalancer {
   void update();
   // Moves replicas to servers with too few, and off servers with less than 8% free.
   void balance_servers();
-  // Moves replicas that share a rack with another of their volume, if a different rack has space.
-  void restore_rack_diversity();
+  // Moves replicas that share a failure domain with another of their volume, if a different domain
+  // has space.
+  void restore_spread();
   // Moves small replicas off a server until it can take a copy that fits on no server.
   void free_space_for_copies(const BlockedVolumes& blocked_volumes);
 
@@ -46,7 +47,7 @@ class Rebalancer {
   [[nodiscard]] bool is_improvement(const Volume& volume, const Server& source,
                                     const Server& destination) const;
   void move_one_replica(const Server& source, const Server& destination);
-  // Returns whether two members of `volume` share a rack.
+  // Returns whether `volume` uses fewer failure domains than it could.
   bool separate_members(Volume& volume);
   void reserve_server(const Volume& volume, std::uint64_t bytes);
   void empty_server(Server& server, std::uint64_t needed_bytes);
@@ -59,7 +60,7 @@ class Rebalancer {
   std::vector<Projection> projections_;            // By server.
   std::vector<TimePoint> next_reservation_times_;  // By server.
   VolumeId blocked_cursor_ = 0;
-  VolumeId diversity_cursor_ = 0;
+  VolumeId spread_cursor_ = 0;
 };
 
 }  // namespace catena::recovery

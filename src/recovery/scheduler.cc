@@ -15,6 +15,7 @@
 #include "recovery/planner.h"
 #include "recovery/rebalancer.h"
 #include "recovery/role_balancer.h"
+#include "recovery/space_problems.h"
 #include "recovery/zone.h"
 
 namespace catena {
@@ -44,7 +45,7 @@ class RecoveryScheduler::Implementation {
         // The extra second keeps the bursts of both leaders' grants in separate windows.
         copies(zone, term, term > 1 ? now + kGrantDuration + 1s : now),
         // Each leader starts elsewhere, so that frequent elections leave no volume unscrubbed.
-        scrub_cursor_(std::mt19937_64(term)()) {}
+        scrub_seed_(std::mt19937_64(term)()) {}
 
   RecoveryDecisions schedule(bool may_change_chains) {
     if (zone.now >= next_hold_down_time_) {
@@ -172,36 +173,42 @@ class RecoveryScheduler::Implementation {
   void run_maintenance() {
     changes.retry_blocked_volumes();
     rebalancer_.update();
-    if (zone.settings.is_paused || hold_down.is_correlated()) {
+    if (zone.settings.is_paused) {
+      return;
+    }
+    queue_periodic_scrubs();
+    if (hold_down.is_correlated()) {
       return;
     }
     rebalancer_.free_space_for_copies(changes.get_blocked_volumes());
-    if (zone.get_unsettled_volumes().size() > changes.get_blocked_volumes().size()) {
+    if (!zone.settings.is_rebalance_enabled || !changes.get_blocked_volumes().empty()) {
       return;
     }
-    if (zone.settings.is_rebalance_enabled && changes.get_blocked_volumes().empty()) {
+    rebalancer_.restore_spread();
+    if (zone.get_unsettled_volumes().empty()) {
       rebalancer_.balance_servers();
-      rebalancer_.restore_rack_diversity();
       recovery::balance_roles(zone);
     }
-    queue_periodic_scrubs();
   }
 
   void queue_periodic_scrubs() {
-    const VolumeId id_count = zone.get_highest_volume_id();
-    if (zone.settings.scrub_interval == 0s || id_count == 0) {
+    const absl::btree_set<VolumeId>& ids = zone.get_volume_ids();
+    if (zone.settings.scrub_interval == 0s || ids.empty()) {
       return;
     }
-    scrub_credit_ =
-        std::min(scrub_credit_ + (static_cast<double>(id_count) * to_seconds(kMaintenanceInterval) /
-                                  to_seconds(zone.settings.scrub_interval)),
-                 static_cast<double>(std::min<VolumeId>(id_count, kVolumesPerCall)));
+    if (scrub_cursor_ == 0) {
+      scrub_cursor_ =
+          *std::next(ids.begin(), static_cast<std::ptrdiff_t>(scrub_seed_ % ids.size()));
+    }
+    const auto volume_count = static_cast<double>(ids.size());
+    scrub_credit_ = std::min({scrub_credit_ + (volume_count * to_seconds(kMaintenanceInterval) /
+                                               to_seconds(zone.settings.scrub_interval)),
+                              volume_count, double{kVolumesPerCall}});
     while (scrub_credit_ >= 1 && copies.get_scrub_count() < kMaxPeriodicScrubCount) {
       scrub_credit_ -= 1;
-      scrub_cursor_ = (scrub_cursor_ % id_count) + 1;
-      if (const Volume* volume = zone.find_volume(scrub_cursor_)) {
-        copies.add_scrub(*volume);
-      }
+      const Volume& volume = zone.get_next_volume(scrub_cursor_);
+      scrub_cursor_ = volume.id;
+      copies.add_scrub(volume);
     }
   }
 
@@ -211,7 +218,8 @@ class RecoveryScheduler::Implementation {
   std::uint64_t topology_version_ = 0;
   TimePoint next_hold_down_time_;
   TimePoint next_maintenance_time_;
-  VolumeId scrub_cursor_;
+  std::uint64_t scrub_seed_;
+  VolumeId scrub_cursor_ = 0;
   double scrub_credit_ = 0;
 };
 
@@ -315,6 +323,7 @@ RecoveryStatus RecoveryScheduler::get_status() const {
   RecoveryStatus status = implementation_->zone.get_counts();
   implementation_->copies.add_to_status(status);
   implementation_->changes.add_to_status(status);
+  status.spread = implementation_->zone.get_topology().get_status();
   status.is_correlated_fault = implementation_->hold_down.is_correlated();
   status.heal_deadline = implementation_->deadline.get_deadline();
   return status;
@@ -347,6 +356,21 @@ std::vector<BlockedVolume> RecoveryScheduler::list_blocked_volumes(std::size_t m
     volumes.push_back({id, bytes});
   }
   return volumes;
+}
+
+bool RecoveryScheduler::is_server_full(NodeId server) const {
+  const recovery::ServerIndex index = implementation_->zone.find_server(server);
+  return index != recovery::kNoServer && implementation_->zone.get_server(index).is_full();
+}
+
+std::optional<Advice> RecoveryScheduler::find_space_problem(VolumeId volume_id) const {
+  const Volume* volume = implementation_->zone.find_volume(volume_id);
+  return volume != nullptr ? recovery::find_space_problem(implementation_->zone, *volume)
+                           : std::nullopt;
+}
+
+std::vector<Advice> RecoveryScheduler::list_space_problems(std::size_t max_count) const {
+  return recovery::list_space_problems(implementation_->zone, max_count);
 }
 
 std::string RecoveryScheduler::explain_volume(VolumeId volume_id, TimePoint now) const {

@@ -78,6 +78,12 @@ class RecoveryScheduler {
   // Returns when the replica on `server` last changed from retained to a member.
   [[nodiscard]] std::optional<TimePoint> find_rejoin_time(VolumeId volume_id, NodeId server) const;
   [[nodiscard]] std::vector<BlockedVolume> list_blocked_volumes(std::size_t max_count) const;
+  // Returns whether the server is reachable and has less than the reserve free.
+  [[nodiscard]] bool is_server_full(NodeId server) const;
+  // Returns why writes to the volume fail or may fail for lack of space, if they do.
+  [[nodiscard]] std::optional<Advice> find_space_problem(VolumeId volume_id) const;
+  // Returns the volumes that outgrow the servers, and the full servers.
+  [[nodiscard]] std::vector<Advice> list_space_problems(std::size_t max_count) const;
   // Returns one line about what recovery does or waits for, with the command that helps.
   [[nodiscard]] std::string explain_volume(VolumeId volume_id, TimePoint now) const;
 

@@ -28,6 +28,7 @@ struct Definition {
   std::string_view key;
   std::variant<Rate, Count, Delay, Switch> field;
   std::string_view description;
+  bool is_guard = false;  // Any value but the default gives up a promise.
 };
 
 constexpr auto kDefinitions = std::to_array<Definition>({
@@ -57,15 +58,16 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"recovery.automatic_drain", &RecoverySettings::is_automatic_drain_enabled,
      "Drains a server that stays too slow for its load, or is evicted again and again"},
     {"recovery.reuse_replicas", &RecoverySettings::is_replica_reuse_enabled,
-     "Catches a returning replica up instead of replacing it; turn off only for experiments"},
+     "Catches a returning replica up instead of replacing it; turn off only for experiments", true},
     {"recovery.temporary_members", &RecoverySettings::is_temporary_member_enabled,
-     "Keeps a volume with one reachable copy writable; turn off only for experiments"},
+     "Keeps a volume with one reachable copy writable; turn off only for experiments", true},
     {"recovery.priority", &RecoverySettings::is_priority_enabled,
-     "Copies the volumes with the fewest copies first; turn off only for experiments"},
+     "Copies the volumes with the fewest copies first; turn off only for experiments", true},
     {"recovery.plain_retries", &RecoverySettings::is_plain_retry_enabled,
-     "Repeats every unanswered request after a fixed timeout; turn on only for experiments"},
+     "Repeats every unanswered request after a fixed timeout; turn on only for experiments", true},
     {"recovery.reflex", &RecoverySettings::is_reflex_enabled,
-     "Replaces unreachable servers at once and without a budget; turn on only for experiments"},
+     "Replaces unreachable servers at once and without a budget; turn on only for experiments",
+     true},
 });
 
 Result<const Definition*> find_definition(std::string_view key) {
@@ -157,6 +159,16 @@ std::vector<RecoverySettingEntry> list_recovery_settings(const RecoverySettings&
     entries.push_back({definition.key, format_value(settings, definition), definition.description});
   }
   return entries;
+}
+
+std::vector<std::string> list_disabled_guards(const RecoverySettings& settings) {
+  std::vector<std::string> keys;
+  for (const Definition& definition : kDefinitions) {
+    if (definition.is_guard && format_value(settings, definition) != format_value({}, definition)) {
+      keys.emplace_back(definition.key);
+    }
+  }
+  return keys;
 }
 
 RecoverySettings resolve_recovery_settings(RecoverySettings settings) {

@@ -61,6 +61,9 @@ Status set_recovery_setting(RecoverySettings& settings, std::string_view key,
 Result<std::string> get_recovery_setting(const RecoverySettings& settings, std::string_view key);
 std::vector<RecoverySettingEntry> list_recovery_settings(const RecoverySettings& settings);
 
+// Returns the keys of the settings that are meant for experiments and differ from their defaults.
+std::vector<std::string> list_disabled_guards(const RecoverySettings& settings);
+
 // Returns `settings` with the overrides that is_reflex_enabled implies.
 RecoverySettings resolve_recovery_settings(RecoverySettings settings);
 

@@ -27,7 +27,9 @@ inline constexpr Duration kGrantDuration = 3s;
 
 struct ServerView {
   NodeId id = NodeId::kNone;
+  std::string row;  // Empty in a zone without rows.
   std::string rack;
+  std::string host;           // If empty, the server has a host of its own.
   std::uint64_t disk_id = 0;  // A replica recorded with another disk_id is lost. 0 if unknown.
   std::uint64_t capacity_bytes = 0;
   std::uint64_t used_bytes = 0;
@@ -86,6 +88,17 @@ struct RecoveryDecisions {
   std::vector<StatusRequest> status_requests;
 };
 
+struct SpreadStatus {
+  // The number of whole domains that can be lost at once, whichever they are, while every volume
+  // keeps a reachable copy.
+  std::uint64_t survivable_row_count = 0;
+  std::uint64_t survivable_rack_count = 0;
+  std::uint64_t survivable_host_count = 0;
+  std::uint64_t survivable_server_count = 0;
+  std::uint64_t underspread_volume_count = 0;  // Three copies in fewer domains than the zone has.
+  std::uint64_t single_host_volume_count = 0;  // Several reachable copies, all on one host.
+};
+
 // The counters start at 0 with each leader.
 struct RecoveryStatus {
   std::uint64_t volume_count = 0;  // Excludes deleted volumes.
@@ -94,6 +107,7 @@ struct RecoveryStatus {
   std::uint64_t healthy_volume_count = 0;
   // Indexed by the number of full, reachable members; the last element counts three or more.
   std::array<std::uint64_t, kCopyCount + 1> volume_counts_by_copies{};
+  SpreadStatus spread;
   std::uint64_t temporary_member_count = 0;
   std::uint64_t blocked_volume_count = 0;  // They need a copy for which no server has space.
   std::uint64_t blocked_bytes = 0;
@@ -109,6 +123,13 @@ struct RecoveryStatus {
 
   std::uint64_t copied_bytes = 0;        // Backfill payload.
   std::uint64_t new_copies_started = 0;  // Includes moves; excludes temporary members.
+};
+
+// A problem and its remedy, for an operator.
+struct Advice {
+  VolumeId volume_id = 0;  // 0 for a problem of a server.
+  std::string reason;
+  std::string command;  // Empty if the problem ends by itself.
 };
 
 struct BlockedVolume {

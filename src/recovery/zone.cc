@@ -13,7 +13,7 @@ namespace {
 
 auto get_state(const ServerView& view) {
   return std::tie(view.disk_id, view.is_reachable, view.is_lost, view.is_draining,
-                  view.is_in_maintenance, view.is_held_down);
+                  view.is_in_maintenance, view.is_held_down, view.row, view.rack, view.host);
 }
 
 std::uint64_t get_usable_capacity(const ServerView& view) {
@@ -87,11 +87,20 @@ void Zone::update_server(const ServerView& view) {
     server.is_overdue = false;
     server.is_overdue_for_single_copy = false;
   }
-  if (server.view.rack != view.rack || rack_indexes_.empty()) {
-    server.rack = rack_indexes_.try_emplace(view.rack, rack_indexes_.size()).first->second;
-  }
   capacity_bytes_ += get_usable_capacity(view) - get_usable_capacity(server.view);
+  if (!is_state_changed && server.view.capacity_bytes == view.capacity_bytes) {
+    server.view = view;
+    return;
+  }
+  const auto count_server = [&](int sign) {
+    if (get_usable_capacity(server.view) > 0) {
+      topology_.count_server(server.location, server.accepts_new_replicas(), sign);
+    }
+  };
+  count_server(-1);
   server.view = view;
+  server.location = topology_.get_location(view);
+  count_server(1);
   if (is_state_changed) {
     ++topology_version_;
     refresh_volumes_of(server);
@@ -109,6 +118,7 @@ void Zone::update_volume(const proto::Volume& record) {
   const auto [entry, is_new] = volumes_.try_emplace(id);
   if (is_new) {
     entry->second = std::make_unique<Volume>();
+    volume_ids_.insert(id);
   }
   Volume& volume = *entry->second;
   if (!is_new) {
@@ -116,7 +126,7 @@ void Zone::update_volume(const proto::Volume& record) {
     count_volume(volume, -1);
   }
   volume.id = id;
-  highest_volume_id_ = std::max(highest_volume_id_, id);
+  volume.size_bytes = record.spec().size_bytes();
   if (std::exchange(volume.epoch, record.epoch()) != record.epoch()) {
     volume.epoch_time = now;
   }
@@ -188,7 +198,13 @@ void Zone::remove_volume(Volume& volume) {
   }
   mark_dirty(volume);
   unsettled_volumes_.erase(id);
+  volume_ids_.erase(id);
   volumes_.erase(id);
+}
+
+Volume& Zone::get_next_volume(VolumeId id) {
+  const auto next = volume_ids_.upper_bound(id);
+  return *find_volume(next != volume_ids_.end() ? *next : *volume_ids_.begin());
 }
 
 void Zone::update_replica(NodeId node, const proto::ReplicaStatus& status) {
@@ -226,6 +242,7 @@ void Zone::add_joining_replica(Volume& volume, ServerIndex server) {
 void Zone::set_changing(Volume& volume, bool is_changing) {
   volume.is_changing = is_changing;
   if (is_changing) {
+    volume.change_time = now;
     volume.epoch_before_change = volume.epoch;
   } else {
     for (Replica& replica : volume.replicas) {
@@ -267,7 +284,7 @@ void Zone::derive_volume_state(Volume& volume) const {
   std::size_t active_copy_count = 0;
   std::size_t replica_count = 0;
   std::uint64_t present_used_bytes = 0;
-  volume.copy_count = 0;
+  absl::InlinedVector<Location, kMaxMemberCount> copy_locations;
   volume.temporary_count = 0;
   for (const Replica& replica : volume.replicas) {
     const bool is_written_off = is_destroyed(replica) || servers_[replica.server].is_overdue;
@@ -275,11 +292,13 @@ void Zone::derive_volume_state(Volume& volume) const {
     volume.temporary_count += replica.is_member() && replica.is_temporary ? 1 : 0;
     volume.written_bytes = std::max(volume.written_bytes, replica.written_bytes);
     if (volume.is_full(replica) && is_present(replica)) {
-      ++volume.copy_count;
+      copy_locations.push_back(servers_[replica.server].location);
       active_copy_count += volume.is_active(replica) && !replica.is_temporary ? 1 : 0;
       present_used_bytes = std::max(present_used_bytes, replica.used_bytes);
     }
   }
+  volume.copy_count = copy_locations.size();
+  volume.spread = get_spread(copy_locations);
   volume.is_healthy =
       volume.epoch != 0 && active_copy_count == kCopyCount && replica_count == kCopyCount;
   if (volume.is_healthy) {
@@ -359,6 +378,9 @@ void Zone::count_volume(const Volume& volume, int sign) {
   counts_.volume_count += factor;
   counts_.healthy_volume_count += volume.is_healthy ? factor : 0;
   counts_.volume_counts_by_copies[std::min<std::size_t>(volume.copy_count, kCopyCount)] += factor;
+  if (volume.epoch != 0) {
+    topology_.count_volume(volume.spread, volume.copy_count, sign);
+  }
   counts_.temporary_member_count += factor * volume.temporary_count;
   for (const Replica& replica : volume.replicas) {
     servers_[replica.server].inbound_bytes += factor * replica.inbound_bytes;
@@ -394,7 +416,10 @@ ServerIndex Zone::find_server(NodeId node) const {
 ServerIndex Zone::find_or_add_server(NodeId node) {
   const auto [entry, is_new] = server_indexes_.try_emplace(node, servers_.size());
   if (is_new) {
-    servers_.push_back({.view = {.id = node}, .index = entry->second, .reachability_time = now});
+    servers_.push_back({.view = {.id = node},
+                        .index = entry->second,
+                        .location = topology_.get_location({.id = node}),
+                        .reachability_time = now});
   }
   return entry->second;
 }

@@ -18,18 +18,20 @@
 #include "base/arithmetic.h"
 #include "base/interval_set.h"
 #include "recovery/settings.h"
+#include "recovery/topology.h"
 #include "recovery/types.h"
+#include "wire/grant.h"
 
 namespace catena::recovery {
 
 using ServerIndex = std::uint32_t;
-using RackIndex = std::uint32_t;
+using RackIndex = DomainIndex;
 inline constexpr ServerIndex kNoServer = std::numeric_limits<ServerIndex>::max();
 
 struct Server {
   ServerView view;
   ServerIndex index = kNoServer;
-  RackIndex rack = 0;
+  Location location{};
   TimePoint reachability_time;  // When view.is_reachable last changed.
   bool is_overdue = false;      // Unreachable for longer than its hold-down.
   bool is_overdue_for_single_copy = false;
@@ -45,6 +47,7 @@ struct Server {
   TimePoint refusal_end;
   VolumeId reservation_volume = 0;  // If not 0, the server is being emptied to take this volume.
 
+  [[nodiscard]] RackIndex get_rack() const { return location[kRackLevel]; }
   [[nodiscard]] bool is_up() const { return view.is_reachable && !view.is_lost; }
   [[nodiscard]] bool accepts_new_replicas() const {
     return is_up() && !view.is_draining && !view.is_in_maintenance && !view.is_held_down;
@@ -54,6 +57,9 @@ struct Server {
   }
   [[nodiscard]] std::uint64_t get_floor_bytes(std::uint64_t floor_percent) const {
     return ((view.capacity_bytes * floor_percent) + 99) / 100;
+  }
+  [[nodiscard]] bool is_full() const {
+    return is_up() && view.used_bytes + get_floor_bytes(kSpaceReservePercent) > view.capacity_bytes;
   }
   // Returns the bytes that can be allocated, after inbound_bytes, before the floor is reached.
   [[nodiscard]] std::uint64_t get_headroom(std::uint64_t floor_percent,
@@ -99,10 +105,12 @@ struct Reordering {
 struct Volume {
   VolumeId id = 0;
   Epoch epoch = 0;
+  std::uint64_t size_bytes = 0;
   absl::InlinedVector<Replica, kCopyCount> replicas;  // One per server; members first, in order.
   TimePoint epoch_time;                               // When this leader learned of `epoch`.
   TimePoint status_request_time = TimePoint::min();
   bool is_changing = false;
+  TimePoint change_time;  // When is_changing was last set.
   Epoch epoch_before_change = 0;
   bool is_dirty = false;
   bool is_unsettled = false;
@@ -123,6 +131,7 @@ struct Volume {
   // Derived by Zone.
   bool is_healthy = false;
   std::uint8_t copy_count = 0;  // Full members on reachable servers.
+  Spread spread{};              // Of those copies.
   std::uint8_t temporary_count = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t written_bytes = 0;
@@ -195,8 +204,10 @@ class Zone {
   [[nodiscard]] double get_member_ratio(const Server& server, int added_member_count = 0) const;
   [[nodiscard]] std::uint64_t get_total_headroom() const;
 
-  [[nodiscard]] std::size_t get_rack_count() const { return rack_indexes_.size(); }
-  [[nodiscard]] VolumeId get_highest_volume_id() const { return highest_volume_id_; }
+  [[nodiscard]] const Topology& get_topology() const { return topology_; }
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_volume_ids() const { return volume_ids_; }
+  // Returns the volume that follows `id` in a cycle through all. Requires a volume.
+  [[nodiscard]] Volume& get_next_volume(VolumeId id);
   // Unhealthy or on a draining server, and not merely being rebalanced.
   [[nodiscard]] const absl::btree_set<VolumeId>& get_unsettled_volumes() const {
     return unsettled_volumes_;
@@ -218,12 +229,12 @@ class Zone {
 
   std::deque<Server> servers_;
   absl::flat_hash_map<NodeId, ServerIndex> server_indexes_;
-  absl::flat_hash_map<std::string, RackIndex> rack_indexes_;
+  Topology topology_;
   absl::flat_hash_map<VolumeId, std::unique_ptr<Volume>> volumes_;
+  absl::btree_set<VolumeId> volume_ids_;
   absl::btree_set<VolumeId> unsettled_volumes_;
   std::deque<VolumeId> dirty_volumes_;
   RecoveryStatus counts_;
-  VolumeId highest_volume_id_ = 0;
   std::uint64_t member_count_ = 0;
   std::uint64_t capacity_bytes_ = 0;  // Of the servers that are neither lost nor draining.
   std::uint64_t topology_version_ = 0;

@@ -26,6 +26,7 @@ Schema make_schema(NodeConfig& config) {
               {
                   {"cluster_id", bind_cluster_id(config.cluster_id), kRequired},
                   {"id", bind_node_id(config.id), kRequired},
+                  {"row", bind_name(config.row)},
                   {"rack", bind_name(config.rack)},
                   {"listen_address", bind_address(config.listen_address)},
                   {"source_host", bind_host(config.source_host)},

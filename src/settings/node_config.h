@@ -72,6 +72,7 @@ using SettingMap = std::map<std::string, std::string>;
 struct NodeConfig {
   std::uint64_t cluster_id = 0;
   NodeId id = NodeId::kNone;
+  std::string row;
   std::string rack;
   std::string listen_address;   // Storage servers and config replicas. Peers connect to it.
   std::string source_host;      // If set, the local IP address of outgoing connections.

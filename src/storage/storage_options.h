@@ -11,6 +11,7 @@ namespace catena {
 struct StorageOptions {
   NodeId id = NodeId::kNone;
   std::string address;  // The "host:port" that other nodes connect to.
+  std::string row;
   std::string rack;
   std::vector<NodeId> config_nodes;  // The caller has set their addresses on the transport.
   Duration lease_duration = 400ms;

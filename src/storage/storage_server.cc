@@ -123,6 +123,7 @@ void StorageServer::send_registration(bool include_activations) {
   registration.set_incarnation(config_link_.get_incarnation());
   registration.set_disk_id(store_ == nullptr ? 0 : store_->get_disk_id());
   registration.set_address(options_.address);
+  registration.set_row(options_.row);
   registration.set_rack(options_.rack);
   if (replicas_) {
     replicas_->send_registration(std::move(registration), include_activations);

@@ -86,6 +86,7 @@ Status run_storage(const NodeConfig& config) {
   StorageServer server(*loop, *transport, store ? store->get() : nullptr,
                        {.id = config.id,
                         .address = transport->get_listen_address(),
+                        .row = config.row,
                         .rack = config.rack,
                         .config_nodes = get_config_nodes(config),
                         .lease_duration = config.lease_duration,

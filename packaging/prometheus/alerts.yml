@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.server }} in {{ $labels.rack }} has failed."
           runbook: docs/runbook.md#catenadiskfailed
+      - alert: CatenaBlocksLost
+        expr: max(catena_volumes_with_lost_blocks) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes have blocks that are damaged on every copy."
+          runbook: docs/runbook.md#catenablockslost
       - alert: CatenaBlocksRepaired
         expr: max by (server) (increase(catena_server_repaired_blocks_total[1h])) > 0
         labels: {severity: warning}

@@ -15,6 +15,7 @@ tests:
     input_series:
       - {series: 'catena_config_is_leader{instance="a"}', values: 0x10}
       - {series: 'catena_volumes{health="unavailable"}', values: 3x10}
+      - {series: catena_volumes_with_lost_blocks, values: 1x10}
       - {series: catena_recovery_heal_deadline_timestamp_seconds, values: 120x10}
       - {series: 'catena_server_state{server="storage-1", rack="r", state="unreachable", mode="active"}', values: 1x10}
       - {series: 'catena_node_info{node="gateway-1"}', values: 1 1 stale}
@@ -22,6 +23,7 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
+          - {labels: '{alertname="CatenaBlocksLost"}', value: 1}
           - {labels: '{alertname="CatenaGatewayDown"}', value: 1}
           - {labels: '{alertname="CatenaHealDeadlineMissed"}', value: 1}
           - {labels: '{alertname="CatenaNoConfigLeader"}', value: 1}

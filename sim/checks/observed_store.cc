@@ -53,8 +53,11 @@ void ObservedStore::discard_uncommitted(VolumeId volume) {
 void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                             Completion<void> completion) {
   const SpaceUsage usage = get_space_usage();
-  require(max_allocated_blocks == 0 || (usage.used_blocks + max_allocated_blocks) * 100 <=
-                                           usage.capacity_blocks * (100 - kSpaceReservePercent),
+  // The repair of the one block that a guest waits for is not background work.
+  const bool is_for_guest = !batch.covered_versions.empty() && max_allocated_blocks == 1;
+  require(max_allocated_blocks == 0 || is_for_guest ||
+              (usage.used_blocks + max_allocated_blocks) * 100 <=
+                  usage.capacity_blocks * (100 - kSpaceReservePercent),
           "I6: {} lets a copy allocate {} blocks with used_blocks={} capacity_blocks={}", server_,
           max_allocated_blocks, usage.used_blocks, usage.capacity_blocks);
   store_->install(volume, std::move(batch), max_allocated_blocks, std::move(completion));

@@ -39,7 +39,9 @@ class ObservedStore final : public Store {
   void set_metadata(VolumeId volume, std::string metadata) override {
     store_->set_metadata(volume, std::move(metadata));
   }
-  void drop_damaged_pages(VolumeId volume) override { store_->drop_damaged_pages(volume); }
+  [[nodiscard]] bool has_map_space(VolumeId volume) const override {
+    return store_->has_map_space(volume);
+  }
   void mark_complete(VolumeId volume) override { store_->mark_complete(volume); }
   void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override {
     store_->read(volume, range, std::move(completion));

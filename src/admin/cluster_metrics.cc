@@ -19,6 +19,10 @@ void write_volume_metrics(const ClusterStatus::Volumes& volumes, MetricsWriter& 
     writer.add_gauge("volumes_by_copies", "Volumes by reachable full copies; 3 includes more.",
                      volumes.by_copy_count(index), {{"copies", std::to_string(index)}});
   }
+  writer.add_gauge("volumes_with_damaged_copies", "Volumes with blocks that a member cannot read.",
+                   volumes.with_damaged_copies());
+  writer.add_gauge("volumes_with_lost_blocks", "Volumes with blocks that no member can read.",
+                   volumes.with_lost_blocks());
   writer.add_gauge("temporary_members", "Chain members that hold only new writes.",
                    volumes.temporary_members());
   writer.add_gauge("retained_replicas", "Replicas that were dropped from a chain and are kept.",

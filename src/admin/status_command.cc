@@ -45,6 +45,10 @@ std::string describe_safety(const ClusterStatus& status) {
     return "UNKNOWN: the metadata store is behind the storage servers";
   }
   std::vector<std::string> dangers;
+  if (volumes.with_lost_blocks() > 0) {
+    dangers.push_back(fmt::format("DATA LOST: {} with blocks that are damaged on every copy",
+                                  format_count(volumes.with_lost_blocks(), "volume")));
+  }
   if (volumes.unavailable() > 0) {
     dangers.push_back(fmt::format("UNAVAILABLE: {} cannot serve I/O",
                                   format_count(volumes.unavailable(), "volume")));
@@ -59,6 +63,10 @@ std::string describe_safety(const ClusterStatus& status) {
   }
   if (!dangers.empty()) {
     return absl::StrJoin(dangers, "; ");
+  }
+  if (volumes.with_damaged_copies() > 0) {
+    return fmt::format("safe, with less redundancy: {} with damaged blocks on some copies",
+                       format_count(volumes.with_damaged_copies(), "volume"));
   }
   if (const std::uint64_t count = count_volumes_with(volumes, 2); count > 0) {
     return fmt::format("safe, with less redundancy: {} with two reachable copies",

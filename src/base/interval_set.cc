@@ -49,6 +49,14 @@ IntervalSet IntervalSet::intersect(const IntervalSet& other) const {
   return intersection;
 }
 
+std::uint64_t IntervalSet::count_values() const {
+  std::uint64_t count = 0;
+  for (const Interval interval : intervals_) {
+    count += interval.end - interval.begin;
+  }
+  return count;
+}
+
 bool IntervalSet::overlaps(Interval interval) const {
   const auto first = std::ranges::upper_bound(intervals_, interval.begin, {}, &Interval::end);
   return interval.begin < interval.end && first != intervals_.end() && first->begin < interval.end;

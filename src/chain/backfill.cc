@@ -1,6 +1,8 @@
 #include "chain/backfill.h"
 
 #include "base/probe.h"
+#include "chain/damage.h"
+#include "chain/range_map.h"
 
 namespace catena {
 namespace {
@@ -89,9 +91,28 @@ void Backfill::install_next_batch() {
   const std::uint64_t byte_count = batch.blocks.data.size();
   if (batch.extents.empty()) {
     handle_installed(0);
-  } else {
+  } else if (accept_lost_blocks(batch)) {
     install(std::move(batch), [this, byte_count] { handle_installed(byte_count); });
+  } else {
+    count_probe("chain.damaged_source_refused");
+    end(proto::GrantReport::FAILED);
   }
+}
+
+bool Backfill::accept_lost_blocks(const BlockBatch& batch) {
+  const IntervalSet blocks = select_blocks(batch.extents, ExtentKind::kLost);
+  if (blocks.empty()) {
+    return true;
+  }
+  const std::uint64_t block = blocks.get_intervals().front().begin;
+  if (!accepts_lost_blocks_ && (!refused_block_ || block > *refused_block_)) {
+    refused_block_ = block;
+    return false;
+  }
+  count_probe("chain.lost_blocks_copied");
+  accepts_lost_blocks_ = true;
+  record_damage(get_context(), get_log(), blocks);
+  return true;
 }
 
 void Backfill::handle_installed(std::uint64_t copied_bytes) {

@@ -20,17 +20,18 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
   std::uint64_t position = query.range.begin;
   std::uint64_t data_block_count = 0;
   for (const proto::BlockReply::Extent& extent : reply.extents()) {
+    const Extent decoded{extent.first_block(), extent.block_count(), extent.version(),
+                         static_cast<ExtentKind>(extent.kind())};
     if (extent.first_block() < position || extent.first_block() >= query.range.end ||
         extent.block_count() == 0 ||
         extent.block_count() > query.range.end - extent.first_block() ||
-        extent.is_zero() > kMergedTombstone ||
-        (extent.is_zero() != kMergedTombstone && !query.versions.contains(extent.version()))) {
+        extent.kind() != std::to_underlying(decoded.kind) || !decoded.has_valid_kind() ||
+        (!decoded.has_version_bound() && !query.versions.contains(extent.version()))) {
       return make_failure();
     }
     position = extent.first_block() + extent.block_count();
-    data_block_count += extent.is_zero() == 0 ? extent.block_count() : 0;
-    fetched.batch.extents.push_back(
-        {extent.first_block(), extent.block_count(), extent.version(), extent.is_zero()});
+    data_block_count += decoded.get_data_block_count();
+    fetched.batch.extents.push_back(decoded);
   }
   if (data_block_count > kMaxTransferBlockCount) {
     return make_failure();
@@ -65,6 +66,7 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
   message.set_omit_data(!query.include_data);
   message.set_omit_data_extents(!query.include_data_extents);
   message.set_max_continuation_count(query.max_continuation_count);
+  message.set_is_repair(query.is_repair);
   send_protobuf(transport_, peer, Lane::kBulk, MessageType::kBlockRequest, message);
 
   Request& request = requests_.try_emplace(request_id, loop_).first->second;

@@ -19,6 +19,7 @@ struct BlockQuery {
   bool include_data = true;
   bool include_data_extents = true;          // If both are false, the reply has only tombstones.
   std::uint32_t max_continuation_count = 0;  // Further batches that the source may send unasked.
+  bool is_repair = false;                    // See proto::BlockRequest.
 };
 
 struct FetchedBlocks {

@@ -1,6 +1,7 @@
 #include "chain/block_repairer.h"
 
 #include "base/probe.h"
+#include "chain/damage.h"
 
 namespace catena {
 namespace {
@@ -60,6 +61,7 @@ void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
   Repair& repair = repairs_.at(block);
   if (repair.remaining_peers.empty()) {
     count_probe("chain.repair_failed");
+    record_damage(context_, log_, {{block, block + 1}});
     complete(block, make_error(repair.may_have_unreachable_copy ? ErrorCode::kUnavailable
                                                                 : ErrorCode::kCorruption,
                                "no member supplied volume={} block={}", log_.get_volume(), block));
@@ -67,13 +69,11 @@ void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
   }
   const NodeId peer = repair.remaining_peers.back();
   repair.remaining_peers.pop_back();
-  const BlockQuery query{.volume = log_.get_volume(),
-                         .range = {block, block + 1},
-                         .versions = {{1, log_.get_commit_index() + 1}}};
   context_.block_client.fetch(
-      peer, query, kFetchTimeout, lifetime_.guard([this, block](Result<FetchedBlocks> fetched) {
+      peer, make_repair_query(log_.get_volume(), {block, block + 1}), kFetchTimeout,
+      lifetime_.guard([this, block](Result<FetchedBlocks> fetched) {
         if (fetched) {
-          install(block, std::move(fetched->batch));
+          install(block, std::move(*fetched));
           return;
         }
         repairs_.at(block).may_have_unreachable_copy |= fetched.error().code == ErrorCode::kTimeout;
@@ -81,16 +81,22 @@ void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
       }));
 }
 
-void BlockRepairer::install(std::uint64_t block, BlockBatch batch) {
-  // A supplied block is not lost even if this disk fails to return it again. A peer without the
-  // block may have committed an overwrite that this member has not yet.
+void BlockRepairer::install(std::uint64_t block, FetchedBlocks fetched) {
+  // A supplied block is not lost even if this disk fails to return it again, or if the peer or this
+  // member has yet to commit a write. A new copy that has not reached the block knows nothing.
+  const std::vector<Extent>& extents = fetched.batch.extents;
+  const bool is_supplied = extents.empty() ? fetched.covered_versions.contains(1)
+                                           : extents.front().kind != ExtentKind::kLost;
   repairs_.at(block).may_have_unreachable_copy |=
-      !batch.extents.empty() || log_.find_last_overlap({block, block + 1}) != nullptr;
+      is_supplied || log_.find_last_overlap({block, block + 1}) != nullptr;
+  BlockBatch batch = make_repair_batch(block, fetched, log_.get_commit_index());
   if (batch.extents.empty() || context_.ledger.get_available_blocks(SpaceLimit::kPhysical) == 0) {
     verify(block);
     return;
   }
-  context_.store.install(log_.get_volume(), std::move(batch), 0,
+  // A block that has lost its location gets space like the write of a guest.
+  const bool has_space = context_.ledger.get_available_blocks(SpaceLimit::kAllocation) != 0;
+  context_.store.install(log_.get_volume(), std::move(batch), has_space ? 1 : 0,
                          lifetime_.guard([this, block](const Status&) { verify(block); }));
 }
 
@@ -100,6 +106,7 @@ void BlockRepairer::verify(std::uint64_t block) {
                         if (result && result->damaged_blocks.empty()) {
                           count_probe("chain.block_repaired");
                           ++context_.metrics.repaired_block_count;
+                          log_.remove_damaged_blocks({{block, block + 1}});
                           complete(block, {});
                         } else {
                           repairs_.at(block).may_have_unreachable_copy |= !result;

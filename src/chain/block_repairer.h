@@ -11,17 +11,17 @@
 
 namespace catena {
 
-// Replaces blocks that fail their checksum with the copy of another member or a retained replica.
+// Replaces a damaged block that a guest request waits for with the copy of another member or a
+// retained replica.
 class BlockRepairer {
  public:
   // The error is kCorruption if no good copy exists, and kUnavailable if one may exist on a server
   // that cannot be asked now.
   using Completion = std::move_only_function<void(Status)>;
 
-  BlockRepairer(ChainContext& context, const ReplicaLog& log) : context_(context), log_(log) {}
+  BlockRepairer(ChainContext& context, ReplicaLog& log) : context_(context), log_(log) {}
 
-  void repair(std::uint64_t block, Completion completion);
-  // Like Store::read, but repairs damaged blocks first. Fails like repair.
+  // Like Store::read, but repairs damaged blocks first.
   void read_repairing(Interval range, Store::Completion<ReadResult> completion);
 
  private:
@@ -31,13 +31,14 @@ class BlockRepairer {
     std::vector<Completion> completions;
   };
 
+  void repair(std::uint64_t block, Completion completion);
   void fetch_from_next_peer(std::uint64_t block);
-  void install(std::uint64_t block, BlockBatch batch);
+  void install(std::uint64_t block, FetchedBlocks fetched);
   void verify(std::uint64_t block);
   void complete(std::uint64_t block, const Status& status);
 
   ChainContext& context_;
-  const ReplicaLog& log_;
+  ReplicaLog& log_;
   std::map<std::uint64_t, Repair> repairs_;
   Lifetime lifetime_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/arithmetic.h"
 #include "base/probe.h"
+#include "chain/range_map.h"
 #include "wire/codec.h"
 #include "wire/grant.h"
 
@@ -43,25 +44,26 @@ void keep_first_intervals(IntervalSet& set, std::size_t count) {
 }
 
 void keep_tombstones(BlockBatch& batch) {
-  std::erase_if(batch.extents, [](const Extent& extent) { return extent.is_zero == 0; });
-  batch.blocks = {};
+  std::erase_if(batch.extents, [](const Extent& extent) {
+    return extent.kind == ExtentKind::kData || extent.kind == ExtentKind::kLost;
+  });
 }
 
 // Requires count > 0.
 void keep_first_extents(ScanResult& result, std::size_t count) {
-  auto& [extents, blocks] = result.batch;
-  if (extents.size() <= count) {
-    return;
+  if (result.batch.extents.size() > count) {
+    count_probe("chain.block_reply_truncated");
+    result.next_block = result.batch.extents[count].first_block;
+    truncate_batch(result.batch, count);
   }
-  count_probe("chain.block_reply_truncated");
-  result.next_block = extents[count].first_block;
-  extents.resize(count);
-  std::uint64_t block_count = 0;
-  for (const Extent& extent : extents) {
-    block_count += extent.is_zero == 0 && !blocks.data.empty() ? extent.block_count : 0;
-  }
-  blocks.checksums = blocks.checksums.take_prefix(block_count * kChecksumSize);
-  blocks.data = blocks.data.take_prefix(block_count * kBlockSize);
+}
+
+// The map pages of a partial replica are sparse, so one lost page may span most of a volume. A
+// merge that copied it would erase the blocks that the other holders have there.
+bool has_wide_lost_extent(const BlockBatch& batch) {
+  return std::ranges::any_of(batch.extents, [](const Extent& extent) {
+    return extent.kind == ExtentKind::kLost && extent.block_count > kMaxTransferBlockCount;
+  });
 }
 
 }  // namespace
@@ -180,7 +182,9 @@ void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback 
     scan.max_block_count = kMaxBatchExtentCount;
   }
   IntervalSet covered_versions = scan.versions.intersect(replica->find_log()->get_coverage());
-  if (request.message.grant_id() != 0) {
+  if (request.message.is_repair()) {
+    keep_first_intervals(covered_versions, limits.interval_count);
+  } else if (request.message.grant_id() != 0) {
     scan.versions = covered_versions;
     keep_first_intervals(covered_versions, limits.interval_count);
     // The blocks of the other versions would be sent again by a later pass.
@@ -206,44 +210,36 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
   reply.message.set_continued_block(request.is_continuation ? request.message.first_block() : 0);
   Replica* replica = find_replica_(request.message.volume_id());
   const ReplicaLog* log = replica == nullptr ? nullptr : replica->find_log();
-  const bool is_scanned = log != nullptr && result;
-  if (is_scanned && result->damaged_blocks.empty()) {
-    if (request.message.omit_data_extents()) {
-      keep_tombstones(result->batch);
-    }
-    keep_first_extents(*result, limits.extent_count);
-    // Coverage shrinks if the block map was found damaged during the scan.
-    *reply.message.mutable_covered_versions() =
-        encode_intervals(covered_versions.intersect(log->get_coverage()));
-    reply.message.set_is_failed(false);
-    reply.message.set_next_block(result->next_block);
-    for (const Extent& extent : result->batch.extents) {
-      proto::BlockReply::Extent& encoded = *reply.message.add_extents();
-      encoded.set_first_block(extent.first_block);
-      encoded.set_block_count(extent.block_count);
-      encoded.set_version(extent.version);
-      encoded.set_is_zero(extent.is_zero);
-    }
-    reply.blocks = std::move(result->batch.blocks);
-    add_continuation(reply, std::move(request));
+  if (log == nullptr || !result) {
     callback(std::move(reply));
-  } else if (const auto stream = streams_.find(request.message.grant_id());
-             is_scanned && stream != streams_.end()) {
-    count_probe("chain.source_block_damaged");
-    stream->second.bucket.consume(kBlockSize, context_.loop.get_time());
-    replica->find_repairer()->repair(
-        result->damaged_blocks.front(),
-        lifetime_.guard([this, request = std::move(request), limits, reply,
-                         callback = std::move(callback)](const Status& status) mutable {
-          if (status) {
-            load_reply(std::move(request), limits, std::move(callback));
-          } else {
-            callback(std::move(reply));
-          }
-        }));
-  } else {
-    callback(std::move(reply));
+    return;
   }
+  replica->handle_damage(select_blocks(result->batch.extents, ExtentKind::kLost));
+  if (request.message.omit_data_extents()) {
+    keep_tombstones(result->batch);
+  }
+  if (!request.message.is_repair() && !request.message.omit_data() && !log->is_full() &&
+      has_wide_lost_extent(result->batch)) {
+    callback(std::move(reply));
+    return;
+  }
+  keep_first_extents(*result, limits.extent_count);
+  // Coverage may have shrunk during the scan.
+  *reply.message.mutable_covered_versions() =
+      encode_intervals(covered_versions.intersect(log->get_coverage()));
+  reply.message.set_is_failed(false);
+  reply.message.set_next_block(result->next_block);
+  for (const Extent& extent : result->batch.extents) {
+    proto::BlockReply::Extent& encoded = *reply.message.add_extents();
+    encoded.set_first_block(extent.first_block);
+    encoded.set_block_count(extent.block_count);
+    encoded.set_version(extent.version);
+    reply.data_block_count += extent.get_data_block_count();
+    encoded.set_kind(std::to_underlying(extent.kind));
+  }
+  reply.blocks = std::move(result->batch.blocks);
+  add_continuation(reply, std::move(request));
+  callback(std::move(reply));
 }
 
 void BlockServer::add_continuation(Reply& reply, Request request) {
@@ -268,7 +264,7 @@ void BlockServer::send_when_allowed(Stream& stream) {
   }
   // A reply without data is charged for the blocks that the scrubbing destination will read.
   const auto cost =
-      static_cast<double>((stream.reply->blocks.get_block_count() * (kBlockSize + kChecksumSize)) +
+      static_cast<double>((stream.reply->data_block_count * (kBlockSize + kChecksumSize)) +
                           sizeof(std::uint32_t) + stream.reply->message.ByteSizeLong());
   const double tokens = std::min(cost, get_burst_bytes(grant));
   Duration delay = stream.bucket.get_delay(tokens, now);

@@ -36,6 +36,7 @@ class BlockServer {
     NodeId receiver = NodeId::kNone;
     proto::BlockReply message;
     BlockData blocks;
+    std::uint64_t data_block_count = 0;   // In the extents, also if `blocks` is omitted.
     std::optional<Request> continuation;  // To serve when this reply is sent.
   };
 

@@ -65,7 +65,9 @@ void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer paylo
     request.reply_server = context_.self;
   }
   last_writer_ = request.gateway;
-  sequencer_->handle_request(sender, request, std::move(payload));
+  if (!is_map_full()) {
+    sequencer_->handle_request(sender, request, std::move(payload));
+  }
   start_ticks();
 }
 
@@ -80,7 +82,9 @@ void ChainMember::handle_progress(NodeId sender, const Progress& progress,
     if (progress.needs_reply != 0 && !position_.is_tail()) {
       unanswered_probe_time_ = context_.loop.get_time();
     }
-    replicator_.handle_progress(progress, std::move(record));
+    if (!is_map_full()) {
+      replicator_.handle_progress(progress, std::move(record));
+    }
     start_ticks();
   }
 }

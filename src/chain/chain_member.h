@@ -56,10 +56,14 @@ class ChainMember {
   bool handle_tick(TimePoint now);
   [[nodiscard]] Duration get_stall_duration(TimePoint now) const;
   [[nodiscard]] bool is_out_of_space() const {
-    return !log_.is_full() && replicator_.is_short_of_space();
+    return (!log_.is_full() && replicator_.is_short_of_space()) || is_map_full();
   }
 
  private:
+  // Credit does not count tombstones, so a member takes no record while they fill its block map.
+  [[nodiscard]] bool is_map_full() const {
+    return !log_.is_full() && !context_.store.has_map_space(position_.volume);
+  }
   [[nodiscard]] bool has_waiting_writes() const;
   [[nodiscard]] Duration get_write_stall_duration(TimePoint now) const;
   void start_ticks();

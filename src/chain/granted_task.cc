@@ -80,6 +80,9 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
       fetch(std::move(query), std::move(callback), attempt_count + 1);
     } else {
       count_probe("chain.copy_failed");
+      if (grant_.kind() == proto::Grant::REPAIR && fetched.error().code == ErrorCode::kCorruption) {
+        log_.add_repair_source(NodeId{grant_.source()});  // It has answered that it has nothing.
+      }
       end(proto::GrantReport::FAILED);
     }
   };
@@ -89,7 +92,8 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
 
 void GrantedTask::install(BlockBatch batch, Callback callback) {
   const std::uint64_t block_count = batch.blocks.get_block_count();
-  if (block_count > context_.ledger.get_available_blocks(SpaceLimit::kPhysical)) {
+  if (block_count > context_.ledger.get_available_blocks(SpaceLimit::kPhysical) ||
+      !context_.store.has_map_space(log_.get_volume())) {
     end(proto::GrantReport::OUT_OF_SPACE);
     return;
   }

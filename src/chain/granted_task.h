@@ -43,6 +43,7 @@ class GrantedTask {
   // Never takes free space below the reserve. A batch that only replaces blocks needs none.
   void install(BlockBatch batch, Callback callback);
 
+  [[nodiscard]] const proto::Grant& get_grant() const { return grant_; }
   [[nodiscard]] ChainContext& get_context() const { return context_; }
   [[nodiscard]] ReplicaLog& get_log() const { return log_; }
   [[nodiscard]] Lifetime& get_lifetime() { return lifetime_; }

@@ -1,18 +1,28 @@
 #include "chain/range_map.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace catena {
 
-IntervalSet RangeMap::get_allocated_blocks() const {
+IntervalSet select_blocks(const std::vector<Extent>& extents, ExtentKind kind) {
   IntervalSet blocks;
   for (const Extent& extent : extents) {
-    if (extent.is_zero == 0) {
-      blocks.add({extent.first_block, extent.first_block + extent.block_count});
+    if (extent.kind == kind) {
+      blocks.add(extent.get_range());
     }
   }
   return blocks;
+}
+
+void truncate_batch(BlockBatch& batch, std::size_t count) {
+  auto& [checksums, data] = batch.blocks;
+  batch.extents.resize(std::min(batch.extents.size(), count));
+  std::uint64_t block_count = 0;
+  for (const Extent& extent : batch.extents) {
+    block_count += data.empty() ? 0 : extent.get_data_block_count();
+  }
+  checksums = checksums.take_prefix(block_count * kChecksumSize);
+  data = data.take_prefix(block_count * kBlockSize);
 }
 
 LogIndex RangeMap::get_version(std::uint64_t block) const {
@@ -22,16 +32,11 @@ LogIndex RangeMap::get_version(std::uint64_t block) const {
   return extent != extents.end() && extent->first_block <= block ? extent->version : 0;
 }
 
-ScanRequest make_full_scan(Interval range, bool include_data) {
-  return {.range = range,
-          .versions = {{1, std::numeric_limits<LogIndex>::max()}},
-          .include_data = include_data};
-}
-
 void load_range_map(Store& store, VolumeId volume, Interval range,
-                    Store::Completion<RangeMap> completion, RangeMap prefix) {
-  store.scan(volume, make_full_scan(range, false),
-             [&store, volume, range, completion = std::move(completion),
+                    Store::Completion<RangeMap> completion, bool verifies_data, RangeMap prefix) {
+  store.scan(volume,
+             {.range = range, .versions = get_all_versions(), .include_data = verifies_data},
+             [&store, volume, range, verifies_data, completion = std::move(completion),
               map = std::move(prefix)](const Result<ScanResult>& result) mutable {
                if (!result) {
                  completion(std::unexpected(result.error()));
@@ -42,7 +47,7 @@ void load_range_map(Store& store, VolumeId volume, Interval range,
                  completion(std::move(map));
                } else {
                  load_range_map(store, volume, {result->next_block, range.end},
-                                std::move(completion), std::move(map));
+                                std::move(completion), verifies_data, std::move(map));
                }
              });
 }

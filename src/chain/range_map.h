@@ -1,25 +1,33 @@
 #pragma once
 
+#include <limits>
 #include <vector>
 
 #include "store/store.h"
 
 namespace catena {
 
+IntervalSet select_blocks(const std::vector<Extent>& extents, ExtentKind kind);
+// Removes all but the first `count` extents of `batch`, with their blocks.
+void truncate_batch(BlockBatch& batch, std::size_t count);
+
 // The committed extents of a range of blocks, in ascending order.
 struct RangeMap {
   std::vector<Extent> extents;
 
-  [[nodiscard]] IntervalSet get_allocated_blocks() const;
+  [[nodiscard]] IntervalSet get_allocated_blocks() const {
+    return select_blocks(extents, ExtentKind::kData);
+  }
   // Returns 0 for a block that was never written.
   [[nodiscard]] LogIndex get_version(std::uint64_t block) const;
 };
 
-// Returns a request that selects every version in `range`.
-ScanRequest make_full_scan(Interval range, bool include_data);
+inline IntervalSet get_all_versions() { return {{1, std::numeric_limits<LogIndex>::max()}}; }
 
-// Scans until the whole of `range`, which should be small, is examined. Reads no data.
+// Scans until the whole of `range`, which should be small, is examined. Reads data only with
+// `verifies_data`, which turns damaged blocks into lost extents.
 void load_range_map(Store& store, VolumeId volume, Interval range,
-                    Store::Completion<RangeMap> completion, RangeMap prefix = {});
+                    Store::Completion<RangeMap> completion, bool verifies_data = false,
+                    RangeMap prefix = {});
 
 }  // namespace catena

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "chain/backfill.h"
+#include "chain/damage.h"
 #include "chain/scrub.h"
 #include "wire/codec.h"
 
@@ -227,10 +228,8 @@ void Replica::handle_delete_order(const proto::DeleteOrder& order) {
   if (order.epoch() >= sealed_epoch_ && order.record_epoch() >= get_prepared_epoch()) {
     stop_service();
     coordinator_.reset();
-    if (task_) {
-      task_->end(proto::GrantReport::FAILED);
-    }
-    task_.reset();
+    end_task(task_);
+    end_task(repair_task_);
     repairer_.reset();
     if (log_) {
       log_.reset();
@@ -246,27 +245,33 @@ void Replica::handle_delete_order(const proto::DeleteOrder& order) {
 }
 
 void Replica::handle_grant(const proto::Grant& grant) {
-  if (task_ && task_->get_grant_id() == grant.id()) {
-    task_->renew(grant);
-    report_grant(grant.id(), task_->get_state(), task_->get_copied_bytes());
+  std::unique_ptr<GrantedTask>& task = grant.kind() == proto::Grant::REPAIR ? repair_task_ : task_;
+  if (task && task->get_grant_id() == grant.id()) {
+    task->renew(grant);
+    report_grant(grant.id(), task->get_state(), task->get_copied_bytes());
     return;
   }
   if (!log_ || grant.bytes_per_second() == 0) {
     report_grant(grant.id(), proto::GrantReport::FAILED, 0);
     return;
   }
-  if (task_) {
-    task_->end(proto::GrantReport::FAILED);
-  }
-  Callback on_end = [this] {
-    report_grant(task_->get_grant_id(), task_->get_state(), task_->get_copied_bytes());
+  end_task(task);
+  Callback on_end = [this, &task] {
+    report_grant(task->get_grant_id(), task->get_state(), task->get_copied_bytes());
   };
-  if (grant.kind() == proto::Grant::SCRUB) {
-    task_ = std::make_unique<Scrub>(context_, *log_, grant, std::move(on_end));
+  if (grant.kind() == proto::Grant::BACKFILL) {
+    task = std::make_unique<Backfill>(context_, *log_, grant, std::move(on_end), refused_block_);
   } else {
-    task_ = std::make_unique<Backfill>(context_, *log_, grant, std::move(on_end));
+    task = std::make_unique<Scrub>(context_, *log_, grant, std::move(on_end));
   }
-  task_->start();
+  task->start();
+}
+
+void Replica::end_task(std::unique_ptr<GrantedTask>& task) {
+  if (task) {
+    task->end(proto::GrantReport::FAILED);
+    task.reset();
+  }
 }
 
 void Replica::handle_log_request(NodeId sender, const LogRequest& request) {
@@ -292,16 +297,10 @@ void Replica::handle_lease_request(NodeId sender, Lease lease) {
                           get_object_bytes(lease));
 }
 
-void Replica::handle_map_damage() {
-  if (!log_) {
-    return;
+void Replica::handle_damage(const IntervalSet& blocks) {
+  if (log_) {
+    record_damage(context_, *log_, blocks);
   }
-  count_probe("chain.map_damaged");
-  log_->forget_coverage();
-  if (task_) {
-    task_->end(proto::GrantReport::FAILED);
-  }
-  context_.host.report_status(volume_);
 }
 
 void Replica::handle_connection_closed(NodeId peer, Lane lane) {
@@ -336,6 +335,13 @@ proto::ReplicaStatus Replica::make_status() {
     status.set_used_bytes(reported_used_blocks_ * kBlockSize);
     status.set_written_bytes(counters.written_blocks * kBlockSize);
     status.set_missing_bytes(log_->get_missing_bytes());
+    reported_damaged_blocks_ = log_->get_damaged_blocks();
+    if (!reported_damaged_blocks_.empty()) {
+      *status.mutable_damage()->mutable_blocks() = encode_intervals(reported_damaged_blocks_);
+      for (const NodeId server : log_->get_repair_sources()) {
+        status.mutable_damage()->add_asked_servers(std::to_underlying(server));
+      }
+    }
     status.set_record_revision(log_->get_activation().revision());
     status.set_attachment_sequence(counters.attachment_sequence);
     if (const proto::ChainDecision* decision = log_->find_decision()) {
@@ -346,7 +352,8 @@ proto::ReplicaStatus Replica::make_status() {
 }
 
 bool Replica::has_unreported_usage() const {
-  return context_.store.get_used_blocks(volume_) != reported_used_blocks_;
+  return context_.store.get_used_blocks(volume_) != reported_used_blocks_ ||
+         (log_ && log_->get_damaged_blocks() != reported_damaged_blocks_);
 }
 
 bool Replica::is_obsolete(TimePoint now) const {
@@ -395,6 +402,7 @@ void Replica::stop_service() {
 
 void Replica::complete_prepare(Epoch epoch) {
   log_->set_prepared_epoch(epoch);
+  refused_block_.reset();
   if (first_prepared_epoch_ == 0) {
     first_prepared_epoch_ = epoch;
   }

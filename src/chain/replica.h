@@ -36,7 +36,7 @@ class Replica {
   void handle_log_request(NodeId sender, const LogRequest& request);
   void handle_log_reply(NodeId sender, const LogReply& reply, Buffer body);
   void handle_lease_request(NodeId sender, Lease lease);
-  void handle_map_damage();
+  void handle_damage(const IntervalSet& blocks);
   void handle_connection_closed(NodeId peer, Lane lane);
 
   // Returns whether `epoch` is prepared, is not active yet, and has space for another held request.
@@ -50,12 +50,11 @@ class Replica {
     return member_ && member_->get_position().epoch == epoch ? member_.get() : nullptr;
   }
   [[nodiscard]] bool is_active() const { return member_ != nullptr; }
-  // Both return null if nothing is stored.
+  // Returns null if nothing is stored.
   [[nodiscard]] const ReplicaLog* find_log() const { return log_ ? &*log_ : nullptr; }
-  [[nodiscard]] BlockRepairer* find_repairer() { return repairer_ ? &*repairer_ : nullptr; }
   // The caller sends the status to the config leader.
   [[nodiscard]] proto::ReplicaStatus make_status();
-  // Returns whether the used space differs from that in the last status.
+  // Returns whether the used space or the damaged blocks differ from those in the last status.
   [[nodiscard]] bool has_unreported_usage() const;
   // Returns whether the object can be dropped: it stores nothing and had no recent command.
   [[nodiscard]] bool is_obsolete(TimePoint now) const;
@@ -74,6 +73,7 @@ class Replica {
   // Does not run `completion` if an earlier call is still fetching records.
   void apply_prepare(const proto::Prepare& prepare, LogFetcher::Completion completion);
   void apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision);
+  static void end_task(std::unique_ptr<GrantedTask>& task);
   void complete_prepare(Epoch epoch);
   [[nodiscard]] Epoch get_prepared_epoch() const { return log_ ? log_->get_prepared_epoch() : 0; }
   void answer_probe(NodeId head, proto::ChangeRequest probe, int remaining_poll_count);
@@ -91,6 +91,8 @@ class Replica {
   Epoch deleted_epoch_ = 0;
   Epoch first_prepared_epoch_ = 0;
   std::uint64_t reported_used_blocks_ = 0;
+  IntervalSet reported_damaged_blocks_;
+  std::optional<std::uint64_t> refused_block_;  // See Backfill.
   TimePoint last_command_time_;
   std::map<NodeId, TimePoint> lease_expiries_;  // Of the leases that this process granted.
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.
@@ -99,6 +101,7 @@ class Replica {
   std::unique_ptr<ChainMember> member_;
   std::unique_ptr<ChangeCoordinator> coordinator_;
   std::unique_ptr<GrantedTask> task_;
+  std::unique_ptr<GrantedTask> repair_task_;  // Does not wait for a scrub, which may take hours.
   std::vector<Callback> held_requests_;
   Timer probe_timer_;
   Lifetime seal_lifetime_;  // Ends with the next seal or deletion.

@@ -11,7 +11,18 @@ namespace {
 
 // These limits keep the metadata within the store's 4 KiB.
 constexpr std::size_t kMaxIntervalCount = 64;
+constexpr std::size_t kMaxDamagedIntervalCount = 32;
 constexpr int kMaxStoredRetainedCount = 16;
+
+void join_closest_intervals(IntervalSet& set, std::size_t max_count) {
+  while (set.get_intervals().size() > max_count) {
+    const std::vector<Interval>& intervals = set.get_intervals();
+    const std::size_t index = std::ranges::min(
+        std::views::iota(std::size_t{1}, intervals.size()), {},
+        [&](std::size_t right) { return intervals[right].begin - intervals[right - 1].end; });
+    set.add({intervals[index - 1].end, intervals[index].begin});
+  }
+}
 
 }  // namespace
 
@@ -19,7 +30,8 @@ ReplicaLog::ReplicaLog(Store& store, VolumeId volume, proto::ReplicaMetadata met
     : store_(&store),
       volume_(volume),
       metadata_(std::move(metadata)),
-      gaps_(decode_intervals(metadata_.gaps())) {}
+      gaps_(decode_intervals(metadata_.gaps())),
+      damaged_blocks_(decode_intervals(metadata_.damaged_blocks())) {}
 
 ReplicaLog::ReplicaLog(Store& store, VolumeId volume) : ReplicaLog(store, volume, {}) {
   store_metadata();
@@ -66,12 +78,19 @@ void ReplicaLog::commit_through(LogIndex index) {
   if (index <= commit_index_) {
     return;
   }
+  IntervalSet replaced_blocks;
   for (; commit_index_ < index; ++commit_index_) {
+    if (const Interval range = records_.front().get_range(); damaged_blocks_.overlaps(range)) {
+      replaced_blocks.add(range);
+    }
     sessions_.apply(records_.front());
     uncommitted_blocks_ -= records_.front().blocks.get_block_count();
     records_.pop_front();
   }
   store_commit_index();
+  if (!replaced_blocks.empty()) {
+    remove_damaged_blocks(replaced_blocks);
+  }
 }
 
 void ReplicaLog::discard_uncommitted() {
@@ -98,6 +117,7 @@ void ReplicaLog::skip_to(LogIndex index, const SessionTable& sessions) {
 
 void ReplicaLog::set_prepared_epoch(Epoch epoch) {
   metadata_.set_prepared_epoch(epoch);
+  repair_sources_.clear();  // A replica that rejoins commits its last records.
   store_metadata();
 }
 
@@ -144,11 +164,24 @@ void ReplicaLog::advance_cursor(BackfillCursor cursor, std::uint64_t copied_byte
   store_metadata();
 }
 
-void ReplicaLog::forget_coverage() {
-  gaps_.add({1, commit_index_ + 1});
-  metadata_.set_missing_bytes(sessions_.get_counters().written_blocks * kBlockSize);
-  advance_cursor({}, 0);
-  store_->drop_damaged_pages(volume_);
+bool ReplicaLog::add_damaged_blocks(const IntervalSet& blocks) {
+  if (blocks.intersect(damaged_blocks_) == blocks) {
+    return false;
+  }
+  for (const Interval interval : blocks.get_intervals()) {
+    damaged_blocks_.add(interval);
+  }
+  ++damage_sequence_;
+  repair_sources_.clear();
+  store_metadata();
+  return true;
+}
+
+void ReplicaLog::remove_damaged_blocks(const IntervalSet& blocks) {
+  if (!damaged_blocks_.intersect(blocks).empty()) {
+    damaged_blocks_.remove_all(blocks);
+    store_metadata();
+  }
 }
 
 void ReplicaLog::store_commit_index() {
@@ -165,6 +198,8 @@ void ReplicaLog::store_metadata() {
     metadata_.clear_missing_bytes();
   }
   *metadata_.mutable_gaps() = encode_intervals(gaps_);
+  join_closest_intervals(damaged_blocks_, kMaxDamagedIntervalCount);
+  *metadata_.mutable_damaged_blocks() = encode_intervals(damaged_blocks_);
   store_->set_metadata(volume_, metadata_.SerializeAsString());
   if (is_full()) {
     store_->mark_complete(volume_);

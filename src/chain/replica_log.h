@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "chain/metadata.pb.h"
 #include "chain/session_table.h"
@@ -19,7 +20,8 @@ struct BackfillCursor {
 // once, and is durable after the next Store::sync.
 //
 // The replica covers a committed index if it holds each block of that record that no later
-// committed record has overwritten. It covers 1..commit_index except for its gaps.
+// committed record has overwritten, or knows that it has lost that block. It covers 1..commit_index
+// except for its gaps.
 class ReplicaLog {
  public:
   // Creates an empty replica in the store.
@@ -63,8 +65,18 @@ class ReplicaLog {
   // Records that `copied_bytes` more were installed. A cursor that has passed the last block of the
   // largest volume removes its versions from the gaps, and is cleared.
   void advance_cursor(BackfillCursor cursor, std::uint64_t copied_bytes);
-  // Turns every committed index into a gap, then lets the store drop its unreadable map pages.
-  void forget_coverage();
+
+  // Returns the blocks that are known to be unreadable here. Beyond a limit on the number of
+  // intervals, it also includes the blocks between the closest ones.
+  [[nodiscard]] const IntervalSet& get_damaged_blocks() const { return damaged_blocks_; }
+  // Returns whether any block is new, which increments the damage sequence.
+  bool add_damaged_blocks(const IntervalSet& blocks);
+  void remove_damaged_blocks(const IntervalSet& blocks);
+  [[nodiscard]] std::uint64_t get_damage_sequence() const { return damage_sequence_; }
+  // The servers that were asked for all damaged blocks in the current epoch. Not durable.
+  [[nodiscard]] const std::set<NodeId>& get_repair_sources() const { return repair_sources_; }
+  void add_repair_source(NodeId server) { repair_sources_.insert(server); }
+  void clear_repair_sources() { repair_sources_.clear(); }
 
  private:
   ReplicaLog(Store& store, VolumeId volume, proto::ReplicaMetadata metadata);
@@ -76,6 +88,9 @@ class ReplicaLog {
   VolumeId volume_;
   proto::ReplicaMetadata metadata_;
   IntervalSet gaps_;
+  IntervalSet damaged_blocks_;
+  std::uint64_t damage_sequence_ = 0;
+  std::set<NodeId> repair_sources_;
   LogIndex commit_index_ = 0;
   SessionTable sessions_;
   std::deque<Record> records_;

@@ -3,81 +3,111 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "chain/damage.h"
 
 namespace catena {
 
-void Scrub::compare_from(std::uint64_t first_block) {
+void Scrub::run() {
+  if (get_grant().kind() == proto::Grant::REPAIR) {
+    remaining_blocks_ = get_log().get_damaged_blocks();
+  } else {
+    remaining_blocks_ = {{0, kMaxVolumeBlockCount}};
+    get_log().clear_repair_sources();
+  }
+  damage_sequence_ = get_log().get_damage_sequence();
+  compare_next_range();
+}
+
+void Scrub::compare_next_range() {
   comparable_versions_ = get_log().get_coverage();
-  if (first_block == kMaxVolumeBlockCount || comparable_versions_.empty()) {
+  if (remaining_blocks_.empty() || comparable_versions_.empty()) {
+    if (damage_sequence_ == get_log().get_damage_sequence()) {
+      get_log().add_repair_source(NodeId{get_grant().source()});
+    }
     end(proto::GrantReport::FINISHED);
     return;
   }
-  fetch({.range = {first_block, kMaxVolumeBlockCount},
-         .versions = comparable_versions_,
-         .include_data = false},
-        [this, first_block](FetchedBlocks fetched) {
-          range_ = {first_block, fetched.next_block};
-          source_map_ = {std::move(fetched.batch.extents)};
-          local_map_ = {};
-          verify_local_blocks(range_);
+  const Interval requested = remaining_blocks_.get_intervals().front();
+  fetch({.range = requested, .versions = comparable_versions_, .include_data = false},
+        [this, requested](FetchedBlocks fetched) {
+          const Interval range{requested.begin, fetched.next_block};
+          remaining_blocks_.remove(range);
+          RangeMap source_map{std::move(fetched.batch.extents)};
+          std::erase_if(source_map.extents,
+                        [](const Extent& extent) { return extent.kind == ExtentKind::kLost; });
+          verify_blocks(range,
+                        [this, source_map = std::move(source_map)](const RangeMap& local_map) {
+                          blocks_to_repair_ = select_blocks(local_map.extents, ExtentKind::kLost);
+                          add_outdated_blocks(source_map, local_map);
+                          repair_next_range();
+                        });
         });
 }
 
-void Scrub::verify_local_blocks(Interval remaining) {
-  get_context().store.scan(
-      get_log().get_volume(), make_full_scan(remaining, true),
-      get_lifetime().guard([this, remaining](const Result<ScanResult>& result) {
-        if (!result) {
-          end(proto::GrantReport::FAILED);
-          return;
-        }
-        std::ranges::copy(result->batch.extents, std::back_inserter(local_map_.extents));
-        std::ranges::copy(result->damaged_blocks, std::back_inserter(blocks_to_repair_));
-        if (result->next_block < remaining.end) {
-          verify_local_blocks({result->next_block, remaining.end});
-        } else {
-          find_outdated_blocks();
-          repair_next_block();
-        }
-      }));
+// Reads the blocks in `range`, and updates the replica's damaged blocks with the result.
+void Scrub::verify_blocks(Interval range, std::move_only_function<void(const RangeMap&)> callback) {
+  auto handle_map = [this, range,
+                     callback = std::move(callback)](const Result<RangeMap>& map) mutable {
+    if (!map) {
+      end(proto::GrantReport::FAILED);
+      return;
+    }
+    const IntervalSet damaged_blocks = select_blocks(map->extents, ExtentKind::kLost);
+    IntervalSet intact_blocks{range};
+    intact_blocks.remove_all(damaged_blocks);
+    get_log().remove_damaged_blocks(intact_blocks);
+    record_damage(get_context(), get_log(), damaged_blocks);
+    callback(*map);
+  };
+  load_range_map(get_context().store, get_log().get_volume(), range,
+                 get_lifetime().guard(std::move(handle_map)), true);
 }
 
-void Scrub::find_outdated_blocks() {
-  for (const RangeMap* map : {&source_map_, &local_map_}) {
+void Scrub::add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map) {
+  for (const RangeMap* map : {&source_map, &local_map}) {
     const IntervalSet blocks = map->get_allocated_blocks();
     for (const Interval interval : blocks.get_intervals()) {
       for (std::uint64_t block = interval.begin; block < interval.end; ++block) {
-        const LogIndex source_version = source_map_.get_version(block);
-        if (local_map_.get_version(block) < source_version &&
-            comparable_versions_.contains(source_version) &&
-            std::ranges::find(blocks_to_repair_, block) == blocks_to_repair_.end()) {
+        const LogIndex source_version = source_map.get_version(block);
+        if (local_map.get_version(block) < source_version &&
+            comparable_versions_.contains(source_version) && !blocks_to_repair_.contains(block)) {
           count_probe("chain.scrub_found_outdated_block");
-          blocks_to_repair_.push_back(block);
+          blocks_to_repair_.add({block, block + 1});
         }
       }
     }
   }
 }
 
-void Scrub::repair_next_block() {
+void Scrub::repair_next_range() {
   if (blocks_to_repair_.empty()) {
-    compare_from(range_.end);
+    compare_next_range();
     return;
   }
-  const std::uint64_t block = blocks_to_repair_.back();
-  blocks_to_repair_.pop_back();
-  fetch({.range = {block, block + 1}, .versions = get_log().get_coverage()},
-        [this](FetchedBlocks fetched) {
-          if (fetched.batch.extents.empty()) {
-            repair_next_block();
-            return;
-          }
-          install(std::move(fetched.batch), [this] {
-            count_probe("chain.scrub_repaired_block");
-            ++get_context().metrics.repaired_block_count;
-            repair_next_block();
-          });
-        });
+  const Interval requested = blocks_to_repair_.get_intervals().front();
+  fetch(make_repair_query(get_log().get_volume(), requested), [this,
+                                                               requested](FetchedBlocks fetched) {
+    BlockBatch batch = make_repair_batch(requested.begin, fetched, get_log().get_commit_index());
+    const Interval range{requested.begin, fetched.next_block};
+    const std::uint64_t block_count = batch.blocks.get_block_count();
+    blocks_to_repair_.remove(range);
+    if (batch.extents.empty()) {
+      repair_next_range();
+    } else {
+      install(std::move(batch), [this, range, block_count] { verify_repair(range, block_count); });
+    }
+  });
+}
+
+// The store has ignored the blocks that may be older than the damaged ones.
+void Scrub::verify_repair(Interval range, std::uint64_t block_count) {
+  verify_blocks(range, [this, block_count](const RangeMap& map) {
+    if (select_blocks(map.extents, ExtentKind::kLost).empty()) {
+      count_probe("chain.scrub_repaired_range");
+      get_context().metrics.repaired_block_count += block_count;
+    }
+    repair_next_range();
+  });
 }
 
 }  // namespace catena

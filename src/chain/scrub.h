@@ -6,23 +6,26 @@
 namespace catena {
 
 // Reads and verifies every block of a replica, compares its versions with the source's, and
-// replaces what is damaged or outdated. The source paces the work as if it sent the blocks.
+// replaces what is damaged or outdated. The source paces the work as if it sent the blocks. Blocks
+// that the source cannot supply remain among the replica's damaged blocks, and the scrub continues.
+//
+// Under a REPAIR grant it visits only those damaged blocks.
 class Scrub final : public GrantedTask {
  public:
   using GrantedTask::GrantedTask;
 
  private:
-  void run() override { compare_from(0); }
-  void compare_from(std::uint64_t first_block);
-  void verify_local_blocks(Interval remaining);
-  void find_outdated_blocks();
-  void repair_next_block();
+  void run() override;
+  void compare_next_range();
+  void verify_blocks(Interval range, std::move_only_function<void(const RangeMap&)> callback);
+  void add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map);
+  void repair_next_range();
+  void verify_repair(Interval range, std::uint64_t block_count);
 
-  Interval range_;
-  IntervalSet comparable_versions_;  // What this replica covered before the source was asked.
-  RangeMap source_map_;
-  RangeMap local_map_;
-  std::vector<std::uint64_t> blocks_to_repair_;
+  IntervalSet remaining_blocks_;
+  std::uint64_t damage_sequence_ = 0;  // The replica's, at the start.
+  IntervalSet comparable_versions_;    // What this replica covered before the source was asked.
+  IntervalSet blocks_to_repair_;
 };
 
 }  // namespace catena

@@ -51,6 +51,7 @@ nlohmann::ordered_json describe_store(const std::filesystem::path& path,
                         {"uncommitted_blocks", replica.uncommitted_blocks},
                         {"damaged_blocks", replica.damaged_blocks},
                         {"damaged_pages", replica.damaged_pages},
+                        {"lost_ranges", replica.lost_ranges},
                         {"digest", fmt::format("{:016x}", replica.digest)}});
   }
   return {{"path", path},
@@ -63,17 +64,18 @@ nlohmann::ordered_json describe_store(const std::filesystem::path& path,
           {"misallocated_blocks", report.misallocated_blocks},
           {"damaged_blocks", report.damaged_blocks},
           {"damaged_pages", report.damaged_pages},
+          {"lost_ranges", report.lost_ranges},
           {"replicas", replicas}};
 }
 
 std::string summarize_store(const StoreReport& report) {
   return fmt::format(
       "{}: {} replicas, {} blocks used ({} of {}), {} leaked, {} misallocated, {} damaged, {} "
-      "damaged map pages",
+      "damaged map pages, {} lost ranges",
       report.identity.node, report.replicas.size(), report.used_blocks,
       format_size(report.used_blocks * kBlockSize),
       format_size(report.capacity_blocks * kBlockSize), report.leaked_blocks,
-      report.misallocated_blocks, report.damaged_blocks, report.damaged_pages);
+      report.misallocated_blocks, report.damaged_blocks, report.damaged_pages, report.lost_ranges);
 }
 
 Status check_stores(const FsckOptions& options) {

@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "config/automatic_drain.h"
 #include "config/chain_planner.h"
+#include "config/damage_report.h"
 
 namespace catena::config {
 namespace {
@@ -148,6 +149,7 @@ void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
   volumes.set_temporary_members(recovery.temporary_member_count);
   volumes.set_retained_replicas(zone.retained_replica_count);
   volumes.set_pending_deletions(zone.delete_order_count);
+  count_damaged_volumes(zone, volumes);
   volumes.set_underspread(recovery.spread.underspread_volume_count);
   volumes.set_on_one_host(recovery.spread.single_host_volume_count);
 }
@@ -229,6 +231,12 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
   for (const auto& [id, blocker] : zone.blockers) {
     add_problem(id, blocker);
   }
+  for (const VolumeId id : zone.scheduler.list_damaged_volumes()) {
+    const VolumeState* volume = zone.find_volume(id);
+    if (const auto problem = volume != nullptr ? explain_damage(zone, *volume) : std::nullopt) {
+      add_problem(id, *problem);
+    }
+  }
   for (const BlockedVolume& blocked : zone.scheduler.list_blocked_volumes(kMaxProblemCount)) {
     add_problem(blocked.volume_id, {fmt::format("no server can take another copy of {}",
                                                 format_size(blocked.needed_bytes)),
@@ -270,6 +278,7 @@ admin::VolumeInfo describe_live_volume(Zone& zone, const proto::VolumeSpec& spec
   admin::VolumeInfo info = describe_volume_record(zone, spec, record);
   info.set_health(std::string(get_health(zone, volume)));
   info.set_copy_count(count_copies(zone, volume));
+  add_damaged_ranges(zone, volume, info);
   for (int index = 0; index < record.members_size(); ++index) {
     const ServerState& server = zone.get_server(NodeId{record.members(index).server()});
     admin::ChainMemberInfo& entry = *info.mutable_chain(index);
@@ -400,6 +409,10 @@ AdminResult explain_volume(Zone& zone, const admin::VolumeName& request) {
   const VolumeState* volume = find_live_volume(zone, id);
   Blocker blocker = volume != nullptr ? explain_state(zone, *volume)
                                       : Blocker{"the volume's deletion is being committed"};
+  if (const auto damage = volume != nullptr ? explain_damage(zone, *volume) : std::nullopt) {
+    blocker.reason += ". Also, " + damage->reason;
+    blocker.command = blocker.command.empty() ? damage->command : blocker.command;
+  }
   admin::Response response;
   admin::VolumeExplanation& explanation = *response.mutable_explanation();
   *explanation.mutable_volume() = report_volume(zone, id);

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/probe.h"
+#include "recovery/damage.h"
 #include "wire/grant.h"
 
 namespace catena::recovery {
@@ -41,6 +42,11 @@ constexpr std::uint64_t kGrowthDivisor = 200;
 constexpr std::pair<Priority, CopyKey> kQueueHead{{.virtual_time = TimePoint::min()}, {}};
 
 bool is_scrub(proto::Grant::Kind kind) { return kind == proto::Grant::SCRUB; }
+bool is_backfill(proto::Grant::Kind kind) { return kind == proto::Grant::BACKFILL; }
+
+Duration get_retry_delay(std::uint32_t failure_count) {
+  return kInitialRetryDelay * (1U << std::min(failure_count - 1, kMaxRetryDoublings));
+}
 
 }  // namespace
 
@@ -65,7 +71,7 @@ void CopyQueue::set_backfills(VolumeId volume_id, const ReplicaList& destination
     const Replica* replica = volume != nullptr ? volume->find_replica(key.destination) : nullptr;
     const bool is_finishing = copy.grant_id != 0 && replica != nullptr &&
                               volume->is_full(*replica) && zone_.is_present(*replica);
-    const bool is_needed = is_scrub(key.kind)
+    const bool is_needed = !is_backfill(key.kind)
                                ? volume != nullptr
                                : std::ranges::count(destinations, replica) > 0 || is_finishing;
     if (!is_needed) {
@@ -93,6 +99,15 @@ void CopyQueue::add_scrub(const Volume& volume) {
   }
 }
 
+void CopyQueue::update_repairs(const Volume& volume) {
+  for (const Replica& replica : volume.replicas) {
+    if (!find_repair_sources(zone_, volume, replica).empty()) {
+      add_or_update_copy({volume.id, replica.server, proto::Grant::REPAIR}, volume, replica,
+                         volume.get_urgency(volume.copy_count - 1));
+    }
+  }
+}
+
 void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume, const Replica& destination,
                                    Urgency urgency) {
   const auto [entry, is_new] = copies_.try_emplace(key);
@@ -100,6 +115,9 @@ void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume, const R
   if (is_scrub(key.kind)) {
     scrub_count_ += is_new ? 1 : 0;
     copy.expected_bytes = volume.used_bytes;
+  } else if (key.kind == proto::Grant::REPAIR) {
+    copy.expected_bytes =
+        std::min(volume.used_bytes, destination.damage->blocks.count_values() * kBlockSize);
   } else {
     const std::uint64_t bytes = volume.get_remaining_bytes(destination);
     remaining_bytes_ += bytes - std::exchange(copy.remaining_bytes, bytes);
@@ -161,7 +179,7 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   const Key key = grant.key;
   const std::uint64_t new_bytes = subtract_saturating(report.copied_bytes(), grant.copied_bytes);
   grant.copied_bytes += new_bytes;
-  copied_bytes_ += is_scrub(key.kind) ? 0 : new_bytes;
+  copied_bytes_ += is_backfill(key.kind) ? new_bytes : 0;
   grant.report_time = zone_.now;
   if (report.state() == proto::GrantReport::RUNNING) {
     return;
@@ -176,11 +194,15 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
     return;
   }
 
-  const bool is_complete = is_finished && report.status().gaps().empty() && !is_scrub(key.kind);
+  const bool is_complete = is_finished && report.status().gaps().empty() && is_backfill(key.kind);
   Copy& copy = copies_.at(key);
   if (is_complete) {
     record_completion(grant);
-  } else if (!is_scrub(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
+  } else if (key.kind == proto::Grant::REPAIR) {
+    // It ends when no source is left.
+    copy.failed_source = grant.route.source;
+    copy.retry_time = zone_.now + get_retry_delay(++copy.failure_count);
+  } else if (is_backfill(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
     record_failure(grant, copy, report.state() == proto::GrantReport::OUT_OF_SPACE);
   }
   if (is_finished) {
@@ -189,7 +211,8 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
     cancel_grant(report.id());
   }
   enqueue(key, copy);
-  if (is_complete || is_scrub(key.kind)) {
+  if (is_complete || is_scrub(key.kind) ||
+      (key.kind == proto::Grant::REPAIR && !report.status().has_damage())) {
     remove_copy(key);
   }
 }
@@ -220,8 +243,7 @@ void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_sp
   if (is_out_of_space) {
     zone_.get_server(grant.route.destination).refusal_end = zone_.now + kRefusalDuration;
   }
-  copy.retry_time = zone_.now + (kInitialRetryDelay *
-                                 (1U << std::min(copy.failure_count - 1, kMaxRetryDoublings)));
+  copy.retry_time = zone_.now + get_retry_delay(copy.failure_count);
   // A destination that keeps failing is replaced. Running out of space is the less likely to pass.
   Volume* volume = zone_.find_volume(grant.key.volume_id);
   Replica* replica = volume != nullptr ? volume->find_replica(grant.key.destination) : nullptr;
@@ -424,7 +446,9 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
                : StartResult::kSkipped;
   }
   if (destination == nullptr || !volume->is_active(*destination) ||
-      !zone_.is_present(*destination) || volume->is_full(*destination) != is_scrub(key.kind) ||
+      !zone_.is_present(*destination) || volume->is_full(*destination) == is_backfill(key.kind) ||
+      (key.kind == proto::Grant::REPAIR &&
+       find_repair_sources(zone_, *volume, *destination).empty()) ||
       (is_scrub(key.kind) && volume->copy_count < kMinMemberCount)) {
     return StartResult::kObsolete;
   }
@@ -447,7 +471,8 @@ void CopyQueue::issue_grant(const Key& key, Copy& copy, const Volume& volume, co
   scrub_rate_ += is_scrub(key.kind) ? rate : 0;
   const Server& server = zone_.get_server(key.destination);
   const std::uint64_t floor_percent = volume.get_floor_percent(destination);
-  std::uint64_t reserve_bytes = is_scrub(key.kind) ? 0 : volume.get_allocation_bytes(destination);
+  std::uint64_t reserve_bytes =
+      is_backfill(key.kind) ? volume.get_allocation_bytes(destination) : 0;
   if (volume.copy_count == 0) {
     // The size is only an estimate, so the merge starts with whatever space there is.
     reserve_bytes = std::min(reserve_bytes, server.get_headroom(floor_percent));
@@ -469,11 +494,13 @@ void CopyQueue::issue_grant(const Key& key, Copy& copy, const Volume& volume, co
 }
 
 // Prefers the source with the most spare bandwidth, and avoids the one that failed last. The
-// sources of a merge hold different blocks, so after a failure they take turns.
+// sources of a merge or a repair hold different blocks, so after a failure they take turns.
 std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica& destination,
                                              const Key& key, const Copy& copy) {
-  ReplicaList sources = find_backfill_sources(zone_, volume, destination);
-  if (volume.copy_count == 0 && copy.failure_count > 0 && !sources.empty()) {
+  const bool is_repair = key.kind == proto::Grant::REPAIR;
+  ReplicaList sources = is_repair ? find_repair_sources(zone_, volume, destination)
+                                  : find_backfill_sources(zone_, volume, destination);
+  if ((volume.copy_count == 0 || is_repair) && copy.failure_count > 0 && !sources.empty()) {
     sources = {sources[copy.failure_count % sources.size()]};
   }
   std::optional<Route> best_route;

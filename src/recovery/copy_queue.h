@@ -28,7 +28,7 @@ struct CopyKey {
   auto operator<=>(const CopyKey&) const = default;
 };
 
-// Turns backfills and scrubs into grants that stay within the budgets.
+// Turns backfills, repairs and scrubs into grants that stay within the budgets.
 class CopyQueue {
  public:
   // No grant is issued before `first_grant_time`.
@@ -37,6 +37,8 @@ class CopyQueue {
   // Makes the backfills of a volume equal to `destinations`, and cancels the others.
   void set_backfills(VolumeId volume_id, const ReplicaList& destinations);
   void add_scrub(const Volume& volume);
+  // Queues a repair of each member that has damaged blocks and a source for them.
+  void update_repairs(const Volume& volume);
   // Cancels every grant. The copies wait for new ones.
   void suspend_all();
   void handle_report(ServerIndex server, const proto::GrantReport& report);

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "recovery/damage.h"
 #include "wire/grant.h"
 
 namespace catena::recovery {
@@ -212,6 +213,14 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
   return select_replicas(volume, [&](const Replica& replica) {
     if (replica.is_member() || replica.role == ReplicaRole::kDeleting ||
         zone.is_destroyed(replica)) {
+      return false;
+    }
+    const auto holds_its_data = [&](const Replica* member) {
+      return volume.is_active(*member) && volume.is_full(*member) &&
+             !may_need_replica(zone, *member, replica);
+    };
+    if (replica.role == ReplicaRole::kRetained &&
+        std::cmp_less(std::ranges::count_if(plan.members, holds_its_data), kMinMemberCount)) {
       return false;
     }
     if (replica.is_temporary || replica.role == ReplicaRole::kUnrecorded) {

@@ -8,6 +8,7 @@
 
 #include "recovery/change_queue.h"
 #include "recovery/copy_queue.h"
+#include "recovery/damage.h"
 #include "recovery/explain.h"
 #include "recovery/heal_deadline.h"
 #include "recovery/hold_down.h"
@@ -95,6 +96,7 @@ class RecoveryScheduler::Implementation {
   recovery::CopyQueue copies;
   recovery::ChangeQueue changes{zone, placement, hold_down, copies};
   recovery::HealDeadline deadline{zone, hold_down, copies, changes.get_blocked_volumes()};
+  absl::btree_set<VolumeId> damaged_volumes;
 
  private:
   struct Retry {
@@ -113,6 +115,13 @@ class RecoveryScheduler::Implementation {
 
   void apply_plan(VolumeId id, RecoveryDecisions& decisions) {
     Volume* volume = zone.find_volume(id);
+    if (volume != nullptr && std::ranges::any_of(volume->replicas, [](const Replica& replica) {
+          return replica.damage != nullptr;
+        })) {
+      damaged_volumes.insert(id);
+    } else {
+      damaged_volumes.erase(id);
+    }
     if (volume == nullptr) {
       copies.set_backfills(id, {});
       changes.remove_volume(id);
@@ -124,6 +133,7 @@ class RecoveryScheduler::Implementation {
     }
     VolumePlan plan = plan_volume(zone, *volume);
     copies.set_backfills(id, plan.backfills);
+    copies.update_repairs(*volume);
     request_statuses(*volume, plan, decisions);
     for (const Replica* replica : plan.deletions) {
       decisions.deletions.push_back({id, zone.get_server(replica->server).view.id});
@@ -371,6 +381,16 @@ std::optional<Advice> RecoveryScheduler::find_space_problem(VolumeId volume_id) 
 
 std::vector<Advice> RecoveryScheduler::list_space_problems(std::size_t max_count) const {
   return recovery::list_space_problems(implementation_->zone, max_count);
+}
+
+std::vector<VolumeId> RecoveryScheduler::list_damaged_volumes() const {
+  return {implementation_->damaged_volumes.begin(), implementation_->damaged_volumes.end()};
+}
+
+VolumeDamage RecoveryScheduler::describe_damage(VolumeId volume_id) const {
+  const Volume* volume = implementation_->zone.find_volume(volume_id);
+  return volume != nullptr ? recovery::describe_damage(implementation_->zone, *volume)
+                           : VolumeDamage();
 }
 
 std::string RecoveryScheduler::explain_volume(VolumeId volume_id, TimePoint now) const {

@@ -84,6 +84,9 @@ class RecoveryScheduler {
   [[nodiscard]] std::optional<Advice> find_space_problem(VolumeId volume_id) const;
   // Returns the volumes that outgrow the servers, and the full servers.
   [[nodiscard]] std::vector<Advice> list_space_problems(std::size_t max_count) const;
+  // Returns the volumes of which a replica has reported damaged blocks, and possibly a few more.
+  [[nodiscard]] std::vector<VolumeId> list_damaged_volumes() const;
+  [[nodiscard]] VolumeDamage describe_damage(VolumeId volume_id) const;
   // Returns one line about what recovery does or waits for, with the command that helps.
   [[nodiscard]] std::string explain_volume(VolumeId volume_id, TimePoint now) const;
 

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "base/interval_set.h"
 #include "wire/server.pb.h"
 
 namespace catena {
@@ -130,6 +131,13 @@ struct Advice {
   VolumeId volume_id = 0;  // 0 for a problem of a server.
   std::string reason;
   std::string command;  // Empty if the problem ends by itself.
+};
+
+// The blocks that the full members of a volume have found unreadable.
+struct VolumeDamage {
+  std::vector<std::pair<NodeId, IntervalSet>> members;  // Only those with such blocks.
+  IntervalSet lost_blocks;                              // Damaged on every full member.
+  NodeId unasked_server = NodeId::kNone;  // Its retained replica may have some of the blocks.
 };
 
 struct BlockedVolume {

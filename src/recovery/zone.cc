@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/prefetch.h"
+#include "wire/codec.h"
 #include "wire/grant.h"
 
 namespace catena::recovery {
@@ -32,6 +33,14 @@ void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
   replica.gaps = {};
   for (const proto::IndexInterval& gap : status.gaps()) {
     replica.gaps.add({gap.begin(), gap.end()});
+  }
+  replica.damage.reset();
+  if (status.has_damage()) {
+    ReplicaDamage damage{decode_intervals(status.damage().blocks())};
+    for (const std::uint32_t server : status.damage().asked_servers()) {
+      damage.asked_servers.push_back(NodeId{server});
+    }
+    replica.damage = std::make_shared<ReplicaDamage>(std::move(damage));
   }
 }
 

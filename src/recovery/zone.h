@@ -71,6 +71,12 @@ struct Server {
 
 enum class ReplicaRole : std::uint8_t { kMember, kRetained, kDeleting, kUnrecorded };
 
+// See proto::ReplicaDamage.
+struct ReplicaDamage {
+  IntervalSet blocks;
+  std::vector<NodeId> asked_servers;
+};
+
 struct Replica {
   ServerIndex server = kNoServer;
   ReplicaRole role = ReplicaRole::kUnrecorded;
@@ -91,6 +97,7 @@ struct Replica {
   std::uint64_t written_bytes = 0;
   std::uint64_t missing_bytes = 0;
   IntervalSet gaps;
+  std::shared_ptr<const ReplicaDamage> damage;  // Null if none is known.
 
   [[nodiscard]] bool is_member() const { return role == ReplicaRole::kMember; }
 };

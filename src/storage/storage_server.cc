@@ -76,10 +76,10 @@ void StorageServer::handle_store_failure(const Error& error) {
   config_link_.send_heartbeat();
 }
 
-void StorageServer::handle_map_damage(VolumeId volume) {
-  spdlog::error("the block map of volume={} is damaged; the replica becomes partial", volume);
+void StorageServer::handle_map_damage(VolumeId volume, Interval range) {
+  count_probe("chain.map_damaged");
   if (Replica* replica = replicas_ ? replicas_->find_replica(volume) : nullptr) {
-    replica->handle_map_damage();
+    replica->handle_damage({range});
   }
 }
 

@@ -33,7 +33,7 @@ class StorageServer final : private TransportHandler,
   void handle_connection_closed(NodeId peer, Lane lane) override;
 
   void handle_store_failure(const Error& error) override;
-  void handle_map_damage(VolumeId volume) override;
+  void handle_map_damage(VolumeId volume, Interval range) override;
   void handle_space_released() override {}
 
   void fill_heartbeat(proto::Heartbeat& heartbeat) override;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "storage/testing/scripted_chain.h"
+#include "wire/codec.h"
 #include "wire/grant.h"
 
 namespace catena {
@@ -285,6 +286,36 @@ TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
     corrupt_block(server, 'a');
   }
   EXPECT_EQ(read_block(2, 0)->error(), ReplyStatus::kDamaged);
+}
+
+TEST_F(StorageServerTest, BackfillPrefersAnIntactSourceAndCopiesALostBlockAsLost) {
+  write_blocks(0, 1, 'a');
+  write_blocks(1, 1, 'b');
+  write_blocks(2, 1, 'c');
+  get_world().run_for(1s);
+  corrupt_block(0, 'a');
+  corrupt_block(0, 'b');
+  corrupt_block(1, 'b');
+  delete_replica(2, get_epoch());
+  change_chain({0, 1, 3});
+
+  EXPECT_EQ(run_grant(0, 3, kFastRate, 5s).state(), proto::GrantReport::FAILED);
+  EXPECT_EQ(run_grant(1, 3, kFastRate, 5s).state(), proto::GrantReport::FAILED);
+  const proto::ReplicaStatus status = run_grant(0, 3, kFastRate, 5s).status();
+  EXPECT_TRUE(status.gaps().empty());
+  EXPECT_EQ(decode_intervals(status.damage().blocks()), (IntervalSet{{0, 2}}));
+
+  const proto::ReplicaDamage damage =
+      run_grant(1, 3, kFastRate, 5s, proto::Grant::REPAIR).status().damage();
+  EXPECT_EQ(decode_intervals(damage.blocks()), (IntervalSet{{1, 2}}));
+  EXPECT_EQ(damage.asked_servers_size(), 1);
+  expect_block(3, 0, make_block('a'));
+  expect_block(3, 2, make_block('c'));
+  EXPECT_FALSE(read_block(3, 1)->has_value());
+
+  write_blocks(1, 1, 'd');
+  expect_block(3, 1, make_block('d'));
+  EXPECT_FALSE(get_status(3).has_damage());
 }
 
 TEST_F(StorageServerTest, UnreadableDiskDoesNotReportABlockAsLostWhileAPeerHasIt) {

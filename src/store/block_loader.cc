@@ -12,6 +12,8 @@ namespace {
 // One request also reads a gap of this many unneeded blocks between two needed ones, which costs
 // less than a second request (journal/store-ageing.md).
 constexpr std::uint64_t kMaxGapBlocks = 3;
+// A block that fails its checksum is read once more, in case the transfer damaged it.
+constexpr int kMaxMismatchCount = 2;
 
 std::uint32_t get_zero_checksum() {
   static const std::uint32_t checksum = compute_block_checksum(std::array<std::byte, kBlockSize>{});
@@ -49,7 +51,7 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
         load->finish_load();
       });
     }
-    start_requests(sources_, kMaxGapBlocks);
+    start_requests(sources_);
   }
 
  private:
@@ -76,20 +78,20 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
     return result_.blocks.data.get_bytes().subspan(index * kBlockSize, kBlockSize);
   }
 
-  void start_requests(Sources sources, std::uint64_t max_gap_blocks) {
+  void start_requests(Sources sources) {
     while (!sources.empty()) {
       std::size_t count = 1;
       while (count < sources.size() &&
-             sources[count].location <= sources[count - 1].location + max_gap_blocks + 1 &&
+             sources[count].location <= sources[count - 1].location + kMaxGapBlocks + 1 &&
              count_spanned_blocks(sources.first(count + 1)) <= kMaxTransferBlockCount) {
         ++count;
       }
-      start_request(sources.first(count));
+      start_request(sources.first(count), 1);
       sources = sources.subspan(count);
     }
   }
 
-  void start_request(Sources sources) {
+  void start_request(Sources sources, int attempt) {
     const std::size_t size = count_spanned_blocks(sources) * kBlockSize;
     const Buffer destination =
         is_contiguous(sources) ? result_.blocks.data.slice(sources.front().index * kBlockSize, size)
@@ -98,8 +100,9 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
     ++result_.disk_request_count;
     state_.io.read(
         state_.superblock.geometry.get_data_offset() + (sources.front().location * kBlockSize),
-        destination, [load = shared_from_this(), sources, destination](const Status& status) {
-          load->finish_request(sources, destination, status);
+        destination,
+        [load = shared_from_this(), sources, destination, attempt](const Status& status) {
+          load->finish_request(sources, destination, status, attempt);
         });
   }
 
@@ -110,12 +113,14 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
     return temporary_space_.take_prefix(size);
   }
 
-  void finish_request(Sources sources, const Buffer& data, const Status& status) {
-    if (!status && count_spanned_blocks(sources) > sources.size()) {
-      count_probe("store.read_retried_without_gaps");  // The unreadable sector may be in a gap.
-      start_requests(sources, 0);
+  void finish_request(Sources sources, const Buffer& data, const Status& status, int attempt) {
+    if (!status && sources.size() > 1) {
+      count_probe("store.read_retried_by_block");  // An unreadable sector costs only its block.
+      for (std::size_t index = 0; index < sources.size(); ++index) {
+        start_request(sources.subspan(index, 1), attempt + 1);
+      }
     } else {
-      store_blocks(sources, data, status);
+      store_blocks(sources, data, status, attempt);
     }
     if (--pending_count_ == 0) {
       finish_load();
@@ -141,19 +146,25 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
     callback_(std::move(result_));
   }
 
-  void store_blocks(Sources sources, const Buffer& data, const Status& status) {
-    for (const auto [location, index] : sources) {
-      const ByteSpan block =
-          data.get_bytes().subspan((location - sources.front().location) * kBlockSize, kBlockSize);
-      if (!status || !references_[index].matches(block)) {
+  void store_blocks(Sources sources, const Buffer& data, const Status& status, int attempt) {
+    for (const Source& source : sources) {
+      const ByteSpan block = data.get_bytes().subspan(
+          (source.location - sources.front().location) * kBlockSize, kBlockSize);
+      if (status && references_[source.index].matches(block)) {
+        if (block.data() != get_output(source.index).data()) {
+          copy_bytes(block, get_output(source.index).data());
+        }
+      } else if (attempt < (status ? kMaxMismatchCount : kMaxDiskAttemptCount)) {
+        ++pending_count_;
+        state_.io.retry_later(attempt, [load = shared_from_this(), &source, attempt] {
+          --load->pending_count_;
+          load->start_request({&source, 1}, attempt + 1);
+        });
+      } else {
         count_probe("store.block_damaged");
-        result_.damaged_indexes.push_back(index);
-      } else if (block.data() != get_output(index).data()) {
-        copy_bytes(block, get_output(index).data());
+        result_.damaged_indexes.push_back(source.index);
+        result_.io_status = status ? result_.io_status : status;
       }
-    }
-    if (!status) {
-      result_.io_status = status;
     }
   }
 

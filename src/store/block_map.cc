@@ -9,8 +9,8 @@ namespace {
 
 void add_if_selected(const MapEntry& entry, Interval range, MapLookup& lookup) {
   if (lookup.needs_only_allocation) {
-    if (entry.is_data()) {
-      lookup.allocated.add(entry.get_range());
+    if (entry.is_data() || entry.is_lost()) {
+      lookup.allocated.add(entry.clip(range).get_range());
     }
   } else if (entry.get_version() >= lookup.min_version && entry.get_kind() != EntryKind::kHole) {
     lookup.entries.push_back(entry.clip(range));
@@ -33,14 +33,25 @@ bool BlockMap::is_covered_by_overlay(Interval range) const {
   return range.begin >= range.end;
 }
 
-std::vector<Interval> BlockMap::list_damaged_ranges() const {
-  std::vector<Interval> ranges;
-  for (auto page = pages.begin(); page != pages.end(); ++page) {
-    if (page->second.is_damaged || (is_oversized && page->second.count_excess_tombstones() > 0)) {
-      ranges.push_back(get_page_range(page));
-    }
+std::vector<MapEntry> BlockMap::list_lost_entries(std::uint32_t page_key,
+                                                  std::size_t max_count) const {
+  std::vector<MapEntry> entries;
+  const auto page = pages.find(page_key);
+  if (page == pages.end() || !page->second.is_damaged) {
+    return entries;
   }
-  return ranges;
+  Interval range = get_page_range(page);
+  for (auto newer = overlay.lower_bound(range.begin);
+       range.begin < range.end && entries.size() < max_count;) {
+    const std::uint64_t end =
+        newer == overlay.end() ? range.end : std::min(range.end, newer->get_begin());
+    if (range.begin < end) {
+      entries.push_back(
+          MapEntry::for_range({range.begin, end}, page->second.max_version, EntryKind::kLost));
+    }
+    range.begin = newer == overlay.end() ? range.end : (newer++)->get_end();
+  }
+  return entries;
 }
 
 std::uint64_t BlockMap::look_up(Interval range, MapLookup& lookup) {
@@ -70,7 +81,7 @@ std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
   const PageSummary& summary = page->second;
   const Interval page_range = get_page_range(page);
   range.end = std::min(range.end, page_range.end);
-  if (lookup.needs_only_allocation && !summary.is_damaged &&
+  if (lookup.needs_only_allocation && !summary.is_damaged && summary.lost_count == 0 &&
       (summary.data_count == 0 || summary.data_count == page_range.end - page_range.begin)) {
     if (summary.data_count != 0) {
       lookup.allocated.add(range);
@@ -80,11 +91,16 @@ std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
   if (summary.max_version < lookup.min_version) {
     return range.end;
   }
+  if (summary.is_damaged) {
+    add_if_selected(MapEntry::for_range(range, summary.max_version, EntryKind::kLost), range,
+                    lookup);
+    return range.end;
+  }
   if (lookup.page_keys.empty() || lookup.page_keys.back() != page->first) {
     lookup.page_keys.push_back(page->first);
   }
   if (!summary.is_loaded()) {
-    (summary.is_damaged ? lookup.has_damage : lookup.needs_fetch) = true;
+    lookup.needs_fetch = true;
     return range.end;
   }
   summary.cached->is_referenced = true;
@@ -104,7 +120,7 @@ void compact_tombstones(std::vector<MapEntry>& entries, bool is_complete) {
       const bool is_same_tombstone = previous.get_end() == entry.get_begin() &&
                                      previous.get_version() == entry.get_version() &&
                                      previous.get_kind() == entry.get_kind();
-      if (is_same_tombstone || is_complete) {
+      if (is_same_tombstone || (is_complete && !entry.is_lost() && !previous.is_lost())) {
         previous =
             MapEntry::for_range({previous.get_begin(), entry.get_end()},
                                 std::max(previous.get_version(), entry.get_version()),

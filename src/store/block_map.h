@@ -52,10 +52,13 @@ struct PageSummary {
   std::uint32_t write_generation = 0;
   std::uint8_t entry_count = 0;
   std::uint8_t data_count = 0;
-  bool is_damaged = false;
+  std::uint8_t lost_count = 0;
+  bool is_damaged = false;  // It reads as one lost entry with max_version.
 
   // Returns the number of tombstones that merging would remove at least.
-  [[nodiscard]] int count_excess_tombstones() const { return entry_count - (2 * data_count) - 1; }
+  [[nodiscard]] int count_excess_tombstones() const {
+    return entry_count - (2 * (data_count + lost_count)) - 1;
+  }
   [[nodiscard]] bool is_loaded() const {
     return cached != nullptr && cached->state != CachedPage::State::kLoading;
   }
@@ -76,7 +79,6 @@ struct MapLookup {
   IntervalSet allocated;                     // Its intervals count towards max_entry_count.
   PageKeys page_keys;                        // The pages that the result depends on.
   bool needs_fetch = false;                  // If set, the output is incomplete.
-  bool has_damage = false;                   // If set, the output is incomplete.
 };
 
 // The committed blocks of one replica: pages that partition the block numbers, and an overlay of
@@ -92,7 +94,6 @@ struct BlockMap {
   std::uint64_t used_blocks = 0;  // Data entries in the overlay and in the pages.
   bool is_complete = false;       // See Store::mark_complete.
   bool is_removed = false;
-  bool is_oversized = false;  // Its pages of mostly tombstones count as damaged until dropped.
 
   // State of the MapUpdater.
   bool is_queued = false;
@@ -107,7 +108,10 @@ struct BlockMap {
   }
   [[nodiscard]] Interval get_page_range(Directory::const_iterator page) const;
   [[nodiscard]] bool is_covered_by_overlay(Interval range) const;
-  [[nodiscard]] std::vector<Interval> list_damaged_ranges() const;
+  // Returns at most `max_count` lost entries for the blocks of a damaged page that have no entry in
+  // the overlay.
+  [[nodiscard]] std::vector<MapEntry> list_lost_entries(std::uint32_t page_key,
+                                                        std::size_t max_count) const;
 
   // Appends the entries in `range` with a version of at least `lookup.min_version`. Returns the
   // block at which it stopped, which is above range.begin unless the range is empty.
@@ -143,8 +147,8 @@ Entries::iterator erase_range(Entries& entries, typename Entries::iterator first
   return position;
 }
 
-// Joins the pieces of each tombstone. If `is_complete`, also replaces every sequence of tombstones
-// without data in between by one merged tombstone.
+// Joins the pieces of each range. If `is_complete`, also replaces every sequence of tombstones
+// without a data or lost entry in between by one merged tombstone.
 void compact_tombstones(std::vector<MapEntry>& entries, bool is_complete);
 
 }  // namespace catena

@@ -13,10 +13,14 @@ constexpr std::size_t kMaxScanStepCount = 4096;
 
 using MapEntries = absl::InlinedVector<MapEntry, 4>;
 
+Extent make_extent(const MapEntry& entry) {
+  return {entry.get_begin(), entry.get_end() - entry.get_begin(), entry.get_version(),
+          static_cast<ExtentKind>(entry.get_kind())};
+}
+
 bool is_selected(const MapEntry& entry, const IntervalSet& versions) {
   const LogIndex version = entry.get_version();
-  return versions.overlaps(
-      {entry.get_kind() == EntryKind::kMergedTombstone ? 0 : version, version + 1});
+  return versions.overlaps({make_extent(entry).has_version_bound() ? 0 : version, version + 1});
 }
 
 // Removes the entries that `request` does not select or has no space for. Lowers `next_block` to
@@ -38,16 +42,23 @@ void select_entries(MapEntries& entries, const ScanRequest& request, std::uint64
   entries.resize(count);
 }
 
-void add_extent(std::vector<Extent>& extents, const MapEntry& entry) {
-  const Extent extent{entry.get_begin(), entry.get_end() - entry.get_begin(), entry.get_version(),
-                      std::to_underlying(entry.get_kind())};
+void add_extent(std::vector<Extent>& extents, const Extent& extent) {
   if (!extents.empty() && extents.back().version == extent.version &&
-      extents.back().is_zero == extent.is_zero &&
+      extents.back().kind == extent.kind &&
       extents.back().first_block + extents.back().block_count == extent.first_block) {
     extents.back().block_count += extent.block_count;
   } else {
     extents.push_back(extent);
   }
+}
+
+std::vector<std::uint64_t> list_lost_blocks(const MapEntries& entries) {
+  std::vector<std::uint64_t> blocks;
+  for (const MapEntry& entry : entries | std::views::filter(&MapEntry::is_lost)) {
+    std::ranges::copy(std::views::iota(entry.get_begin(), entry.get_end()),
+                      std::back_inserter(blocks));
+  }
+  return blocks;
 }
 
 // Removes the elements of `element_size` bytes at the ascending `indexes`.
@@ -65,11 +76,11 @@ ScanResult make_scan_result(const MapEntries& entries, std::uint64_t next_block,
   ScanResult result{.batch = {{}, std::move(loaded.blocks)}, .next_block = next_block};
   std::size_t data_index = 0;
   for (const MapEntry& entry : entries) {
+    Extent extent = make_extent(entry);
     if (entry.is_data() && std::ranges::binary_search(loaded.damaged_indexes, data_index++)) {
-      result.damaged_blocks.push_back(entry.get_begin());
-    } else {
-      add_extent(result.batch.extents, entry);
+      extent.kind = ExtentKind::kLost;
     }
+    add_extent(result.batch.extents, extent);
   }
   erase_elements(result.batch.blocks.checksums, kChecksumSize, loaded.damaged_indexes);
   erase_elements(result.batch.blocks.data, kBlockSize, loaded.damaged_indexes);
@@ -78,13 +89,9 @@ ScanResult make_scan_result(const MapEntries& entries, std::uint64_t next_block,
 
 }  // namespace
 
-Status check_lookup(const BlockMap& map, const MapLookup& lookup) {
+Status check_map_exists(const BlockMap& map) {
   if (map.is_removed) {
     return make_error(ErrorCode::kNotFound, "replica of volume={} was removed", map.volume);
-  }
-  if (lookup.has_damage) {
-    return make_error(ErrorCode::kCorruption, "block map of volume={} has a damaged page",
-                      map.volume);
   }
   return {};
 }
@@ -92,7 +99,7 @@ Status check_lookup(const BlockMap& map, const MapLookup& lookup) {
 template <typename Value, typename Retry>
 bool BlockReader::require_complete(BlockMap& map, const MapLookup& lookup,
                                    Store::Completion<Value>& completion, Retry retry) {
-  if (Status status = check_lookup(map, lookup); !status) {
+  if (Status status = check_map_exists(map); !status) {
     complete_later(state_.io, std::move(completion), std::unexpected(std::move(status.error())));
     return false;
   }
@@ -112,8 +119,10 @@ void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
                         [this, map, range](auto done) { read(map, range, std::move(done)); })) {
     return;
   }
-  if (std::ranges::none_of(lookup.entries, &MapEntry::is_data)) {
-    complete_later(state_.io, std::move(completion), ReadResult{});
+  if (std::vector<std::uint64_t> lost_blocks = list_lost_blocks(lookup.entries);
+      !lost_blocks.empty() || std::ranges::none_of(lookup.entries, &MapEntry::is_data)) {
+    complete_later(state_.io, std::move(completion),
+                   ReadResult{.damaged_blocks = std::move(lost_blocks)});
     return;
   }
   auto finish = [range, completion = std::move(completion)](LoadedBlocks loaded) mutable {

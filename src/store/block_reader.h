@@ -42,8 +42,8 @@ class BlockReader {
   absl::flat_hash_map<Location, absl::InlinedVector<LoadCallback, 1>> pending_loads_;
 };
 
-// Returns kNotFound if `map` was removed, and kCorruption if `lookup` met a damaged page.
-Status check_lookup(const BlockMap& map, const MapLookup& lookup);
+// Returns kNotFound if `map` was removed.
+Status check_map_exists(const BlockMap& map);
 
 // Runs `completion` with `result` in this iteration of the loop.
 template <typename Value>

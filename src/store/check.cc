@@ -67,6 +67,7 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
     std::vector<MapEntry> entries;
     DataReferences blocks;
     for (const MapEntry& entry : lookup.entries) {
+      replica_.lost_ranges += entry.is_lost() ? 1 : 0;
       if (entry.is_data()) {
         add_live_reference(entry.get_location());
         entries.push_back(entry);
@@ -123,6 +124,7 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
     report_.used_blocks += replica.used_blocks;
     report_.damaged_blocks += replica.damaged_blocks;
     report_.damaged_pages += replica.damaged_pages;
+    report_.lost_ranges += replica.lost_ranges;
     report_.replicas.push_back(replica);
   }
 

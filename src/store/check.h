@@ -14,6 +14,7 @@ struct ReplicaReport {
   std::uint64_t uncommitted_blocks = 0;
   std::uint64_t damaged_blocks = 0;  // Committed blocks that fail their checksum.
   std::uint64_t damaged_pages = 0;   // Unreadable pages of the block map.
+  std::uint64_t lost_ranges = 0;  // Map entries that read as damaged, and that the store knows of.
   // Hash of the number, version and checksum of every committed data block. Replicas with the same
   // committed content have the same digest.
   std::uint64_t digest = 0;
@@ -29,6 +30,7 @@ struct StoreReport {
   std::uint64_t misallocated_blocks = 0;
   std::uint64_t damaged_blocks = 0;
   std::uint64_t damaged_pages = 0;
+  std::uint64_t lost_ranges = 0;
   std::vector<ReplicaReport> replicas;  // In ascending order of volume, including volume 0.
 
   [[nodiscard]] bool is_clean() const {

@@ -50,7 +50,7 @@ class CheckpointReader {
       const bool is_ordered = map.pages.empty() ? record->first_block == 0
                                                 : record->first_block > map.pages.rbegin()->first;
       if (!is_ordered || record->entry_count > kMaxPageEntries ||
-          record->data_count > record->entry_count ||
+          record->data_count + record->lost_count > record->entry_count ||
           record->stored.location >= geometry_.page_blocks ||
           !page_locations_.add(record->stored.location)) {
         return false;
@@ -60,7 +60,8 @@ class CheckpointReader {
           PageSummary{.stored = record->stored,
                       .max_version = record->max_version,
                       .entry_count = static_cast<std::uint8_t>(record->entry_count),
-                      .data_count = static_cast<std::uint8_t>(record->data_count)});
+                      .data_count = record->data_count,
+                      .lost_count = record->lost_count});
       map.used_blocks += record->data_count;
     }
     return entry.payload.empty();
@@ -181,7 +182,7 @@ bool CheckpointWriter::encode_pages() {
   for (; page != pages.end() && records.size() < kChunkSize / sizeof(PageRecord); ++page) {
     const PageSummary& summary = page->second;
     records.push_back({summary.max_version, summary.stored, page->first, summary.entry_count,
-                       summary.data_count});
+                       summary.data_count, summary.lost_count});
   }
   if (!records.empty()) {
     encoder_.add_entry(EntryType::kPages, map_index_, std::as_bytes(std::span(records)));

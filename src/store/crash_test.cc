@@ -216,7 +216,8 @@ class CrashRun {
       return;
     }
     const BlockBatch batch{
-        {{range.begin, blocks.size(), content.version, content.is_data ? 0U : 1U}},
+        {{range.begin, blocks.size(), content.version,
+          content.is_data ? ExtentKind::kData : ExtentKind::kTombstone}},
         content.is_data ? make_test_blocks(range, content.version) : BlockData()};
     const bool is_concurrent = draw(4) == 0;
     const Status status = harness_.wait_for<void>([&](auto done) {
@@ -298,12 +299,13 @@ class CrashRun {
         {0, kVolumeBlockCount}, {{1, ~LogIndex{0}}}, static_cast<std::uint32_t>(1 + draw(64))};
     while (request.range.begin < request.range.end) {
       Result<ScanResult> result = harness_.scan(volume, request);
-      ASSERT_TRUE(result && result->damaged_blocks.empty());
+      ASSERT_TRUE(result);
       ASSERT_GT(result->next_block, request.range.begin);
       for (const Extent& extent : result->batch.extents) {
         const Interval range{extent.first_block, extent.first_block + extent.block_count};
-        fill_blocks(volume, replica, range, {extent.version, extent.is_zero == 0});
-        if (extent.is_zero == 0) {
+        ASSERT_NE(extent.kind, ExtentKind::kLost);
+        fill_blocks(volume, replica, range, {extent.version, extent.kind == ExtentKind::kData});
+        if (extent.kind == ExtentKind::kData) {
           const Buffer data =
               result->batch.blocks.data.take_prefix(extent.block_count * kBlockSize);
           ASSERT_TRUE(has_content(data.get_bytes(), range, extent.version));

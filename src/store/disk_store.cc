@@ -197,6 +197,11 @@ bool DiskStore::can_add_replica() const {
          state_->replicas.get_state_size() < limit * kStateSizePerReplica;
 }
 
+bool DiskStore::has_map_space(VolumeId volume) const {
+  const StoredReplica* replica = state_->replicas.find(volume);
+  return replica == nullptr || state_->maps.has_space(*replica->map);
+}
+
 void DiskStore::set_metadata(VolumeId volume, std::string metadata) {
   const std::size_t size = metadata.size();
   CATENA_CHECK(size <= kMaxMetadataSize, "volume={} size={}", volume, size);
@@ -274,20 +279,6 @@ void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_all
                  state_->io.defer(
                      [this, task = std::move(task)]() mutable { submit_install(std::move(task)); });
                });
-}
-
-void DiskStore::drop_damaged_pages(VolumeId volume) {
-  const StoredReplica* replica = state_->replicas.find(volume);
-  if (replica == nullptr) {
-    return;
-  }
-  for (const Interval range : replica->map->list_damaged_ranges()) {
-    submit_mutation(volume, sizeof(MapEntry), [this, map = replica->map, range] {
-      if (!map->is_removed) {
-        apply_entries(*map, {{MapEntry::for_range(range, 0, EntryKind::kHole)}});
-      }
-    });
-  }
 }
 
 void DiskStore::mark_complete(VolumeId volume) {
@@ -377,10 +368,10 @@ void DiskStore::notify_listener() {
     }
     return;
   }
-  for (const VolumeId volume : state_->maps.take_damaged_volumes()) {
-    const StoredReplica* replica = state_->replicas.find(volume);
-    if (replica != nullptr && !replica->map->list_damaged_ranges().empty()) {
-      listener_->handle_map_damage(volume);
+  for (const DamagedPage& page : state_->maps.take_damaged_pages()) {
+    if (!page.map->is_removed) {
+      listener_->handle_map_damage(page.map->volume, page.range);
+      replace_damaged_page(page);
     }
   }
   has_released_space_ |= state_->maps.take_background_release();
@@ -455,6 +446,19 @@ void DiskStore::discard_records(VolumeId volume, LogIndex first_index) {
   });
 }
 
+// The lost entries are logged, because the locations of the page's blocks are reused afterwards.
+void DiskStore::replace_damaged_page(const DamagedPage& page) {
+  const std::size_t size_limit = journal_.get_group_size_limit();
+  submit_mutation(page.map->volume, size_limit, [this, page, size_limit] {
+    const std::vector<MapEntry> entries =
+        page.map->list_lost_entries(page.range.begin, size_limit / sizeof(MapEntry));
+    if (!page.map->is_removed && !entries.empty()) {
+      apply_entries(*page.map, entries);
+      state_->io.defer([this, page] { replace_damaged_page(page); });
+    }
+  });
+}
+
 void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
   const Demand demand{true, true, task->batch.blocks.get_block_count(),
                       journal_.get_group_size_limit()};
@@ -466,8 +470,7 @@ void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
 void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
   InstallPlan plan = plan_install(*task->map, task->batch);
   const std::optional<Error>& failure = state_->io.get_failure();
-  if (Status status = failure ? std::unexpected(*failure) : check_lookup(*task->map, plan.lookup);
-      !status) {
+  if (Status status = failure ? std::unexpected(*failure) : check_map_exists(*task->map); !status) {
     task->completion(std::move(status));
   } else if (plan.lookup.needs_fetch) {
     BlockMap& map = *task->map;

@@ -33,6 +33,7 @@ class DiskStore final : public Store {
   [[nodiscard]] SpaceUsage get_space_usage() const override;
   [[nodiscard]] std::uint64_t get_used_blocks(VolumeId volume) const override;
   [[nodiscard]] bool can_add_replica() const override;
+  [[nodiscard]] bool has_map_space(VolumeId volume) const override;
 
   void set_metadata(VolumeId volume, std::string metadata) override;
   void remove_replica(VolumeId volume) override;
@@ -41,7 +42,6 @@ class DiskStore final : public Store {
   void discard_uncommitted(VolumeId volume) override;
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
-  void drop_damaged_pages(VolumeId volume) override;
   void mark_complete(VolumeId volume) override;
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;
@@ -95,6 +95,7 @@ class DiskStore final : public Store {
   void apply_commit(VolumeId volume, LogIndex index, ByteSpan commit_state);
   void apply_entries(BlockMap& map, std::span<const MapEntry> entries);
   void discard_records(VolumeId volume, LogIndex first_index);
+  void replace_damaged_page(const DamagedPage& page);
   void submit_install(std::unique_ptr<InstallTask> task);
   void run_install(std::unique_ptr<InstallTask> task);
   bool apply_install(InstallTask& task, InstallPlan& plan);

@@ -3,31 +3,47 @@
 namespace catena {
 namespace {
 
-// The following two expect the existing entries of `range` in `plan.lookup`.
+// Returns whether `extent` of `batch` is newer than `entry`, or repairs it.
+bool replaces_entry(const BlockBatch& batch, const Extent& extent, const MapEntry& entry) {
+  if (entry.is_lost() && extent.kind != ExtentKind::kLost) {
+    IntervalSet later_versions{{extent.version + 1, entry.get_version() + 1}};
+    later_versions.remove_all(batch.covered_versions);
+    return later_versions.empty();
+  }
+  return extent.kind == ExtentKind::kData ? entry.get_version() <= extent.version
+                                          : entry.get_version() < extent.version;
+}
 
-void plan_data(InstallPlan& plan, Interval range, LogIndex version, const BlockData& blocks,
+// The following two expect the existing entries in the range of `extent` in `plan.lookup`.
+
+void plan_data(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
                Location& block_index) {
   const auto& existing = plan.lookup.entries;
-  for (std::uint64_t block = range.begin; block < range.end; ++block, ++block_index) {
+  for (std::uint64_t block = extent.first_block; block < extent.get_range().end;
+       ++block, ++block_index) {
     const auto* entry = std::lower_bound(existing.begin(), existing.end(), block, EntryOrder());
     const bool is_mapped = entry != existing.end() && entry->get_begin() <= block;
-    if (!is_mapped || entry->get_version() <= version) {
-      plan.data_entries.push_back(
-          MapEntry::for_data(block, version, {block_index, blocks.get_checksum(block_index)}));
+    if (!is_mapped || replaces_entry(batch, extent, *entry)) {
+      plan.data_entries.push_back(MapEntry::for_data(
+          block, extent.version, {block_index, batch.blocks.get_checksum(block_index)}));
       plan.allocated_blocks += is_mapped && entry->is_data() ? 0 : 1;
     }
   }
 }
 
-void plan_tombstone(InstallPlan& plan, Interval range, LogIndex version, EntryKind kind) {
+void plan_range(InstallPlan& plan, const BlockBatch& batch, const Extent& extent) {
+  Interval range = extent.get_range();
   const auto add_piece = [&](std::uint64_t end) {
     if (range.begin < end) {
-      plan.tombstones.push_back(MapEntry::for_range({range.begin, end}, version, kind));
+      plan.tombstones.push_back(MapEntry::for_range({range.begin, end}, extent.version,
+                                                    static_cast<EntryKind>(extent.kind)));
     }
   };
-  for (const MapEntry& newer : plan.lookup.entries) {
-    add_piece(newer.get_begin());
-    range.begin = newer.get_end();
+  for (const MapEntry& entry : plan.lookup.entries) {
+    if (!replaces_entry(batch, extent, entry)) {
+      add_piece(entry.get_begin());
+      range.begin = entry.get_end();
+    }
   }
   add_piece(range.end);
 }
@@ -40,13 +56,14 @@ Status validate_batch(const BlockBatch& batch) {
   for (const Extent& extent : batch.extents) {
     if (extent.first_block < previous_end || extent.block_count == 0 ||
         !is_valid_block_range(extent.first_block, extent.block_count) ||
-        extent.version > MapEntry::kMaxVersion || extent.is_zero > kMergedTombstone) {
+        extent.version > MapEntry::kMaxVersion || !extent.has_valid_kind()) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "invalid extent: first_block={} block_count={} version={} is_zero={}",
-                        extent.first_block, extent.block_count, extent.version, extent.is_zero);
+                        "invalid extent: first_block={} block_count={} version={} kind={}",
+                        extent.first_block, extent.block_count, extent.version,
+                        std::to_underlying(extent.kind));
     }
     previous_end = extent.first_block + extent.block_count;
-    block_count += extent.is_zero == 0 ? extent.block_count : 0;
+    block_count += extent.get_data_block_count();
   }
   if (block_count > kMaxTransferBlockCount || block_count != batch.blocks.get_block_count() ||
       block_count * kBlockSize != batch.blocks.data.size()) {
@@ -61,15 +78,14 @@ InstallPlan plan_install(BlockMap& map, const BlockBatch& batch) {
   InstallPlan plan;
   Location block_index = 0;
   for (const Extent& extent : batch.extents) {
-    const Interval range{extent.first_block, extent.first_block + extent.block_count};
-    // A tombstone needs only the entries that survive it, so older pages are not loaded.
-    plan.lookup.min_version = extent.is_zero == 0 ? 0 : extent.version;
+    // A range needs only the entries that may survive it, so older pages are not loaded.
+    plan.lookup.min_version = extent.kind == ExtentKind::kData ? 0 : extent.version;
     plan.lookup.entries.clear();
-    map.look_up(range, plan.lookup);
-    if (extent.is_zero == 0) {
-      plan_data(plan, range, extent.version, batch.blocks, block_index);
+    map.look_up(extent.get_range(), plan.lookup);
+    if (extent.kind == ExtentKind::kData) {
+      plan_data(plan, batch, extent, block_index);
     } else {
-      plan_tombstone(plan, range, extent.version, static_cast<EntryKind>(extent.is_zero));
+      plan_range(plan, batch, extent);
     }
   }
   return plan;

@@ -10,9 +10,9 @@ namespace catena {
 
 // The parts of a BlockBatch that are not older than the content of a block map.
 struct InstallPlan {
-  MapLookup lookup;  // The other fields are valid only if it needs no fetch and has no damage.
+  MapLookup lookup;                    // The other fields are valid only if it needs no fetch.
   std::vector<MapEntry> data_entries;  // Each location is an index into the blocks of the batch.
-  std::vector<MapEntry> tombstones;
+  std::vector<MapEntry> tombstones;    // And lost entries.
   std::uint64_t allocated_blocks = 0;  // Data entries that replace no data.
 };
 

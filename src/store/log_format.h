@@ -64,7 +64,8 @@ struct PageRecord {
   StoredBlock stored;
   std::uint32_t first_block;
   std::uint16_t entry_count;
-  std::uint16_t data_count;
+  std::uint8_t data_count;
+  std::uint8_t lost_count;
 };
 static_assert(sizeof(PageRecord) == 24);
 

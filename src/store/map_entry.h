@@ -35,9 +35,9 @@ struct DataReference {
   }
 };
 
-// The first three values equal Extent::is_zero. A hole erases entries and is never part of a page.
-enum class EntryKind : std::uint8_t { kData, kTombstone, kMergedTombstone, kHole };
-inline constexpr EntryKind kLastEntryKind = EntryKind::kHole;
+// The values equal those of ExtentKind. A hole erases entries and is never part of a page.
+enum class EntryKind : std::uint8_t { kData, kTombstone, kMergedTombstone, kHole, kLost };
+inline constexpr EntryKind kLastEntryKind = EntryKind::kLost;
 
 // One data block, or a range of blocks without data. The layout is that on the disk.
 #pragma pack(push, 4)
@@ -60,6 +60,7 @@ class MapEntry {
     return static_cast<EntryKind>((high_kind_bit_ << 2U) | low_kind_bits_);
   }
   [[nodiscard]] bool is_data() const { return get_kind() == EntryKind::kData; }
+  [[nodiscard]] bool is_lost() const { return get_kind() == EntryKind::kLost; }
   [[nodiscard]] LogIndex get_version() const { return version_; }
   [[nodiscard]] std::uint64_t get_begin() const { return first_block_; }
   [[nodiscard]] std::uint64_t get_end() const {

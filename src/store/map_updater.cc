@@ -19,6 +19,7 @@ void summarize_page(PageSummary& summary) {
   const std::vector<MapEntry>& entries = summary.cached->entries;
   summary.entry_count = entries.size();
   summary.data_count = std::ranges::count_if(entries, &MapEntry::is_data);
+  summary.lost_count = std::ranges::count_if(entries, &MapEntry::is_lost);
   summary.max_version = 0;
   for (const MapEntry& entry : entries) {
     summary.max_version = std::max(summary.max_version, entry.get_version());
@@ -54,7 +55,6 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
   map.used_blocks += entry.is_data() ? 1 : 0;
   if (entry.get_kind() == EntryKind::kHole) {
     map.is_complete = false;
-    map.is_oversized = false;
   }
   const auto newer = map.overlay.lower_bound(entry.get_begin());
   if (can_merge() && (newer == map.overlay.end() || newer->get_begin() >= entry.get_end())) {
@@ -71,7 +71,6 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
 
 void MapUpdater::mark_complete(BlockMap& map) {
   map.is_complete = true;
-  map.is_oversized = false;
   find_sparse_pages(map);
 }
 
@@ -96,9 +95,6 @@ void MapUpdater::make_progress() {
     }
   }
   has_background_release_ |= get_used_blocks() < used_blocks;
-  if (cache_.is_area_nearly_full()) {
-    find_oversized_map();
-  }
   if (remaining_steps_ == 0) {
     io_.request_progress_after_poll();
   }
@@ -185,10 +181,14 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
   if (entry.get_kind() != EntryKind::kHole) {
     entries.insert(position, entry);
   }
+  if (summary.lost_count != 0 || entry.is_lost()) {
+    summary.lost_count = std::ranges::count_if(entries, &MapEntry::is_lost);
+  }
   const std::size_t previous_count = std::exchange(summary.entry_count, entries.size());
   if (can_compact(map, summary)) {
     compact_tombstones(entries, true);
     summary.entry_count = entries.size();
+    summary.lost_count = std::ranges::count_if(entries, &MapEntry::is_lost);
   }
   if (entries.size() > max_page_entries_) {
     split_page(map, page, index);
@@ -346,23 +346,10 @@ void MapUpdater::join_pages(BlockMap& map, Page right) {
   check_density(map, std::prev(map.pages.erase(right)));
 }
 
-// Only the tombstones of an incomplete map can outgrow its share of the page area. Dropping the
-// pages of the largest such map costs one backfill, while a full area would fail the whole store.
-void MapUpdater::find_oversized_map() {
-  BlockMap* largest = nullptr;
-  std::uint64_t largest_excess = 1;
-  for (const auto& [id, map] : maps_) {
-    // The overlay has an entry for each page that is being dropped.
-    const std::uint64_t share = (map->used_blocks * 6 / max_page_entries_) + map->overlay.size();
-    if (!map->is_complete && !map->is_removed && map->pages.size() > share + largest_excess) {
-      largest = map.get();
-      largest_excess = map->pages.size() - share;
-    }
-  }
-  if (largest != nullptr && !std::exchange(largest->is_oversized, true)) {
-    count_probe("store.map_oversized");
-    damaged_volumes_.insert(largest->volume);
-  }
+// Only the tombstones of an incomplete map can outgrow its share of the page area.
+bool MapUpdater::has_space(const BlockMap& map) const {
+  const std::uint64_t share = (map.used_blocks * 6 / max_page_entries_) + 1;
+  return map.is_complete || map.pages.size() <= share || !cache_.is_area_nearly_full();
 }
 
 // Frees the only page of a map that has no entries.
@@ -391,7 +378,7 @@ void MapUpdater::drop_page(BlockMap& map, Page page) {
 void MapUpdater::handle_page_load(BlockMap& map, Page page) {
   Interval range = map.get_page_range(page);
   if (page->second.is_damaged && !map.is_removed && !map.is_covered_by_overlay(range)) {
-    damaged_volumes_.insert(map.volume);
+    damaged_pages_.push_back({maps_.at(map.id), range});
   }
   const std::uint64_t used_blocks = get_used_blocks();
   remaining_steps_ = kStepsPerIteration;

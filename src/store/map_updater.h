@@ -1,15 +1,19 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <vector>
 
 #include "store/mapped_blocks.h"
 #include "store/page_cache.h"
 
 namespace catena {
+
+struct DamagedPage {
+  std::shared_ptr<BlockMap> map;
+  Interval range;
+};
 
 // Owns the block maps and makes every change to them. A change never waits: if its page cannot be
 // modified now, it enters the overlay, and a background merge loads the page and applies it.
@@ -41,8 +45,11 @@ class MapUpdater {
   [[nodiscard]] std::uint64_t get_used_blocks() {
     return mapped_.get_references().get_total() + overlay_data_count_;
   }
-  // Returns the volumes in which a damaged page was found since the previous call.
-  absl::btree_set<VolumeId> take_damaged_volumes() { return std::exchange(damaged_volumes_, {}); }
+  // Returns the damaged pages that were found since the previous call. Each is dropped once the
+  // overlay covers its range.
+  std::vector<DamagedPage> take_damaged_pages() { return std::exchange(damaged_pages_, {}); }
+  // See Store::has_map_space.
+  [[nodiscard]] bool has_space(const BlockMap& map) const;
   // Returns whether background work has lowered the used blocks since the previous call.
   bool take_background_release() { return std::exchange(has_background_release_, false); }
 
@@ -64,7 +71,6 @@ class MapUpdater {
   bool shrink_sparse_pages(BlockMap& map);
   bool require_pages(BlockMap& map, const PageKeys& keys);
   void join_pages(BlockMap& map, Page right);
-  void find_oversized_map();
   void remove_empty_page(BlockMap& map);
   void drop_page(BlockMap& map, Page page);
   void handle_page_load(BlockMap& map, Page page);
@@ -80,7 +86,7 @@ class MapUpdater {
   MapRegistry maps_;
   std::uint64_t next_map_id_ = 0;
   std::deque<std::shared_ptr<BlockMap>> queue_;
-  absl::btree_set<VolumeId> damaged_volumes_;
+  std::vector<DamagedPage> damaged_pages_;
   std::uint64_t overlay_size_ = 0;
   std::uint64_t overlay_data_count_ = 0;
   std::size_t load_count_ = 0;

@@ -24,7 +24,8 @@ std::optional<std::vector<MapEntry>> decode_page(const Buffer& block, const Page
   }
   auto entries =
       decode_map_entries(block.slice(0, summary.entry_count * sizeof(MapEntry)), data_blocks);
-  if (!entries || std::ranges::count_if(*entries, &MapEntry::is_data) != summary.data_count) {
+  if (!entries || std::ranges::count_if(*entries, &MapEntry::is_data) != summary.data_count ||
+      std::ranges::count_if(*entries, &MapEntry::is_lost) != summary.lost_count) {
     return std::nullopt;
   }
   for (const MapEntry& entry : *entries) {
@@ -193,20 +194,31 @@ void PageCache::release_location(PageSummary& summary) {
 
 void PageCache::start_load(BlockMap& map, Page page) {
   add_page(map, page, State::kLoading);
-  const Buffer block = Buffer::allocate_aligned(kBlockSize);
-  io_.read(geometry_.get_page_offset() + (page->second.stored.location * kBlockSize), block,
-           [this, cached = page->second.cached, block](const Status& status) {
-             finish_load(*cached, block, status);
-           });
+  read_page(*page->second.cached, 1);
 }
 
-void PageCache::finish_load(CachedPage& cached, const Buffer& block, const Status& status) {
+void PageCache::read_page(CachedPage& cached, int attempt) {
+  const Location location = cached.map->pages.at(cached.first_block).stored.location;
+  const Buffer block = Buffer::allocate_aligned(kBlockSize);
+  io_.read(
+      geometry_.get_page_offset() + (location * kBlockSize), block,
+      [this, &cached, block, attempt](const Status& status) {
+        const auto page = cached.map->pages.find(cached.first_block);
+        auto entries = status ? decode_page(block, page->second, cached.map->get_page_range(page),
+                                            geometry_.get_data_blocks())
+                              : std::nullopt;
+        if (!entries && attempt < kMaxDiskAttemptCount) {
+          io_.retry_later(attempt, [this, &cached, attempt] { read_page(cached, attempt + 1); });
+        } else {
+          finish_load(cached, std::move(entries));
+        }
+      });
+}
+
+void PageCache::finish_load(CachedPage& cached, std::optional<std::vector<MapEntry>> entries) {
   BlockMap& map = *cached.map;
   const auto page = map.pages.find(cached.first_block);
   std::vector<Callback> waiters = std::exchange(cached.load_waiters, {});
-  auto entries = status ? decode_page(block, page->second, map.get_page_range(page),
-                                      geometry_.get_data_blocks())
-                        : std::nullopt;
   if (entries) {
     cached.entries = std::move(*entries);
     set_state(cached, State::kClean);

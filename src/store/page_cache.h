@@ -69,7 +69,8 @@ class PageCache {
   void add_page(BlockMap& map, Page page, CachedPage::State state);
   void release_location(PageSummary& summary);
   void start_load(BlockMap& map, Page page);
-  void finish_load(CachedPage& cached, const Buffer& block, const Status& status);
+  void read_page(CachedPage& cached, int attempt);
+  void finish_load(CachedPage& cached, std::optional<std::vector<MapEntry>> entries);
   void write_dirty_pages();
   void evict_clean_pages();
   void free_retired_locations(std::size_t max_count);

@@ -59,26 +59,52 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   void read_buffer(std::uint64_t offset, std::uint64_t size, Step step,
                    std::uint64_t wrap_size = std::numeric_limits<std::uint64_t>::max()) {
     buffer_ = Buffer::allocate_aligned(size);
-    for (std::uint64_t done = 0; done < size; ++pending_count_) {
+    unreadable_offsets_ = {};
+    for (std::uint64_t done = 0; done < size;) {
       const bool is_wrapped = done >= wrap_size;
       const std::uint64_t length =
           std::min(kReadSize, (is_wrapped ? size : std::min(size, wrap_size)) - done);
-      disk_.read(is_wrapped ? get_geometry().get_log_offset(0) + done - wrap_size : offset + done,
-                 buffer_.slice(done, length), [self = shared_from_this(), step](Status status) {
-                   if (!status) {
-                     self->read_status_ = std::move(status);
-                   }
-                   if (--self->pending_count_ == 0) {
-                     self->finish_step(self->read_status_ ? (*self.*step)() : self->read_status_);
-                   }
-                 });
+      read_part(is_wrapped ? get_geometry().get_log_offset(0) + done - wrap_size : offset + done,
+                {done, done + length}, step, 1);
       done += length;
     }
+  }
+
+  // A failed read is repeated block by block, since recovery may not need the unreadable one.
+  void read_part(std::uint64_t offset, Interval part, Step step, int attempt) {
+    ++pending_count_;
+    const Buffer destination = buffer_.slice(part.begin, part.end - part.begin);
+    disk_.read(offset, destination, [=, this, self = shared_from_this()](Status status) {
+      if (!status && attempt < kMaxDiskAttemptCount) {
+        loop_.start_timer(get_disk_retry_delay(attempt), [=, this, self = self] {
+          --pending_count_;
+          for (std::uint64_t done = 0; done < destination.size(); done += kBlockSize) {
+            read_part(offset + done, {part.begin + done, part.begin + done + kBlockSize}, step,
+                      attempt + 1);
+          }
+        });
+        return;
+      }
+      if (!status) {
+        std::ranges::fill(destination.get_bytes(), std::byte{0});
+        unreadable_offsets_.add(part);
+        read_status_ = std::move(status);
+      }
+      if (--pending_count_ == 0) {
+        finish_step((this->*step)());
+      }
+    });
+  }
+
+  // Returns the error of the read if a part of `offsets` in `buffer_` was unreadable.
+  [[nodiscard]] Status require_readable(Interval offsets) const {
+    return unreadable_offsets_.overlaps(offsets) ? read_status_ : Status();
   }
 
   Status handle_superblock() {
     const Result<Superblock> superblock = decode_superblock(buffer_, disk_.get_size());
     if (!superblock) {
+      CATENA_RETURN_IF_ERROR(require_readable({0, buffer_.size()}));  // It may look blank.
       return std::unexpected(superblock.error());
     }
     const StoreIdentity owner = superblock->get_identity();
@@ -103,6 +129,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Status handle_checkpoint() {
     const Superblock& superblock = state_->superblock;
+    CATENA_RETURN_IF_ERROR(require_readable({0, superblock.checkpoint_size}));
     const Buffer checkpoint = std::exchange(buffer_, {}).slice(0, superblock.checkpoint_size);
     std::uint32_t checksum = 0;
     for (ByteSpan rest = checkpoint.get_bytes(); !rest.empty();) {
@@ -158,6 +185,9 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       if (!require_window(cursor_.position, cursor_.position + 1, &Recovery::read_groups)) {
         return {};
       }
+      // An unreadable group must not pass as a torn one.
+      CATENA_RETURN_IF_ERROR(require_readable(
+          {get_window_offset(cursor_.position), get_window_offset(cursor_.position + 1)}));
       const std::optional<GroupHeader> header = find_header(cursor_.position);
       if (!header || header->previous_id != cursor_.previous_id) {
         break;
@@ -165,6 +195,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       if (!require_window(cursor_.position, header->get_end(), &Recovery::read_groups)) {
         return {};
       }
+      CATENA_RETURN_IF_ERROR(require_readable(
+          {get_window_offset(cursor_.position), get_window_offset(header->get_end())}));
       Buffer payload = buffer_.slice(get_window_offset(cursor_.position) + sizeof(GroupHeader),
                                      header->payload_size);
       if (compute_crc32c(payload.get_bytes()) != header->payload_checksum) {
@@ -320,7 +352,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Buffer buffer_;
   std::size_t pending_count_ = 0;
-  Status read_status_;
+  Status read_status_;                 // Of the last failed read.
+  IntervalSet unreadable_offsets_;     // In `buffer_`, which has zeroes there.
   std::uint64_t window_position_ = 0;  // Log position of `buffer_`.
   LogCursor cursor_;
   std::uint64_t search_position_ = 0;

@@ -37,22 +37,43 @@ struct RecoveredReplica {
   std::vector<Record> uncommitted_records;
 };
 
+// The values are those on the disk and on the wire.
+enum class ExtentKind : std::uint8_t {
+  kData = 0,
+  kTombstone = 1,
+  kMergedTombstone = 2,  // Stands for several tombstones with versions up to its own.
+  // Each block has the content of its last write up to this version, if any, which the replica
+  // cannot read. It reads as damaged and counts as allocated, but occupies no space.
+  kLost = 4,
+};
+
 // Consecutive committed blocks with one version.
 struct Extent {
   std::uint64_t first_block = 0;
   std::uint64_t block_count = 0;
   LogIndex version = 0;
-  std::uint64_t is_zero = 0;  // 1 or kMergedTombstone for a tombstone, which has no data.
-};
+  ExtentKind kind = ExtentKind::kData;
 
-// A tombstone that stands for several with versions up to its own. A scan selects it if any version
-// up to its own is requested, so its version may be outside the requested set.
-inline constexpr std::uint64_t kMergedTombstone = 2;
+  [[nodiscard]] Interval get_range() const { return {first_block, first_block + block_count}; }
+  [[nodiscard]] std::uint64_t get_data_block_count() const {
+    return kind == ExtentKind::kData ? block_count : 0;
+  }
+  // Returns whether `version` is only an upper bound. A scan selects such an extent if any version
+  // up to its own is requested, so its version may be outside the requested set.
+  [[nodiscard]] bool has_version_bound() const {
+    return kind == ExtentKind::kMergedTombstone || kind == ExtentKind::kLost;
+  }
+  [[nodiscard]] bool has_valid_kind() const {
+    return kind <= ExtentKind::kTombstone || has_version_bound();
+  }
+};
 
 // Committed blocks with their versions, in ascending order of block.
 struct BlockBatch {
   std::vector<Extent> extents;
-  BlockData blocks;  // The blocks of the extents that are not zero, concatenated.
+  BlockData blocks;  // The blocks of the data extents, concatenated.
+  // Set for a repair: no write with one of these versions is later than its block's extent.
+  IntervalSet covered_versions;
 };
 
 inline constexpr std::size_t kMaxBatchExtentCount = 4096;
@@ -66,16 +87,14 @@ struct ScanRequest {
 };
 
 struct ScanResult {
-  BlockBatch batch;
+  BlockBatch batch;  // A block that cannot be read or fails its checksum is in a lost extent.
   // The scan examined every block below this one. It is above range.begin, and range.end when the
   // scan is complete. A scan does bounded work, so it may stop early with an empty batch.
   std::uint64_t next_block = 0;
-  // Selected blocks that could not be read or failed their checksum. They are not in `batch`.
-  std::vector<std::uint64_t> damaged_blocks;
 };
 
 struct AllocatedBlocks {
-  IntervalSet blocks;  // Those with data, below `next_block`.
+  IntervalSet blocks;  // Those with data or lost, below `next_block`.
   // Above range.begin. It is below range.end after a bounded amount of work, or if the next
   // interval would exceed the requested count.
   std::uint64_t next_block = 0;
@@ -105,10 +124,9 @@ class StoreListener {
 
   // A write or flush failed, or shared metadata is damaged. No later sync completes.
   virtual void handle_store_failure(const Error& error) = 0;
-  // Part of the block map of `volume` is unreadable. Reads, scans and installs that need that part
-  // fail with kCorruption until Store::drop_damaged_pages is called. Also reported for a replica
-  // that is not complete and whose tombstones are about to exhaust the metadata area.
-  virtual void handle_map_damage(VolumeId volume) = 0;
+  // A page of the block map of `volume` is unreadable, so the blocks in `range` that were not
+  // written since are lost.
+  virtual void handle_map_damage(VolumeId volume, Interval range) = 0;
   // SpaceUsage has more free blocks than before, for a reason other than a call that just returned.
   virtual void handle_space_released() = 0;
 };
@@ -143,6 +161,9 @@ class Store {
   [[nodiscard]] virtual std::uint64_t get_used_blocks(VolumeId volume) const = 0;
   // Returns whether the metadata area can hold one more replica.
   [[nodiscard]] virtual bool can_add_replica() const = 0;
+  // Returns false if the replica is not complete and its tombstones are about to exhaust the
+  // metadata area. The caller then adds no record or extent to it.
+  [[nodiscard]] virtual bool has_map_space(VolumeId volume) const = 0;
 
   // Replaces the replica's metadata (at most 4 KiB), and creates an empty replica if none exists.
   // Volume 0 is an ordinary replica to the store; the server keeps its own metadata there.
@@ -158,17 +179,16 @@ class Store {
   virtual void discard_uncommitted(VolumeId volume) = 0;
 
   // Replaces each committed block or tombstone whose version is not above that in `batch`; an equal
-  // version repairs a damaged block. Only a merged tombstone's version may exceed the commit index.
-  // The mutation takes effect just before `completion` runs. Fails, and changes nothing, with
-  // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
-  // of its blocks would replace no data.
+  // version repairs a damaged block, and a lost extent needs a higher one. An older extent replaces
+  // a lost one if batch.covered_versions has the versions in between. Only an extent with a version
+  // bound may exceed the commit index. The mutation takes effect just before `completion` runs.
+  // Fails, and changes nothing, with kInvalidArgument if `batch` is malformed, and with kNoSpace if
+  // more than `max_allocated_blocks` of its blocks would replace no data.
   virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                        Completion<void> completion) = 0;
-  // Forgets the blocks and tombstones, of any version, in the unreadable parts of the block map.
-  virtual void drop_damaged_pages(VolumeId volume) = 0;
   // Declares that the replica holds every write through its commit index, which allows the store to
   // merge neighbouring tombstones and so bounds the size of the block map. It holds until a commit
-  // skips an index or pages are dropped.
+  // skips an index.
   virtual void mark_complete(VolumeId volume) = 0;
 
   // Starts a group commit and runs `callback` when all earlier mutations are durable. Callbacks

@@ -2,6 +2,7 @@
 
 #include "base/copy_bytes.h"
 #include "base/huge_page_pool.h"
+#include "base/probe.h"
 
 namespace catena {
 
@@ -48,15 +49,12 @@ Disk::Completion StoreIo::guard_completion(Function function) {
   });
 }
 
-template <typename Function>
-Disk::Completion StoreIo::require_success(Function function) {
-  return guard_completion([this, function = std::move(function)](Status status) mutable {
-    if (!status) {
-      fail(std::move(status.error()));
-    } else if (!failure_) {
-      function();
-    }
-  });
+void StoreIo::finish_write(Status status, Callback& callback) {
+  if (!status) {
+    fail(std::move(status.error()));
+  } else if (!failure_) {
+    callback();
+  }
 }
 
 void StoreIo::request_progress() {
@@ -79,16 +77,32 @@ void StoreIo::request_progress_after_poll() {
 
 void StoreIo::defer(Callback callback) { loop_.defer(lifetime_.guard(std::move(callback))); }
 
+void StoreIo::retry_later(int attempt, Callback callback) {
+  count_probe("store.disk_request_retried");
+  loop_.start_timer(get_disk_retry_delay(attempt), lifetime_.guard(std::move(callback)));
+}
+
 void StoreIo::read(std::uint64_t offset, Buffer destination, Disk::Completion completion) {
   disk_.read(offset, std::move(destination), guard_completion(std::move(completion)));
 }
 
-void StoreIo::write(std::uint64_t offset, Buffer source, Durability durability, Callback callback) {
+void StoreIo::write(std::uint64_t offset, Buffer source, Durability durability, Callback callback,
+                    int attempt) {
   if (failure_) {
     return;
   }
   const auto function = durability == Durability::kDurable ? &Disk::write_durably : &Disk::write;
-  (disk_.*function)(offset, std::move(source), require_success(std::move(callback)));
+  auto finish = [=, this, callback = std::move(callback)](Status status) mutable {
+    if (status || attempt == kMaxDiskAttemptCount) {
+      source = {};  // The callback may reuse the memory.
+      finish_write(std::move(status), callback);
+      return;
+    }
+    retry_later(attempt, [=, this, callback = std::move(callback)]() mutable {
+      write(offset, std::move(source), durability, std::move(callback), attempt + 1);
+    });
+  };
+  (disk_.*function)(offset, std::move(source), guard_completion(std::move(finish)));
 }
 
 void StoreIo::write_runs(std::uint64_t area_offset, const std::vector<BlockRun>& runs,
@@ -111,7 +125,9 @@ void StoreIo::write_runs(std::uint64_t area_offset, const std::vector<BlockRun>&
 
 void StoreIo::flush(Callback callback) {
   if (!failure_) {
-    disk_.flush(require_success(std::move(callback)));
+    disk_.flush(guard_completion([this, callback = std::move(callback)](Status status) mutable {
+      finish_write(std::move(status), callback);
+    }));
   }
 }
 

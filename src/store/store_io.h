@@ -20,6 +20,14 @@ struct BlockRun {
 
 enum class Durability : std::uint8_t { kCached, kDurable };
 
+// A failed read or write is repeated, since the fault may be in the path to the disk.
+inline constexpr int kMaxDiskAttemptCount = 4;
+
+// Returns the delay after the failure of `attempt`, which counts from 1: 4, 32 and 256 ms.
+inline Duration get_disk_retry_delay(int attempt) {
+  return Duration(500us) * (1U << (3U * attempt));
+}
+
 // Copies blocks into aligned memory and joins those at consecutive locations into runs.
 class RunBuilder {
  public:
@@ -52,10 +60,14 @@ class StoreIo {
   // Runs the progress handler after the loop has polled for I/O.
   void request_progress_after_poll();
   void defer(Callback callback);
+  // Runs `callback` when a request may be repeated after the failure of `attempt`.
+  void retry_later(int attempt, Callback callback);
 
   void read(std::uint64_t offset, Buffer destination, Disk::Completion completion);
-  // The following three fail the store on an error, and then never call `callback`.
-  void write(std::uint64_t offset, Buffer source, Durability durability, Callback callback);
+  // The following three fail the store on an error, and then never call `callback`. A write is
+  // retried first. A flush is not, because its failure may have discarded earlier writes.
+  void write(std::uint64_t offset, Buffer source, Durability durability, Callback callback,
+             int attempt = 1);
   // Writes each run at `area_offset` plus its location. `runs` must not be empty.
   void write_runs(std::uint64_t area_offset, const std::vector<BlockRun>& runs,
                   Durability durability, Callback callback);
@@ -68,8 +80,7 @@ class StoreIo {
  private:
   template <typename Function>
   Disk::Completion guard_completion(Function function);
-  template <typename Function>
-  Disk::Completion require_success(Function function);
+  void finish_write(Status status, Callback& callback);
 
   EventLoop& loop_;
   Disk& disk_;

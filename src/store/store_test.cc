@@ -186,6 +186,21 @@ TEST(StoreDamageTest, TornWriteIsDetectedAlthoughTheOldContentHasTheSameCrc) {
   EXPECT_EQ(test.read_version(0), 0);
 }
 
+TEST(StoreDamageTest, UnreadableLogBlockFailsTheStoreOnlyIfRecoveryNeedsIt) {
+  TestStore test;
+  test.write({0, 1});
+  test.wait_until_idle();
+  const auto open_without_block = [&](std::uint64_t position) {
+    test.crash();
+    const std::uint64_t offset = test.geometry.get_log_offset(position);
+    test.disk->get_faults().unreadable_offsets = {{offset, offset + 1}};
+    return test.open();
+  };
+  EXPECT_THAT(open_without_block(1), FailsWith(ErrorCode::kIo, "injected"));
+  ASSERT_TRUE(open_without_block(test.geometry.log_blocks - 1));
+  EXPECT_EQ(test.read_version(0), 1);
+}
+
 TEST(StoreDamageTest, DamagedCheckpointIsCorruption) {
   TestStore test;
   test.force_checkpoint();
@@ -227,12 +242,14 @@ TEST(StoreDamageTest, DamagedBlockIsReportedAndRepairedByAnEqualVersion) {
   ASSERT_TRUE(test.open());
   EXPECT_THAT(test.read(kVolume, {9, 14})->damaged_blocks, ElementsAre(11));
   const ScanResult scan = test.scan(kVolume, {{0, 100}, kAllVersions}).value();
-  EXPECT_THAT(scan.damaged_blocks, ElementsAre(11));
-  EXPECT_THAT(scan.batch.extents, ElementsAre(FieldsAre(10, 1, 1, 0), FieldsAre(12, 1, 1, 0)));
+  EXPECT_THAT(scan.batch.extents, ElementsAre(FieldsAre(10, 1, 1, ExtentKind::kData),
+                                              FieldsAre(11, 1, 1, ExtentKind::kLost),
+                                              FieldsAre(12, 1, 1, ExtentKind::kData)));
   EXPECT_EQ(compute_block_checksum(scan.batch.blocks.get_block(1)),
             make_test_blocks({12, 13}, 1).get_checksum(0));
 
-  ASSERT_TRUE(test.install(kVolume, {{{11, 1, 1, 0}}, make_test_blocks({11, 12}, 1)}, 0));
+  ASSERT_TRUE(
+      test.install(kVolume, {{{11, 1, 1, ExtentKind::kData}}, make_test_blocks({11, 12}, 1)}, 0));
   EXPECT_EQ(test.read_version(11), 1);
   test.expect_clean(3);
 }
@@ -259,7 +276,7 @@ TEST(StoreDamageTest, ReadSpansSmallGapsUnlessTheyAreUnreadable) {
 
   const std::uint64_t gap_offset = test.geometry.get_data_offset() + (30 * kBlockSize);
   test.disk->get_faults().unreadable_offsets = {{gap_offset, gap_offset + 1}};
-  EXPECT_EQ(count_disk_reads(), 2 + 3);
+  EXPECT_EQ(count_disk_reads(), 2 + 61);  // Each block of the failed request is read by itself.
 }
 
 TEST(StoreDamageTest, UncommittedRecordsEndBeforeTheFirstDamagedOne) {
@@ -276,28 +293,88 @@ TEST(StoreDamageTest, UncommittedRecordsEndBeforeTheFirstDamagedOne) {
   EXPECT_EQ(test.check()->replicas.at(0).uncommitted_blocks, 1);
 }
 
-TEST(StoreDamageTest, DroppingDamagedPagesKeepsOtherBlocksAndLeaksNothing) {
-  TestStore test(StoreGeometry::for_test(2000, 64), {.map_cache_pages = 2});
-  for (std::uint64_t block = 0; block < 1000; block += 50) {
-    test.write({block, block + 50});
+// Its first page has the blocks 0 to 203, with the versions 1 to 5.
+class DamagedPageTest : public testing::Test, public TestStore {
+ protected:
+  DamagedPageTest() : TestStore(StoreGeometry::for_test(2000, 64), {.map_cache_pages = 2}) {
+    for (std::uint64_t block = 0; block < 1000; block += 50) {
+      write({block, block + 50});
+    }
+    store->mark_complete(kVolume);
+    force_checkpoint();
+    crash();
+    for (page_offset_ = geometry.get_page_offset();; page_offset_ += kBlockSize) {
+      image.flip_bit(page_offset_);
+      if (check()->damaged_pages != 0) {
+        break;
+      }
+    }
   }
-  test.force_checkpoint();
-  test.crash();
-  std::uint64_t offset = test.geometry.get_page_offset();
-  for (; test.check()->damaged_pages == 0; offset += kBlockSize) {
-    test.image.flip_bit(offset);
-  }
-  ASSERT_TRUE(test.open());
-  EXPECT_THAT(test.read(kVolume, {0, 1}), FailsWith(ErrorCode::kCorruption, "volume=1"));
-  EXPECT_THAT(test.damaged_volumes, ElementsAre(kVolume));
-  EXPECT_EQ(test.read_version(999), 20);
 
-  test.store->drop_damaged_pages(kVolume);
-  EXPECT_EQ(test.read_version(0), 0);
-  test.write({1, 2});
+  bool is_lost(std::uint64_t block) {
+    return !read(kVolume, {block, block + 1})->damaged_blocks.empty();
+  }
+
+  std::uint64_t page_offset_ = 0;
+};
+
+TEST_F(DamagedPageTest, CostsOnlyItsRangeAndLeaksNothing) {
+  ASSERT_TRUE(open());
+  EXPECT_THAT(read(kVolume, {202, 206})->damaged_blocks, ElementsAre(202, 203));
+  EXPECT_THAT(damaged_ranges, ElementsAre(FieldsAre(kVolume, Interval{0, 204})));
+  EXPECT_EQ(read_version(204), 5);
+  write({1, 2});
+  zero({2, 3});
+  force_checkpoint();
+  ASSERT_TRUE(restart());
+
+  EXPECT_TRUE(is_lost(0) && is_lost(3));
+  EXPECT_EQ(read_version(1), 21);
+  EXPECT_EQ(read_version(2), 0);
+  EXPECT_EQ(find_allocated(kVolume, {0, 300}, 8)->blocks, (IntervalSet{{0, 2}, {3, 300}}));
+  EXPECT_THAT(list_extents({{3, 4}}), ElementsAre(FieldsAre(0, 1, 5, ExtentKind::kLost),
+                                                  FieldsAre(3, 201, 5, ExtentKind::kLost)));
+  expect_clean(1000 - 204 + 1);
+}
+
+TEST_F(DamagedPageTest, OlderBlockReplacesALostOneOnlyIfItsSourceCoversTheLaterVersions) {
+  ASSERT_TRUE(open());
+  BlockBatch batch{{{60, 1, 2}}, make_test_blocks({60, 61}, 2), {{1, 5}}};
+  ASSERT_TRUE(install(kVolume, batch, 1));
+  EXPECT_TRUE(is_lost(60));
+
+  batch.covered_versions = {{3, 6}};
+  ASSERT_TRUE(install(kVolume, batch, 1));
+  EXPECT_EQ(read_version(60), 2);
+
+  ASSERT_TRUE(install(kVolume, {{{0, 100, 2, ExtentKind::kLost}}}, 0));
+  EXPECT_EQ(read_version(60), 2);
+  ASSERT_TRUE(install(kVolume, {{{0, 100, 3, ExtentKind::kLost}}}, 0));
+  EXPECT_TRUE(is_lost(60));
+}
+
+TEST_F(DamagedPageTest, ReadOfAPageIsRetriedBeforeItIsLost) {
+  ASSERT_TRUE(open());
+  world.get_loop().start_timer(20ms, [this] { image.flip_bit(page_offset_); });
+  EXPECT_EQ(read_version(0), 1);
+  EXPECT_THAT(damaged_ranges, ElementsAre());
+}
+
+TEST(StoreDamageTest, TransientErrorsFailNeitherAReadNorTheStore) {
+  TestStore test;
+  test.write({0, 4});
   ASSERT_TRUE(test.restart());
-  EXPECT_EQ(test.read_version(1), 21);
-  test.expect_clean(1000 - 204 + 1);
+  const auto fail_briefly = [&](double MemoryDiskFaults::* probability) {
+    test.disk->get_faults().*probability = 1;
+    test.world.get_loop().start_timer(20ms, [&] { test.disk->get_faults() = {}; });
+  };
+  fail_briefly(&MemoryDiskFaults::read_error_probability);
+  EXPECT_EQ(test.read_version(2), 1);
+  test.wait_until_idle();
+  fail_briefly(&MemoryDiskFaults::write_error_probability);
+  test.write({4, 5});
+  test.sync();
+  test.expect_clean(5);
 }
 
 TEST(StoreDamageTest, RemovingAReplicaWithDamagedPagesFreesItsBlocks) {
@@ -415,17 +492,22 @@ TEST(StoreTest, SmallGroupIsOneDurableWriteAndSurvivesPowerLoss) {
 TEST(StoreTest, InstallRespectsVersionsAndTheAllocationLimit) {
   TestStore test;
   test.store->commit(kVolume, 9, {});
-  ASSERT_TRUE(
-      test.install(kVolume, {{{2, 1, 7, 0}, {4, 1, 8, 1}}, make_test_blocks({2, 3}, 7)}, 1));
-  const BlockBatch older{{{1, 5, 5, 0}}, make_test_blocks({1, 6}, 5)};
+  ASSERT_TRUE(test.install(kVolume,
+                           {{{2, 1, 7, ExtentKind::kData}, {4, 1, 8, ExtentKind::kTombstone}},
+                            make_test_blocks({2, 3}, 7)},
+                           1));
+  const BlockBatch older{{{1, 5, 5, ExtentKind::kData}}, make_test_blocks({1, 6}, 5)};
   EXPECT_THAT(test.install(kVolume, older, 2), FailsWith(ErrorCode::kNoSpace, "needs 3 blocks"));
   EXPECT_EQ(test.read_version(1), 0);
   ASSERT_TRUE(test.install(kVolume, older, 3));
-  ASSERT_TRUE(test.install(kVolume, {{{0, 4, 6, 1}}, {}}, 0));
-  EXPECT_THAT(test.list_extents(kAllVersions),
-              ElementsAre(FieldsAre(0, 2, 6, 1), FieldsAre(2, 1, 7, 0), FieldsAre(3, 1, 6, 1),
-                          FieldsAre(4, 1, 8, 1), FieldsAre(5, 1, 5, 0)));
-  EXPECT_THAT(test.install(kVolume, {{{0, 2, 1, 0}}, {}}, 9),
+  ASSERT_TRUE(test.install(kVolume, {{{0, 4, 6, ExtentKind::kTombstone}}, {}}, 0));
+  EXPECT_THAT(
+      test.list_extents(kAllVersions),
+      ElementsAre(FieldsAre(0, 2, 6, ExtentKind::kTombstone), FieldsAre(2, 1, 7, ExtentKind::kData),
+                  FieldsAre(3, 1, 6, ExtentKind::kTombstone),
+                  FieldsAre(4, 1, 8, ExtentKind::kTombstone),
+                  FieldsAre(5, 1, 5, ExtentKind::kData)));
+  EXPECT_THAT(test.install(kVolume, {{{0, 2, 1, ExtentKind::kData}}, {}}, 9),
               FailsWith(ErrorCode::kInvalidArgument, "2 blocks"));
   EXPECT_THAT(test.install(2, older, 9), FailsWith(ErrorCode::kNotFound, "volume=2"));
   test.expect_clean(2);
@@ -437,7 +519,7 @@ TEST(StoreTest, InstalledTombstoneFillsMoreGapsThanOneLogEntryHolds) {
   for (std::uint64_t block = 1; block < 2000; block += 2) {
     test.write({block, block + 1});
   }
-  ASSERT_TRUE(test.install(kVolume, {{{0, kTebibyteBlocks, 1, 1}}, {}}, 0));
+  ASSERT_TRUE(test.install(kVolume, {{{0, kTebibyteBlocks, 1, ExtentKind::kTombstone}}, {}}, 0));
   EXPECT_EQ(test.list_extents({{1, 2}}).size(), 1001);
   test.expect_clean(1000);
 }
@@ -451,7 +533,7 @@ TEST(StoreTest, ScanReadsOnlyPagesWithRequestedVersions) {
   test.force_checkpoint();
   ASSERT_TRUE(test.restart());
   const std::uint64_t read_count = test.disk->get_counters().read_count;
-  EXPECT_THAT(test.list_extents({{41, 50}}), ElementsAre(FieldsAre(777, 1, 41, 0)));
+  EXPECT_THAT(test.list_extents({{41, 50}}), ElementsAre(FieldsAre(777, 1, 41, ExtentKind::kData)));
   EXPECT_EQ(test.disk->get_counters().read_count, read_count + 1);
 }
 
@@ -462,7 +544,8 @@ TEST(StoreTest, ZeroingOneTebibyteLeavesOneTombstone) {
   }
   test.zero({0, kTebibyteBlocks});
   test.wait_until_idle();
-  EXPECT_THAT(test.list_extents(kAllVersions), ElementsAre(FieldsAre(0, kTebibyteBlocks, 2001, 1)));
+  EXPECT_THAT(test.list_extents(kAllVersions),
+              ElementsAre(FieldsAre(0, kTebibyteBlocks, 2001, ExtentKind::kTombstone)));
   test.expect_clean(0);
 }
 
@@ -477,7 +560,8 @@ TEST(StoreTest, ScatteredTrimsOfACompleteReplicaMergeAndStaySelectable) {
   EXPECT_LT(test.list_extents(kAllVersions).size(), 30);
   const std::vector<Extent> extents = test.list_extents({{2, 3}});
   ASSERT_FALSE(extents.empty());
-  EXPECT_THAT(extents[0], FieldsAre(0, testing::Le(5000), testing::Ge(2), kMergedTombstone));
+  EXPECT_THAT(extents[0],
+              FieldsAre(0, testing::Le(5000), testing::Ge(2), ExtentKind::kMergedTombstone));
   EXPECT_EQ(test.read_version(5000), 1);
   test.expect_clean(1);
 }
@@ -500,18 +584,22 @@ TEST(StoreTest, TombstonesMergeWhenAReplicaBecomesCompleteAndAfterARestart) {
   EXPECT_LT(test.list_extents(kAllVersions).size(), 20);
 }
 
-TEST(StoreTest, EndlessTrimsOfAnIncompleteReplicaAffectOnlyThatReplica) {
+TEST(StoreTest, EndlessTrimsOfAnIncompleteReplicaStopOnlyThatReplicaAndLoseNothing) {
   TestStore test(StoreGeometry::for_capacity(64 * kMiB).value());
-  test.drops_damaged_pages = true;
   test.write({0, 50});
   test.store->set_metadata(2, "");
-  for (std::uint64_t index = 0; index < 500'000; ++index) {
+  test.write({kTebibyteBlocks, kTebibyteBlocks + 10}, 2);
+  for (std::uint64_t index = 0; test.store->has_map_space(2); ++index) {
+    ASSERT_LT(index, 500'000);
     const std::uint64_t block = index * 2654435761U % kTebibyteBlocks;
     test.zero({block, block + 1}, 2);
   }
-  EXPECT_THAT(test.damaged_volumes, testing::AllOf(testing::Contains(2), testing::Each(2),
-                                                   testing::SizeIs(testing::Lt(10))));
-  test.expect_clean(50);
+  EXPECT_TRUE(test.store->has_map_space(kVolume));
+  test.write({50, 100});
+  test.store->mark_complete(2);
+  test.wait_until_idle();
+  EXPECT_TRUE(test.store->has_map_space(2));
+  test.expect_clean(110);
 }
 
 struct FillCase {

@@ -67,7 +67,6 @@ void use_store(StoreHarness& harness) {
   for (const RecoveredReplica& replica : harness.store->take_recovered_replicas()) {
     std::ignore = harness.scan(replica.volume, {{0, kMaxVolumeBlockCount}, {{0, ~LogIndex{0}}}});
     std::ignore = harness.read(replica.volume, {0, 4});
-    harness.store->drop_damaged_pages(replica.volume);
     harness.store->remove_replica(replica.volume);
   }
   harness.world.run_for(1s);

@@ -101,7 +101,9 @@ class Benchmark final : public StoreListener {
   void handle_store_failure(const Error& error) override {
     CATENA_CHECK(false, "{}", error.message);
   }
-  void handle_map_damage(VolumeId volume) override { CATENA_CHECK(false, "volume={}", volume); }
+  void handle_map_damage(VolumeId volume, Interval /*range*/) override {
+    CATENA_CHECK(false, "volume={}", volume);
+  }
   void handle_space_released() override {}
 
  private:

@@ -100,11 +100,8 @@ class StoreHarness : public StoreListener {
   }
 
   void handle_store_failure(const Error& error) override { failure = error; }
-  void handle_map_damage(VolumeId volume) override {
-    damaged_volumes.push_back(volume);
-    if (drops_damaged_pages) {
-      store->drop_damaged_pages(volume);
-    }
+  void handle_map_damage(VolumeId volume, Interval range) override {
+    damaged_ranges.emplace_back(volume, range);
   }
   void handle_space_released() override { ++release_count; }
 
@@ -116,9 +113,8 @@ class StoreHarness : public StoreListener {
   std::unique_ptr<MemoryDisk> disk;
   std::unique_ptr<Store> store;
 
-  bool drops_damaged_pages = false;
   std::optional<Error> failure;
-  std::vector<VolumeId> damaged_volumes;
+  std::vector<std::pair<VolumeId, Interval>> damaged_ranges;
   std::size_t release_count = 0;
 };
 

@@ -34,5 +34,5 @@ guest gets EIO only if every member answered and none had a good copy, and no re
 exists; otherwise the read is retried. Damage to the block map does become a gap, because the store
 no longer knows which blocks are affected.
 
-Known weakness: a block with no good copy fails every backfill of its volume, until the guest
-overwrites or trims it.
+Known weakness, removed later ([lost-blocks.md](lost-blocks.md)): a block with no good copy fails every
+backfill of its volume, until the guest overwrites or trims it.

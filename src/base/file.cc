@@ -14,6 +14,7 @@ namespace catena {
 namespace {
 
 constexpr std::size_t kMaxFileSize = 16 * kMiB;
+constexpr int kMaxLinkCount = 40;
 
 Status flush_path(const std::filesystem::path& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -51,11 +52,22 @@ Result<std::string> write_temporary_file(const std::filesystem::path& path,
   return temporary_path;
 }
 
-Status rename_file(const std::string& source, const std::filesystem::path& destination) {
+Status rename_file(const std::filesystem::path& source, const std::filesystem::path& destination) {
   if (rename(source.c_str(), destination.c_str()) != 0) {
     return make_file_error("replace", destination);
   }
   return {};
+}
+
+Status replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode,
+                    decltype(rename_file)& rename_function) {
+  CATENA_ASSIGN_OR_RETURN(const std::filesystem::path target, follow_symlinks(path));
+  if (std::error_code error; exists(target, error) && !is_regular_file(target, error)) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a regular file", path.string());
+  }
+  CATENA_ASSIGN_OR_RETURN(const std::string temporary_path,
+                          write_temporary_file(target, content, mode));
+  return rename_function(temporary_path, target);
 }
 
 }  // namespace
@@ -96,11 +108,25 @@ Result<std::string> read_file(const std::filesystem::path& path) {
                     path.string(), kMaxFileSize / kMiB);
 }
 
+Result<std::filesystem::path> follow_symlinks(std::filesystem::path path) {
+  for (int link_count = 0; link_count < kMaxLinkCount; ++link_count) {
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(path, error);
+    if (error) {
+      return path;
+    }
+    // Lets the kernel refuse a link that it would not follow, as in a sticky directory.
+    if (struct stat status{}; stat(path.c_str(), &status) != 0 && errno != ENOENT) {
+      return make_file_error("follow", path);
+    }
+    path = path.parent_path() / target;
+  }
+  return make_file_error("follow", path, ELOOP);
+}
+
 Status write_file_durably(const std::filesystem::path& path, std::string_view content,
                           mode_t mode) {
-  CATENA_ASSIGN_OR_RETURN(const std::string temporary_path,
-                          write_temporary_file(path, content, mode));
-  return rename_file_durably(temporary_path, path);
+  return replace_file(path, content, mode, rename_file_durably);
 }
 
 Status rename_file_durably(const std::filesystem::path& source,
@@ -111,9 +137,7 @@ Status rename_file_durably(const std::filesystem::path& source,
 }
 
 Status write_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  CATENA_ASSIGN_OR_RETURN(const std::string temporary_path,
-                          write_temporary_file(path, content, mode));
-  return rename_file(temporary_path, path);
+  return replace_file(path, content, mode, rename_file);
 }
 
 Status create_private_directory(const std::filesystem::path& path) {

@@ -20,9 +20,11 @@ std::unexpected<Error> make_file_error(std::string_view action, const std::files
 
 // Returns the content of a file of at most 16 MiB. Fails with kNotFound if it does not exist.
 Result<std::string> read_file(const std::filesystem::path& path);
-// Replaces the file atomically and durably.
+// Returns the path to which the symbolic link `path` leads, which need not exist, or else `path`.
+Result<std::filesystem::path> follow_symlinks(std::filesystem::path path);
+// Replaces the regular file, or the target of the symbolic link, atomically and durably.
 Status write_file_durably(const std::filesystem::path& path, std::string_view content, mode_t mode);
-// Replaces the file atomically, and leaves flushing to the caller.
+// Like write_file_durably, but leaves flushing to the caller.
 Status write_file(const std::filesystem::path& path, std::string_view content, mode_t mode);
 // Flushes `source` and then replaces `destination` with it.
 Status rename_file_durably(const std::filesystem::path& source,

@@ -72,5 +72,9 @@ int main(int argument_count, char** arguments) {
     print_error(error.what());
     return kFailureStatus;
   }
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    print_error(catena::make_system_error("cannot write to standard output").error().message);
+    return kFailureStatus;
+  }
   return 0;
 }

@@ -9,8 +9,10 @@
 #include "cli/commands.h"
 #include "cli/config_allocator.h"
 #include "command/command.h"
+#include "deploy/gateway_user.h"
 #include "etcd/run_etcd.h"
 #include "gateway_process/run_gateway.h"
+#include "settings/mount_check.h"
 #include "storage_process/run_storage.h"
 
 namespace catena {
@@ -57,10 +59,24 @@ Status run_role(const RoleCommand& command, const std::filesystem::path& path) {
                       "'{}' configures {}, which `catena {}` cannot run", path.string(), config.id,
                       command.name);
   }
+  if (command.role != Role::kGateway) {  // A gateway cannot write beside its configuration.
+    CATENA_RETURN_IF_ERROR(check_data_directory_mounted(
+        command.run == run_etcd ? config.etcd_data_directory : config.data_directory, path));
+  }
   if (command.run == run_config) {
     CATENA_RETURN_IF_ERROR(select_config_allocator(path));
   }
   return command.run == run_etcd ? run_etcd(config) : run_with_log_thread(command, config);
+}
+
+void add_grant_command(CLI::App& gateway) {
+  const auto path = std::make_shared<std::string>();
+  const auto user = std::make_shared<std::string>("catena-gateway");
+  CLI::App& command = *gateway.add_subcommand(
+      "grant", "As root, give a user access to a gateway's files and to those of no other node");
+  command.add_option("FILE", *path, "The gateway's configuration file")->required();
+  command.add_option("--user", *user, "Default: catena-gateway")->type_name("NAME");
+  set_action(command, [path, user] { return grant_gateway_files(*path, *user); });
 }
 
 }  // namespace
@@ -75,6 +91,7 @@ void add_role_commands(CLI::App& program) {
       return command.get_subcommands().empty() ? run_role(role, *path) : Status{};
     });
   }
+  add_grant_command(*program.get_subcommand("gateway"));
 }
 
 }  // namespace catena

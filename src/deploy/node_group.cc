@@ -16,6 +16,7 @@
 #include "deploy/wait_until.h"
 #include "io/socket.h"
 #include "settings/data_directory.h"
+#include "settings/mount_check.h"
 
 namespace catena {
 namespace {
@@ -57,6 +58,7 @@ Status check_resources(const LocalNode& node) {
                         address, node.id);
     }
   }
+  CATENA_RETURN_IF_ERROR(check_data_directory_mounted(node.get_data_directory(), node.config_file));
   CATENA_RETURN_IF_ERROR(
       DataDirectoryLock::acquire(node.get_data_directory(), node.config.cluster_id, node.id));
   return create_private_directory(node.log_file.parent_path());

@@ -13,6 +13,7 @@
 
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <limits>
 
 #include "base/assign_or_return.h"
@@ -58,6 +59,16 @@ void remove_stale_socket_file(const SocketAddress& address) {
   if (probe && ::connect(probe->get(), address.get_native(), address.get_native_size()) != 0 &&
       errno == ECONNREFUSED) {
     ::unlink(path.c_str());
+  }
+}
+
+// A set-group-ID directory that its group may only traverse exists to share its sockets.
+void share_socket_file(const SocketAddress& address) {
+  const std::filesystem::path path = address.to_string();
+  struct stat directory{};
+  if (::stat(path.parent_path().c_str(), &directory) == 0 && (directory.st_mode & S_ISGID) != 0 &&
+      (directory.st_mode & (S_IRGRP | S_IWGRP | S_IRWXO)) == 0) {
+    ::chmod(path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP);
   }
 }
 
@@ -213,6 +224,9 @@ Result<std::unique_ptr<Listener>> Listener::create(UringLoop& loop, const Socket
   if (bind_result != 0 || ::listen(socket->get(), std::numeric_limits<int>::max()) != 0) {
     const int error_number = errno;
     return make_system_error("cannot listen on " + address.to_string(), error_number);
+  }
+  if (address.is_unix()) {
+    share_socket_file(address);
   }
   const SocketAddress bound_address = SocketAddress::get_local(*socket).value_or(address);
   return std::unique_ptr<Listener>(

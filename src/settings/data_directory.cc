@@ -23,7 +23,7 @@ Status lock_directory(int descriptor, const std::filesystem::path& directory) {
 }
 
 Status check_owner(const std::filesystem::path& directory, const std::string& expected_owner) {
-  const std::filesystem::path path = directory / "owner";
+  const std::filesystem::path path = directory / kOwnerFileName;
   Result<std::string> content = read_file(path);
   if (!content && content.error().code == ErrorCode::kNotFound) {
     return write_file_durably(path, expected_owner + "\n", kSecretFileMode);

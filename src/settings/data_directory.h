@@ -9,6 +9,9 @@
 
 namespace catena {
 
+// Names the node and cluster that use a data directory.
+inline constexpr std::string_view kOwnerFileName = "owner";
+
 // Exclusive use of a node's data directory, until destruction or the end of the process.
 class DataDirectoryLock {
  public:

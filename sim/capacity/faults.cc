@@ -93,10 +93,10 @@ std::vector<NodeId> choose_hosts(FaultContext& context, double share) {
   const ZoneOptions& options = context.zone.get_options();
   const std::uint32_t host_count = options.server_count / options.servers_per_host;
   const std::uint32_t first_index = context.zone.get_node(context.victim).host_index;
-  std::vector<NodeId> servers;
-  for (std::uint32_t count = 0; count < std::lround(share * host_count); ++count) {
-    servers.push_back(make_node_id(Role::kStorage,
-                                   (first_index + count) % host_count * options.servers_per_host));
+  std::vector<NodeId> servers(std::lround(share * host_count));
+  for (std::uint32_t index = 0; index < servers.size(); ++index) {
+    servers[index] =
+        make_node_id(Role::kStorage, (first_index + index) % host_count * options.servers_per_host);
   }
   return servers;
 }

@@ -1,8 +1,10 @@
 """Starts the systems under comparison and runs one workload on them."""
 
 import contextlib
+import ctypes
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
@@ -30,6 +32,7 @@ class Workload:
     skew: float = 0
     is_sequential: bool = False
     rate: float = 0
+    burst: int = 1
     warmup_seconds: float = 0.5
 
 
@@ -52,6 +55,18 @@ def run_program(*arguments: object, **options: Any) -> str:
     return str(result.stdout)
 
 
+def run_json(*arguments: object) -> Any:
+    return json.loads(run_program(*arguments, "--json"))
+
+
+def enter_private_network() -> None:
+    """Moves this process and its later children into a new network namespace."""
+    clone_newnet = 0x40000000
+    if ctypes.CDLL(None, use_errno=True).unshare(clone_newnet) != 0:
+        raise OSError(ctypes.get_errno(), "cannot create a network namespace")
+    run_program("ip", "link", "set", "lo", "up")
+
+
 def get_cpu_seconds(pids: Sequence[int]) -> float:
     fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
     return sum(int(field[11]) + int(field[12]) for field in fields) / os.sysconf("SC_CLK_TCK")
@@ -65,7 +80,7 @@ class NbdLoad:
         options = {"depth": workload.depth, "sizes": workload.sizes, "rate": workload.rate,
                    "read-fraction": workload.read_fraction, "block-skew": workload.skew,
                    "trim-fraction": workload.trim_fraction, "volume-skew": workload.skew,
-                   "threads": 4, "duration": f"{seconds}s",
+                   "burst": workload.burst, "threads": 4, "duration": f"{seconds}s",
                    "warmup": f"{workload.warmup_seconds}s"}
         self.process = subprocess.Popen(
             [str(DEFAULT_BINARY), "bench", *workload.volumes, "--json", *arguments,
@@ -238,3 +253,17 @@ def start_ceph(directory: Path) -> Iterator[FioSystem]:
                         {"CEPH_CONF": str(directory / "ceph.conf")})
     finally:
         run_program(script, "down", directory)
+
+
+@contextlib.contextmanager
+def export_ceph_images(directory: Path, names: Sequence[str]) -> Iterator[dict[str, str]]:
+    """Serves each image through QEMU's librbd driver, and yields the URIs for `catena bench`."""
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            pid_file = directory / f"{name}.pid"
+            run_program("qemu-nbd", "--fork", "--persistent", "--format=raw", "--cache=none",
+                        "--discard=unmap", f"--export-name={name}", f"--pid-file={pid_file}",
+                        f"--socket={directory / name}.sock",
+                        f"rbd:rbd/{name}:conf={directory / 'ceph.conf'}")
+            stack.callback(os.kill, int(pid_file.read_text()), signal.SIGKILL)
+        yield {name: f"nbd+unix://?socket={directory / name}.sock" for name in names}

@@ -100,6 +100,8 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
                      "Requests per second over all volumes (open loop); 0 is a closed loop");
   command.add_flag("--fixed-interval", workload.has_fixed_interval,
                    "Space arrivals evenly instead of drawing them from a Poisson process");
+  command.add_option("--burst", workload.burst_size,
+                     "Requests that arrive together at one volume, with --rate");
   command.add_option("--depth", workload.depth, "Most requests in flight per volume");
   command.add_option("--sizes", arguments.sizes, "Request sizes, for example 512:5,4k:75,64k:20");
   command.add_option("--read-fraction", workload.read_fraction, "Share of reads, 0 to 1");

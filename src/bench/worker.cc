@@ -161,11 +161,14 @@ void Worker::generate_arrivals() {
   const TimePoint now = loop_.get_time();
   for (int count = 0; count < kMaxArrivalsPerIteration && next_arrival_time_ <= now; ++count) {
     Volume& volume = volumes_[volume_distribution_(random_)];
-    volume.waiting_arrivals.push(next_arrival_time_);
+    for (std::uint32_t index = 0; index < workload_.burst_size; ++index) {
+      volume.waiting_arrivals.push(next_arrival_time_);
+    }
     fill_depth(volume);
     const double factor =
         workload_.has_fixed_interval ? 1 : std::exponential_distribution<double>()(random_);
-    next_arrival_time_ += from_seconds(std::min(factor / arrival_rate_, kMaxIntervalSeconds));
+    next_arrival_time_ +=
+        from_seconds(std::min(factor * workload_.burst_size / arrival_rate_, kMaxIntervalSeconds));
   }
   arrival_timer_.start(next_arrival_time_ - loop_.get_time(), [this] { generate_arrivals(); });
 }

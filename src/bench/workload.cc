@@ -52,6 +52,7 @@ Result<std::vector<WeightedSize>> parse_sizes(const std::string& text) {
 Status check_workload(const Workload& workload) {
   CATENA_RETURN_IF_ERROR(check_range("rate", workload.rate, 0, kMaxRate));
   CATENA_RETURN_IF_ERROR(check_range("depth", workload.depth, 1, kMaxDepth));
+  CATENA_RETURN_IF_ERROR(check_range("burst", workload.burst_size, 1, kMaxDepth));
   CATENA_RETURN_IF_ERROR(check_range("read fraction", workload.read_fraction, 0, 1));
   CATENA_RETURN_IF_ERROR(check_range("trim fraction", workload.trim_fraction, 0, 1));
   CATENA_RETURN_IF_ERROR(check_range("sum of the read and trim fractions",

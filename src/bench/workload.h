@@ -37,6 +37,7 @@ struct Workload {
   double rate = 0;
   // Spaces the arrivals of each thread evenly instead of drawing them from a Poisson process.
   bool has_fixed_interval = false;
+  std::uint32_t burst_size = 1;  // Requests that arrive together at one volume, in an open loop.
   // Requests in flight per volume: always in a closed loop, and at most in an open loop, where the
   // others wait in the generator and their wait counts as latency. QEMU's limit is 16.
   std::uint32_t depth = 16;

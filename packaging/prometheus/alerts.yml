@@ -44,6 +44,19 @@ groups:
         annotations:
           summary: "Recovery is paused."
           runbook: docs/runbook.md#catenarecoverypaused
+      - alert: CatenaGuardDisabled
+        expr: max by (setting) (catena_recovery_guard_disabled) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.setting }} switches a guard off."
+          runbook: docs/runbook.md#catenaguarddisabled
+      - alert: CatenaVolumesUnderspread
+        expr: max(catena_volumes_underspread) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes use fewer rows, racks or hosts than the zone has."
+          runbook: docs/runbook.md#catenavolumesunderspread
       - alert: CatenaCorrelatedFault
         expr: max(catena_recovery_correlated_fault) == 1
         for: 1m

@@ -194,8 +194,10 @@ ChangeQueue::AdmissionResult ChangeQueue::admit_new_copy(Volume& volume) {
     return AdmissionResult::kDone;
   }
   const ServerIndex destination = choose_destination(volume, plan);
-  if (destination == kNoServer && volume.move_source != kNoServer) {
-    volume.move_source = kNoServer;
+  if (destination == kNoServer && volume.has_move()) {
+    for (Replica& replica : volume.replicas) {
+      replica.move.reset();
+    }
     zone_.refresh_volume(volume);
     return AdmissionResult::kDone;
   }
@@ -219,7 +221,7 @@ ChangeQueue::AdmissionResult ChangeQueue::admit_new_copy(Volume& volume) {
   const std::uint64_t window_bytes = get_window_bytes(zone_.settings, volume.used_bytes);
   in_flight_[volume.id].window_bytes = window_bytes;
   in_flight_window_bytes_ += window_bytes;
-  hold_down_.consume_copy_allowance(volume.used_bytes);
+  hold_down_.consume_copy_allowance(volume.is_moving_for_space() ? 0 : volume.used_bytes);
   zone_.add_joining_replica(volume, destination);
   ++new_copy_count_;
   // A volume whose copies keep failing must not leave a replica on every server.
@@ -232,17 +234,20 @@ ChangeQueue::AdmissionResult ChangeQueue::admit_new_copy(Volume& volume) {
 }
 
 ServerIndex ChangeQueue::choose_destination(const Volume& volume, const VolumePlan& plan) {
-  if (volume.used_bytes > hold_down_.get_copy_allowance()) {
+  // A move returns the space that it takes.
+  if (volume.used_bytes > hold_down_.get_copy_allowance() && !volume.is_moving_for_space()) {
     return kNoServer;
   }
   PlacementRequest request = make_new_copy_request(volume, plan);
   if (volume.is_merge_short_of_space) {
     return choose_merge_destination(volume, plan, std::move(request));
   }
-  if (volume.move_source != kNoServer && volume.move_destination != kNoServer) {
-    const bool is_eligible =
-        placement_.is_eligible(zone_.get_server(volume.move_destination), request);
-    return is_eligible ? volume.move_destination : kNoServer;
+  for (const Replica& replica : volume.replicas) {
+    const ServerIndex destination = replica.move ? replica.move->destination : kNoServer;
+    if (destination != kNoServer && std::ranges::count(request.peers, destination) == 0) {
+      return placement_.is_eligible(zone_.get_server(destination), request) ? destination
+                                                                            : kNoServer;
+    }
   }
   for (const Replica* member : plan.members) {
     const Server& server = zone_.get_server(member->server);

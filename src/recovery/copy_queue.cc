@@ -542,8 +542,14 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
   if (!grant.is_cancelled) {
     grant.send_time = zone_.now;
     message.set_bytes_per_second(grant.rate);
+    // Yielding to the guests that fill a server would make their writes fail.
+    const Volume* volume = zone_.find_volume(grant.key.volume_id);
+    const double share =
+        volume != nullptr && volume->is_moving_for_space() && !is_scrub(grant.key.kind)
+            ? 1
+            : required_share_;
     message.set_optional_bytes_per_second(
-        static_cast<std::uint64_t>((1 - required_share_) * static_cast<double>(grant.rate)));
+        static_cast<std::uint64_t>((1 - share) * static_cast<double>(grant.rate)));
     message.set_preferred_burst_bytes(grant.route.preferred_burst_bytes);
     message.set_reserve_bytes(grant.reserve_bytes);
     message.set_reserve_floor_bytes(grant.reserve_floor_bytes);

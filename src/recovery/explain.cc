@@ -59,7 +59,12 @@ std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const Co
         hold_down.is_correlated() ? ", within half of the zone's headroom" : "");
   }
   if (!plan.backfills.empty()) {
-    return explain_backfill(zone, copies, *volume, *plan.backfills.front());
+    const auto* moving = std::ranges::find_if(volume->replicas, &Replica::is_moving_for_space);
+    const std::string cause =
+        moving == volume->replicas.end()
+            ? ""
+            : fmt::format("{} is filling up; ", zone.get_server(moving->server).view.id);
+    return cause + explain_backfill(zone, copies, *volume, *plan.backfills.front());
   }
   if (plan.change) {
     return "a chain change is queued";

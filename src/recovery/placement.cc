@@ -14,11 +14,6 @@ constexpr double kMemberRatioCost = 0.5;  // Thin volumes are empty when they ar
 
 }  // namespace
 
-double get_usage(const Server& server) {
-  return static_cast<double>(server.view.used_bytes + server.inbound_bytes) /
-         static_cast<double>(std::max<std::uint64_t>(server.view.capacity_bytes, 1));
-}
-
 Result<PlannedChain> Placement::place_volume() {
   PlacementRequest request{.floor_percent = kSpaceReservePercent};
   while (request.peers.size() < kCopyCount) {
@@ -116,7 +111,8 @@ bool Placement::is_eligible(const Server& server, const PlacementRequest& reques
       server.reservation_volume != 0 && request.bytes > 0 &&
       (request.volume == nullptr || request.volume->id != server.reservation_volume);
   return space >= std::max<std::uint64_t>(request.bytes, kBlockSize) && !is_reserved_for_other &&
-         (request.bytes == 0 || zone_.now >= server.refusal_end) && is_admissible(server, request);
+         (request.bytes == 0 || zone_.now >= server.refusal_end) &&
+         is_admissible(server, request) && (!request.filter || request.filter(server));
 }
 
 bool Placement::is_admissible(const Server& server, const PlacementRequest& request) const {
@@ -154,7 +150,8 @@ bool Placement::has_best_spread(const Server& server, const ServerList& peers) c
 }
 
 Placement::Cost Placement::get_cost(const Server& server, const PlacementRequest& request) const {
-  double load = get_usage(server) + (kMemberRatioCost * zone_.get_member_ratio(server));
+  double load = server.get_usage(server.get_growth_bytes(zone_.now)) +
+                (kMemberRatioCost * zone_.get_member_ratio(server));
   for (const ServerIndex index : request.peers) {
     const Server& peer = zone_.get_server(index);
     const double fullness =

@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <random>
 #include <span>
 
@@ -16,6 +17,11 @@ namespace catena::recovery {
 // latency of their chain changes.
 inline constexpr Duration kAdmissionWindow = 2s;
 
+// No copy is placed above this share of a server's capacity.
+inline constexpr double kHighUsage = 1 - (static_cast<double>(kNewCopyFloorPercent) / 100);
+// A smaller difference between the usages of two servers is not worth a move.
+inline constexpr double kMinUsageGap = 0.1;
+
 using ServerList = absl::InlinedVector<ServerIndex, 4>;
 
 struct PlacementRequest {
@@ -25,6 +31,7 @@ struct PlacementRequest {
   std::uint64_t bytes = 0;
   std::uint64_t floor_percent = kNewCopyFloorPercent;
   bool is_backfilled = false;  // It then replaces the blocks of a replica that the server has.
+  std::function<bool(const Server&)> filter;  // If set, must accept the server.
 };
 
 // Chooses servers by, in this order: distinct rows, racks and hosts, an idle inbound budget, and
@@ -62,8 +69,5 @@ class Placement {
   const Zone& zone_;
   std::mt19937_64 random_;
 };
-
-// Returns the used and inbound bytes of `server` as a fraction of its capacity.
-double get_usage(const Server& server);
 
 }  // namespace catena::recovery

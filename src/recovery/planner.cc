@@ -62,7 +62,7 @@ void sort_by_remaining_bytes(const Volume& volume, ReplicaList& replicas) {
 
 ReplicaList choose_targets(const Zone& zone, const Volume& volume) {
   ReplicaList targets = select_replicas(volume, [&](const Replica& replica) {
-    if (zone.is_leaving(volume, replica)) {
+    if (zone.is_leaving(replica)) {
       return false;
     }
     if (!replica.is_member()) {
@@ -81,7 +81,7 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
     const Server& server = zone.get_server(replica.server);
     const bool is_retained = replica.role == ReplicaRole::kRetained;
     if ((!replica.is_member() && !is_retained) || replica.is_temporary ||
-        zone.is_destroyed(replica) || zone.is_leaving(volume, replica)) {
+        zone.is_destroyed(replica) || zone.is_leaving(replica)) {
       return false;
     }
     return server.view.is_reachable ? is_retained && server.view.is_held_down : !server.is_overdue;
@@ -103,7 +103,7 @@ void add_holders_to_merge(const Zone& zone, const Volume& volume, ReplicaList& m
   }
 }
 
-ReplicaList choose_members(const Zone& zone, const Volume& volume, const ReplicaList& targets) {
+ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
   if (volume.copy_count == 0) {
     ReplicaList members = select_replicas(volume, [&](const Replica& replica) {
       return replica.is_member() && zone.is_present(replica);
@@ -113,13 +113,23 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const Replica
     }
     return members;
   }
-  ReplicaList members = targets;
+  ReplicaList members = plan.targets;
   auto full_count = static_cast<std::size_t>(std::ranges::count_if(
-      targets, [&](const Replica* replica) { return volume.is_full(*replica); }));
-  for (const Replica& replica : volume.replicas) {
-    if (volume.is_full(replica) && zone.is_present(replica) && !contains(members, replica) &&
-        full_count < kCopyCount) {
-      members.push_back(&replica);
+      members, [&](const Replica* replica) { return volume.is_full(*replica); }));
+  ReplicaList leaving = select_replicas(volume, [&](const Replica& replica) {
+    return volume.is_full(replica) && zone.is_present(replica) && !contains(members, replica);
+  });
+  // Of several that leave, the one whose replacement is full goes first.
+  std::ranges::sort(leaving, {}, [&](const Replica* replica) {
+    const Replica* successor =
+        replica->move ? volume.find_replica(replica->move->destination) : nullptr;
+    return std::tuple(successor != nullptr && volume.is_full(*successor), replica);
+  });
+  for (const Replica* replica : leaving) {
+    // A server that is filling up cannot keep its replica until the awaited ones have returned.
+    const std::size_t awaited_count = replica->is_moving_for_space() ? plan.awaited.size() : 0;
+    if (full_count < kMinMemberCount || full_count + awaited_count < kCopyCount) {
+      members.push_back(replica);
       ++full_count;
     }
   }
@@ -197,7 +207,10 @@ std::size_t count_new_copies(const Zone& zone, const Volume& volume, const Volum
       std::ranges::all_of(plan.awaited, [&](const Replica* replica) {
         return zone.get_server(replica->server).is_overdue_for_single_copy;
       });
-  return std::max<std::size_t>(deficit, is_single_copy_overdue ? 1 : 0);
+  // A replica is deleted only beside two full members.
+  const bool needs_second_copy = is_single_copy_overdue || (volume.is_moving_for_space() &&
+                                                            plan.targets.size() < kMinMemberCount);
+  return std::max<std::size_t>(deficit, needs_second_copy ? 1 : 0);
 }
 
 // Implements the condition for deleting a replica of a live volume: two members of the active
@@ -223,7 +236,8 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
         std::cmp_less(std::ranges::count_if(plan.members, holds_its_data), kMinMemberCount)) {
       return false;
     }
-    if (replica.is_temporary || replica.role == ReplicaRole::kUnrecorded) {
+    if (replica.is_temporary || replica.role == ReplicaRole::kUnrecorded ||
+        (replica.is_moving_for_space() && confirmed_count + plan.awaited.size() >= kCopyCount)) {
       return true;
     }
     if (contains(plan.awaited, replica) && plan.targets.size() < kCopyCount) {
@@ -232,7 +246,7 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
     // A reachable replica that is not a target holds space that the volume's new copy may need.
     const bool is_superseded = zone.is_present(replica) &&
                                (!replica.is_recorded_full || plan.targets.size() < kCopyCount) &&
-                               !zone.is_leaving(volume, replica);
+                               !zone.is_leaving(replica);
     return confirmed_count >= kCopyCount || is_superseded;
   });
 }
@@ -295,7 +309,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
   VolumePlan plan;
   plan.targets = choose_targets(zone, volume);
   plan.awaited = find_awaited_replicas(zone, volume);
-  plan.members = choose_members(zone, volume, plan.targets);
+  plan.members = choose_members(zone, volume, plan);
   plan.change = choose_change(volume, plan);
   plan.new_copy_count = count_new_copies(zone, volume, plan);
   plan.deletions = choose_deletions(zone, volume, plan);
@@ -305,7 +319,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
     // with the most space.
     const bool is_merge_destination =
         volume.copy_count == 0 &&
-        (zone.is_leaving(volume, *member) ||
+        (zone.is_leaving(*member) ||
          ((plan.targets.empty() || volume.is_merge_short_of_space) &&
           member == &find_member_with_most_space(zone, volume, plan.members)));
     const bool is_destination = contains(plan.targets, *member) || is_merge_destination;

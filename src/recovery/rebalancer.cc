@@ -18,63 +18,16 @@ constexpr std::size_t kMaxAttemptCount = 256;
 constexpr std::size_t kMaxSpreadScanCount = 2000;
 constexpr std::size_t kMaxConflictCount = 64;
 constexpr std::size_t kMaxReservationAttemptCount = 16;
-// A volume that makes its servers fail cannot be moved through the zone faster than this.
-constexpr Duration kMoveInterval = 10min;
+constexpr Duration kReservationRetryDelay = 10min;
 constexpr Duration kMinUptime = 10s;
 constexpr double kLowMemberRatio = 0.85;
-constexpr double kHighUsage = 1 - (static_cast<double>(kNewCopyFloorPercent) / 100);
-constexpr double kMinUsageGap = 0.1;
-
-ServerList list_other_members(const Volume& volume, ServerIndex source) {
-  ServerList servers;
-  for (const Replica& replica : volume.replicas) {
-    if (replica.server != source) {
-      servers.push_back(replica.server);
-    }
-  }
-  return servers;
-}
 
 }  // namespace
 
-void Rebalancer::update() {
-  absl::erase_if(next_move_times_, [&](const auto& entry) { return entry.second <= zone_.now; });
-  absl::erase_if(moves_, [&](const auto& entry) {
-    const Volume* volume = zone_.find_volume(entry.first);
-    return volume == nullptr || volume->move_source == kNoServer;
-  });
-  next_reservation_times_.resize(zone_.get_servers().size(), TimePoint::min());
-  projections_.assign(zone_.get_servers().size(), {});
-  for (const auto& [id, move] : moves_) {
-    const Volume& volume = *zone_.find_volume(id);
-    Projection& source = projections_[move.source];
-    source.bytes -= static_cast<std::int64_t>(move.bytes);
-    source.member_count -= volume.find_replica(move.source)->is_member() ? 1 : 0;
-    ++source.move_count;
-    if (move.destination != kNoServer) {
-      const Replica* replica = volume.find_replica(move.destination);
-      Projection& destination = projections_[move.destination];
-      destination.bytes += replica == nullptr ? static_cast<std::int64_t>(move.bytes) : 0;
-      destination.member_count += replica == nullptr || !replica->is_member() ? 1 : 0;
-      ++destination.move_count;
-    }
-  }
-}
-
-double Rebalancer::get_projected_usage(const Server& server, std::int64_t added_bytes) const {
-  return get_usage(server) + (static_cast<double>(projections_[server.index].bytes + added_bytes) /
-                              static_cast<double>(server.view.capacity_bytes));
-}
-
-double Rebalancer::get_projected_ratio(const Server& server, int added_member_count) const {
-  return zone_.get_member_ratio(server,
-                                projections_[server.index].member_count + added_member_count);
-}
-
 bool Rebalancer::is_movable(const Volume& volume, const Server& source) const {
-  return volume.is_healthy && !volume.is_changing && volume.move_source == kNoServer &&
+  return volume.is_healthy && !volume.is_changing && !volume.has_move() &&
          volume.replicas.size() == kCopyCount && volume.find_replica(source.index)->is_member() &&
-         !next_move_times_.contains(volume.id);
+         !moves_.is_rate_limited(volume.id);
 }
 
 void Rebalancer::balance_servers() {
@@ -86,34 +39,34 @@ void Rebalancer::balance_servers() {
     }
   }
   std::ranges::stable_sort(servers, std::greater(), [&](const Server* server) {
-    return get_projected_usage(*server) + (get_projected_ratio(*server) / 2);
+    return moves_.get_projected_usage(*server) + (moves_.get_projected_ratio(*server) / 2);
   });
   std::vector<const Server*> full_servers;
   std::ranges::copy_if(servers, std::back_inserter(full_servers), [&](const Server* server) {
-    return get_projected_usage(*server) > kHighUsage;
+    return moves_.get_projected_usage(*server) > kHighUsage;
   });
   std::size_t attempt_count = 0;
   std::size_t pair_count = 0;
   for (auto destination = servers.rbegin();
        destination != servers.rend() && pair_count < kMaxPairCount; ++destination) {
-    const Projection& projection = projections_[(*destination)->index];
     const auto needs_members = [&] {
-      return get_projected_ratio(**destination, 1) <= kLowMemberRatio;
+      return moves_.get_projected_ratio(**destination, 1) <= kLowMemberRatio;
     };
     for (const Server* source : needs_members() ? servers : full_servers) {
       ++pair_count;
-      if (source == *destination || projection.move_count >= kMaxServerMoveCount) {
+      if (source == *destination ||
+          moves_.get_move_count((*destination)->index) >= kMaxServerMoveCount) {
         break;
       }
       const bool is_overfull =
-          get_projected_usage(*source) >
-          std::max(kHighUsage, get_projected_usage(**destination) + kMinUsageGap);
-      const bool has_spare_members = needs_members() && get_projected_ratio(*source) > 1;
-      if (projections_[source->index].move_count >= kMaxServerMoveCount ||
+          moves_.get_projected_usage(*source) >
+          std::max(kHighUsage, moves_.get_projected_usage(**destination) + kMinUsageGap);
+      const bool has_spare_members = needs_members() && moves_.get_projected_ratio(*source) > 1;
+      if (moves_.get_move_count(source->index) >= kMaxServerMoveCount ||
           (!is_overfull && !has_spare_members)) {
         continue;
       }
-      if (moves_.size() >= kMaxMoveCount || ++attempt_count > kMaxAttemptCount) {
+      if (moves_.get_volume_count() >= kMaxMoveCount || ++attempt_count > kMaxAttemptCount) {
         return;
       }
       move_one_replica(*source, **destination);
@@ -124,18 +77,16 @@ void Rebalancer::balance_servers() {
 // A move must not make the destination fuller than the source was, or reduce the spread.
 bool Rebalancer::is_improvement(const Volume& volume, const Server& source,
                                 const Server& destination) const {
-  const auto bytes = static_cast<std::int64_t>(volume.used_bytes);
-  const double source_usage = get_projected_usage(source);
-  const double usage = get_projected_usage(destination, bytes);
+  const auto bytes = static_cast<double>(volume.used_bytes);
+  const double source_usage = moves_.get_projected_usage(source);
+  const double usage = moves_.get_projected_usage(destination, bytes);
   const bool is_balanced = source_usage > kHighUsage
-                               ? bytes > 0 && usage <= get_projected_usage(source, -bytes)
+                               ? bytes > 0 && usage <= moves_.get_projected_usage(source, -bytes)
                                : usage <= source_usage + (kMinUsageGap / 10);
-  if (!is_balanced || usage >= kHighUsage) {
+  if (!is_balanced || moves_.get_forecast_usage(destination, bytes) >= kHighUsage) {
     return false;
   }
-  const PlacementRequest request{.volume = &volume,
-                                 .peers = list_other_members(volume, source.index),
-                                 .bytes = volume.used_bytes};
+  const PlacementRequest request = moves_.make_request(volume, source.index);
   return placement_.is_eligible(destination, request) &&
          placement_.count_conflicts(destination, request.peers) <=
              placement_.count_conflicts(source, request.peers);
@@ -153,7 +104,7 @@ void Rebalancer::move_one_replica(const Server& source, const Server& destinatio
       continue;
     }
     const std::ptrdiff_t link_count = std::ranges::count_if(
-        list_other_members(volume, source.index),
+        moves_.make_request(volume, source.index).peers,
         [&](ServerIndex peer) { return destination.neighbors.contains(peer); });
     if (link_count > best_link_count) {
       best_link_count = link_count;
@@ -171,8 +122,9 @@ void Rebalancer::move_one_replica(const Server& source, const Server& destinatio
 void Rebalancer::restore_spread() {
   const std::size_t id_count = zone_.get_volume_ids().size();
   std::size_t conflict_count = 0;
-  for (std::size_t count = 0; count < std::min(id_count, kMaxSpreadScanCount) &&
-                              conflict_count < kMaxConflictCount && moves_.size() < kMaxMoveCount;
+  for (std::size_t count = 0;
+       count < std::min(id_count, kMaxSpreadScanCount) && conflict_count < kMaxConflictCount &&
+       moves_.get_volume_count() < kMaxMoveCount;
        ++count) {
     Volume& volume = zone_.get_next_volume(spread_cursor_);
     spread_cursor_ = volume.id;
@@ -186,17 +138,19 @@ bool Rebalancer::separate_members(Volume& volume) {
   }
   for (const Replica& replica : volume.replicas | std::views::reverse) {
     const Server& source = zone_.get_server(replica.server);
-    const PlacementRequest request{.volume = &volume,
-                                   .peers = list_other_members(volume, source.index),
-                                   .bytes = volume.used_bytes};
+    PlacementRequest request = moves_.make_request(volume, source.index);
     if (!is_movable(volume, source) || placement_.has_best_spread(source, request.peers)) {
       continue;
     }
-    const ServerIndex index = placement_.choose_server(request);
-    if (index != kNoServer && projections_[index].move_count < kMaxServerMoveCount &&
-        zone_.now >= zone_.get_server(index).reachability_time + kMinUptime &&
-        placement_.count_conflicts(zone_.get_server(index), request.peers) <
-            placement_.count_conflicts(source, request.peers)) {
+    const Conflicts conflicts = placement_.count_conflicts(source, request.peers);
+    request.filter = [&](const Server& server) {
+      return placement_.count_conflicts(server, request.peers) < conflicts &&
+             moves_.get_move_count(server.index) < kMaxServerMoveCount &&
+             zone_.now >= server.reachability_time + kMinUptime &&
+             moves_.get_forecast_usage(server, static_cast<double>(volume.used_bytes)) <=
+                 kHighUsage;
+    };
+    if (const ServerIndex index = placement_.choose_server(request); index != kNoServer) {
       count_probe("recovery.separate_members");
       start_move(volume, source.index, index);
     }
@@ -205,6 +159,7 @@ bool Rebalancer::separate_members(Volume& volume) {
 }
 
 void Rebalancer::free_space_for_copies(const BlockedVolumes& blocked_volumes) {
+  next_reservation_times_.resize(zone_.get_servers().size(), TimePoint::min());
   std::uint64_t reservation_bytes = 0;
   absl::btree_set<VolumeId> reservation_volumes;
   for (Server& server : zone_.get_servers()) {
@@ -232,8 +187,8 @@ void Rebalancer::free_space_for_copies(const BlockedVolumes& blocked_volumes) {
     const auto [id, bytes] = *blocked;
     blocked_cursor_ = id;
     const Volume* volume = zone_.find_volume(id);
-    if (volume != nullptr && !reservation_volumes.contains(id) && moves_.size() < kMaxMoveCount &&
-        reservation_bytes + bytes <= usable_bytes) {
+    if (volume != nullptr && !reservation_volumes.contains(id) &&
+        moves_.get_volume_count() < kMaxMoveCount && reservation_bytes + bytes <= usable_bytes) {
       reserve_server(*volume, bytes);
       reservation_bytes += bytes;
     }
@@ -268,11 +223,10 @@ void Rebalancer::reserve_server(const Volume& volume, std::uint64_t bytes) {
 
 // Gives up the server if no replica on it can move.
 void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
-  const Projection& projection = projections_[server.index];
   const auto has_free_space = [&] {
-    return get_projected_usage(server, static_cast<std::int64_t>(needed_bytes)) < kHighUsage;
+    return moves_.get_projected_usage(server, static_cast<double>(needed_bytes)) < kHighUsage;
   };
-  if (has_free_space() || projection.move_count >= kMaxServerMoveCount) {
+  if (has_free_space() || moves_.get_move_count(server.index) >= kMaxServerMoveCount) {
     return;
   }
   std::vector<Volume*> volumes;
@@ -285,37 +239,26 @@ void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
   }
   std::ranges::stable_sort(volumes, std::greater(), &Volume::used_bytes);
   for (Volume* volume : volumes) {
-    if (has_free_space() || projection.move_count >= kMaxServerMoveCount) {
+    if (has_free_space() || moves_.get_move_count(server.index) >= kMaxServerMoveCount) {
       return;
     }
-    if (placement_.choose_server({.volume = volume,
-                                  .peers = list_other_members(*volume, server.index),
-                                  .bytes = volume->used_bytes}) != kNoServer) {
+    if (placement_.choose_server(moves_.make_request(*volume, server.index)) != kNoServer) {
       start_move(*volume, server.index, kNoServer);
     }
   }
-  if (projection.move_count == 0) {
+  if (moves_.get_move_count(server.index) == 0) {
     server.reservation_volume = 0;
-    next_reservation_times_[server.index] = zone_.now + kMoveInterval;
+    next_reservation_times_[server.index] = zone_.now + kReservationRetryDelay;
   }
 }
 
 void Rebalancer::start_move(Volume& volume, ServerIndex source, ServerIndex destination) {
-  count_probe("recovery.move");
-  volume.move_source = source;
-  volume.move_destination = destination;
   const Volume* blocked = zone_.find_volume(zone_.get_server(source).reservation_volume);
-  volume.move_urgency = blocked != nullptr ? blocked->get_urgency(blocked->copy_count) : kCopyCount;
-  moves_[volume.id] = {source, destination, volume.used_bytes};
-  next_move_times_[volume.id] = zone_.now + kMoveInterval;
-  for (const auto& [server, sign] : {std::pair(source, -1), std::pair(destination, 1)}) {
-    if (server != kNoServer) {
-      projections_[server].bytes += sign * static_cast<std::int64_t>(volume.used_bytes);
-      projections_[server].member_count += sign;
-      ++projections_[server].move_count;
-    }
-  }
-  zone_.refresh_volume(volume);
+  // A move that frees space is as urgent as the volume that needs it.
+  moves_.start_move(volume, source,
+                    {.destination = destination,
+                     .urgency = blocked != nullptr ? blocked->get_urgency(blocked->copy_count)
+                                                   : std::uint8_t{kCopyCount}});
 }
 
 }  // namespace catena::recovery

@@ -1,24 +1,21 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <cstdint>
 #include <vector>
 
 #include "recovery/heal_deadline.h"
+#include "recovery/move_table.h"
 #include "recovery/placement.h"
 #include "recovery/zone.h"
 
 namespace catena::recovery {
 
-// Chooses replicas of healthy volumes to move, by setting Volume::move_source. The planner then
-// treats them like the replicas of a draining server.
+// Chooses replicas of healthy volumes to move.
 class Rebalancer {
  public:
-  Rebalancer(Zone& zone, Placement& placement) : zone_(zone), placement_(placement) {}
+  Rebalancer(Zone& zone, Placement& placement, MoveTable& moves)
+      : zone_(zone), placement_(placement), moves_(moves) {}
 
-  // Forgets finished moves. Call it before the functions below.
-  void update();
   // Moves replicas to servers with too few, and off servers with less than 8% free.
   void balance_servers();
   // Moves replicas that share a failure domain with another of their volume, if a different domain
@@ -28,21 +25,6 @@ class Rebalancer {
   void free_space_for_copies(const BlockedVolumes& blocked_volumes);
 
  private:
-  struct Move {
-    ServerIndex source = kNoServer;
-    ServerIndex destination = kNoServer;
-    std::uint64_t bytes = 0;
-  };
-  // The effect of the moves in progress that Server does not show yet.
-  struct Projection {
-    std::int64_t bytes = 0;
-    int member_count = 0;
-    std::size_t move_count = 0;
-  };
-
-  [[nodiscard]] double get_projected_usage(const Server& server,
-                                           std::int64_t added_bytes = 0) const;
-  [[nodiscard]] double get_projected_ratio(const Server& server, int added_member_count = 0) const;
   [[nodiscard]] bool is_movable(const Volume& volume, const Server& source) const;
   [[nodiscard]] bool is_improvement(const Volume& volume, const Server& source,
                                     const Server& destination) const;
@@ -55,9 +37,7 @@ class Rebalancer {
 
   Zone& zone_;
   Placement& placement_;
-  absl::btree_map<VolumeId, Move> moves_;
-  absl::btree_map<VolumeId, TimePoint> next_move_times_;
-  std::vector<Projection> projections_;            // By server.
+  MoveTable& moves_;
   std::vector<TimePoint> next_reservation_times_;  // By server.
   VolumeId blocked_cursor_ = 0;
   VolumeId spread_cursor_ = 0;

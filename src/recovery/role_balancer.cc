@@ -70,7 +70,7 @@ class RoleBalancer {
   }
 
   [[nodiscard]] bool is_reorderable(const Volume& volume) const {
-    return volume.is_healthy && !volume.is_changing && volume.move_source == kNoServer &&
+    return volume.is_healthy && !volume.is_changing && !volume.has_move() &&
            volume.reordering.epoch != volume.epoch && volume.replicas.size() == kCopyCount &&
            std::ranges::all_of(volume.replicas, [&](const Replica& replica) {
              const Server& server = zone_.get_server(replica.server);

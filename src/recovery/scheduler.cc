@@ -12,11 +12,13 @@
 #include "recovery/explain.h"
 #include "recovery/heal_deadline.h"
 #include "recovery/hold_down.h"
+#include "recovery/move_table.h"
 #include "recovery/placement.h"
 #include "recovery/planner.h"
 #include "recovery/rebalancer.h"
 #include "recovery/role_balancer.h"
 #include "recovery/space_problems.h"
+#include "recovery/space_relief.h"
 #include "recovery/zone.h"
 
 namespace catena {
@@ -27,7 +29,7 @@ using recovery::Volume;
 using recovery::VolumePlan;
 
 constexpr std::size_t kVolumesPerCall = 2000;
-constexpr Duration kHoldDownInterval = 100ms;
+constexpr Duration kServerScanInterval = 100ms;
 constexpr Duration kMaintenanceInterval = 1s;
 // The members of a new epoch have this long to report it before they count as restarted.
 constexpr Duration kActivationDelay = 1s;
@@ -49,9 +51,13 @@ class RecoveryScheduler::Implementation {
         scrub_seed_(std::mt19937_64(term)()) {}
 
   RecoveryDecisions schedule(bool may_change_chains) {
-    if (zone.now >= next_hold_down_time_) {
-      next_hold_down_time_ = zone.now + kHoldDownInterval;
+    if (zone.now >= next_server_scan_time_) {
+      next_server_scan_time_ = zone.now + kServerScanInterval;
       hold_down.update();
+      if (!zone.settings.is_paused) {
+        moves_.update();
+        space_relief_.relieve_servers();
+      }
     }
     if (topology_version_ != zone.get_topology_version()) {
       topology_version_ = zone.get_topology_version();
@@ -182,7 +188,7 @@ class RecoveryScheduler::Implementation {
 
   void run_maintenance() {
     changes.retry_blocked_volumes();
-    rebalancer_.update();
+    moves_.update();
     if (zone.settings.is_paused) {
       return;
     }
@@ -222,11 +228,13 @@ class RecoveryScheduler::Implementation {
     }
   }
 
-  recovery::Rebalancer rebalancer_{zone, placement};
+  recovery::MoveTable moves_{zone};
+  recovery::SpaceRelief space_relief_{zone, placement, moves_};
+  recovery::Rebalancer rebalancer_{zone, placement, moves_};
   absl::btree_set<std::pair<TimePoint, VolumeId>> timers_;  // When to plan a volume again.
   absl::flat_hash_map<VolumeId, Retry> retries_;
   std::uint64_t topology_version_ = 0;
-  TimePoint next_hold_down_time_;
+  TimePoint next_server_scan_time_;
   TimePoint next_maintenance_time_;
   std::uint64_t scrub_seed_;
   VolumeId scrub_cursor_ = 0;

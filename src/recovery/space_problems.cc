@@ -46,7 +46,7 @@ Advice describe_full_server(const Zone& zone, const Server& server) {
     return {.reason = state + "; recovery is paused", .command = "catena recovery resume"};
   }
   const auto move_count = std::ranges::count_if(server.volumes, [&](VolumeId id) {
-    return zone.find_volume(id)->move_source == server.index;
+    return zone.find_volume(id)->find_replica(server.index)->move.has_value();
   });
   if (move_count > 0) {
     return {.reason = fmt::format("{}; moving {} of its replicas", state, move_count)};

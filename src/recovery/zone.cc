@@ -69,6 +69,21 @@ bool Volume::is_full(const Replica& replica) const {
                             : replica.is_recorded_full;
 }
 
+std::uint8_t Volume::get_urgency(std::size_t copies) const {
+  std::uint8_t urgency = std::min(copies, kCopyCount);
+  for (const Replica& replica : replicas) {
+    urgency = replica.move ? std::min(urgency, replica.move->urgency) : urgency;
+  }
+  return urgency;
+}
+
+double Volume::get_growth_bytes(const Replica& replica, TimePoint now) const {
+  return replica.is_member()
+             ? std::min(replica.growth.get_rate(now) * to_seconds(kGrowthHorizon),
+                        static_cast<double>(subtract_saturating(size_bytes, replica.used_bytes)))
+             : 0;
+}
+
 std::uint64_t Volume::get_remaining_bytes(const Replica& replica) const {
   if (is_full(replica)) {
     return 0;
@@ -140,9 +155,10 @@ void Zone::update_volume(const proto::Volume& record) {
     volume.epoch_time = now;
   }
   replace_replicas(volume, record);
-  const Replica* moved = volume.find_replica(volume.move_source);
-  if (moved == nullptr || moved->role == ReplicaRole::kDeleting) {
-    volume.move_source = kNoServer;
+  for (Replica& replica : volume.replicas) {
+    if (!replica.is_member() && replica.role != ReplicaRole::kRetained) {
+      replica.move.reset();
+    }
   }
   count_chain(volume, 1);
   count_volume(volume, 1);
@@ -223,6 +239,14 @@ void Zone::update_replica(NodeId node, const proto::ReplicaStatus& status) {
   }
   Replica& replica = find_or_add_replica(*volume, find_or_add_server(node));
   if (status.sequence() >= replica.sequence) {
+    // What a partial member gains is mostly backfill, which inbound_bytes has foreseen.
+    if (replica.has_status && volume->is_full(replica) && status.prepared_epoch() != 0 &&
+        status.used_bytes() != replica.used_bytes) {
+      const double bytes =
+          static_cast<double>(status.used_bytes()) - static_cast<double>(replica.used_bytes);
+      replica.growth.add_bytes(bytes, now);
+      servers_[replica.server].growth.add_bytes(std::max(bytes, 0.0), now);
+    }
     apply_status(replica, status);
     refresh_volume(*volume);
   }
@@ -277,7 +301,7 @@ void Zone::refresh_volume(Volume& volume) {
   const bool is_draining = std::ranges::any_of(volume.replicas, [&](const Replica& replica) {
     return servers_[replica.server].view.is_draining && !is_destroyed(replica);
   });
-  const bool is_rebalancing = volume.move_source != kNoServer && volume.copy_count >= kCopyCount;
+  const bool is_rebalancing = volume.has_move() && volume.copy_count >= kCopyCount;
   const bool was_unsettled =
       std::exchange(volume.is_unsettled,
                     is_draining || (!volume.is_healthy && !is_rebalancing && volume.epoch != 0));

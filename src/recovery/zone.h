@@ -17,6 +17,7 @@
 
 #include "base/arithmetic.h"
 #include "base/interval_set.h"
+#include "recovery/growth_rate.h"
 #include "recovery/settings.h"
 #include "recovery/topology.h"
 #include "recovery/types.h"
@@ -28,6 +29,10 @@ using ServerIndex = std::uint32_t;
 using RackIndex = DomainIndex;
 inline constexpr ServerIndex kNoServer = std::numeric_limits<ServerIndex>::max();
 
+// The growth of volumes is forecast this far ahead. That covers the reports and chain changes of a
+// move, and an election with its pause of grants.
+inline constexpr Duration kGrowthHorizon = 10s;
+
 struct Server {
   ServerView view;
   ServerIndex index = kNoServer;
@@ -37,6 +42,7 @@ struct Server {
   bool is_overdue_for_single_copy = false;
 
   std::uint64_t inbound_bytes = 0;  // What its partial and joining members have yet to allocate.
+  GrowthRate growth;                // Of its full members.
   std::uint32_t member_count = 0;
   std::uint32_t head_count = 0;
   std::uint32_t tail_count = 0;
@@ -58,6 +64,14 @@ struct Server {
   [[nodiscard]] std::uint64_t get_floor_bytes(std::uint64_t floor_percent) const {
     return ((view.capacity_bytes * floor_percent) + 99) / 100;
   }
+  // Returns the used, inbound and added bytes as a fraction of the capacity.
+  [[nodiscard]] double get_usage(double added_bytes = 0) const {
+    return (static_cast<double>(view.used_bytes + inbound_bytes) + added_bytes) /
+           static_cast<double>(std::max<std::uint64_t>(view.capacity_bytes, 1));
+  }
+  [[nodiscard]] double get_growth_bytes(TimePoint now) const {
+    return growth.get_rate(now) * to_seconds(kGrowthHorizon);
+  }
   [[nodiscard]] bool is_full() const {
     return is_up() && view.used_bytes + get_floor_bytes(kSpaceReservePercent) > view.capacity_bytes;
   }
@@ -77,6 +91,14 @@ struct ReplicaDamage {
   std::vector<NodeId> asked_servers;
 };
 
+// The replacement of a working replica by a new copy.
+struct Move {
+  ServerIndex destination = kNoServer;    // kNoServer leaves the choice to the placement.
+  std::uint8_t urgency = kCopyCount;      // That of a volume with this many copies.
+  bool is_for_space = false;              // Tenants are about to fill the replica's server.
+  TimePoint due_time = TimePoint::min();  // Until then SpaceRelief relies on the move.
+};
+
 struct Replica {
   ServerIndex server = kNoServer;
   ReplicaRole role = ReplicaRole::kUnrecorded;
@@ -88,6 +110,8 @@ struct Replica {
   TimePoint exclusion_end;  // Until then its deletion is pending, or its copy has kept failing.
   std::optional<TimePoint> rejoin_time;
   std::uint64_t inbound_bytes = 0;  // Its share of Server::inbound_bytes.
+  std::optional<Move> move;
+  GrowthRate growth;
 
   std::uint64_t sequence = 0;
   Epoch prepared_epoch = 0;
@@ -100,6 +124,7 @@ struct Replica {
   std::shared_ptr<const ReplicaDamage> damage;  // Null if none is known.
 
   [[nodiscard]] bool is_member() const { return role == ReplicaRole::kMember; }
+  [[nodiscard]] bool is_moving_for_space() const { return move && move->is_for_space; }
 };
 
 // A request to change the order of a chain.
@@ -121,13 +146,6 @@ struct Volume {
   Epoch epoch_before_change = 0;
   bool is_dirty = false;
   bool is_unsettled = false;
-  ServerIndex move_source = kNoServer;       // The member that the rebalancer wants to replace.
-  ServerIndex move_destination = kNoServer;  // kNoServer leaves the choice to the placement.
-
-  // A move that frees space is as urgent as the volume that needs it, which has this many
-  // copies.
-  std::uint8_t move_urgency = kCopyCount;
-
   Reordering reordering;
   std::uint32_t new_copy_count = 0;  // Started since the volume was last healthy.
   TimePoint next_new_copy_time;
@@ -148,9 +166,16 @@ struct Volume {
   [[nodiscard]] bool is_full(const Replica& replica) const;
   [[nodiscard]] bool needs_reordering() const { return is_healthy && reordering.epoch == epoch; }
   // Lower is more urgent. `copies` is the number of copies that the volume counts as having.
-  [[nodiscard]] std::uint8_t get_urgency(std::size_t copies) const {
-    return std::min<std::size_t>(copies, move_source != kNoServer ? move_urgency : kCopyCount);
+  [[nodiscard]] std::uint8_t get_urgency(std::size_t copies) const;
+  [[nodiscard]] bool has_move() const {
+    return std::ranges::any_of(replicas,
+                               [](const Replica& replica) { return replica.move.has_value(); });
   }
+  [[nodiscard]] bool is_moving_for_space() const {
+    return std::ranges::any_of(replicas, &Replica::is_moving_for_space);
+  }
+  // Returns what tenants are expected to allocate on `replica` within kGrowthHorizon.
+  [[nodiscard]] double get_growth_bytes(const Replica& replica, TimePoint now) const;
   [[nodiscard]] bool is_active(const Replica& replica) const {
     return replica.is_member() && replica.active_epoch == epoch;
   }
@@ -201,8 +226,8 @@ class Zone {
   [[nodiscard]] bool is_present(const Replica& replica) const {
     return servers_[replica.server].view.is_reachable && !is_destroyed(replica);
   }
-  [[nodiscard]] bool is_leaving(const Volume& volume, const Replica& replica) const {
-    return servers_[replica.server].view.is_draining || volume.move_source == replica.server;
+  [[nodiscard]] bool is_leaving(const Replica& replica) const {
+    return servers_[replica.server].view.is_draining || replica.move;
   }
   // Returns the largest size that the replica of `volume` on `server` can reach above the floor.
   [[nodiscard]] std::uint64_t get_usable_space(const Volume& volume, ServerIndex server,

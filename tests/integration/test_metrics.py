@@ -23,6 +23,7 @@ def test_every_role_serves_valid_metrics_that_cover_the_rules(make_cluster):
         handle.pwrite(b"x" * (16 * MIB), 0)
     # A heal deadline exists only while there is something to heal.
     cluster.run("recovery", "set", "recovery.zone_bandwidth", "256K")
+    cluster.run("recovery", "set", "recovery.priority", "false")
     victim = cluster.get_chain("v0")[0]
     cluster.kill(victim)
     cluster.run("server", "remove", victim)

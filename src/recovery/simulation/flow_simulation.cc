@@ -32,11 +32,16 @@ FlowSimulation::FlowSimulation(const FlowOptions& options)
 void FlowSimulation::add_servers(std::size_t count) {
   for (std::size_t added = 0; added < count; ++added) {
     const std::size_t index = servers_.size();
-    servers_.push_back({.id = get_node(index),
-                        .rack = std::to_string(index % options_.rack_count),
-                        .disk_id = 1,
-                        .capacity_bytes = options_.capacity_bytes,
-                        .is_reachable = true});
+    const std::size_t rack = index % options_.rack_count;
+    servers_.push_back(
+        {.id = get_node(index),
+         .row = options_.row_count == 0 ? "" : std::to_string(rack % options_.row_count),
+         .rack = std::to_string(rack),
+         .host =
+             fmt::format("{}-{}", rack, index / options_.rack_count / options_.servers_per_host),
+         .disk_id = 1,
+         .capacity_bytes = options_.capacity_bytes,
+         .is_reachable = true});
     server_volumes_.emplace_back();
     scheduler_->update_server(servers_.back(), now_);
   }
@@ -215,7 +220,7 @@ void FlowSimulation::run_tick() {
     scheduler_->set_changing(volume.id, false);
   }
   if (now_ >= heartbeat_time_ + kHeartbeatInterval) {
-    heartbeat_time_ = now_;
+    grow_volumes(now_ - std::exchange(heartbeat_time_, now_));
     for (const ServerView& server : servers_) {
       scheduler_->update_server(server, now_);
     }
@@ -227,6 +232,33 @@ void FlowSimulation::run_tick() {
   measurements_.longest_schedule_time = std::max(measurements_.longest_schedule_time, elapsed);
 
   apply_decisions(std::move(decisions));
+}
+
+void FlowSimulation::grow_volumes(Duration duration) {
+  for (const auto& [id, rate] : growth_rates_) {
+    Volume& volume = volumes_[id - 1];
+    const auto bytes = static_cast<std::uint64_t>(rate * to_seconds(duration));
+    if (bytes == 0 || is_out_of_space(id) || volume.bytes + bytes > options_.max_volume_bytes) {
+      continue;
+    }
+    volume.bytes += bytes;
+    for (Replica& replica : volume.replicas) {
+      if (replica.is_member) {
+        replica.used_bytes += bytes;
+        servers_[replica.server].used_bytes += bytes;
+        publish_status(volume, replica);
+      } else {
+        replica.missing_bytes += bytes;
+        replica.is_full = false;
+      }
+    }
+  }
+}
+
+bool FlowSimulation::is_out_of_space(VolumeId id) const {
+  return std::ranges::any_of(list_members(id), [&](std::size_t index) {
+    return servers_[index].used_bytes >= servers_[index].capacity_bytes;
+  });
 }
 
 void FlowSimulation::apply_decisions(RecoveryDecisions decisions) {
@@ -425,6 +457,7 @@ void FlowSimulation::report_flow(const Flow& flow, proto::GrantReport::State sta
 void FlowSimulation::publish_record(const Volume& volume) {
   proto::Volume record;
   record.mutable_spec()->set_id(volume.id);
+  record.mutable_spec()->set_size_bytes(options_.max_volume_bytes);
   record.set_epoch(volume.epoch);
   record.set_is_deleted(volume.is_deleted);
   for (const Replica& replica : volume.replicas) {

@@ -19,6 +19,8 @@ namespace catena::recovery {
 struct FlowOptions {
   std::size_t server_count = 30;
   std::size_t rack_count = 6;
+  std::size_t row_count = 0;
+  std::size_t servers_per_host = 1;
   std::size_t volume_count = 600;
   std::uint64_t capacity_bytes = kGiB;
   double usage = 0.85;
@@ -57,6 +59,10 @@ class FlowSimulation {
   void remove_servers(std::span<const std::size_t> indexes);
   void add_servers(std::size_t count);
   void delete_volume(VolumeId id);
+  // The volume allocates new blocks at this rate, except while it is out of space.
+  void set_growth_rate(VolumeId id, double bytes_per_second) {
+    growth_rates_[id] = bytes_per_second;
+  }
   void change_leader();
   void set_settings(const RecoverySettings& settings);
 
@@ -73,6 +79,8 @@ class FlowSimulation {
   [[nodiscard]] RecoveryScheduler& get_scheduler() { return *scheduler_; }
   [[nodiscard]] const FlowMeasurements& get_measurements() const { return measurements_; }
   [[nodiscard]] TimePoint get_time() const { return now_; }
+  // Returns whether a write to a new block of the volume would fail.
+  [[nodiscard]] bool is_out_of_space(VolumeId id) const;
   // Returns the bytes on reachable servers beyond three copies of each volume.
   [[nodiscard]] std::int64_t get_excess_bytes() const;
 
@@ -108,6 +116,7 @@ class FlowSimulation {
   void create_volumes();
   void register_server(std::size_t index);
   void run_tick();
+  void grow_volumes(Duration duration);
   void apply_decisions(RecoveryDecisions decisions);
   void apply_change(Volume& volume, const PlannedChain& chain);
   void apply_deletion(const ReplicaDeletion& deletion);
@@ -134,6 +143,7 @@ class FlowSimulation {
   std::vector<Volume> volumes_;
   std::deque<std::pair<TimePoint, ChainRequest>> changes_;
   absl::btree_map<std::uint64_t, Flow> flows_;
+  absl::btree_map<VolumeId, double> growth_rates_;
   FlowMeasurements measurements_;
 };
 

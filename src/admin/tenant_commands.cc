@@ -83,7 +83,7 @@ Status create_credential(const CommandContext& context, admin::Request& request,
   admin::AddCredentialRequest& credential = *request.mutable_add_credential();
   std::error_code ignored;
   if (!key_file.empty()) {
-    if (std::filesystem::exists(key_file, ignored)) {
+    if (exists(std::filesystem::symlink_status(key_file, ignored))) {
       return make_error(ErrorCode::kAlreadyExists, "{} already exists", key_file.string());
     }
     credential.set_pre_shared_key(format_secret(generate_secret()));

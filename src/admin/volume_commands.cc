@@ -1,5 +1,7 @@
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
+
 #include "admin/command_support.h"
 #include "base/assign_or_return.h"
 #include "base/units.h"
@@ -118,7 +120,21 @@ void add_create_command(CLI::App& group) {
   });
 }
 
+// An empty list for a mistyped tenant would read as "this tenant has no such volumes".
+Status check_tenant_exists(AdminClient& client, const std::string& name) {
+  admin::Request request;
+  request.mutable_list_tenants();
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.read(request));
+  if (std::ranges::count(response.tenant_list().tenants(), name, &admin::TenantInfo::name) == 0) {
+    return make_error(ErrorCode::kNotFound, "tenant '{}' does not exist", name);
+  }
+  return {};
+}
+
 Status list_volumes(const CommandContext& context, admin::Request& request) {
+  if (!request.list_volumes().tenant().empty()) {
+    CATENA_RETURN_IF_ERROR(check_tenant_exists(context.client, request.list_volumes().tenant()));
+  }
   JsonListPrinter json;
   std::vector<TableRow> rows{{"NAME", "TENANT", "SIZE", "USED", "HEALTH", "COPIES", "CHAIN"}};
   do {
@@ -182,8 +198,15 @@ void add_delete_command(CLI::App& group) {
   add_volume_count_option(command, deletion);
   command.app.add_flag_callback(
       "--force", [=] { deletion->set_force(true); }, "Also if an NBD client is connected");
-  command.set_printer([=](const auto&, const auto&) {
-    fmt::print("Deleted {}\n", format_names(deletion->name(), deletion->count()));
+  command.set_printer([=](const auto&, const admin::Response& response) {
+    const std::uint64_t count = response.deleted().deleted_count();
+    if (count >= deletion->count()) {
+      fmt::print("Deleted {}\n", format_names(deletion->name(), deletion->count()));
+    } else {
+      fmt::print("Deleted {0}; the other {1} of {2}0 to {2}{3} did not exist\n",
+                 format_count(count, "volume"), deletion->count() - count, deletion->name(),
+                 deletion->count() - 1);
+    }
   });
 }
 

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <memory>
 
 #include "admin/admin_client.h"
@@ -64,6 +65,12 @@ Status apply_inventory(const std::filesystem::path& inventory_file,
 Status readmit_server(const ClusterConfig& cluster, const std::string& id) {
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
   admin::Request request;
+  request.mutable_list_servers();
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
+  if (std::ranges::count(response.server_list().servers(), id, &admin::ServerInfo::id) == 0) {
+    return make_error(ErrorCode::kNotFound, "server {} does not exist: add it to the inventory",
+                      id);
+  }
   request.mutable_add_server()->set_server(id);
   CATENA_RETURN_IF_ERROR(client.call(request));
   fmt::print("{}\n", id);

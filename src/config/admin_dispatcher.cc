@@ -5,6 +5,7 @@
 #include "config/admin_servers.h"
 #include "config/admin_tenants.h"
 #include "config/admin_volumes.h"
+#include "config/incomplete_volumes.h"
 
 namespace catena::config {
 namespace {
@@ -100,6 +101,8 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kConfirmWitness:
       return confirm_witness(zone_, detector_, request.confirm_witness());
+    case admin::Request::kCompleteVolume:
+      return complete_volume(zone_, request.complete_volume());
     case admin::Request::kAddServer:
       return add_server(zone_, request.add_server());
     case admin::Request::kDrainServer:

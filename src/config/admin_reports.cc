@@ -10,6 +10,7 @@
 #include "config/automatic_drain.h"
 #include "config/chain_planner.h"
 #include "config/damage_report.h"
+#include "config/incomplete_volumes.h"
 
 namespace catena::config {
 namespace {
@@ -23,6 +24,9 @@ constexpr std::size_t kMaxSpaceProblemCount = 6;
 std::string_view get_health(Zone& zone, const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
     return "creating";
+  }
+  if (is_incomplete_name(volume.record.volume().spec().name())) {
+    return "incomplete";
   }
   if (zone.scheduler.is_healthy(volume.id)) {
     return "healthy";

@@ -10,6 +10,7 @@
 #include "config/admin_reports.h"
 #include "config/admin_tenants.h"
 #include "config/chain_planner.h"
+#include "config/incomplete_volumes.h"
 #include "config/volume_controller.h"
 
 namespace catena::config {
@@ -97,6 +98,7 @@ class VolumeCreation {
     if (pending_.empty()) {
       admin::Response response;
       response.mutable_created()->set_created_count(names_.get_size());
+      response.mutable_created()->set_incomplete_name(request_.incomplete() ? names_.name : "");
       return response;
     }
     // Behind the creations of other requests, waiting is no failure.
@@ -256,6 +258,15 @@ Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequ
   if (request.tenant().empty()) {
     request.set_tenant(std::string(kDefaultTenant));
   }
+  if (request.incomplete()) {
+    if (request.count() != 0 || request.request_id() == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "incomplete=true has count={} request_id={}, expected 0 and nonzero",
+                        request.count(), request.request_id());
+    }
+    CATENA_RETURN_IF_ERROR(prepare_incomplete_volume(zone, request.name(), request.request_id()));
+    names.name = make_incomplete_name(request.name(), request.request_id());
+  }
   VolumeCreation creation(zone, std::move(request), std::move(names));
   CATENA_RETURN_IF_ERROR(creation.validate());
   return creation;
@@ -279,7 +290,9 @@ Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequ
   if (ids.empty()) {
     return std::unexpected(find_named_volume(zone, names.get_name(0)).error());
   }
-  return [&zone, ids = std::move(ids), is_allowed = request.force(),
+  admin::Response response;
+  response.mutable_deleted()->set_deleted_count(ids.size());
+  return [&zone, ids = std::move(ids), response, is_allowed = request.force(),
           deadline = zone.get_time() + kDeliveryTimeout]() mutable -> std::optional<AdminResult> {
     // A gateway may not have reported yet that its client has just disconnected.
     if (Status status = is_allowed ? Status() : check_detached(zone, ids); !status) {
@@ -294,7 +307,7 @@ Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequ
         delete_volume(zone, *volume);
       }
     }
-    return ids.empty() ? std::optional<AdminResult>(make_empty_response()) : std::nullopt;
+    return ids.empty() ? std::optional<AdminResult>(response) : std::nullopt;
   };
 }
 

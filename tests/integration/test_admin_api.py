@@ -48,7 +48,8 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("set_tenant", name="acme", quota_bytes=4 * GIB)
     call("add_credential", tenant="acme", identity="alice")
     assert call("create_volume", name="d", tenant="acme", size_bytes=GIB, count=2) == {
-        "created_count": 2}
+        "created_count": 2, "incomplete_name": ""}
+    call("complete_volume", 409, name="d0")
     assert len(call("list_volumes", limit=1)["volumes"]) == 1
     assert call("update_volume", name="d0", size_bytes=2 * GIB)["size_bytes"] == 2 * GIB
     assert len(call("show_volume", name="d0")["chain"]) == 3

@@ -34,9 +34,11 @@ void add_victims_option(CLI::App& command, drill::NodeNames& victims,
 }
 
 void add_workload_options(CLI::App& command, bench::Workload& workload) {
-  command.add_option("--rate", workload.rate, "Requests per second")
-      ->check(CLI::PositiveNumber)
-      ->capture_default_str();
+  command
+      .add_option(
+          "--rate", workload.rate,
+          "Requests per second; default 1000, or in `slow-server` 444 writes for each server")
+      ->check(CLI::PositiveNumber);
   command.add_option("--read-fraction", workload.read_fraction, "The rest are 4 KiB writes")
       ->capture_default_str();
   command.add_option("--volume-skew", workload.volume_skew, "Zipf exponent")->capture_default_str();
@@ -74,6 +76,9 @@ void add_local_options(CLI::App& command, drill::DrillOptions& options) {
   add_duration_option(command, "--tail", options.tail_duration, "Load after the heal");
   add_duration_option(command, "--heal-timeout", options.heal_timeout, "Limit of each wait");
   add_victims_option(command, options.victims, "Choose the failing servers among these");
+  command.add_option("--faults", options.server_faults, "The faults of `slow-server`; default all")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.add_option("--seed", options.seed, "Selects the failing servers")->capture_default_str();
   add_report_options(command, options.report_files);
 }
@@ -165,6 +170,11 @@ void add_judge_command(CLI::App& parent) {
                      "Unix time at which the fault reached the first machine");
   command.add_option("--fault-end", options->times.end,
                      "Unix time at which it ended on the last machine");
+  command
+      .add_option("--server-fault", options->times.server_faults,
+                  "A fault of `slow-server`, its Unix times and its servers; repeat for each")
+      ->type_name("NAME,BEGIN,END,SERVER...")
+      ->allow_extra_args(false);
   add_report_options(command, options->report_files);
   set_action(command, [options] { return judge_files(*options); });
 }

@@ -27,6 +27,7 @@ Status Drill::start_load(ExtraVolumes extra_volumes) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
   server_count_ = status.servers().up();
   CATENA_RETURN_IF_ERROR(load_.prepare(extra_volumes, record_));
+  CATENA_ASSIGN_OR_RETURN(capture_, PacketCapture::start());
   const Origin origin = get_origin();
   origin_unix_seconds_ = origin.unix_seconds;
   CATENA_RETURN_IF_ERROR(load_.start(origin.time));
@@ -80,6 +81,7 @@ Status Drill::finish_load() {
   CATENA_RETURN_IF_ERROR(load_.read_back(record_));
   record_event("read back");
   CATENA_RETURN_IF_ERROR(count_missed_bytes());
+  CATENA_RETURN_IF_ERROR(record_captured_traffic());
   std::ranges::stable_sort(record_.events, {}, &Event::seconds);
   CATENA_RETURN_IF_ERROR(status);
   return settings_status;
@@ -94,6 +96,13 @@ Status Drill::count_missed_bytes() {
                                         record_.outage->victims),
                      0s);
   }
+  return {};
+}
+
+Status Drill::record_captured_traffic() {
+  CATENA_ASSIGN_OR_RETURN(const std::vector<CapturedPacket> packets, capture_->stop());
+  CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
+  set_captured_peaks(record_.observations.traffic, packets, status);
   return {};
 }
 
@@ -112,12 +121,15 @@ Result<std::uint64_t> Drill::sum_used_bytes(const NodeNames& servers) {
   return bytes;
 }
 
-Result<NodeNames> Drill::choose_victims(std::size_t count, VictimChoice choice) {
+Result<NodeNames> Drill::shuffle_servers(VictimChoice choice) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
+  return drill::shuffle_servers(status, options_.victims, choice, random_);
+}
+
+Result<NodeNames> Drill::choose_victims(std::size_t count, VictimChoice choice) {
+  CATENA_ASSIGN_OR_RETURN(const NodeNames candidates, shuffle_servers(choice));
   CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
-  CATENA_ASSIGN_OR_RETURN(NodeNames victims,
-                          select_victims(shuffle_servers(status, options_.victims, choice, random_),
-                                         volumes, count, choice));
+  CATENA_ASSIGN_OR_RETURN(NodeNames victims, select_victims(candidates, volumes, count, choice));
   CATENA_RETURN_IF_ERROR(load_.mark_victims(victims));
   monitor_->set_victims(victims);
   return victims;

@@ -8,6 +8,7 @@
 #include "drill/faults.h"
 #include "drill/local_load.h"
 #include "drill/monitor.h"
+#include "drill/packet_capture.h"
 #include "drill/record.h"
 #include "drill/victims.h"
 #include "drill/zone.h"
@@ -31,6 +32,8 @@ class Drill {
 
   // Returns `fraction` of the initial number of servers, and at least 1.
   [[nodiscard]] std::size_t count_servers(double fraction) const;
+  // Returns the servers that may fail, in random order.
+  Result<NodeNames> shuffle_servers(VictimChoice choice);
   // Chooses reachable servers, and marks them.
   Result<NodeNames> choose_victims(std::size_t count, VictimChoice choice);
   Result<admin::ClusterStatus> get_status();
@@ -55,6 +58,7 @@ class Drill {
   double record_event(std::string description);
   [[nodiscard]] DrillRecord& get_record() { return record_; }
   [[nodiscard]] const DrillOptions& get_options() const { return options_; }
+  [[nodiscard]] std::int64_t get_origin_unix_seconds() const { return origin_unix_seconds_; }
   [[nodiscard]] AdminClient& get_client() { return client_; }
   [[nodiscard]] LocalLoad& get_load() { return load_; }
   [[nodiscard]] Monitor& get_monitor() { return *monitor_; }
@@ -62,6 +66,7 @@ class Drill {
 
  private:
   Status count_missed_bytes();
+  Status record_captured_traffic();
   Status print_unhealthy_volumes();
 
   DrillRecord record_;
@@ -74,6 +79,7 @@ class Drill {
   std::size_t server_count_ = 0;
   std::int64_t origin_unix_seconds_ = 0;
   bool is_partitioned_ = false;
+  std::unique_ptr<PacketCapture> capture_;
   std::unique_ptr<Monitor> monitor_;
 };
 

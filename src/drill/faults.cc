@@ -8,10 +8,10 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstdio>
 #include <fstream>
 
 #include "base/assign_or_return.h"
+#include "drill/network_command.h"
 #include "io/file_descriptor.h"
 
 namespace catena::drill {
@@ -25,15 +25,21 @@ Status write_process_file(const std::string& name, const std::string& content) {
 }
 
 Status apply_packet_filter(const std::string& rules) {
-  std::FILE* input = popen("PATH=$PATH:/usr/sbin nft -f -", "we");
-  if (input == nullptr) {
-    return make_system_error("run nft");
+  return run_network_command("nft -f -", "nftables", rules);
+}
+
+std::vector<std::string> list_addresses(std::span<const LocalNode> nodes) {
+  std::vector<std::string> addresses;
+  for (const LocalNode& node : nodes) {
+    addresses.push_back(node.config.source_host);
   }
-  const bool is_written = std::fputs(rules.c_str(), input) >= 0;
-  if (pclose(input) != 0 || !is_written) {
-    return make_error(ErrorCode::kIo, "nft failed; a partition needs the package nftables");
+  return addresses;
+}
+
+void send_signal(const LocalNode& node, int signal_number) {
+  if (const auto pid = node.find_pid()) {
+    kill(*pid, signal_number);
   }
-  return {};
 }
 
 }  // namespace
@@ -41,11 +47,6 @@ Status apply_packet_filter(const std::string& rules) {
 // An etcd member does not connect from its own address, so it is also stopped.
 Status FaultInjector::start_partition(const NodeNames& names) {
   CATENA_ASSIGN_OR_RETURN(partitioned_nodes_, find_nodes(names));
-  std::vector<std::string> addresses;
-  addresses.reserve(partitioned_nodes_.size());
-  for (const LocalNode& node : partitioned_nodes_) {
-    addresses.push_back(node.config.source_host);
-  }
   CATENA_RETURN_IF_ERROR(apply_packet_filter(fmt::format(
       R"(table ip drill {{
              set inside {{ type ipv4_addr; elements = {{ {} }} }}
@@ -56,7 +57,7 @@ Status FaultInjector::start_partition(const NodeNames& names) {
              }}
            }}
         )",
-      fmt::join(addresses, ", "))));
+      fmt::join(list_addresses(partitioned_nodes_), ", "))));
   signal_etcd_members(SIGSTOP);
   return {};
 }
@@ -77,6 +78,21 @@ Status FaultInjector::restart_nodes(const NodeNames& names) {
   return {};
 }
 
+Status FaultInjector::signal_nodes(const NodeNames& names, int signal_number) {
+  CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes(names));
+  for (const LocalNode& node : nodes) {
+    send_signal(node, signal_number);
+  }
+  return {};
+}
+
+Result<std::unique_ptr<LinkEmulator>> FaultInjector::emulate_link(const std::string& name,
+                                                                  const NodeNames& peers) {
+  CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes({name}));
+  CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> peer_nodes, find_nodes(peers));
+  return LinkEmulator::start(nodes.front().config.source_host, list_addresses(peer_nodes));
+}
+
 Status FaultInjector::add_servers(std::uint32_t count) {
   CATENA_RETURN_IF_ERROR(cluster_.add_servers(count, "", 0));
   return {};
@@ -95,8 +111,8 @@ Result<std::vector<LocalNode>> FaultInjector::find_nodes(const NodeNames& names)
 
 void FaultInjector::signal_etcd_members(int signal_number) const {
   for (const LocalNode& node : partitioned_nodes_) {
-    if (const auto pid = node.role == "etcd" ? node.find_pid() : std::nullopt) {
-      kill(*pid, signal_number);
+    if (node.role == "etcd") {
+      send_signal(node, signal_number);
     }
   }
 }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
 #include "deploy/local_cluster.h"
+#include "drill/link_emulator.h"
 #include "drill/options.h"
 
 namespace catena::drill {
@@ -21,6 +23,10 @@ class FaultInjector {
   Status end_partition();
   Status kill_nodes(const NodeNames& names);
   Status restart_nodes(const NodeNames& names);
+  Status signal_nodes(const NodeNames& names, int signal_number);
+  // Takes over the link of node `name` to `peers`, or to all nodes, while the result exists.
+  Result<std::unique_ptr<LinkEmulator>> emulate_link(const std::string& name,
+                                                     const NodeNames& peers);
   Status add_servers(std::uint32_t count);
 
  private:

@@ -222,8 +222,8 @@ std::string format_html_report(const DrillRecord& record, const std::vector<Chec
       escape_html(record.scenario), kStyle, kChartStyle, escape_html(record.description));
   for (const Check& check : checks) {
     page += fmt::format("<tr><td class=\"{0}\">{0}</td><td>{1}</td><td>{2}</td></tr>\n",
-                        check.is_passed ? "pass" : "fail", escape_html(check.promise),
-                        escape_html(check.measured));
+                        check.has_failed() ? "fail" : check.get_verdict(),
+                        escape_html(check.promise), escape_html(check.measured));
   }
   if (!record.audit) {
     page += fmt::format("<tr><td>not checked</td><td colspan=\"2\">{}</td></tr>\n",

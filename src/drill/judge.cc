@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "drill/latency_summary.h"
+#include "drill/server_fault_judge.h"
 #include "wire/grant.h"
 
 namespace catena::drill {
@@ -15,14 +16,10 @@ using Checks = std::vector<Check>;
 constexpr double kMaxLatencyRatio = 1.2;
 constexpr double kMaxCopyRatio = 1.2;
 constexpr double kMaxHealSeconds = 60;
+constexpr double kMaxFastHealSeconds = 20;
 constexpr double kMaxRestartSeconds = 5;
 constexpr double kMaxMissedFraction = 0.05;  // Above it, only the published deadline applies.
 constexpr double kSettleSeconds = 3;         // The leader revises its first deadline.
-
-// Returns 0 if `denominator` is 0.
-double divide(auto numerator, auto denominator) {
-  return denominator == 0 ? 0 : static_cast<double>(numerator) / static_cast<double>(denominator);
-}
 
 double get_quantile(std::vector<double> values, double quantile) {
   std::ranges::sort(values);
@@ -50,30 +47,45 @@ void check_correctness(const DrillRecord& record, Checks& checks) {
 }
 
 void check_latency(const DrillRecord& record, Checks& checks) {
-  if (!record.storm) {
+  const std::vector<Phase> phases = list_phases(record);
+  if (phases.empty()) {
+    return;
+  }
+  Check& check = checks.emplace_back(Check{
+      "untouched_latency", "Untouched volumes' p99 is at most 1.2x the baseline in each phase"});
+  if (std::ranges::count(record.load.volumes, kUntouched, &bench::VolumeReport::group) == 0) {
+    check = make_inapplicable_check(check.key, check.promise, "every volume has a failing member");
     return;
   }
   const double baseline = get_untouched_p99_seconds(record, record.baseline);
-  const double storm = get_untouched_p99_seconds(record, *record.storm);
-  checks.push_back({"untouched_latency", "Untouched volumes' p99 is at most 1.2x the baseline",
-                    fmt::format("{:.2f}x: {:.2f} ms against {:.2f} ms", divide(storm, baseline),
-                                1000 * storm, 1000 * baseline),
-                    storm > 0 && storm <= kMaxLatencyRatio * baseline});
+  check.is_passed = true;
+  for (const Phase& phase : phases) {
+    const double p99 = get_untouched_p99_seconds(record, phase.period);
+    check.measured += fmt::format("{} {:.2f}x, ", phase.name, divide(p99, baseline));
+    check.is_passed = check.is_passed && p99 > 0 && p99 <= kMaxLatencyRatio * baseline;
+  }
+  const auto get_worst_ratio = [&](const Period& period) {
+    return divide(find_worst_p99_seconds(record, period, kUntouched), baseline);
+  };
+  check.measured += fmt::format(
+      "of {:.2f} ms; worst second {:.2f}x, and {:.2f}x in the baseline", 1000 * baseline,
+      get_worst_ratio({phases.front().period.begin_seconds, phases.back().period.end_seconds}),
+      get_worst_ratio(record.baseline));
 }
 
 void check_resume(const DrillRecord& record, Checks& checks) {
   if (!record.outage || record.outage->kind == FaultKind::kRestart) {
     return;
   }
-  const Duration allowance = record.outage->kind == FaultKind::kLeaderPartition ? 3s : 0s;
+  const bool has_election = record.outage->kind == FaultKind::kLeaderPartition;
   std::vector<double> stalls;
   for (const bench::VolumeReport& volume : record.load.volumes) {
     if (volume.group == kTouched && volume.request_count > 0) {
       stalls.push_back(to_seconds(volume.longest_stall));
     }
   }
-  const double p99_limit = to_seconds(3s + allowance);
-  const double limit = to_seconds(5s + allowance);
+  const double p99_limit = has_election ? 1.5 : 0.5;
+  const double limit = has_election ? 2.5 : 1;
   checks.push_back({"resume",
                     fmt::format("Volumes with a reachable copy resume: p99 in {} s, all in {} s",
                                 p99_limit, limit),
@@ -121,34 +133,43 @@ void check_outage(const DrillRecord& record, Checks& checks) {
   const auto copied_bytes = static_cast<std::uint64_t>(
       record.observations.traffic.sum_bytes(0, record.observations.statuses.back().seconds + 1));
   const double ratio = divide(copied_bytes, outage.missed_bytes);
-  checks.push_back({"copied_bytes", "At most 1.2x the missed blocks are copied",
+  checks.push_back({"copied_bytes", "At most 1.2x the blocks that needed a copy are copied",
                     fmt::format("{:.2f}x: {} of {}", ratio, format_size(copied_bytes),
                                 format_size(outage.missed_bytes)),
                     static_cast<double>(copied_bytes) <=
                         kMaxCopyRatio * static_cast<double>(outage.missed_bytes)});
+}
+
+void check_heal_time(const DrillRecord& record, Checks& checks) {
+  if (!record.outage || record.heals.empty()) {
+    return;
+  }
   const Heal& heal = record.heals.back();
-  const double missed_fraction = divide(outage.missed_bytes, outage.victim_bytes);
-  checks.push_back(
-      {"heal_time", "Three copies within 60 s, if at most 5% of the cut-off data was missed",
-       fmt::format("{:.1f} s with {:.1f}% missed; two copies after {:.1f} s",
-                   heal.period.get_seconds(), 100 * missed_fraction,
-                   get_two_copy_seconds(record, heal.period)),
-       heal.is_finished &&
-           (heal.period.get_seconds() <= kMaxHealSeconds || missed_fraction > kMaxMissedFraction)});
+  const double seconds = heal.period.get_seconds();
+  const double missed_fraction = divide(record.outage->missed_bytes, record.outage->victim_bytes);
+  const double budget_seconds =
+      divide(record.outage->missed_bytes, record.get_final_status().recovery().zone_bandwidth());
+  checks.push_back({"heal_time",
+                    "Three copies within 60 s, if at most 5% of the cut-off data was missed",
+                    fmt::format("{:.1f} s with {:.1f}% missed; two copies after {:.1f} s", seconds,
+                                100 * missed_fraction, get_two_copy_seconds(record, heal.period)),
+                    heal.is_finished && seconds <= kMaxHealSeconds,
+                    !heal.is_finished || missed_fraction <= kMaxMissedFraction});
+  checks.push_back({"fast_heal", "Three copies within 20 s, if the zone's budget allows it",
+                    fmt::format("{:.1f} s; the budget needs {:.1f} s", seconds, budget_seconds),
+                    heal.is_finished && seconds <= kMaxFastHealSeconds,
+                    budget_seconds <= kMaxFastHealSeconds});
 }
 
 void check_restart(const DrillRecord& record, Checks& checks) {
-  if (!record.outage || record.outage->kind != FaultKind::kRestart) {
-    return;
+  if (record.outage && record.outage->kind == FaultKind::kRestart) {
+    const double seconds = record.outage->registration_seconds;
+    checks.push_back({"registration",
+                      "Restarted servers are registered, with their replicas, within 5 s",
+                      fmt::format("{:.1f} s; their last chain changed after {:.1f} s", seconds,
+                                  record.outage->rejoin_seconds),
+                      seconds <= kMaxRestartSeconds});
   }
-  const auto add_check = [&](const char* key, const char* promise, double seconds) {
-    checks.push_back(
-        {key, promise, fmt::format("{:.1f} s", seconds), seconds <= kMaxRestartSeconds});
-  };
-  add_check("registration", "Restarted servers are registered, with their replicas, within 5 s",
-            record.outage->registration_seconds);
-  add_check("rejoin", "The last chain of a restarted server has changed within 5 s",
-            record.outage->rejoin_seconds);
 }
 
 // Returns the deadline that stood shortly after every server was up, or after the start of `period`
@@ -201,10 +222,20 @@ void check_budgets(const DrillRecord& record, Checks& checks) {
   const double zone = divide(observed.traffic.zone_peak, budgets.zone_bandwidth());
   const double rack = divide(observed.traffic.rack_peak, budgets.rack_bandwidth());
   const double server = divide(observed.traffic.server_peak, budgets.server_bandwidth());
-  checks.push_back({"budget", "Recovery stays within its budgets in every 1 s window",
-                    fmt::format("zone {:.1f}% of {}/s, rack {:.1f}%, server {:.1f}%", 100 * zone,
-                                format_size(budgets.zone_bandwidth()), 100 * rack, 100 * server),
-                    std::max({zone, rack, server}) <= 1});
+  const std::optional<double> captured_bytes = observed.traffic.captured_bytes;
+  const double counted_bytes = observed.traffic.sum_bytes(0, observed.statuses.back().seconds + 1);
+  const std::string method =
+      captured_bytes
+          ? fmt::format("captured packets, which hold {:.2f}x the bytes that servers count",
+                        divide(*captured_bytes, counted_bytes))
+          : "the servers' counters";
+  // A capture that lacks counted bytes has not seen all of the recovery traffic.
+  checks.push_back(
+      {"budget", "Recovery stays within its budgets in every 1 s window",
+       fmt::format("zone {:.1f}% of {}/s, rack {:.1f}%, server {:.1f}%, by {}", 100 * zone,
+                   format_size(budgets.zone_bandwidth()), 100 * rack, 100 * server, method),
+       std::max({zone, rack, server}) <= 1 &&
+           captured_bytes.value_or(counted_bytes) >= counted_bytes});
 }
 
 // Returns the mean rate of recovery during the heals, without the time in which every remaining
@@ -325,9 +356,10 @@ void check_leaks(const DrillRecord& record, Checks& checks) {
 
 std::vector<Check> judge_drill(const DrillRecord& record) {
   Checks checks;
-  for (const auto add_checks : {check_correctness, check_latency, check_resume, check_outage,
-                                check_restart, check_deadlines, check_budgets, check_budget_use,
-                                check_free_space, check_config, check_leaks}) {
+  for (const auto add_checks :
+       {check_correctness, check_latency, check_resume, check_server_faults, check_outage,
+        check_heal_time, check_restart, check_deadlines, check_budgets, check_budget_use,
+        check_free_space, check_config, check_leaks}) {
     add_checks(record, checks);
   }
   return checks;

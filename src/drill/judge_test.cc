@@ -38,9 +38,13 @@ DrillRecord make_record(FaultKind kind) {
                      .outage = Outage{kind, {kFaultSecond, kHealSecond}, 160'000, 8000, 5, 5}};
   record.load.timelines.assign(1, std::vector<bench::Statistics>(kEndSecond));
   record.load.timelines[kUntouched][0].write_latency.record(10ms);
-  record.load.timelines[kUntouched][kFaultSecond].write_latency.record(11900us);
-  record.load.volumes.assign(200, {.group = kTouched, .request_count = 1, .longest_stall = 3s});
-  record.load.volumes[0].longest_stall = 5s;
+  for (std::size_t second = kFaultSecond; second < kEndSecond; ++second) {
+    record.load.timelines[kUntouched][second].write_latency.record(11900us);
+  }
+  record.load.duration = kEndSecond * 1s;
+  record.load.volumes.assign(200, {.group = kTouched, .request_count = 1, .longest_stall = 500ms});
+  record.load.volumes[0].longest_stall = 1s;
+  record.load.volumes.back() = {.group = kUntouched, .request_count = 1};
   record.load.volumes[1] = {.group = kIsolated, .request_count = 1, .longest_stall = 10s};
   Observations& observed = record.observations;
   for (std::size_t second = 0; second < kEndSecond; ++second) {
@@ -62,7 +66,7 @@ DrillRecord make_record(FaultKind kind) {
 std::vector<std::string> list_failed_keys(const DrillRecord& record) {
   std::vector<std::string> keys;
   for (const Check& check : judge_drill(record)) {
-    if (!check.is_passed) {
+    if (check.has_failed()) {
       keys.push_back(check.key);
     }
   }
@@ -82,6 +86,20 @@ admin::ClusterStatus& get_last_status(DrillRecord& record) {
   return record.observations.statuses.back().status;
 }
 
+// Delays one request of `second`, which is too few for the p99 of the whole storm.
+void add_spike(DrillRecord& record, std::size_t second) {
+  for (int index = 0; index < 1000; ++index) {
+    record.load.timelines[kUntouched][kEndSecond - 1].write_latency.record(10ms);
+  }
+  record.load.timelines[kUntouched][second].write_latency.record(12100us);
+}
+
+std::string get_verdict(const DrillRecord& record, std::string_view key) {
+  const std::vector<Check> checks = judge_drill(record);
+  const auto check = std::ranges::find(checks, key, &Check::key);
+  return check == checks.end() ? "absent" : check->get_verdict();
+}
+
 struct Violation {
   const char* key;
   std::function<void(DrillRecord&)> apply;
@@ -99,9 +117,12 @@ std::vector<Violation> list_violations() {
       {"correctness", [](auto& record) { record.load.volumes.clear(); }, FaultKind::kRestart},
       {"untouched_latency",
        [](auto& record) { record.load.timelines[0][50].read_latency.record(12100us); }},
-      {"untouched_latency", [](auto& record) { record.load.timelines[0][kFaultSecond] = {}; }},
-      {"resume", [](auto& record) { record.load.volumes[0].longest_stall = 5001ms; }},
-      {"resume", [](auto& record) { record.load.volumes[0].longest_stall = 8001ms; },
+      {"untouched_latency", [](auto& record) { record.load.timelines[0].resize(kFaultSecond); }},
+      {"untouched_latency", [](auto& record) { add_spike(record, kFaultSecond + 4); }},
+      {"untouched_latency", [](auto& record) { add_spike(record, kFaultSecond + 5); }},
+      {"untouched_latency", [](auto& record) { add_spike(record, kHealSecond + 9); }},
+      {"resume", [](auto& record) { record.load.volumes[0].longest_stall = 1001ms; }},
+      {"resume", [](auto& record) { record.load.volumes[0].longest_stall = 2501ms; },
        FaultKind::kLeaderPartition},
       {"resume",
        [](auto& record) { std::fill_n(record.load.volumes.begin(), 4, record.load.volumes[0]); }},
@@ -114,10 +135,16 @@ std::vector<Violation> list_violations() {
        [](auto& record) {
          record.is_budget_binding = false;
          record.heals[0].period.end_seconds = kHealSecond + 61;
+         record.outage->missed_bytes = 21 * kBudget;
+         record.outage->victim_bytes = 20 * record.outage->missed_bytes;
+       }},
+      {"fast_heal",
+       [](auto& record) {
+         record.is_budget_binding = false;
+         record.heals[0].period.end_seconds = kHealSecond + 21;
        }},
       {"registration", [](auto& record) { record.outage->registration_seconds = 5.1; },
        FaultKind::kRestart},
-      {"rejoin", [](auto& record) { record.outage->rejoin_seconds = 5.1; }, FaultKind::kRestart},
       {"deadline", [](auto& record) { set_deadlines(record, 0, kHealSecond + 9); }},
       {"deadline", [](auto& record) { set_deadlines(record, 0, std::nullopt); }},
       {"deadline",
@@ -129,6 +156,7 @@ std::vector<Violation> list_violations() {
       {"budget", [](auto& record) { ++record.observations.traffic.zone_peak; }},
       {"budget", [](auto& record) { ++record.observations.traffic.rack_peak; }},
       {"budget", [](auto& record) { ++record.observations.traffic.server_peak; }},
+      {"budget", [](auto& record) { record.observations.traffic.captured_bytes = 9499; }},
       {"budget_use", [](auto& record) { record.heals[0].period.end_seconds += 1; }},
       {"free_space", [](auto& record) { record.observations.lowest_free_fraction = 0.049; }},
       {"free_space", [](auto& record) { record.audit->lowest_free_fraction = 0.049; }},
@@ -184,8 +212,18 @@ TEST(JudgeTest, AppliesOnlyTheDeadlineIfOverFivePercentWasMissed) {
   DrillRecord record = make_record(FaultKind::kPartition);
   record.is_budget_binding = false;
   record.heals[0].period.end_seconds = kHealSecond + 61;
-  ++record.outage.value().missed_bytes;
+  record.outage.value().missed_bytes = 21 * kBudget;
+  record.outage.value().victim_bytes = (20 * 21 * kBudget) - 1;
   EXPECT_THAT(list_failed_keys(record), IsEmpty());
+  EXPECT_EQ(get_verdict(record, "heal_time"), "not applicable");
+  EXPECT_EQ(get_verdict(record, "fast_heal"), "not applicable");
+}
+
+TEST(JudgeTest, UntouchedLatencyIsNotApplicableWithoutUntouchedVolumes) {
+  DrillRecord record = make_record(FaultKind::kPartition);
+  record.load.volumes.pop_back();
+  record.load.timelines.clear();
+  EXPECT_EQ(get_verdict(record, "untouched_latency"), "not applicable");
 }
 
 TEST(JudgeTest, AcceptsAStaleAnswerIfTheScenarioRemovesTheLeader) {

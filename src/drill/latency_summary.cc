@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 namespace catena::drill {
 namespace {
@@ -40,9 +42,55 @@ bench::Statistics sum_period(const DrillRecord& record, const Period& period,
                                  from_seconds(period.end_seconds));
 }
 
-double get_untouched_p99_seconds(const DrillRecord& record, const Period& period) {
+std::vector<Phase> list_phases(const DrillRecord& record) {
+  constexpr double kOnsetSeconds = 5;
+  std::vector<Phase> phases;
+  if (!record.storm || !record.server_faults.empty()) {
+    return phases;
+  }
+  double begin_seconds = record.storm->begin_seconds;
+  const auto add_phase = [&](const char* name, double end_seconds) {
+    end_seconds = std::min(end_seconds, std::floor(record.storm->end_seconds));
+    if (end_seconds > begin_seconds) {
+      phases.push_back({name, {std::exchange(begin_seconds, end_seconds), end_seconds}});
+    }
+  };
+  add_phase("onset", std::floor(record.outage ? record.outage->period.begin_seconds
+                                              : record.storm->begin_seconds) +
+                         kOnsetSeconds);
+  if (!record.heals.empty()) {
+    add_phase("outage", std::floor(record.heals.front().period.begin_seconds));
+    add_phase("heal", std::ceil(record.heals.back().period.end_seconds));
+  }
+  add_phase("rest", record.storm->end_seconds);
+  return phases;
+}
+
+double get_latency_seconds(const DrillRecord& record, const Period& period,
+                           std::optional<std::uint32_t> group, double quantile) {
   return to_seconds(
-      sum_period(record, period, kUntouched).get_combined_latency().get_quantile(0.99));
+      sum_period(record, period, group).get_combined_latency().get_quantile(quantile));
+}
+
+double find_worst_p99_seconds(const DrillRecord& record, const Period& period,
+                              std::optional<std::uint32_t> group) {
+  double worst_seconds = 0;
+  for (int index = 0; index < period.get_seconds(); ++index) {
+    const double second = period.begin_seconds + index;
+    worst_seconds =
+        std::max(worst_seconds, get_latency_seconds(record, {second, second + 1}, group, 0.99));
+  }
+  return worst_seconds;
+}
+
+double get_untouched_p99_seconds(const DrillRecord& record, const Period& period) {
+  return get_latency_seconds(record, period, kUntouched, 0.99);
+}
+
+double get_isolated_write_fraction(const DrillRecord& record) {
+  const Period period = record.outage.value_or(Outage()).period;
+  return divide(sum_period(record, period, kIsolated).write_latency.count,
+                sum_period(record, period, std::nullopt).write_latency.count);
 }
 
 ordered_json describe_latencies(const DrillRecord& record) {
@@ -57,6 +105,9 @@ ordered_json describe_latencies(const DrillRecord& record) {
   add_period("baseline", record.baseline);
   if (record.storm) {
     add_period("storm", *record.storm);
+  }
+  for (const Phase& phase : list_phases(record)) {
+    add_period(phase.name, phase.period);
   }
   return result;
 }
@@ -75,6 +126,10 @@ std::string format_latencies(const DrillRecord& record) {
         text += '\n';
       }
     }
+  }
+  if (record.outage) {
+    text += fmt::format("{:.2f}% of the outage's writes went to volumes with no reachable copy\n",
+                        100 * get_isolated_write_fraction(record));
   }
   return text;
 }

@@ -1,11 +1,15 @@
 #include "drill/merge.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <cmath>
 #include <set>
 
 #include "base/assign_or_return.h"
 #include "drill/scenarios.h"
+#include "drill/server_fault_types.h"
 #include "drill/store_audit.h"
 #include "drill/timeline.h"
 
@@ -116,6 +120,56 @@ Result<StoreAudit> audit_zone(std::vector<nlohmann::json>& stores, const ZoneRec
   }
 }
 
+Result<ServerFault> parse_server_fault(const std::string& text, std::int64_t origin) {
+  const std::vector<std::string> parts = absl::StrSplit(text, ',');
+  Period period;
+  if (parts.size() < 4 || !absl::SimpleAtod(parts[1], &period.begin_seconds) ||
+      !absl::SimpleAtod(parts[2], &period.end_seconds) || !(period.get_seconds() > 0)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid --server-fault '{}': expected NAME,BEGIN,END,SERVER... with BEGIN "
+                      "before END",
+                      text);
+  }
+  CATENA_RETURN_IF_ERROR(find_server_fault_type(parts[0]));
+  const auto offset = static_cast<double>(origin);
+  return ServerFault{parts[0],
+                     {parts.begin() + 3, parts.end()},
+                     {period.begin_seconds - offset, period.end_seconds - offset}};
+}
+
+Status add_server_faults(DrillRecord& record, FaultKind kind, const ZoneRecord& zone,
+                         const std::vector<std::string>& texts) {
+  if ((kind == FaultKind::kServerFaults) == texts.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "scenario '{}' has {} values of --server-fault: `slow-server` needs at least "
+                      "one, and the others none",
+                      zone.scenario, texts.size());
+  }
+  double free_seconds = record.baseline.begin_seconds;
+  for (const std::string& text : texts) {
+    CATENA_ASSIGN_OR_RETURN(const ServerFault fault, parse_server_fault(text, zone.origin));
+    if (fault.period.begin_seconds < free_seconds + kFaultFreeSeconds ||
+        fault.period.end_seconds > record.baseline.end_seconds) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--server-fault '{}' must follow {} s of load without a fault, and end "
+                        "before the load",
+                        text, kFaultFreeSeconds);
+    }
+    free_seconds = fault.period.end_seconds;
+    record.server_faults.push_back(fault);
+    record.events.push_back({fault.period.begin_seconds, fault.name});
+    record.events.push_back({fault.period.end_seconds, "end of " + fault.name});
+  }
+  if (!texts.empty()) {
+    record.storm = Period{std::floor(record.server_faults.front().period.begin_seconds),
+                          record.baseline.end_seconds};
+    record.baseline.end_seconds = record.storm->begin_seconds;
+    record.rejoins = zone.rejoins;
+    std::ranges::stable_sort(record.events, {}, &Event::seconds);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<DrillRecord> merge_run_files(RunFiles files, const FaultTimes& times) {
@@ -128,6 +182,7 @@ Result<DrillRecord> merge_run_files(RunFiles files, const FaultTimes& times) {
   DrillRecord record{.scenario = zone.scenario,
                      .description = describe_run(files),
                      .error = check_completeness(files.loads),
+                     .has_separate_machines = true,
                      .observations = std::move(zone.observations),
                      .initial_chains = std::move(zone.initial_chains),
                      .final_chains = zone.chains};
@@ -137,6 +192,7 @@ Result<DrillRecord> merge_run_files(RunFiles files, const FaultTimes& times) {
   };
   derive_timeline(record, scenario.fault_kind, load_period, to_relative(times.begin),
                   to_relative(times.end));
+  CATENA_RETURN_IF_ERROR(add_server_faults(record, scenario.fault_kind, zone, times.server_faults));
   if (record.outage) {
     record.outage->victim_bytes = zone.victim_bytes;
   }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "drill/record.h"
@@ -12,6 +14,7 @@ namespace catena::drill {
 struct FaultTimes {
   std::optional<double> begin;  // The fault reached the first machine.
   std::optional<double> end;    // It ended on the last one, or the last server was started.
+  std::vector<std::string> server_faults;  // Each is "NAME,BEGIN,END,SERVER...".
 };
 
 // Combines the files of one run on an existing zone. Times count from the observer's origin.

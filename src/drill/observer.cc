@@ -69,7 +69,9 @@ Status record_final_state(AdminClient& client, ZoneRecord& record) {
       record.removed_servers.push_back(server.id());
     }
   }
-  CATENA_ASSIGN_OR_RETURN(record.chains, list_chains(client));
+  CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client));
+  record.chains = list_chains(volumes);
+  record.rejoins = list_rejoins(volumes, record.origin);
   return {};
 }
 
@@ -78,7 +80,7 @@ Status record_final_state(AdminClient& client, ZoneRecord& record) {
 Status observe_zone(const ObserveOptions& options, const ClusterConfig& cluster) {
   install_interruption_handler();
   CATENA_ASSIGN_OR_RETURN(const Scenario scenario, find_scenario(options.scenario));
-  if (scenario.fault_kind != FaultKind::kNone && options.victims.empty()) {
+  if (has_victims(scenario.fault_kind) && options.victims.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "scenario '{}' needs --victims", scenario.name);
   }
   ZoneRecord record{.scenario = std::string(scenario.name), .victims = options.victims};

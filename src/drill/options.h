@@ -21,8 +21,10 @@ struct ReportFiles {
 
 inline constexpr double kDefaultUsage = 0.85;
 
-inline bench::Workload make_default_workload() {
-  return {.rate = 1000, .read_fraction = 0.2, .volume_skew = 0.99, .block_skew = 0.99};
+inline constexpr double kDefaultRate = 1000;
+
+inline bench::Workload make_default_workload(double rate = kDefaultRate) {
+  return {.rate = rate, .read_fraction = 0.2, .volume_skew = 0.99, .block_skew = 0.99};
 }
 
 // The options of a drill on a local cluster.
@@ -37,11 +39,12 @@ struct DrillOptions {
   std::uint64_t capacity_bytes = 64 * kMiB;
   bool keeps_directory = false;
 
-  NodeNames victims;  // The servers that may fail; empty means all.
+  NodeNames victims;                       // The servers that may fail; empty means all.
+  std::vector<std::string> server_faults;  // For `slow-server`; empty means all.
 
   std::uint64_t volume_count = 0;  // 0 means 200 replicas for each server.
   double usage = kDefaultUsage;
-  bench::Workload workload = make_default_workload();
+  bench::Workload workload = make_default_workload(0);  // A rate of 0 means the scenario's.
   Duration baseline_duration = 15s;
   Duration fault_duration{};  // 0 means the scenario's default.
   Duration tail_duration = 5s;

@@ -27,6 +27,7 @@ enum class FaultKind : std::uint8_t {
   kReturn,  // Servers fail, and some or all return during their replacement.
   kLoss,
   kFlapping,
+  kServerFaults,  // A series of faults of one server or host each.
 };
 
 // Returns whether every server returns before it is replaced.
@@ -35,8 +36,14 @@ inline bool is_outage(FaultKind kind) {
          kind == FaultKind::kRestart;
 }
 
+// Returns whether one set of servers fails, which is known before the run.
+inline bool has_victims(FaultKind kind) {
+  return kind != FaultKind::kNone && kind != FaultKind::kServerFaults;
+}
+
 inline bool removes_leader(FaultKind kind) {
-  return kind == FaultKind::kLeaderPartition || kind == FaultKind::kFlapping;
+  return kind == FaultKind::kLeaderPartition || kind == FaultKind::kFlapping ||
+         kind == FaultKind::kServerFaults;
 }
 
 struct Event {
@@ -74,6 +81,15 @@ struct Outage {
   NodeNames victims;  // Only in a local drill.
 };
 
+// The load runs for this long without a fault before each ServerFault.
+inline constexpr double kFaultFreeSeconds = 5;
+
+struct ServerFault {
+  std::string name;  // That of a ServerFaultType.
+  NodeNames servers;
+  Period period;
+};
+
 struct StoreAudit {
   std::uint64_t store_count = 0;
   std::uint64_t leaked_block_count = 0;  // Includes misallocated ones.
@@ -97,6 +113,9 @@ struct DrillRecord {
   bool is_budget_binding = false;  // Every heal is limited by the zone's budget.
 
   std::optional<Outage> outage;
+  std::vector<ServerFault> server_faults;  // In time order.
+  std::vector<Rejoin> rejoins;             // Only with `server_faults`.
+  bool has_separate_machines = false;
   bool is_filling = false;  // Tenants allocate space, and may get ENOSPC.
 
   bench::Report load;

@@ -35,13 +35,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatusSample, seconds, status, lowest_free_fr
                                    unreachable_victim_count, down_count, inactive_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProbeSample, seconds, latency_seconds, is_answered,
                                                 has_retry_after, is_stale)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rejoin, server, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, zone_bytes, zone_peak, rack_peak, server_peak)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Observations, statuses, probes, traffic, lowest_free_fraction,
                                    lowest_free_fraction_after_copy, new_copy_count,
                                    chain_change_count, request_count, shed_request_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ZoneRecord, scenario, victims, victim_bytes, origin,
                                                 initial_status, initial_chains, observations,
-                                                removed_servers, chains)
+                                                removed_servers, chains, rejoins)
 
 namespace {
 

@@ -52,6 +52,7 @@ struct ZoneRecord {
   // At the end:
   NodeNames removed_servers;
   ChainMap chains;
+  std::vector<Rejoin> rejoins;
 };
 
 struct RunFiles {

@@ -19,6 +19,8 @@ nlohmann::ordered_json describe_timeline(const DrillRecord& record) {
     const Period period{second + 0.0, second + 1.0};
     nlohmann::ordered_json& entry = timeline.emplace_back();
     entry["seconds"] = second;
+    entry["p99_ms"] = 1000 * get_latency_seconds(record, period, std::nullopt, 0.99);
+    entry["max_ms"] = 1000 * get_latency_seconds(record, period, std::nullopt, 1);
     entry["untouched_p99_ms"] = 1000 * get_untouched_p99_seconds(record, period);
     entry["copied_bytes"] =
         record.observations.traffic.sum_bytes(period.begin_seconds, period.end_seconds);
@@ -37,16 +39,21 @@ nlohmann::ordered_json describe_timeline(const DrillRecord& record) {
 std::string format_json_report(const DrillRecord& record, const std::vector<Check>& checks) {
   nlohmann::ordered_json result{{"scenario", record.scenario},
                                 {"description", record.description},
-                                {"passed", std::ranges::all_of(checks, &Check::is_passed)}};
+                                {"passed", std::ranges::none_of(checks, &Check::has_failed)}};
   result["peak_zone_budget_fraction"] =
       record.observations.traffic.zone_peak /
       static_cast<double>(record.get_final_status().recovery().zone_bandwidth());
   for (const Check& check : checks) {
     result["checks"][check.key] = {
-        {"promise", check.promise}, {"measured", check.measured}, {"passed", check.is_passed}};
+        {"promise", check.promise},
+        {"measured", check.measured},
+        {"passed", check.is_applicable ? nlohmann::ordered_json(check.is_passed) : nullptr}};
   }
   result["not_checked"] =
       record.audit ? std::vector<std::string>() : std::vector<std::string>{"leaks"};
+  if (record.outage) {
+    result["isolated_write_fraction"] = get_isolated_write_fraction(record);
+  }
   result["latency"] = describe_latencies(record);
   for (const Event& event : record.events) {
     result["events"].push_back({{"seconds", event.seconds}, {"description", event.description}});
@@ -65,8 +72,8 @@ Status publish_results(const DrillRecord& record, const ReportFiles& files) {
   const std::vector<Check> checks = judge_drill(record);
   std::vector<std::string> failed_keys;
   for (const Check& check : checks) {
-    fmt::print("{}  {}: {}\n", check.is_passed ? "pass" : "FAIL", check.promise, check.measured);
-    if (!check.is_passed) {
+    fmt::print("{}  {}: {}\n", check.get_verdict(), check.promise, check.measured);
+    if (check.has_failed()) {
       failed_keys.push_back(check.key);
     }
   }

@@ -11,6 +11,7 @@
 #include "drill/interruption.h"
 #include "drill/results.h"
 #include "drill/scenarios.h"
+#include "drill/server_fault_types.h"
 #include "drill/store_audit.h"
 #include "store/geometry.h"
 
@@ -23,7 +24,22 @@ constexpr Duration kServerStopTimeout = 30s;
 
 Result<Scenario> resolve_options(DrillOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const Scenario scenario, find_scenario(options.scenario));
-  CATENA_RETURN_IF_ERROR(check_workload(options.workload));
+  bench::Workload& workload = options.workload;
+  if (workload.rate == 0) {
+    workload.rate =
+        scenario.writes_per_server > 0 && workload.read_fraction < 1
+            ? scenario.writes_per_server * options.server_count / (1 - workload.read_fraction)
+            : kDefaultRate;
+  }
+  CATENA_RETURN_IF_ERROR(check_workload(workload));
+  for (const std::string& name : options.server_faults) {
+    CATENA_ASSIGN_OR_RETURN(const ServerFaultType type, find_server_fault_type(name));
+    if (scenario.fault_kind != FaultKind::kServerFaults || type.injection == Injection::kOperator) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "scenario '{}' cannot inject the fault '{}' on one machine", scenario.name,
+                        name);
+    }
+  }
   options.scenario = scenario.name;
   if (options.fault_duration == 0s) {
     options.fault_duration = scenario.fault_duration;

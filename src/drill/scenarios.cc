@@ -6,6 +6,7 @@
 
 #include "base/assign_or_return.h"
 #include "drill/interruption.h"
+#include "drill/server_fault_scenario.h"
 
 namespace catena::drill {
 namespace {
@@ -225,6 +226,9 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"flapping", "E", FaultKind::kFlapping,
      "Flapping servers, repeated cuts, and a leader change under a full budget", 12s,
      ExtraVolumes::kNone, run_flapping},
+    {"slow-server", "F", FaultKind::kServerFaults,
+     "One server after another crashes, hangs, pauses or has a faulty link", 10s,
+     ExtraVolumes::kNone, run_server_faults, 400'000.0 / 900},
     {"steady", "none", FaultKind::kNone, "No fault; shows the noise of the measurements", 30s,
      ExtraVolumes::kNone, run_steady},
 });

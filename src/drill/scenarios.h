@@ -14,7 +14,8 @@ struct Scenario {
   std::string_view description;
   Duration fault_duration;
   ExtraVolumes extra_volumes;
-  Status (*run)(Drill& drill);  // Called while the load runs.
+  Status (*run)(Drill& drill);   // Called while the load runs.
+  double writes_per_server = 0;  // Sets the default rate, unless it is 0.
 };
 
 std::span<const Scenario> list_scenarios();

@@ -115,7 +115,7 @@ void derive_timeline(DrillRecord& record, FaultKind kind, const Period& load_per
   record.events.push_back({load_period.end_seconds, "end of load"});
   record.is_leader_removed = removes_leader(kind);
   add_elections(record);
-  if (kind != FaultKind::kNone) {
+  if (has_victims(kind)) {
     add_fault(record, kind, load_period, begin_seconds, end_seconds);
   }
   std::ranges::stable_sort(record.events, {}, &Event::seconds);

@@ -1,5 +1,7 @@
 #include "drill/traffic.h"
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -38,7 +40,44 @@ void spread_bytes(std::vector<double>& bins, double begin_seconds, double end_se
   }
 }
 
+// Returns the most bytes that the packets with one key have in any window of 1 s.
+double find_captured_peak(const std::vector<CapturedPacket>& packets, const auto& get_key) {
+  std::map<decltype(get_key(packets.front())), double> sums;
+  double peak = 0;
+  auto oldest = packets.begin();
+  for (const CapturedPacket& packet : packets) {
+    for (; oldest->time <= packet.time - 1s; ++oldest) {
+      sums[get_key(*oldest)] -= oldest->size;
+    }
+    peak = std::max(peak, sums[get_key(packet)] += packet.size);
+  }
+  return peak;
+}
+
 }  // namespace
+
+void set_captured_peaks(Traffic& traffic, const std::vector<CapturedPacket>& packets,
+                        const admin::ClusterStatus& status) {
+  std::map<std::uint32_t, std::string> racks;
+  for (const admin::ServerInfo& server : status.server_list()) {
+    racks[inet_addr(server.address().substr(0, server.address().rfind(':')).c_str())] =
+        server.rack();
+  }
+  traffic.zone_peak = find_captured_peak(packets, [](const CapturedPacket&) { return 0; });
+  traffic.rack_peak = 0;
+  traffic.server_peak = 0;
+  for (const auto address : {&CapturedPacket::source, &CapturedPacket::destination}) {
+    const auto get_server = [&](const CapturedPacket& packet) { return packet.*address; };
+    const auto get_rack = [&](const CapturedPacket& packet) {
+      return std::string_view(racks[packet.*address]);
+    };
+    traffic.server_peak = std::max(traffic.server_peak, find_captured_peak(packets, get_server));
+    traffic.rack_peak = std::max(traffic.rack_peak, find_captured_peak(packets, get_rack));
+  }
+  traffic.captured_bytes =
+      std::accumulate(packets.begin(), packets.end(), 0.0,
+                      [](double sum, const CapturedPacket& packet) { return sum + packet.size; });
+}
 
 double Traffic::sum_bytes(double begin_seconds, double end_seconds) const {
   const auto find_bin = [&](double seconds) {

@@ -23,7 +23,20 @@ struct Traffic {
   double zone_peak = 0;
   double rack_peak = 0;
   double server_peak = 0;
+  // Present if the peaks come from captured packets instead of the servers' counters.
+  std::optional<double> captured_bytes;
 };
+
+struct CapturedPacket {
+  Duration time{};
+  std::uint32_t source = 0;  // IPv4 addresses, in network byte order.
+  std::uint32_t destination = 0;
+  std::uint32_t size = 0;
+};
+
+// Replaces the peaks by those of `packets`, which are in time order. `status` lists the servers.
+void set_captured_peaks(Traffic& traffic, const std::vector<CapturedPacket>& packets,
+                        const admin::ClusterStatus& status);
 
 // Collects the byte counters of the servers, each with the time at which its server read it. The
 // bytes between two readings are assumed to flow evenly.

@@ -35,5 +35,23 @@ TEST(TrafficTest, CountsTheBytesOfARestartedServerFromZero) {
   EXPECT_NEAR(recorder.summarize().sum_bytes(0, 3), 130, 1);
 }
 
+TEST(TrafficTest, CapturedPeaksCoverEveryWindowOfOneSecond) {
+  admin::ClusterStatus status;
+  for (const auto& [address, rack] :
+       {std::pair{"1.0.0.0:7500", "a"}, {"2.0.0.0:7500", "a"}, {"3.0.0.0:7500", "b"}}) {
+    admin::ServerInfo& server = *status.add_server_list();
+    server.set_address(address);
+    server.set_rack(rack);
+  }
+  Traffic traffic;
+  set_captured_peaks(traffic,
+                     {{900ms, 1, 3, 100}, {1500ms, 3, 2, 7}, {1899ms, 2, 1, 20}, {1900ms, 1, 3, 1}},
+                     status);
+  EXPECT_EQ(traffic.zone_peak, 127);
+  EXPECT_EQ(traffic.rack_peak, 120);
+  EXPECT_EQ(traffic.server_peak, 100);
+  EXPECT_EQ(traffic.captured_bytes, 128);
+}
+
 }  // namespace
 }  // namespace catena::drill

@@ -50,6 +50,10 @@ Result<std::vector<admin::VolumeInfo>> list_volumes(AdminClient& client,
 
 Result<ChainMap> list_chains(AdminClient& client) {
   CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client));
+  return list_chains(volumes);
+}
+
+ChainMap list_chains(const std::vector<admin::VolumeInfo>& volumes) {
   ChainMap chains;
   for (const admin::VolumeInfo& volume : volumes) {
     for (const admin::ChainMemberInfo& member : volume.chain()) {
@@ -57,6 +61,19 @@ Result<ChainMap> list_chains(AdminClient& client) {
     }
   }
   return chains;
+}
+
+std::vector<Rejoin> list_rejoins(const std::vector<admin::VolumeInfo>& volumes,
+                                 std::int64_t origin) {
+  std::vector<Rejoin> rejoins;
+  for (const admin::VolumeInfo& volume : volumes) {
+    for (const admin::ChainMemberInfo& member : volume.chain()) {
+      if (member.rejoin_time() > 0) {
+        rejoins.push_back({member.server(), member.rejoin_time() - static_cast<double>(origin)});
+      }
+    }
+  }
+  return rejoins;
 }
 
 Status create_volumes(AdminClient& client, const VolumeSet& volumes) {

@@ -19,6 +19,12 @@ inline constexpr const char* kLoadPrefix = "drill-";
 // The servers of each volume's chain, by volume id.
 using ChainMap = std::map<VolumeId, NodeNames>;
 
+// A replica returned to its chain.
+struct Rejoin {
+  std::string server;
+  double seconds = 0;
+};
+
 // The volumes `prefix`0 to `prefix`<count-1>.
 struct VolumeSet {
   [[nodiscard]] std::vector<bench::VolumeTarget> list_targets() const;
@@ -35,7 +41,11 @@ Result<admin::ClusterStatus> get_status(AdminClient& client);
 // Returns the volumes whose names start with `prefix`.
 Result<std::vector<admin::VolumeInfo>> list_volumes(AdminClient& client,
                                                     const std::string& prefix = "");
+ChainMap list_chains(const std::vector<admin::VolumeInfo>& volumes);
 Result<ChainMap> list_chains(AdminClient& client);
+// Returns the last rejoin of each member that has had one. Its time counts from Unix time `origin`.
+std::vector<Rejoin> list_rejoins(const std::vector<admin::VolumeInfo>& volumes,
+                                 std::int64_t origin);
 Status create_volumes(AdminClient& client, const VolumeSet& volumes);
 Status delete_volumes(AdminClient& client, const std::string& prefix, std::uint64_t count);
 Status set_settings(AdminClient& client, const SettingMap& settings);

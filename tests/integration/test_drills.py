@@ -13,9 +13,9 @@ from cluster import CATENA, get_error_line, run_program, wait_until
 LOAD_OPTIONS = ("--rate", "500", "--baseline", "1s", "--tail", "1s", "--heal-timeout", "2m")
 CLUSTER_OPTIONS = ("--servers", "20", "--capacity", "16M", "--volumes", "400")
 SAFETY_CHECKS = ("completed", "correctness", "free_space", "settled", "leaks")
+# A local drill measures the budget exactly, from captured packets.
+LOCAL_CHECKS = ("budget", "deadline")
 OUTAGE_CHECKS = (*SAFETY_CHECKS, "new_copies", "copied_bytes")
-# A server's counter is read every 250 ms, so a window of 1 s can include bytes of 1.5 s.
-MAX_MEASURED_BUDGET_FRACTION = 1.5
 
 
 def get_report_options(directory: Path) -> list[str]:
@@ -51,9 +51,20 @@ def list_failed_checks(report: Any, keys: tuple[str, ...]) -> list[Any]:
 def test_scenario_keeps_its_promises(work_directory: Path, scenario: str, fault: str,
                                      keys: tuple[str, ...]) -> None:
     report = run_drill(work_directory, scenario, "--fault", fault)
-    assert list_failed_checks(report, keys) == []
-    assert 0 < report["peak_zone_budget_fraction"] <= MAX_MEASURED_BUDGET_FRACTION
+    assert list_failed_checks(report, (*keys, *LOCAL_CHECKS)) == []
+    assert 0 < report["peak_zone_budget_fraction"] <= 1
     assert (work_directory / "report.html").read_text().count("<svg") == 5
+
+
+def test_slow_server_faults_lose_nothing(work_directory: Path) -> None:
+    faults = ("crash", "long-pauses", "delay", "large-packets")
+    report = run_drill(work_directory, "slow-server", "--fault", "4s", "--faults", ",".join(faults))
+    assert list_failed_checks(report, (*SAFETY_CHECKS, "budget")) == []
+    assert all(report["checks"][fault]["passed"] is not None for fault in faults)
+    assert report["checks"]["hang"]["passed"] is None
+    onset = next(event for event in report["events"] if event["description"].startswith("delay"))
+    second = int(onset["seconds"])
+    assert max(entry["max_ms"] for entry in report["timeline"][second:second + 2]) >= 50
 
 
 def test_reflex_policy_fails_the_drill(work_directory: Path) -> None:
@@ -66,6 +77,8 @@ def test_reflex_policy_fails_the_drill(work_directory: Path) -> None:
 
 def test_rejects_bad_input(work_directory: Path) -> None:
     for arguments, cause in [(["storm"], "storm"),
+                             (["slow-server", "--faults", "fire"], "fire"),
+                             (["slow-server", "--faults", "slow-disk"], "on one machine"),
                              (["A", "--dir", str(work_directory)], "must not exist"),
                              (["A", "--set", "recovery.zone_bandwidth=fast"], "fast")]:
         result = run_program(CATENA, "drill", *arguments, *get_report_options(work_directory),

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "chain/session_table.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
@@ -96,6 +97,13 @@ class SeedRun {
       std::vector<NodeId> gateways = cluster_.list_nodes(Role::kGateway);
       if (random_.draw_chance(0.6)) {
         gateways = {random_.draw_element(gateways)};
+      }
+      // A few runs have more clients than the session table holds.
+      for (std::uint64_t extra_count = random_.draw_chance(0.02)
+                                           ? SessionTable::kMaxSessionCount
+                                           : random_.draw_choice({0U, 0U, 0U, 1U, 2U});
+           extra_count > 0; --extra_count) {
+        gateways.push_back(NodeId{random_.draw_element(gateways)});
       }
       const OperationMix mix{.write_share = random_.draw_choice({0.2, 0.4, 0.6}),
                              .zero_share = random_.draw_choice({0.0, 0.03, 0.15}),

@@ -1,5 +1,6 @@
 #include "sim/campaign/user_actions.h"
 
+#include "base/probe.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
@@ -7,7 +8,7 @@
 namespace catena::sim {
 namespace {
 
-constexpr std::size_t kMaxGuestCount = 8;
+constexpr std::size_t kMaxGuestCount = 12;
 constexpr std::size_t kMaxServerCount = 7;
 
 }  // namespace
@@ -58,18 +59,27 @@ void UserActions::delete_volume() {
   }
 }
 
+void UserActions::reuse_name(NodeId gateway) {
+  GuestVolume& volume = draw_guest().get_volume();
+  Guest& model = workload_.get_guests().front();
+  if (&volume == &model.get_volume()) {
+    create_volume(gateway);
+  } else if (workload_.get_guests().size() < kMaxGuestCount &&
+             !volume.expected_errors.contains(IoStatus::kDeleted)) {
+    workload_.delete_volume(volume, [this, &volume, &model, gateway] {
+      count_probe("sim.name_reused");
+      workload_.create_volume(random_.draw_between(4, 16), {gateway}, model.get_mix(),
+                              model.get_volume().expected_errors, volume.name);
+    });
+  }
+}
+
 void UserActions::attach_volume() { workload_.attach_volume(draw_guest()); }
 
 void UserActions::reconnect_guest() {
-  Guest& guest = draw_guest();
-  if (random_.draw_chance(0.5)) {
-    guest.reopen();
-  } else if (Process* process = cluster_.get_node(guest.get_gateway()).process.get()) {
-    process->get_loop().defer([&guest] {
-      guest.disconnect();
-      guest.connect();
-    });
-  }
+  draw_guest().reconnect(
+      random_.draw_choice({Disconnect::kClean, Disconnect::kInterrupted, Disconnect::kSocketClosed,
+                           Disconnect::kProcessKilled}));
 }
 
 void UserActions::wait_for_answers() {

@@ -20,6 +20,8 @@ class UserActions {
   void change_settings();
   void create_volume(NodeId gateway);
   void delete_volume();
+  // Deletes a volume under its guests, and creates another with its name for a guest on `gateway`.
+  void reuse_name(NodeId gateway);
   void attach_volume();
   void reconnect_guest();
 

@@ -97,8 +97,10 @@ void CapacityZone::start_node(NodeId id) {
     node.metadata = metadata_cluster_.connect(id, loop);
     node.config = std::make_unique<ConfigService>(loop, transport, *node.metadata, options);
   } else {
-    node.gateway = std::make_unique<Gateway>(
-        loop, transport, GatewayOptions{.node = id, .config_replicas = config_nodes_});
+    node.client_store.loop = &loop;
+    node.gateway =
+        std::make_unique<Gateway>(loop, transport, node.client_store,
+                                  GatewayOptions{.node = id, .config_replicas = config_nodes_});
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "config/config_service.h"
 #include "gateway/gateway.h"
+#include "gateway/memory_client_store.h"
 #include "sim/capacity/host_links.h"
 #include "sim/capacity/queued_disk.h"
 #include "sim/cluster/metadata_cluster.h"
@@ -44,6 +45,7 @@ struct ZoneNode {
   std::unique_ptr<QueuedDisk> disk;
   std::unique_ptr<Store> store;
   std::unique_ptr<StorageServer> server;
+  MemoryClientStore client_store;
   std::unique_ptr<Gateway> gateway;
   std::unique_ptr<MetadataStore> metadata;
   std::unique_ptr<ConfigService> config;

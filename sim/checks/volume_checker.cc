@@ -10,10 +10,10 @@
 
 namespace catena::sim {
 
-Tick VolumeChecker::start_write(NodeId gateway, Interval sectors, bool is_zeroing) {
+Tick VolumeChecker::start_write(ClientNumber client, Interval sectors, bool is_zeroing) {
   const Tick write = history_.start_write(sectors, is_zeroing);
-  const bool is_fenced = sessions_[gateway].is_fenced;
-  unacknowledged_writes_[write] = {gateway, is_fenced};
+  const bool is_fenced = sessions_[client].is_fenced;
+  unacknowledged_writes_[write] = {client, is_fenced};
   if (is_fenced) {
     history_.fence_writes(sectors, [write](Tick other_write) { return other_write == write; });
   }
@@ -40,11 +40,12 @@ void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) 
     return;
   }
   const PendingWrite finished = unacknowledged_writes_.extract(write).mapped();
-  require(!finished.must_fail,
-          "fencing: {} acknowledged write={} of {} after a newer session wrote", finished.gateway,
-          write, name_);
-  for (auto& [gateway, session] : sessions_) {
-    if (gateway != finished.gateway) {
+  require(
+      !finished.must_fail,
+      "fencing: client={} got an acknowledgement for write={} of {} after a newer session wrote",
+      finished.client, write, name_);
+  for (auto& [client, session] : sessions_) {
+    if (client != finished.client) {
       session.is_fenced |= session.is_fenced_by(write);
     } else if (session.first_acknowledgement == 0 && session.pending_change_count == 0 &&
                session.change_tick < write) {
@@ -53,20 +54,20 @@ void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) 
   }
   history_.finish_write(write, sectors, [&](Tick other_write) {
     const auto entry = unacknowledged_writes_.find(other_write);
-    // A gateway applies a failed or abandoned write before its later ones, or never.
-    return entry != unacknowledged_writes_.end() && entry->second.gateway == finished.gateway &&
+    // A client applies a failed or abandoned write before its later ones, or never.
+    return entry != unacknowledged_writes_.end() && entry->second.client == finished.client &&
            entry->second.abandon_tick != 0 && entry->second.abandon_tick < write;
   });
   // The pending writes of an older session took effect before this one, or never.
   history_.fence_writes(sectors, [&](Tick other_write) {
     const auto entry = unacknowledged_writes_.find(other_write);
-    return entry != unacknowledged_writes_.end() && entry->second.gateway != finished.gateway &&
-           sessions_[entry->second.gateway].is_fenced_by(write);
+    return entry != unacknowledged_writes_.end() && entry->second.client != finished.client &&
+           sessions_[entry->second.client].is_fenced_by(write);
   });
 }
 
-Tick VolumeChecker::start_read(NodeId gateway) {
-  return pending_reads_.emplace(history_.start_read(), gateway).first->first;
+Tick VolumeChecker::start_read(ClientNumber client) {
+  return pending_reads_.emplace(history_.start_read(), client).first->first;
 }
 
 void VolumeChecker::finish_read(Tick read, Interval sectors, const IoResult& result) {
@@ -109,35 +110,35 @@ void VolumeChecker::check_value(Tick read, std::uint64_t sector, Tick value) {
   }
 }
 
-void VolumeChecker::abandon_operations(NodeId gateway) {
+void VolumeChecker::abandon_operations(ClientNumber client) {
   for (auto& [tick, write] : unacknowledged_writes_) {
-    if (write.gateway == gateway && write.abandon_tick == 0) {
+    if (write.client == client && write.abandon_tick == 0) {
       count_probe("sim.write_abandoned");
       write.abandon_tick = history_.take_tick();
     }
   }
   std::erase_if(pending_reads_, [&](const auto& entry) {
-    if (entry.second == gateway) {
+    if (entry.second == client) {
       history_.finish_read(entry.first);
     }
-    return entry.second == gateway;
+    return entry.second == client;
   });
 }
 
-void VolumeChecker::start_session_change(NodeId gateway) {
-  Session& session = sessions_[gateway];
+void VolumeChecker::start_session_change(ClientNumber client) {
+  Session& session = sessions_[client];
   session = {.pending_change_count = session.pending_change_count + 1};
   for (auto& [tick, write] : unacknowledged_writes_) {
-    write.must_fail &= write.gateway != gateway;
+    write.must_fail &= write.client != client;
   }
   history_.unfence_writes([&](Tick write) {
     const auto entry = unacknowledged_writes_.find(write);
-    return entry != unacknowledged_writes_.end() && entry->second.gateway == gateway;
+    return entry != unacknowledged_writes_.end() && entry->second.client == client;
   });
 }
 
-void VolumeChecker::finish_session_change(NodeId gateway) {
-  Session& session = sessions_[gateway];
+void VolumeChecker::finish_session_change(ClientNumber client) {
+  Session& session = sessions_[client];
   --session.pending_change_count;
   session.change_tick = history_.take_tick();
 }

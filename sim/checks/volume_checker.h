@@ -3,11 +3,12 @@
 #include <map>
 #include <string>
 
-#include "base/ids.h"
 #include "gateway/attachment.h"
 #include "sim/checks/history.h"
 
 namespace catena::sim {
+
+using ClientNumber = std::uint32_t;  // Of one run of a guest's program.
 
 // Checks what the guests of one volume observe: linearizable sectors (I2) and session fencing.
 class VolumeChecker {
@@ -15,27 +16,28 @@ class VolumeChecker {
   VolumeChecker(std::string name, std::uint64_t sector_count)
       : name_(std::move(name)), sector_count_(sector_count), history_(sector_count) {}
 
+  // Unlike the volume's name in the cluster, it is never reused.
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::uint64_t get_sector_count() const { return sector_count_; }
 
-  Tick start_write(NodeId gateway, Interval sectors, bool is_zeroing);
+  Tick start_write(ClientNumber client, Interval sectors, bool is_zeroing);
   // Returns the bytes that `write` stores, which identify it and each sector.
   [[nodiscard]] Buffer make_content(Tick write, Interval sectors) const;
   void finish_write(Tick write, Interval sectors, IoStatus status);
 
-  Tick start_read(NodeId gateway);
+  Tick start_read(ClientNumber client);
   // Takes the result of a read or of an allocation query.
   void finish_read(Tick read, Interval sectors, const IoResult& result);
 
-  // The gateway's pending operations will not complete.
-  void abandon_operations(NodeId gateway);
-  // Between these calls the gateway may get a new session, by a clean disconnect or an attach.
-  void start_session_change(NodeId gateway);
-  void finish_session_change(NodeId gateway);
+  // The client's pending operations will not complete.
+  void abandon_operations(ClientNumber client);
+  // Between these calls the client may get a new session, by a clean disconnect or an attach.
+  void start_session_change(ClientNumber client);
+  void finish_session_change(ClientNumber client);
 
  private:
   struct PendingWrite {
-    NodeId gateway = NodeId::kNone;
+    ClientNumber client = 0;
     bool must_fail = false;
     Tick abandon_tick = 0;  // Nonzero once it has failed or was abandoned.
   };
@@ -45,7 +47,7 @@ class VolumeChecker {
     Tick first_acknowledgement = 0;  // Of a write that started after the last change, or 0.
     bool is_fenced = false;
 
-    // Returns whether the success of `write`, by another gateway, proves that gateway's session
+    // Returns whether the success of `write`, by another client, proves that client's session
     // newer.
     [[nodiscard]] bool is_fenced_by(Tick write) const {
       return first_acknowledgement != 0 && first_acknowledgement < write;
@@ -60,8 +62,8 @@ class VolumeChecker {
   std::uint64_t sector_count_;
   History history_;
   std::map<Tick, PendingWrite> unacknowledged_writes_;
-  std::map<Tick, NodeId> pending_reads_;
-  std::map<NodeId, Session> sessions_;
+  std::map<Tick, ClientNumber> pending_reads_;
+  std::map<ClientNumber, Session> sessions_;
 };
 
 }  // namespace catena::sim

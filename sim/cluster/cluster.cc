@@ -132,8 +132,11 @@ void Cluster::start_node(NodeId id) {
   } else if (get_role(id) == Role::kConfig) {
     start_config_replica(node);
   } else {
-    node.gateway = std::make_unique<Gateway>(
-        loop, transport, GatewayOptions{.node = id, .config_replicas = config_nodes});
+    node.client_store.loop = &loop;
+    node.client_store.latency = options_.maximum_disk_latency;
+    node.gateway =
+        std::make_unique<Gateway>(loop, transport, node.client_store,
+                                  GatewayOptions{.node = id, .config_replicas = config_nodes});
     if (gateway_observer_) {
       gateway_observer_(node, true);
     }

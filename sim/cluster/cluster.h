@@ -8,6 +8,7 @@
 
 #include "config/config_service.h"
 #include "gateway/gateway.h"
+#include "gateway/memory_client_store.h"
 #include "sim/checks/budget_monitor.h"
 #include "sim/checks/invariant_monitor.h"
 #include "sim/checks/observed_store.h"
@@ -56,6 +57,7 @@ struct Node {
   std::unique_ptr<MemoryDisk> disk;
   std::unique_ptr<ObservedStore> store;
   std::unique_ptr<StorageServer> server;
+  MemoryClientStore client_store;
   std::unique_ptr<Gateway> gateway;
   std::unique_ptr<MetadataStore> metadata;
   std::unique_ptr<ConfigService> config;

@@ -19,6 +19,37 @@ std::uint64_t get_length(Interval sectors) { return (sectors.end - sectors.begin
 
 }  // namespace
 
+Guest::Guest(World& world, Node& gateway, GuestVolume& volume, const OperationMix& mix)
+    : world_(world), gateway_(gateway), volume_(volume), mix_(mix) {
+  start_process();
+}
+
+void Guest::start_process() {
+  Random& random = world_.get_random();
+  client_ = ++volume_.client_count;
+  identity_.set_program(fmt::format("{} client {}", volume_.checker.get_name(), client_));
+  identity_.set_process(random.draw_chance(0.75) ? identity_.program() : "");
+  identity_.set_pinned_volume_id(random.draw_chance(0.5) ? volume_.id : 0);
+  clients_.push_back(client_);
+  for (int index = 0; index < pending_attach_count_; ++index) {
+    volume_.checker.start_session_change(client_);
+  }
+}
+
+void Guest::start_attach() {
+  ++pending_attach_count_;
+  for (const ClientNumber client : clients_) {
+    volume_.checker.start_session_change(client);
+  }
+}
+
+void Guest::finish_attach() {
+  --pending_attach_count_;
+  for (const ClientNumber client : clients_) {
+    volume_.checker.finish_session_change(client);
+  }
+}
+
 bool Guest::is_idle() const {
   return pending_count_ == 0 &&
          (is_deleted_ || (attachment_ && !is_closing_ && queued_count_ == 0));
@@ -34,14 +65,19 @@ void Guest::run_on_gateway(Duration delay, Callback callback) {
 void Guest::connect() {
   run_on_gateway(world_.get_random().draw_choice<Duration>({0ms, 1ms, kReconnectDelay}), [this] {
     gateway_.gateway->find_volume(
-        volume_.checker.get_name(),
+        volume_.name, identity_,
         connection_lifetime_.guard([this](const auto& spec) { handle_lookup(spec); }));
   });
 }
 
 void Guest::handle_lookup(const Result<proto::VolumeSpec>& spec) {
-  if (spec) {
-    attachment_ = gateway_.gateway->attach_volume(spec->id());
+  if (spec && spec->id() != volume_.id) {
+    require(spec->id() > volume_.id && !is_bound_ && identity_.pinned_volume_id() == 0,
+            "identity: client={} of {} with id={} reached id={} on {}", client_,
+            volume_.checker.get_name(), volume_.id, spec->id(), gateway_.id);
+    is_deleted_ = true;
+  } else if (spec) {
+    attachment_ = gateway_.gateway->attach_volume(spec->id(), identity_);
     submit_queued_operations();
   } else if (spec.error().code == ErrorCode::kNotFound &&
              volume_.expected_errors.contains(IoStatus::kDeleted)) {
@@ -55,22 +91,51 @@ void Guest::disconnect() {
   connection_lifetime_.reset();
   attachment_.reset();
   pending_count_ = 0;
-  volume_.checker.abandon_operations(gateway_.id);
+  volume_.checker.abandon_operations(client_);
   if (std::exchange(is_closing_, false)) {
-    volume_.checker.finish_session_change(gateway_.id);
+    volume_.checker.finish_session_change(client_);
   }
 }
 
 void Guest::reopen() {
   run_on_gateway(0ns, [this] {
     if (attachment_ && !std::exchange(is_closing_, true)) {
+      is_bound_ = false;
       spdlog::info("guest: {} closes {}", gateway_.id, volume_.checker.get_name());
-      volume_.checker.start_session_change(gateway_.id);
+      volume_.checker.start_session_change(client_);
       attachment_->close([this] {
         disconnect();
         connect();
       });
     }
+  });
+}
+
+void Guest::reconnect(Disconnect disconnect_kind) {
+  if (disconnect_kind == Disconnect::kClean) {
+    reopen();
+    return;
+  }
+  run_on_gateway(0ns, [this, disconnect_kind] {
+    const bool is_closed = disconnect_kind != Disconnect::kInterrupted;
+    if (is_closed && attachment_) {
+      attachment_->mark_socket_closed();
+    }
+    disconnect();
+    is_bound_ = is_bound_ && !is_closed;
+    volume_.has_lost_session |= is_closed;
+    if (volume_.has_lost_session && volume_.was_attached_by_operator) {
+      volume_.expected_errors.insert(IoStatus::kFenced);
+    }
+    if (disconnect_kind == Disconnect::kProcessKilled) {
+      count_probe("sim.guest_killed");
+      gateway_.client_store.exited_processes.insert(identity_.program());
+      start_process();
+    } else if (is_closed && (identity_.process().empty() || identity_.pinned_volume_id() == 0)) {
+      volume_.checker.start_session_change(client_);
+      volume_.checker.finish_session_change(client_);
+    }
+    connect();
   });
 }
 
@@ -117,20 +182,20 @@ void Guest::read(Interval sectors) {
 }
 
 void Guest::write(Interval sectors) {
-  const Tick write = volume_.checker.start_write(gateway_.id, sectors, false);
+  const Tick write = volume_.checker.start_write(client_, sectors, false);
   attachment_->write(sectors.begin * kSectorSize, volume_.checker.make_content(write, sectors),
                      make_write_completion(write, sectors));
 }
 
 void Guest::zero(Interval sectors) {
-  const Tick write = volume_.checker.start_write(gateway_.id, sectors, true);
+  const Tick write = volume_.checker.start_write(client_, sectors, true);
   attachment_->zero(sectors.begin * kSectorSize, get_length(sectors),
                     make_write_completion(write, sectors));
 }
 
 Attachment::Completion Guest::start_read(Interval sectors) {
   ++pending_count_;
-  const Tick read = volume_.checker.start_read(gateway_.id);
+  const Tick read = volume_.checker.start_read(client_);
   spdlog::trace("guest: {} {} read={} sectors={}..{}", gateway_.id, volume_.checker.get_name(),
                 read, sectors.begin, sectors.end);
   return [this, read, sectors](const IoResult& result) {
@@ -157,6 +222,7 @@ void Guest::finish_operation(Tick tick, IoStatus status) {
           volume_.checker.get_name(), gateway_.id, std::to_underlying(status));
   --pending_count_;
   last_status_ = status;
+  is_bound_ |= status == IoStatus::kOk && !is_closing_;
   success_count_ += status == IoStatus::kOk ? 1 : 0;
   is_deleted_ |= status == IoStatus::kDeleted;
   submit_queued_operations();

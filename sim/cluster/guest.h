@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <set>
+#include <vector>
 
 #include "base/lifetime.h"
 #include "sim/checks/volume_checker.h"
@@ -24,16 +25,31 @@ struct GuestVolume {
   VolumeChecker checker;
   // The errors that are legitimate in this run. Any other is a violation.
   std::set<IoStatus> expected_errors;
+  std::string name;  // In the cluster. A later volume may reuse it.
+  VolumeId id = 0;
+  ClientNumber client_count = 0;
+  bool is_deletion_pending = false;
+  // `volume attach` cannot choose a session that its client has left, so together these two may
+  // fence even a volume's only guest.
+  bool was_attached_by_operator = false;
+  bool has_lost_session = false;
+};
+
+// How a guest's connection ends.
+enum class Disconnect : std::uint8_t {
+  kClean,        // NBD_CMD_DISC.
+  kInterrupted,  // The gateway or the network ends it.
+  kSocketClosed,
+  kProcessKilled,  // The guest continues as a new process.
 };
 
 // One NBD client of one volume. It reconnects whenever its gateway runs.
 class Guest {
  public:
-  Guest(World& world, Node& gateway, GuestVolume& volume, const OperationMix& mix)
-      : world_(world), gateway_(gateway), volume_(volume), mix_(mix) {}
+  Guest(World& world, Node& gateway, GuestVolume& volume, const OperationMix& mix);
 
   [[nodiscard]] NodeId get_gateway() const { return gateway_.id; }
-  GuestVolume& get_volume() { return volume_; }
+  [[nodiscard]] GuestVolume& get_volume() const { return volume_; }
   OperationMix& get_mix() { return mix_; }
   [[nodiscard]] std::uint64_t get_success_count() const { return success_count_; }
   [[nodiscard]] IoStatus get_last_status() const { return last_status_; }
@@ -45,6 +61,11 @@ class Guest {
   void disconnect();
   // Disconnects cleanly, which ends the session, and connects again.
   void reopen();
+  // Ends the connection and connects again.
+  void reconnect(Disconnect disconnect_kind);
+  // Between these calls `volume attach` may unfence any process that the guest has had.
+  void start_attach();
+  void finish_attach();
 
   // Adds `count` random operations, which run within the queue depth.
   void queue_operations(std::uint64_t count);
@@ -55,6 +76,7 @@ class Guest {
 
  private:
   void run_on_gateway(Duration delay, Callback callback);
+  void start_process();
   void handle_lookup(const Result<proto::VolumeSpec>& spec);
   void submit_queued_operations();
   Interval draw_sectors();
@@ -66,6 +88,12 @@ class Guest {
   Node& gateway_;
   GuestVolume& volume_;
   OperationMix mix_;
+  ClientNumber client_ = 0;
+  std::vector<ClientNumber> clients_;  // Including the killed ones.
+  int pending_attach_count_ = 0;
+  proto::ClientIdentity identity_;
+  // It has used its volume and has not left it, so its export name must keep leading there.
+  bool is_bound_ = false;
   std::unique_ptr<Attachment> attachment_;
   bool is_closing_ = false;
   bool is_deleted_ = false;

@@ -87,7 +87,7 @@ bool is_blocked_by_space_reserve(Cluster& cluster, Workload& workload) {
     if (guest.is_idle()) {
       continue;
     }
-    const auto name = metadata.get_volume_names().find(guest.get_volume().checker.get_name());
+    const auto name = metadata.get_volume_names().find(guest.get_volume().name);
     if (name == metadata.get_volume_names().end() ||
         !is_volume_blocked(cluster, metadata.find_volume(name->second)->volume())) {
       return false;

@@ -29,7 +29,8 @@ void Workload::submit_request(const std::string& text, std::function<void(bool)>
 }
 
 void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
-                             const OperationMix& mix, std::set<IoStatus> expected_errors) {
+                             const OperationMix& mix, std::set<IoStatus> expected_errors,
+                             std::string reused_name) {
   if (gateways.size() > 1) {
     expected_errors.insert(IoStatus::kFenced);
   }
@@ -37,9 +38,12 @@ void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gate
   const std::uint64_t size = block_count * kBlockSize;
   GuestVolume& volume = volumes_.emplace_back(
       VolumeChecker(fmt::format("v{}", number), size / kSectorSize), std::move(expected_errors));
+  volume.name = reused_name.empty() ? volume.checker.get_name() : std::move(reused_name);
   submit_request(
-      fmt::format("create_volume {{ name: 'v{0}' size_bytes: {1} request_id: {0} }}", number, size),
+      fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}", volume.name, size,
+                  number),
       [this, &volume, gateways = std::move(gateways), mix](bool is_created) {
+        volume.id = is_created ? cluster_.get_metadata().get_volume_names().at(volume.name) : 0;
         for (const NodeId gateway : is_created ? gateways : std::vector<NodeId>()) {
           guests_.emplace_back(cluster_.get_world(), cluster_.get_node(gateway), volume, mix)
               .connect();
@@ -47,19 +51,43 @@ void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gate
       });
 }
 
-void Workload::delete_volume(GuestVolume& volume) {
+void Workload::delete_volume(GuestVolume& volume, std::function<void()> callback) {
   volume.expected_errors.insert(IoStatus::kDeleted);
+  // The name may belong to another volume by now, and a rebuild may have changed it.
+  const proto::VolumeRecord* record = cluster_.get_metadata().find_volume(volume.id);
+  if (record == nullptr || record->volume().is_deleted() ||
+      std::exchange(volume.is_deletion_pending, true)) {
+    return;
+  }
   submit_request(
-      fmt::format("delete_volume {{ name: '{}' force: true }}", volume.checker.get_name()),
-      [](bool) {});
+      fmt::format("delete_volume {{ name: '{}' force: true }}", record->volume().spec().name()),
+      [&volume, callback = std::move(callback)](bool is_deleted) {
+        volume.is_deletion_pending = false;
+        if (is_deleted) {
+          callback();
+        }
+      });
 }
 
 void Workload::attach_volume(Guest& guest) {
-  VolumeChecker& checker = guest.get_volume().checker;
-  checker.start_session_change(guest.get_gateway());
-  submit_request(fmt::format("attach_volume {{ name: '{}' gateway: '{}' }}", checker.get_name(),
-                             guest.get_gateway()),
-                 [&checker, &guest](bool) { checker.finish_session_change(guest.get_gateway()); });
+  GuestVolume& volume = guest.get_volume();
+  if (volume.expected_errors.contains(IoStatus::kDeleted)) {
+    return;
+  }
+  volume.was_attached_by_operator = true;
+  if (volume.has_lost_session) {
+    volume.expected_errors.insert(IoStatus::kFenced);
+  }
+  std::vector<Guest*> candidates;
+  for (Guest& other : guests_) {
+    if (&other.get_volume() == &volume && other.get_gateway() == guest.get_gateway()) {
+      candidates.push_back(&other);
+      other.start_attach();
+    }
+  }
+  submit_request(
+      fmt::format("attach_volume {{ name: '{}' gateway: '{}' }}", volume.name, guest.get_gateway()),
+      [candidates](bool) { std::ranges::for_each(candidates, &Guest::finish_attach); });
 }
 
 std::uint64_t Workload::get_success_count() const {
@@ -81,7 +109,7 @@ void Workload::wait_until_idle(std::string_view context, Duration timeout) {
   std::string explanation = "an admin request is pending";
   if (const auto guest = std::ranges::find_if_not(guests_, &Guest::is_idle);
       guest != guests_.end()) {
-    const std::string& name = guest->get_volume().checker.get_name();
+    const std::string& name = guest->get_volume().name;
     const auto response = execute_admin_request(
         cluster_, parse_admin_request(fmt::format("explain_volume {{ name: '{}' }}", name)));
     explanation = fmt::format("{} waits on {}: {}", name, guest->get_gateway(),

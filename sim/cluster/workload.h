@@ -19,10 +19,12 @@ class Workload {
   Workload& operator=(const Workload&) = delete;
   ~Workload();
 
-  // Creates a volume, and then connects one guest on each of `gateways`.
+  // Creates a volume, and then connects one guest on each of `gateways`, which may repeat.
   void create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
-                     const OperationMix& mix, std::set<IoStatus> expected_errors = {});
-  void delete_volume(GuestVolume& volume);
+                     const OperationMix& mix, std::set<IoStatus> expected_errors = {},
+                     std::string reused_name = {});
+  // `callback` runs if this call has deleted the volume.
+  void delete_volume(GuestVolume& volume, std::function<void()> callback = [] {});
   // Gives the guest's volume to its gateway, as `catena volume attach` does.
   void attach_volume(Guest& guest);
 

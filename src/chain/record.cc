@@ -19,7 +19,8 @@ WriteReply make_write_reply(VolumeId volume, Epoch epoch, const RecordTag& tag,
           .request_number = tag.request_number,
           .gateway = tag.gateway,
           .operation = tag.operation,
-          .status = status};
+          .status = status,
+          .session_version = tag.is_write() ? 0 : tag.watermark};
 }
 
 RecordHeader make_record_header(const Record& record) {

@@ -15,11 +15,15 @@ namespace catena {
 struct RecordTag {
   std::uint64_t session_token = 0;
   std::uint64_t request_number = 0;  // For kAttachSession, the attachment sequence.
-  std::uint64_t watermark = 0;
+  std::uint64_t watermark = 0;       // For an operation on a session, its generation.
   NodeId gateway = NodeId::kNone;
   NodeId reply_server = NodeId::kNone;
   Operation operation = Operation::kWrite;
-  std::uint32_t reserved = 0;
+  std::uint32_t client = 0;  // For kOpenSession and kAttachSession.
+
+  [[nodiscard]] bool is_write() const {
+    return operation == Operation::kWrite || operation == Operation::kZero;
+  }
 };
 
 inline RecordTag get_tag(const Record& record) { return std::bit_cast<RecordTag>(record.tag); }

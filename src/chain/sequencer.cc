@@ -133,7 +133,7 @@ bool Sequencer::try_complete(QueuedRequest& queued) {
     append({.first_block = request.offset / kBlockSize, .block_count = request.length / kBlockSize},
            tag);
   } else {
-    append({}, tag);
+    append({}, sessions_.make_session_tag(request));
   }
   return true;
 }
@@ -185,10 +185,13 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
 void Sequencer::answer_duplicate(const QueuedRequest& queued) {
   count_probe("chain.duplicate_request");
   const bool is_committed = log_.get_sessions().has_applied(make_tag(queued.request));
+  const Session* session =
+      (is_committed ? log_.get_sessions() : sessions_).find_session(queued.request.session_token);
   replicator_.wait_for_commit(
       is_committed ? 0 : log_.get_last_index(),
-      [&transport = context_.transport, sender = queued.sender, request = queued.request] {
-        send_write_reply(transport, sender, request, ReplyStatus::kOk);
+      [&transport = context_.transport, sender = queued.sender, request = queued.request,
+       generation = session == nullptr ? 0 : session->generation] {
+        send_write_reply(transport, sender, request, ReplyStatus::kOk, generation);
       });
 }
 
@@ -236,12 +239,19 @@ void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
 void Sequencer::append(Record record, const RecordTag& tag) {
   record.index = log_.get_last_index() + 1;
   set_tag(record, tag);
+  const SessionTable::Counters previous = sessions_.get_counters();
   sessions_.apply(record);
   for (auto entry = cached_blocks_.lower_bound(record.first_block);
        entry != cached_blocks_.end() && entry->first < record.get_range().end; ++entry) {
     entry->second.content = get_block_content(record, entry->first);
   }
   replicator_.append(std::move(record));
+  // The config service learns from the status where the volume is attached.
+  if (sessions_.get_counters().version != previous.version ||
+      sessions_.get_counters().writer_generation != previous.writer_generation) {
+    replicator_.wait_for_commit(log_.get_last_index(),
+                                [this] { context_.host.report_status(log_.get_volume()); });
+  }
 }
 
 void Sequencer::append_attachment() {
@@ -251,11 +261,8 @@ void Sequencer::append_attachment() {
     return;
   }
   count_probe("chain.session_attached");
-  append({}, {.request_number = spec.attachment_sequence(),
-              .gateway = NodeId{spec.attached_gateway()},
-              .operation = Operation::kAttachSession});
-  replicator_.wait_for_commit(log_.get_last_index(),
-                              [this] { context_.host.report_status(log_.get_volume()); });
+  append({},
+         sessions_.make_attach_tag(NodeId{spec.attached_gateway()}, spec.attachment_sequence()));
 }
 
 void Sequencer::acquire_block(std::uint64_t block) {

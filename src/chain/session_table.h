@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -9,14 +10,15 @@
 
 namespace catena {
 
-// One gateway's right to write to one volume.
+// One client's right to write to one volume.
 struct Session {
   NodeId gateway = NodeId::kNone;  // Without its shard.
-  std::uint32_t generation = 0;
+  std::uint32_t generation = 0;    // 0 is always fenced.
   std::uint64_t token = 0;
   std::uint64_t watermark = 0;
   // Bit `number % kRequestWindow` is set if the request `number`, above the watermark, was applied.
   std::array<std::uint64_t, kRequestWindow / 64> applied_bits{};
+  std::uint32_t client = 0;  // 0 in a session from format 1, which belonged to the whole gateway.
 
   [[nodiscard]] bool has_applied(std::uint64_t request_number) const;
 };
@@ -34,7 +36,10 @@ class SessionTable {
     std::uint32_t writer_generation = 0;  // Sessions of a lower generation are fenced.
   };
 
-  using Encoding = std::array<std::byte, sizeof(Counters) + (kMaxSessionCount * sizeof(Session))>;
+  static constexpr std::size_t kSessionSize = offsetof(Session, client) + sizeof(Session::client);
+
+  // The counters, the sessions and one byte, whose odd size tells it from format 1.
+  using Encoding = std::array<std::byte, sizeof(Counters) + (kMaxSessionCount * kSessionSize) + 1>;
 
   // An empty input is the table of an empty log.
   static std::optional<SessionTable> decode(ByteSpan bytes);
@@ -43,17 +48,31 @@ class SessionTable {
 
   void apply(const Record& record);
 
+  // Both return the tag of a record that is appended next.
+  [[nodiscard]] RecordTag make_session_tag(const WriteRequest& request) const;
+  // Fences every session but the newest of `gateway`.
+  [[nodiscard]] RecordTag make_attach_tag(NodeId gateway, std::uint64_t sequence) const;
+
   [[nodiscard]] const Session* find_session(std::uint64_t token) const;
   [[nodiscard]] bool is_fenced(const Session& session) const {
-    return session.generation < counters_.writer_generation;
+    return is_fenced(session.generation);
   }
+  // Returns the gateways of the sessions that are not fenced, in ascending order.
+  [[nodiscard]] std::vector<NodeId> list_attached_gateways() const;
   // Returns whether the effect of the request is in this table.
   [[nodiscard]] bool has_applied(const RecordTag& tag) const;
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
  private:
+  [[nodiscard]] bool is_fenced(std::uint32_t generation) const {
+    return generation == 0 || generation < counters_.writer_generation;
+  }
+  [[nodiscard]] const Session* find_client(NodeId gateway, std::uint32_t client) const;
+  [[nodiscard]] std::uint32_t choose_generation(NodeId gateway, const SessionClaim& claim) const;
   void apply_write(const RecordTag& tag);
-  Session& get_or_add_session(NodeId gateway);
+  void apply_open(const RecordTag& tag);
+  void apply_attach(const RecordTag& tag);
+  Session& get_or_add_session(NodeId gateway, std::uint32_t client);
 
   Counters counters_;
   std::vector<Session> sessions_;

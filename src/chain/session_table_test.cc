@@ -17,10 +17,21 @@ class SessionTableTest : public testing::Test {
     table_.apply(record);
   }
 
-  void open_session(std::uint32_t gateway_number, std::uint64_t token) {
-    apply({.session_token = token,
-           .gateway = make_node_id(Role::kGateway, gateway_number),
-           .operation = Operation::kOpenSession});
+  static NodeId get_gateway(std::uint32_t number) { return make_node_id(Role::kGateway, number); }
+
+  // Returns the session's generation.
+  std::uint32_t open_session(std::uint32_t gateway_number, std::uint64_t token,
+                             const SessionClaim& claim = {.client = 1}) {
+    WriteRequest request{.session_token = token,
+                         .gateway = get_gateway(gateway_number),
+                         .operation = Operation::kOpenSession};
+    set_session_claim(request, claim);
+    apply(table_.make_session_tag(request));
+    return table_.find_session(token)->generation;
+  }
+
+  void close_session(std::uint64_t token) {
+    apply({.session_token = token, .operation = Operation::kCloseSession});
   }
 
   bool is_fenced(std::uint64_t token) { return table_.is_fenced(*table_.find_session(token)); }
@@ -47,9 +58,7 @@ TEST_F(SessionTableTest, RestartedGatewayStaysFencedUntilItIsAttached) {
   EXPECT_EQ(table_.find_session(100), nullptr);
   EXPECT_TRUE(is_fenced(101));
 
-  apply({.request_number = 1,
-         .gateway = make_node_id(Role::kGateway, 0),
-         .operation = Operation::kAttachSession});
+  apply(table_.make_attach_tag(get_gateway(0), 1));
   EXPECT_FALSE(is_fenced(101));
   EXPECT_TRUE(is_fenced(200));
 }
@@ -79,7 +88,71 @@ TEST_F(SessionTableTest, FullTableKeepsTheWriterAndSurvivesEncoding) {
   EXPECT_TRUE(decoded->has_applied(make_write(100, 5, 0)));
   EXPECT_EQ(decoded->find_session(101), nullptr);
   EXPECT_NE(decoded->find_session(102), nullptr);
-  EXPECT_FALSE(SessionTable::decode(table_.encode(encoding).subspan(1)));
+  EXPECT_FALSE(SessionTable::decode(table_.encode(encoding).subspan(2)));
+}
+
+TEST_F(SessionTableTest, AttachFencesAllButTheNewestClientOfItsGateway) {
+  open_session(0, 100, {.client = 1});
+  open_session(0, 200, {.client = 2});
+  open_session(1, 300);
+  apply(table_.make_attach_tag(get_gateway(0), 1));
+  EXPECT_TRUE(is_fenced(100));
+  EXPECT_FALSE(is_fenced(200));
+  EXPECT_EQ(table_.list_attached_gateways(), std::vector{get_gateway(0)});
+
+  apply(table_.make_attach_tag(get_gateway(2), 2));
+  EXPECT_TRUE(table_.list_attached_gateways().empty());
+}
+
+TEST_F(SessionTableTest, EvictedClientStaysFenced) {
+  const std::uint32_t generation = open_session(0, 100);
+  for (std::uint32_t client = 2; client <= SessionTable::kMaxSessionCount + 1; ++client) {
+    open_session(0, 100 + client, {.client = client});
+    apply(make_write(100 + client, 1, 0));
+  }
+  ASSERT_EQ(table_.find_session(100), nullptr);
+  open_session(0, 101, {.client = 1, .generation = generation});
+  EXPECT_TRUE(is_fenced(101));
+}
+
+TEST_F(SessionTableTest, RenewalNeedsItsCondition) {
+  const std::uint32_t generation = open_session(0, 100);
+  open_session(1, 200);
+  apply(make_write(200, 1, 0));
+  open_session(0, 101, {.client = 2, .generation = generation, .renewal = Renewal::kIfUnfenced});
+  EXPECT_TRUE(is_fenced(101));
+  open_session(0, 102, {.client = 1, .renewal = Renewal::kIfUnused});
+  EXPECT_TRUE(is_fenced(102));
+
+  close_session(200);
+  const std::uint32_t renewed = open_session(0, 103, {.client = 1, .renewal = Renewal::kIfUnused});
+  EXPECT_FALSE(is_fenced(103));
+  EXPECT_GT(
+      open_session(0, 104, {.client = 3, .generation = renewed, .renewal = Renewal::kIfUnfenced}),
+      renewed);
+}
+
+TEST_F(SessionTableTest, TwoSessionsNeverShareAGeneration) {
+  open_session(1, 200, {.client = 1, .generation = open_session(0, 100)});
+  EXPECT_TRUE(is_fenced(200));
+}
+
+TEST_F(SessionTableTest, OnlyAnOlderClientAdoptsASessionOfFormat1) {
+  struct {
+    SessionTable::Counters counters{.version = 2, .writer_generation = 2};
+    NodeId gateway = get_gateway(0);
+    std::uint32_t generation = 1;
+    std::uint64_t token = 100;
+    std::array<std::uint64_t, 5> applied_requests{};
+  } const stored;
+  table_ = SessionTable::decode(get_object_bytes(stored)).value();
+  EXPECT_TRUE(is_fenced(100));
+
+  open_session(0, 200, {.client = 1});
+  EXPECT_FALSE(is_fenced(200));
+  open_session(0, 300, {.client = 2, .may_adopt = 1});
+  EXPECT_TRUE(is_fenced(300));
+  EXPECT_EQ(table_.find_session(100), nullptr);
 }
 
 }  // namespace

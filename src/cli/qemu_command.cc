@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
+#include "wire/export_name.h"
 
 namespace catena {
 namespace {
@@ -39,7 +40,8 @@ Json make_tls_object(const std::string& id, const QemuOptions& options) {
 std::vector<std::string> make_qemu_arguments(const admin::VolumeInfo& volume,
                                              const NbdServer& server, const QemuOptions& options) {
   const std::string node_name = fmt::format("catena{}", volume.id());
-  Json block_device = make_nbd_options(server, volume.name(), kReconnectDelaySeconds);
+  Json block_device = make_nbd_options(server, format_export_name(volume.name(), volume.id()),
+                                       kReconnectDelaySeconds);
   block_device.update({{"node-name", node_name}, {"discard", "unmap"}});
   if (volume.read_only()) {
     block_device["read-only"] = true;
@@ -74,8 +76,8 @@ void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server
   <target dev='vda' bus='virtio'/>{}
 </disk>
 )",
-             escape_xml(volume.name()), host, kReconnectDelaySeconds,
-             volume.read_only() ? "\n  <readonly/>" : "");
+             escape_xml(format_export_name(volume.name(), volume.id())), host,
+             kReconnectDelaySeconds, volume.read_only() ? "\n  <readonly/>" : "");
 }
 
 void print_commandline_element(std::vector<std::string> arguments) {

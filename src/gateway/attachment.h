@@ -19,7 +19,7 @@ enum class IoStatus : std::uint8_t {
   kInvalid,     // The range is empty or not aligned to kSectorSize.
   kOutOfRange,  // The range ends beyond the volume.
   kReadOnly,
-  kFenced,  // Another gateway has taken the volume over.
+  kFenced,  // Another client has taken the volume over.
   kNoSpace,
   kDamaged,  // Every full copy of a block is damaged.
   kDeleted,
@@ -38,12 +38,13 @@ struct IoResult {
 
 // One client's connection to a volume. Requests complete in any order, never inside the call that
 // submitted them, and a write completes only when it is durable on every member of the chain.
-// Its first write starts only after all writes that other attachments submitted before it.
-// Requests queue without limit, so the caller bounds how many it submits.
+// Its first write starts only after all writes that its client's other attachments submitted before
+// it. Requests queue without limit, so the caller bounds how many it submits.
 //
 // Destroying an attachment without close() is an abrupt disconnect: no further completion runs, the
-// gateway keeps its session, and the writes that were already sent finish before any later write
-// starts. A completion may destroy the attachment. An attachment must not outlive its Gateway.
+// client stays attached and is expected to return, and the writes that were already sent finish
+// before any later write of the client starts. A completion may destroy the attachment. An
+// attachment must not outlive its Gateway.
 class Attachment {
  public:
   using Completion = std::move_only_function<void(IoResult)>;
@@ -66,8 +67,10 @@ class Attachment {
                                 std::uint32_t max_range_count, Completion completion) = 0;
 
   // Disconnects cleanly; no request may follow. `callback` runs once every request has completed,
-  // and may destroy the attachment. If this was the volume's last attachment, the session ends.
+  // and may destroy the attachment. If this was the client's last attachment, its session ends.
   virtual void close(Callback callback) = 0;
+  // Tells, before an abrupt disconnect, that the client itself has closed its socket.
+  virtual void mark_socket_closed() = 0;
 };
 
 }  // namespace catena

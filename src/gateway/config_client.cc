@@ -52,9 +52,9 @@ ConfigClient::ConfigClient(EventLoop& loop, Transport& transport, std::vector<No
 }
 
 void ConfigClient::look_up_volume(const std::string& name, Duration timeout,
-                                  LookupCallback callback) {
+                                  FollowerAnswer follower_answer, LookupCallback callback) {
   const TimePoint now = loop_.get_time();
-  lookups_.emplace(name, Lookup{now, now + timeout, std::move(callback)});
+  lookups_.emplace(name, Lookup{now, now + timeout, follower_answer, std::move(callback)});
   start_deadline_timer();
   schedule_request();
 }
@@ -284,7 +284,8 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
     }
     for (const proto::Volume& volume : reply.volumes()) {
       if (!volume.is_deleted()) {
-        finish_lookups(volume.spec().name(), {}, now);
+        finish_lookups(volume.spec().name(), leader_ == replica_ ? Status() : make_timeout_error(),
+                       now);
       }
     }
     for (const std::string& name : reply.unknown_names()) {
@@ -309,7 +310,8 @@ void ConfigClient::finish_lookups(const std::string& name, const Status& status,
                                   TimePoint max_start_time) {
   std::vector<LookupCallback> callbacks;
   for (auto entry = lookups_.lower_bound(name); entry != lookups_.end() && entry->first == name;) {
-    if (entry->second.request_id == request_id_ && entry->second.start_time <= max_start_time) {
+    if (entry->second.request_id == request_id_ && entry->second.start_time <= max_start_time &&
+        !(is_retryable(status) && entry->second.follower_answer == FollowerAnswer::kIsIgnored)) {
       callbacks.push_back(std::move(entry->second.callback));
       entry = lookups_.erase(entry);
     } else {

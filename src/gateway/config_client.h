@@ -29,6 +29,9 @@ class ConfigClient {
     virtual void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) = 0;
   };
 
+  // A follower may still know a deleted volume under a name that has been reused.
+  enum class FollowerAnswer : std::uint8_t { kIsUnavailable, kIsIgnored };
+
   // Fails with kNotFound, or with kUnavailable on a timeout.
   using LookupCallback = std::move_only_function<void(Status)>;
   using ListCallback = std::move_only_function<void(Result<std::vector<proto::VolumeSpec>>)>;
@@ -36,8 +39,10 @@ class ConfigClient {
   ConfigClient(EventLoop& loop, Transport& transport, std::vector<NodeId> replicas,
                Handler& handler);
 
-  // On success the handler has received the volume before `callback` runs.
-  void look_up_volume(const std::string& name, Duration timeout, LookupCallback callback);
+  // Succeeds if the leader has the volume. The handler receives the volume, also from a follower,
+  // before `callback` runs.
+  void look_up_volume(const std::string& name, Duration timeout, FollowerAnswer follower_answer,
+                      LookupCallback callback);
   // An empty `tenant` lists the volumes of all tenants.
   void list_volumes(const std::string& tenant, Duration timeout, ListCallback callback);
 
@@ -60,6 +65,7 @@ class ConfigClient {
   struct Lookup {
     TimePoint start_time;
     TimePoint deadline;
+    FollowerAnswer follower_answer;
     LookupCallback callback;
     // The latest request that asked for the name. An earlier reply may predate the volume.
     std::uint64_t request_id = 0;

@@ -27,6 +27,8 @@ TEST_F(ConfigClientTest, FollowerThatLacksANewVolumeIsAskedAgain) {
   leader_ = NodeId::kNone;
   Timer creation_timer(world_.get_loop());
   creation_timer.start(300ms, [this] { record_.mutable_spec()->set_name("new"); });
+  Timer reply_timer(world_.get_loop());
+  reply_timer.start(500ms, [this] { reply_to(take_read(), ReplyStatus::kOk); });
   EXPECT_TRUE(find_volume("new"));
 }
 
@@ -34,8 +36,20 @@ TEST_F(ConfigClientTest, OnlyCachedVolumesAreFoundDuringAnOutage) {
   ASSERT_TRUE(find_volume("disk"));
   silent_replicas_ = {kFirstReplica, kSecondReplica};
   run_for(5min);
-  EXPECT_NE(attach_volume(), nullptr);
   EXPECT_EQ(find_volume("other").error().code, ErrorCode::kUnavailable);
+
+  Timer reply_timer(world_.get_loop());
+  reply_timer.start(250ms, [this] { reply_to(take_read(), ReplyStatus::kOk); });
+  EXPECT_TRUE(find_volume("disk"));
+}
+
+TEST_F(ConfigClientTest, CachedNameIsRefusedUnlessItsChainAnswers) {
+  ASSERT_TRUE(find_volume("disk"));
+  silent_replicas_ = {kFirstReplica, kSecondReplica};
+  EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kUnavailable);
+
+  identity_.set_pinned_volume_id(kVolume);
+  EXPECT_TRUE(find_volume("disk"));
 }
 
 TEST_F(ConfigClientTest, SubscribesAgainAfterAFailoverAndOnReturningToTheLeader) {
@@ -132,13 +146,16 @@ TEST_F(ConfigClientTest, SubscribesAgainWhenTheReplicaHasLostItsState) {
   EXPECT_THAT(take_subscribed_replicas(), testing::ElementsAre(kFirstReplica));
 }
 
-TEST_F(ConfigClientTest, EvictsAVolumeOnlyAfterItsLastAttachment) {
-  auto attachment = attach_with_session();
+TEST_F(ConfigClientTest, EvictsAVolumeOnlyAfterItsLastClientHasExited) {
+  attach_with_session().reset();
   world_.run_for(2h);
-  EXPECT_NE(gateway_.attach_volume(kVolume), nullptr);
-  attachment.reset();
+  EXPECT_NE(gateway_.attach_volume(kVolume, identity_), nullptr);
+  client_store_.exited_processes.insert(identity_.process());
+  world_.run_for(260ms);
+  reply_to(take_write());
   world_.run_for(2h);
-  EXPECT_EQ(gateway_.attach_volume(kVolume), nullptr);
+  EXPECT_EQ(gateway_.attach_volume(kVolume, identity_), nullptr);
+  EXPECT_TRUE(client_store_.records.empty());
 }
 
 }  // namespace

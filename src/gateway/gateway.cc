@@ -1,6 +1,7 @@
 #include "gateway/gateway.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/block.h"
 #include "base/probe.h"
@@ -26,49 +27,134 @@ Buffer allocate_zeroes() {
 
 }  // namespace
 
-Gateway::Gateway(EventLoop& loop, Transport& transport, GatewayOptions options)
+Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_store,
+                 GatewayOptions options)
     : credentials_callback_(std::move(options.credentials_callback)),
       monitor_(loop, transport),
-      context_{loop, transport, monitor_, options.node, allocate_zeroes()},
+      context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this),
       progress_timer_(loop),
       eviction_timer_(loop) {
   transport.set_handler(this);
+  restore_sessions();
   evict_unused_volumes();
 }
 
 Gateway::~Gateway() = default;
 
-void Gateway::find_volume(const std::string& name, LookupCallback callback) {
-  const auto find_cached_client = [this, name]() -> const VolumeClient* {
-    const auto entry = volume_ids_.find(name);
-    const VolumeClient* client = entry == volume_ids_.end() ? nullptr : find_client(entry->second);
-    return client == nullptr || client->is_deleted() ? nullptr : client;
-  };
-  const Duration timeout = find_cached_client() != nullptr ? kCachedLookupTimeout : kConfigTimeout;
+// Until the config service sends a volume's record, its requests wait as they do for a chain.
+void Gateway::restore_sessions() {
+  std::vector<proto::ClientRecord> records = context_.client_store.load_records();
+  // No client may be told a smaller size than before.
+  std::ranges::stable_sort(records, std::greater(), [](const proto::ClientRecord& record) {
+    return record.volume().size_bytes();
+  });
+  for (const proto::ClientRecord& record : records) {
+    VolumeClient* client = find_client(record.volume().id());
+    if (client == nullptr) {
+      proto::Volume volume;
+      *volume.mutable_spec() = record.volume();
+      volume.mutable_spec()->set_is_read_only(false);
+      client = &add_client(volume);
+    }
+    volume_ids_[record.volume().name()].insert(record.volume().id());
+    client->get_clients().restore_session(record);
+  }
+}
+
+void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& identity,
+                          LookupCallback callback) {
+  const bool is_pinned = identity.pinned_volume_id() != 0;
+  const bool is_cached = find_bound_client(name, identity) != nullptr ||
+                         (!is_pinned && find_newest_client(name) != nullptr);
   config_.look_up_volume(
-      name, timeout, [find_cached_client, callback = std::move(callback)](Status status) mutable {
-        const VolumeClient* client = find_cached_client();
-        if (client != nullptr && (status || status.error().code == ErrorCode::kUnavailable)) {
-          callback(client->get_spec());
-        } else if (status) {
-          callback(make_error(ErrorCode::kNotFound, "volume is deleted"));
+      name, is_cached ? kCachedLookupTimeout : kConfigTimeout,
+      ConfigClient::FollowerAnswer::kIsUnavailable,
+      [this, name, identity, callback = std::move(callback)](Status status) mutable {
+        Result<proto::VolumeSpec> spec = resolve_name(name, identity, std::move(status));
+        VolumeClient* cached = find_newest_client(name);
+        if (is_retryable(spec) && identity.pinned_volume_id() == 0 && cached != nullptr) {
+          confirm_cached_volume(*cached, identity, std::move(callback));
         } else {
-          callback(std::unexpected(std::move(status.error())));
+          callback(std::move(spec));
         }
       });
+}
+
+// A name is not reused while the chain of its previous volume works. An answer of the chain
+// therefore confirms a cached name, as one of the config leader does.
+void Gateway::confirm_cached_volume(VolumeClient& client, const proto::ClientIdentity& identity,
+                                    LookupCallback callback) {
+  count_probe("gateway.cached_volume_probed");
+  const std::string& name = client.get_spec().name();
+  const auto finish_lookup = std::make_shared<ConfigClient::LookupCallback>(
+      [this, name, identity, callback = std::move(callback)](Status status) mutable {
+        if (callback) {
+          std::exchange(callback, nullptr)(resolve_name(name, identity, std::move(status)));
+        }
+      });
+  client.probe_chain(finish_lookup);
+  config_.look_up_volume(name, kConfigTimeout, ConfigClient::FollowerAnswer::kIsIgnored,
+                         [finish_lookup](Status status) { (*finish_lookup)(std::move(status)); });
+}
+
+Result<proto::VolumeSpec> Gateway::resolve_name(const std::string& name,
+                                                const proto::ClientIdentity& identity,
+                                                Status lookup_status) const {
+  VolumeClient* client = find_bound_client(name, identity);
+  if (client == nullptr) {
+    CATENA_RETURN_IF_ERROR(lookup_status);
+    client = identity.pinned_volume_id() == 0 ? find_newest_client(name) : nullptr;
+  }
+  if (client == nullptr) {
+    return make_error(ErrorCode::kNotFound, "volume is deleted");
+  }
+  return client->get_clients().describe_volume(identity);
+}
+
+// Returns the volume that `identity` names by its id, or that it is attached to under `name`.
+VolumeClient* Gateway::find_bound_client(const std::string& name,
+                                         const proto::ClientIdentity& identity) const {
+  const auto entry = volume_ids_.find(name);
+  if (entry == volume_ids_.end()) {
+    return nullptr;
+  }
+  const VolumeId pinned_id = identity.pinned_volume_id();
+  for (const VolumeId volume : entry->second) {
+    VolumeClient& client = *clients_.at(volume);
+    if ((volume == pinned_id && client.has_chain()) ||
+        ((volume == pinned_id || pinned_id == 0) && client.get_clients().is_bound(identity))) {
+      return &client;
+    }
+  }
+  return nullptr;
+}
+
+VolumeClient* Gateway::find_newest_client(const std::string& name) const {
+  const auto entry = volume_ids_.find(name);
+  if (entry == volume_ids_.end()) {
+    return nullptr;
+  }
+  for (const VolumeId volume : std::views::reverse(entry->second)) {
+    if (VolumeClient* client = find_client(volume); client->get_spec().name() == name) {
+      return client->has_chain() ? client : nullptr;
+    }
+  }
+  return nullptr;
 }
 
 void Gateway::list_volumes(const std::string& tenant, ListCallback callback) {
   config_.list_volumes(tenant, kConfigTimeout, std::move(callback));
 }
 
-std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume) {
+std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume,
+                                                   const proto::ClientIdentity& identity) {
   VolumeClient* client = find_client(volume);
-  if (client == nullptr || client->is_deleted()) {
+  if (client == nullptr || (client->is_deleted() && !client->get_clients().is_bound(identity))) {
     return nullptr;
   }
-  return std::make_unique<VolumeAttachment>(context_.loop, *client);
+  return std::make_unique<VolumeAttachment>(context_.loop, *client,
+                                            client->get_clients().add_connection(identity));
 }
 
 VolumeClient* Gateway::find_client(VolumeId volume) const {
@@ -126,20 +212,21 @@ void Gateway::handle_volume(const proto::Volume& record) {
   }
   if (VolumeClient* client = find_client(record.spec().id())) {
     client->update_record(record);
+    volume_ids_[client->get_spec().name()].insert(record.spec().id());
   } else if (!record.is_deleted()) {
     add_client(record);
   }
 }
 
-void Gateway::add_client(const proto::Volume& record) {
+VolumeClient& Gateway::add_client(const proto::Volume& record) {
   const VolumeId volume = record.spec().id();
   clients_[volume] = std::make_unique<VolumeClient>(context_, config_, record, [this, volume] {
     busy_volumes_.push_back(volume);
     start_progress_timer();
   });
-  VolumeId& newest_volume = volume_ids_[record.spec().name()];
-  newest_volume = std::max(newest_volume, volume);
+  volume_ids_[record.spec().name()].insert(volume);
   config_.subscribe(volume, record.revision());
+  return *clients_.at(volume);
 }
 
 void Gateway::handle_credentials(const proto::GatewayUpdate::Credentials& credentials) {
@@ -168,13 +255,13 @@ void Gateway::evict_unused_volumes() {
     if (client->get_unused_since() > now - (client->is_deleted() ? 0ns : kCacheLifetime)) {
       return false;
     }
-    const auto name_entry = volume_ids_.find(client->get_spec().name());
-    if (name_entry != volume_ids_.end() && name_entry->second == volume) {
-      volume_ids_.erase(name_entry);
-    }
     config_.unsubscribe(volume);
     return true;
   });
+  for (auto& [name, volumes] : volume_ids_) {
+    absl::erase_if(volumes, [this](VolumeId volume) { return !clients_.contains(volume); });
+  }
+  absl::erase_if(volume_ids_, [](const auto& entry) { return entry.second.empty(); });
   eviction_timer_.start(kEvictionInterval, [this] { evict_unused_volumes(); });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
@@ -37,14 +38,16 @@ class Gateway final : public VolumeDirectory,
                       private ConfigClient::Handler {
  public:
   // Sets itself as the transport's handler.
-  Gateway(EventLoop& loop, Transport& transport, GatewayOptions options);
+  Gateway(EventLoop& loop, Transport& transport, ClientStore& client_store, GatewayOptions options);
   Gateway(const Gateway&) = delete;
   Gateway& operator=(const Gateway&) = delete;
   ~Gateway() override;
 
-  void find_volume(const std::string& name, LookupCallback callback) override;
+  void find_volume(const std::string& name, const proto::ClientIdentity& identity,
+                   LookupCallback callback) override;
   void list_volumes(const std::string& tenant, ListCallback callback) override;
-  std::unique_ptr<Attachment> attach_volume(VolumeId volume) override;
+  std::unique_ptr<Attachment> attach_volume(VolumeId volume,
+                                            const proto::ClientIdentity& identity) override;
 
   [[nodiscard]] const GatewayStatistics& get_statistics() const { return context_.statistics; }
 
@@ -56,7 +59,16 @@ class Gateway final : public VolumeDirectory,
   void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) override;
 
   [[nodiscard]] VolumeClient* find_client(VolumeId volume) const;
-  void add_client(const proto::Volume& record);
+  [[nodiscard]] VolumeClient* find_bound_client(const std::string& name,
+                                                const proto::ClientIdentity& identity) const;
+  [[nodiscard]] VolumeClient* find_newest_client(const std::string& name) const;
+  void confirm_cached_volume(VolumeClient& client, const proto::ClientIdentity& identity,
+                             LookupCallback callback);
+  [[nodiscard]] Result<proto::VolumeSpec> resolve_name(const std::string& name,
+                                                       const proto::ClientIdentity& identity,
+                                                       Status lookup_status) const;
+  VolumeClient& add_client(const proto::Volume& record);
+  void restore_sessions();
   void start_progress_timer();
   void check_progress();
   void evict_unused_volumes();
@@ -67,7 +79,8 @@ class Gateway final : public VolumeDirectory,
   ConfigClient config_;
 
   absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeClient>> clients_;
-  absl::flat_hash_map<std::string, VolumeId> volume_ids_;  // The newest volume of each name.
+  absl::flat_hash_map<std::string, absl::btree_set<VolumeId>>
+      volume_ids_;                      // By every name that they had.
   std::vector<VolumeId> busy_volumes_;  // Those that had an unanswered message recently.
   Timer progress_timer_;
   Timer eviction_timer_;

@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "gateway/backlog_pacer.h"
+#include "gateway/client_store.h"
 #include "gateway/server_monitor.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
@@ -22,6 +23,7 @@ struct GatewayContext {
   EventLoop& loop;
   Transport& transport;
   ServerMonitor& monitor;
+  ClientStore& client_store;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
   BacklogPacer backlog_pacer{loop};

@@ -11,6 +11,7 @@
 
 #include "base/checksum.h"
 #include "gateway/gateway.h"
+#include "gateway/memory_client_store.h"
 #include "sim/runtime/world.h"
 #include "wire/client_messages.h"
 #include "wire/codec.h"
@@ -75,7 +76,17 @@ class GatewayFixture : public testing::Test {
   static constexpr NodeId kSecondReplica = make_node_id(Role::kConfig, 2);
   static constexpr VolumeId kVolume = 7;
 
+  static proto::ClientIdentity make_identity(const std::string& process,
+                                             VolumeId pinned_volume = 0) {
+    proto::ClientIdentity identity;
+    identity.set_program(process);
+    identity.set_process(process);
+    identity.set_pinned_volume_id(pinned_volume);
+    return identity;
+  }
+
   GatewayFixture() {
+    client_store_.loop = &world_.get_loop();
     record_.mutable_spec()->set_id(kVolume);
     record_.mutable_spec()->set_name("disk");
     record_.mutable_spec()->set_size_bytes(kGiB);
@@ -135,7 +146,8 @@ class GatewayFixture : public testing::Test {
 
   Result<proto::VolumeSpec> find_volume(const std::string& name) {
     std::optional<Result<proto::VolumeSpec>> result;
-    gateway_.find_volume(name, [&](Result<proto::VolumeSpec> spec) { result = std::move(spec); });
+    gateway_.find_volume(name, identity_,
+                         [&](Result<proto::VolumeSpec> spec) { result = std::move(spec); });
     while (!result) {
       run_for(1ms);
     }
@@ -143,7 +155,9 @@ class GatewayFixture : public testing::Test {
   }
 
   std::unique_ptr<Attachment> attach_volume() {
-    return gateway_.attach_volume(find_volume("disk").value().id());
+    auto attachment = gateway_.attach_volume(find_volume("disk").value().id(), identity_);
+    run_for(1ms);  // The client's record is saved.
+    return attachment;
   }
 
   std::unique_ptr<Attachment> attach_with_session() {
@@ -228,8 +242,11 @@ class GatewayFixture : public testing::Test {
 
   sim::World world_{1};
   RecordingTransport transport_;
+  MemoryClientStore client_store_;
+  proto::ClientIdentity identity_ = make_identity("vm");
   Gateway gateway_{world_.get_loop(),
                    transport_,
+                   client_store_,
                    {make_node_id(Role::kGateway, 1), {kFirstReplica, kSecondReplica}}};
   proto::Volume record_;
   NodeId leader_ = kFirstReplica;

@@ -4,12 +4,12 @@
 
 namespace catena {
 
-VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume)
-    : volume_(volume), spec_timer_(loop), close_timer_(loop) {
+VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session)
+    : volume_(volume), session_(session), spec_timer_(loop), close_timer_(loop) {
   volume_.add_attachment(this);
 }
 
-VolumeAttachment::~VolumeAttachment() { volume_.remove_attachment(this); }
+VolumeAttachment::~VolumeAttachment() { volume_.remove_attachment(this, departure_); }
 
 const proto::VolumeSpec& VolumeAttachment::get_spec() const { return volume_.get_spec(); }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/attachment.h"
+#include "gateway/client_table.h"
 #include "gateway/guest_request.h"
 
 namespace catena {
@@ -10,7 +11,7 @@ class VolumeClient;
 // The Attachment that a VolumeClient serves.
 class VolumeAttachment final : public Attachment {
  public:
-  VolumeAttachment(EventLoop& loop, VolumeClient& volume);
+  VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session);
   VolumeAttachment(const VolumeAttachment&) = delete;
   VolumeAttachment& operator=(const VolumeAttachment&) = delete;
   ~VolumeAttachment() override;
@@ -24,10 +25,12 @@ class VolumeAttachment final : public Attachment {
   void query_allocation(std::uint64_t offset, std::uint64_t length, std::uint32_t max_range_count,
                         Completion completion) override;
   void close(Callback callback) override;
+  void mark_socket_closed() override { departure_ = Departure::kSocketClosed; }
 
   // For the VolumeClient. It calls handle_request_finished before the request's completion.
   void handle_request_finished();
   void handle_spec_changed();
+  [[nodiscard]] ClientSession& get_session() const { return session_; }
 
  private:
   void submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length, Buffer data,
@@ -35,6 +38,8 @@ class VolumeAttachment final : public Attachment {
   void finish_close_if_drained();
 
   VolumeClient& volume_;
+  ClientSession& session_;
+  Departure departure_ = Departure::kInterrupted;
   std::size_t request_count_ = 0;
   bool has_written_ = false;
   std::function<void()> spec_callback_;

@@ -1,6 +1,7 @@
 #include "gateway/volume_client.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/block.h"
 #include "base/probe.h"
@@ -24,19 +25,19 @@ VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
       detach_time_(context.loop.get_time()),
       cancellation_timer_(context.loop),
       read_window_(context, record_, *this),
-      write_window_(context, record_, *this),
+      clients_(context, record_, *this),
       rate_timer_(context.loop) {
   set_member_addresses();
   rate_limiter_.set_limits(get_spec(), detach_time_);
 }
 
 VolumeClient::~VolumeClient() {
-  CATENA_CHECK(reference_count_ == 0, "volume={} still has attachment_count={}", get_spec().id(),
-               reference_count_);
+  CATENA_CHECK(attachments_.empty(), "volume={} still has attachment_count={}", get_spec().id(),
+               attachments_.size());
 }
 
 TimePoint VolumeClient::get_unused_since() const {
-  return reference_count_ > 0 || is_busy_ ? TimePoint::max() : detach_time_;
+  return !clients_.is_empty() || is_busy_ ? TimePoint::max() : detach_time_;
 }
 
 void VolumeClient::set_member_addresses() {
@@ -67,65 +68,100 @@ void VolumeClient::update_record(const proto::Volume& record) {
   }
   set_member_addresses();
   if (get_spec().SerializeAsString() != previous.spec().SerializeAsString()) {
-    handle_spec_change(previous.spec());
+    handle_spec_change();
   }
   if (record_.epoch() != previous.epoch()) {
     next_report_time_ = context_.loop.get_time();
     has_reported_long_stall_ = false;
     read_window_.handle_new_epoch();
-    write_window_.handle_new_epoch();
+    for (ClientSession& session : clients_.get_sessions()) {
+      session.write_window.handle_new_epoch();
+    }
   }
   dispatch_requests();
 }
 
-void VolumeClient::handle_spec_change(const proto::VolumeSpec& previous) {
+void VolumeClient::handle_spec_change() {
   const proto::VolumeSpec& spec = get_spec();
   rate_limiter_.set_limits(spec, context_.loop.get_time());
   rate_timer_.cancel();
-  if (spec.attachment_sequence() != previous.attachment_sequence() &&
-      NodeId{spec.attached_gateway()} == strip_shard(context_.node)) {
-    // The chain may have dropped the session, and with it the token.
-    write_window_.request_new_token();
-  }
-  while (spec.is_read_only() && !waiting_writes_.empty()) {
-    cancel_request(waiting_writes_, waiting_writes_.begin(), IoStatus::kReadOnly);
+  if (spec.is_read_only()) {
+    cancel_writes(IoStatus::kReadOnly);
   }
   for (VolumeAttachment* attachment : attachments_) {
     attachment->handle_spec_changed();
   }
 }
 
-void VolumeClient::handle_deletion() {
-  record_.set_is_deleted(true);
-  for (GuestRequestList* waiting : {&waiting_reads_, &waiting_writes_}) {
-    while (!waiting->empty()) {
-      cancel_request(*waiting, waiting->begin(), IoStatus::kDeleted);
+void VolumeClient::cancel_writes(IoStatus status) {
+  for (ClientSession& session : clients_.get_sessions()) {
+    while (!session.waiting_writes.empty()) {
+      cancel_request(session.waiting_writes, session.waiting_writes.begin(), status);
     }
   }
+}
+
+void VolumeClient::handle_deletion() {
+  record_.set_is_deleted(true);
+  cancel_writes(IoStatus::kDeleted);
+  for (ClientSession& session : clients_.get_sessions()) {
+    waiting_reads_.splice(waiting_reads_.end(), session.held_reads);
+  }
+  while (!waiting_reads_.empty()) {
+    cancel_request(waiting_reads_, waiting_reads_.begin(), IoStatus::kDeleted);
+  }
   read_window_.fail_all(IoStatus::kDeleted);
-  write_window_.fail_all(IoStatus::kDeleted);
+  for (ClientSession& session : clients_.get_sessions()) {
+    session.write_window.fail_all(IoStatus::kDeleted);
+  }
+  dispatch_requests();
+}
+
+void VolumeClient::probe_chain(const std::shared_ptr<ConfigClient::LookupCallback>& callback) {
+  std::erase_if(probe_callbacks_, [](const auto& earlier) { return earlier.expired(); });
+  probe_callbacks_.push_back(callback);
+  start_probe();
+}
+
+void VolumeClient::start_probe() {
+  if (probe_callbacks_.empty() || is_deleted() || std::exchange(is_probing_, true)) {
+    return;
+  }
+  auto finish_probe = [this, callbacks = std::exchange(probe_callbacks_, {})](const IoResult&) {
+    is_probing_ = false;
+    for (const auto& weak_callback : callbacks) {
+      if (const auto callback = weak_callback.lock(); callback && !is_deleted()) {
+        (*callback)(Status());
+      }
+    }
+    start_probe();
+  };
+  waiting_reads_.push_back({.kind = RequestKind::kQueryAllocation,
+                            .remaining_range = {0, kSectorSize},
+                            .is_probe = true,
+                            .completion = std::move(finish_probe)});
+  dispatch_requests();
 }
 
 void VolumeClient::add_attachment(VolumeAttachment* attachment) {
-  ++reference_count_;
+  ++attachment->get_session().reference_count;
   attachments_.push_back(attachment);
   handle_attachments_changed();
 }
 
 void VolumeClient::close_attachment(VolumeAttachment* attachment) {
   std::erase(attachments_, attachment);
-  if (attachments_.empty()) {
-    write_window_.request_session_close();
-  }
+  clients_.remove_connection(attachment->get_session(), Departure::kDisconnected);
   handle_attachments_changed();
 }
 
-void VolumeClient::remove_attachment(VolumeAttachment* attachment) {
-  --reference_count_;
+void VolumeClient::remove_attachment(VolumeAttachment* attachment, Departure departure) {
+  --attachment->get_session().reference_count;
   if (std::erase(attachments_, attachment) != 0) {
     abandon_requests(attachment);
-    handle_attachments_changed();
+    clients_.remove_connection(attachment->get_session(), departure);
   }
+  handle_attachments_changed();
 }
 
 void VolumeClient::handle_attachments_changed() {
@@ -139,7 +175,9 @@ void VolumeClient::handle_attachments_changed() {
 }
 
 void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
-  for (GuestRequestList* waiting : {&waiting_reads_, &waiting_writes_}) {
+  ClientSession& session = attachment->get_session();
+  for (GuestRequestList* waiting :
+       {&waiting_reads_, &session.held_reads, &session.waiting_writes}) {
     for (auto request = waiting->begin(); request != waiting->end();) {
       const auto current = request++;
       if (current->attachment == attachment) {
@@ -156,7 +194,7 @@ void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
     request.attachment = nullptr;  // The completion stays, since it may own the request's memory.
     if (request.is_write()) {
       count_probe("gateway.abandoned_write");
-      write_window_.drain_current_writes();
+      session.write_window.drain_current_writes();
     }
   }
 }
@@ -178,7 +216,9 @@ IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
 
 void VolumeClient::submit_request(GuestRequest request) {
   const IoStatus status = validate_request(request);
-  GuestRequestList& waiting = request.is_write() ? waiting_writes_ : waiting_reads_;
+  ClientSession& session = request.attachment->get_session();
+  GuestRequestList& reads = session.is_saved() ? waiting_reads_ : session.held_reads;
+  GuestRequestList& waiting = request.is_write() ? session.waiting_writes : reads;
   const auto position = waiting.insert(waiting.end(), std::move(request));
   if (status == IoStatus::kOk) {
     dispatch_requests();
@@ -188,18 +228,22 @@ void VolumeClient::submit_request(GuestRequest request) {
 }
 
 void VolumeClient::dispatch_requests() {
+  clients_.update_sessions();
   if (is_deleted()) {
     return;
   }
-  write_window_.set_session_required(is_attached_ && !get_spec().is_read_only());
-  write_window_.update_session();
+  for (ClientSession& session : clients_.get_sessions()) {
+    if (session.is_saved()) {
+      waiting_reads_.splice(waiting_reads_.end(), session.held_reads);
+    }
+  }
   for (int idle_turn_count = 0; idle_turn_count < 2 && !rate_timer_.is_running();) {
-    const bool has_sent = is_write_next_ ? dispatch_fragment(waiting_writes_, write_window_)
-                                         : dispatch_fragment(waiting_reads_, read_window_);
+    const bool has_sent =
+        is_write_next_ ? dispatch_write() : dispatch_fragment(waiting_reads_, read_window_);
     idle_turn_count = has_sent ? 0 : idle_turn_count + 1;
     is_write_next_ = rate_timer_.is_running() ? is_write_next_ : !is_write_next_;
   }
-  if (!is_busy_ && !(read_window_.is_empty() && write_window_.is_empty())) {
+  if (!is_busy_ && has_unanswered_message()) {
     is_busy_ = true;
     busy_callback_();
     // A volume that was idle when its member failed need not wait for the stall threshold.
@@ -208,6 +252,15 @@ void VolumeClient::dispatch_requests() {
       send_stall_report(context_.loop.get_time(), 0ns);
     }
   }
+}
+
+// The newest client goes first, so that a fenced one cannot use up its rate limit.
+bool VolumeClient::dispatch_write() {
+  return std::ranges::any_of(
+      std::views::reverse(clients_.get_sessions()), [this](ClientSession& session) {
+        return session.is_saved() &&
+               dispatch_fragment(session.waiting_writes, session.write_window);
+      });
 }
 
 template <typename Window>
@@ -254,6 +307,9 @@ void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
   if (request.result.status == IoStatus::kOk) {
     request.result.status = status;
   }
+  if (status == IoStatus::kOk && request.is_write() && request.attachment != nullptr) {
+    request.attachment->get_session().is_unconfirmed = false;
+  }
   if (++request.finished_fragment_count == request.fragment_count &&
       !request.has_remaining_range()) {
     complete_request(sent_requests_, fragment.request);
@@ -265,6 +321,8 @@ void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::it
   finished.splice(finished.end(), list, request);
   if (request->attachment != nullptr) {
     request->attachment->handle_request_finished();
+  }
+  if (request->attachment != nullptr || request->is_probe) {
     request->completion(std::move(request->result));
   }
 }
@@ -278,9 +336,15 @@ void VolumeClient::handle_read_reply(NodeId sender, const ReadReply& reply, Buff
 }
 
 void VolumeClient::handle_write_reply(const WriteReply& reply) {
-  write_window_.handle_reply(reply);
+  const auto session = std::ranges::find(
+      clients_.get_sessions(), reply.session_token,
+      [](const ClientSession& candidate) { return candidate.write_window.get_token(); });
+  if (session == clients_.get_sessions().end()) {
+    return;
+  }
+  session->write_window.handle_reply(reply);
   dispatch_requests();
-  if (write_window_.is_interrupted()) {
+  if (session->write_window.is_interrupted()) {
     report_stall(context_.loop.get_time());
   }
 }
@@ -290,16 +354,20 @@ void VolumeClient::handle_connection_closed(NodeId server) {
   if (std::ranges::find(members, std::to_underlying(server), &proto::Member::server) !=
       members.end()) {
     read_window_.handle_connection_closed(server);
-    write_window_.handle_connection_closed(server);
+    for (ClientSession& session : clients_.get_sessions()) {
+      session.write_window.handle_connection_closed(server);
+    }
     report_stall(context_.loop.get_time());
   }
 }
 
 bool VolumeClient::check_progress(TimePoint now) {
   read_window_.check_timeouts(now);
-  write_window_.check_timeouts(now);
+  for (ClientSession& session : clients_.get_sessions()) {
+    session.write_window.check_timeouts(now);
+  }
   report_stall(now);
-  is_busy_ = !read_window_.is_empty() || !write_window_.is_empty();
+  is_busy_ = has_unanswered_message();
   return is_busy_;
 }
 
@@ -310,11 +378,22 @@ void VolumeClient::set_stalled(bool is_stalled) {
   }
 }
 
+bool VolumeClient::has_unanswered_message() {
+  return !read_window_.is_empty() ||
+         std::ranges::any_of(clients_.get_sessions(), [](const ClientSession& session) {
+           return !session.write_window.is_empty();
+         });
+}
+
 void VolumeClient::report_stall(TimePoint now) {
-  const Duration age = now - std::min({now, read_window_.get_oldest_start_time(),
-                                       write_window_.get_oldest_start_time()});
-  set_stalled(age >= kStallThreshold || read_window_.is_interrupted() ||
-              write_window_.is_interrupted());
+  TimePoint start_time = std::min(now, read_window_.get_oldest_start_time());
+  bool is_interrupted = read_window_.is_interrupted();
+  for (const ClientSession& session : clients_.get_sessions()) {
+    start_time = std::min(start_time, session.write_window.get_oldest_start_time());
+    is_interrupted |= session.write_window.is_interrupted();
+  }
+  const Duration age = now - start_time;
+  set_stalled(age >= kStallThreshold || is_interrupted);
   if (is_stalled_) {
     send_stall_report(now, age);
   }
@@ -348,8 +427,11 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
   report.set_volume_id(get_spec().id());
   report.set_epoch(record_.epoch());
   report.set_stalled_ns(age.count());
-  report.set_waiting_request_count(waiting_reads_.size() + waiting_writes_.size() +
-                                   sent_requests_.size());
+  std::size_t request_count = waiting_reads_.size() + sent_requests_.size();
+  for (const ClientSession& session : clients_.get_sessions()) {
+    request_count += session.waiting_writes.size();
+  }
+  report.set_waiting_request_count(request_count);
   if (age >= kUnexplainedStallAge && unreachable_members == 0) {
     *report.mutable_members() = record_.members();
   }

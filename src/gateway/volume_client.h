@@ -1,11 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
+#include "gateway/client_table.h"
 #include "gateway/config_client.h"
 #include "gateway/rate_limiter.h"
 #include "gateway/read_window.h"
-#include "gateway/write_window.h"
 
 namespace catena {
 
@@ -21,7 +22,10 @@ class VolumeClient final : private RequestWindow::Handler {
 
   [[nodiscard]] const proto::VolumeSpec& get_spec() const { return record_.spec(); }
   [[nodiscard]] bool is_deleted() const { return record_.is_deleted(); }
-  // Returns since when no attachment or request has needed this object, or TimePoint::max().
+  // Returns false if the volume is deleted, or if only a ClientRecord has described it so far.
+  [[nodiscard]] bool has_chain() const { return !is_deleted() && record_.epoch() != 0; }
+  ClientTable& get_clients() { return clients_; }
+  // Returns since when no client or request has needed this object, or TimePoint::max().
   [[nodiscard]] TimePoint get_unused_since() const;
 
   // Ignores a record that is not newer than the cached one.
@@ -32,23 +36,30 @@ class VolumeClient final : private RequestWindow::Handler {
   // Handles timeouts and reports a stall. Returns false once no message is unanswered.
   bool check_progress(TimePoint now);
 
+  // Runs `callback`, if it still exists, once the chain has answered a read that starts from now
+  // on.
+  void probe_chain(const std::shared_ptr<ConfigClient::LookupCallback>& callback);
+
   void add_attachment(VolumeAttachment* attachment);
   // The attachment has disconnected cleanly and has no request left.
   void close_attachment(VolumeAttachment* attachment);
   // The attachment is being destroyed, after close_attachment or instead of it.
-  void remove_attachment(VolumeAttachment* attachment);
+  void remove_attachment(VolumeAttachment* attachment, Departure departure);
   void submit_request(GuestRequest request);
 
  private:
   void set_member_addresses();
-  void handle_spec_change(const proto::VolumeSpec& previous);
+  void handle_spec_change();
   void handle_deletion();
   void handle_attachments_changed();
+  void start_probe();
+  void cancel_writes(IoStatus status);
   void abandon_requests(VolumeAttachment* attachment);
 
   [[nodiscard]] IoStatus validate_request(const GuestRequest& request) const;
   // Sends as many fragments as the windows and the rate limits allow.
   void dispatch_requests() override;
+  bool dispatch_write();
   template <typename Window>
   bool dispatch_fragment(GuestRequestList& waiting, Window& window);
   // Fails a request of `waiting` once its fragments that were already sent have finished.
@@ -57,6 +68,7 @@ class VolumeClient final : private RequestWindow::Handler {
   void finish_fragment(const Fragment& fragment, IoStatus status) override;
   static void complete_request(GuestRequestList& list, GuestRequestList::iterator request);
 
+  bool has_unanswered_message();
   void report_stall(TimePoint now);
   bool has_unreachable_member();
   void send_stall_report(TimePoint now, Duration age);
@@ -69,17 +81,18 @@ class VolumeClient final : private RequestWindow::Handler {
   bool is_busy_ = false;
 
   std::vector<VolumeAttachment*> attachments_;  // Without those that have disconnected cleanly.
-  std::size_t reference_count_ = 0;             // All attachments that exist.
   bool is_attached_ = false;
   TimePoint detach_time_;
 
   GuestRequestList waiting_reads_;  // The first request may have fragments in the window.
-  GuestRequestList waiting_writes_;
   GuestRequestList sent_requests_;
   GuestRequestList cancelled_requests_;
   Timer cancellation_timer_;
   ReadWindow read_window_;
-  WriteWindow write_window_;
+  ClientTable clients_;
+
+  std::vector<std::weak_ptr<ConfigClient::LookupCallback>> probe_callbacks_;  // For the next probe.
+  bool is_probing_ = false;
 
   RateLimiter rate_limiter_;
   Timer rate_timer_;

@@ -88,9 +88,9 @@ TEST_F(VolumeClientTest, HoldsWritesButNotReadsUntilTheSessionIsOpen) {
   EXPECT_EQ(write.request_number, 1);
 }
 
-TEST_F(VolumeClientTest, ReadOnlyVolumeGetsNoSession) {
+TEST_F(VolumeClientTest, ReadOnlyVolumeRefusesWrites) {
   record_.mutable_spec()->set_is_read_only(true);
-  const auto attachment = attach_volume();
+  const auto attachment = attach_with_session();
   write_blocks(*attachment, 1);
   run_for(1ms);
   EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kReadOnly));
@@ -115,10 +115,11 @@ TEST_F(VolumeClientTest, ClosesTheSessionAfterTheLastAttachmentHasDrained) {
   const SentWrite close = take_write();
   EXPECT_EQ(close.operation, Operation::kCloseSession);
 
-  const auto third = attach_volume();
-  EXPECT_THAT(take_writes(), IsEmpty());
   reply_to(close);
-  EXPECT_EQ(take_write().operation, Operation::kOpenSession);
+  const auto third = attach_volume();
+  const SentWrite open = take_write();
+  EXPECT_EQ(open.operation, Operation::kOpenSession);
+  EXPECT_EQ(get_session_claim(open).generation, 0);
 }
 
 TEST_F(VolumeClientTest, AbruptCloseKeepsTheSessionAndDrainsItsWritesFirst) {
@@ -210,7 +211,7 @@ TEST_F(VolumeClientTest, DeletionFailsSentAndWaitingRequests) {
   push_record();
   run_for(1ms);
   EXPECT_EQ(get_statuses(), std::vector(3, IoStatus::kDeleted));
-  EXPECT_EQ(gateway_.attach_volume(kVolume), nullptr);
+  EXPECT_EQ(gateway_.attach_volume(kVolume, make_identity("other")), nullptr);
 }
 
 TEST_F(VolumeClientTest, NewEpochWithAnOutdatedSpecDoesNotShrinkTheVolume) {

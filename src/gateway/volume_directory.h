@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "gateway/attachment.h"
+#include "gateway/client_record.pb.h"
 #include "wire/volume.pb.h"
 
 namespace catena {
@@ -21,14 +22,17 @@ class VolumeDirectory {
 
   virtual ~VolumeDirectory() = default;
 
-  // Fails with kNotFound, or with kUnavailable if the volume is not cached and no config replica
-  // answers within a few seconds.
-  virtual void find_volume(const std::string& name, LookupCallback callback) = 0;
+  // Returns the volume as `client` must see it. A client that is attached to a volume of that name
+  // gets this volume, even after its deletion. Fails with kNotFound, or with kUnavailable if
+  // neither a config replica nor the chain of a cached volume answers within a few seconds.
+  virtual void find_volume(const std::string& name, const proto::ClientIdentity& client,
+                           LookupCallback callback) = 0;
   // An empty `tenant` lists the volumes of all tenants. Fails with kUnavailable.
   virtual void list_volumes(const std::string& tenant, ListCallback callback) = 0;
   // Attaches a volume that find_volume has returned. Inside that callback it always succeeds; later
   // it returns null if the volume has been deleted or has left the cache.
-  virtual std::unique_ptr<Attachment> attach_volume(VolumeId volume) = 0;
+  virtual std::unique_ptr<Attachment> attach_volume(VolumeId volume,
+                                                    const proto::ClientIdentity& client) = 0;
 };
 
 }  // namespace catena

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "wire/message_type.h"
 
 namespace catena {
@@ -17,7 +18,6 @@ std::optional<IoStatus> get_final_status(ReplyStatus status) {
     case ReplyStatus::kNoSpace:
       return IoStatus::kNoSpace;
     case ReplyStatus::kFenced:
-    case ReplyStatus::kSessionMismatch:
       return IoStatus::kFenced;
     case ReplyStatus::kDamaged:
       return IoStatus::kDamaged;
@@ -28,22 +28,28 @@ std::optional<IoStatus> get_final_status(ReplyStatus status) {
 
 }  // namespace
 
-void WriteWindow::update_session() {
-  if (!is_empty()) {
+void WriteWindow::update_session(SessionGoal goal) {
+  if (!is_empty() || goal == SessionGoal::kUnchanged) {
     return;
   }
   const bool is_open = session_state_ == SessionState::kOpen;
-  if (std::exchange(is_close_requested_, false) && is_open) {
+  if (goal == SessionGoal::kOpen) {
+    if (!is_open || requested_renewal_ != Renewal::kNever) {
+      claim_.renewal = std::exchange(requested_renewal_, Renewal::kNever);
+      open_session();
+    }
+  } else if (is_open) {
     session_state_ = SessionState::kClosing;
     add_entry(kSessionRequestNumber, std::nullopt, context_.loop.get_time());
-  } else if (is_session_required_ && (!is_open || is_new_token_requested_)) {
-    session_state_ = SessionState::kOpening;
-    is_new_token_requested_ = false;
-    last_number_ = 0;
-    drain_number_ = 0;
-    choose_token();
-    add_entry(kSessionRequestNumber, std::nullopt, context_.loop.get_time());
+  } else if (session_state_ == SessionState::kUnknown) {
+    open_session();  // Closing requires a token.
   }
+}
+
+void WriteWindow::open_session() {
+  session_state_ = SessionState::kOpening;
+  choose_token();
+  add_entry(kSessionRequestNumber, std::nullopt, context_.loop.get_time());
 }
 
 void WriteWindow::choose_token() {
@@ -60,7 +66,7 @@ bool WriteWindow::can_admit(const GuestRequest& request) const {
   if (request.is_first_write && request.fragment_count == 0 && !is_empty()) {
     return false;
   }
-  if (session_state_ != SessionState::kOpen || is_close_requested_ || is_new_token_requested_) {
+  if (session_state_ != SessionState::kOpen || requested_renewal_ != Renewal::kNever) {
     return false;
   }
   const std::uint64_t watermark = get_watermark();
@@ -70,8 +76,10 @@ bool WriteWindow::can_admit(const GuestRequest& request) const {
 
 // The preferred route enters at the head and returns from the tail. Each other route enters at and
 // returns from one member, so it works whenever the gateway reaches that member.
-std::optional<RequestWindow::Route> WriteWindow::get_route(const Entry& /*entry*/,
-                                                           int route_index) {
+std::optional<RequestWindow::Route> WriteWindow::get_route(const Entry& entry, int route_index) {
+  if (entry.fragment && session_state_ != SessionState::kOpen) {
+    return std::nullopt;
+  }
   const NodeId server{volume_.members(std::max(route_index - 1, 0)).server()};
   if (route_index > 0) {
     return Route{server, server};
@@ -94,17 +102,20 @@ Operation WriteWindow::get_operation(const Entry& entry) const {
 void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
   static const Fragment empty_fragment;
   const Fragment& fragment = entry.fragment ? *entry.fragment : empty_fragment;
-  const WriteRequest request{.volume = volume_.spec().id(),
-                             .epoch = entry.epoch,
-                             .session_token = session_token_,
-                             .request_number = number,
-                             .watermark = get_watermark(),
-                             .offset = fragment.range.begin,
-                             .length = fragment.range.end - fragment.range.begin,
-                             .gateway = context_.node,
-                             .reply_server = entry.route.reply_server,
-                             .operation = get_operation(entry),
-                             .session_version = session_version_};
+  WriteRequest request{.volume = volume_.spec().id(),
+                       .epoch = entry.epoch,
+                       .session_token = session_token_,
+                       .request_number = number,
+                       .watermark = get_watermark(),
+                       .offset = fragment.range.begin,
+                       .length = fragment.range.end - fragment.range.begin,
+                       .gateway = context_.node,
+                       .reply_server = entry.route.reply_server,
+                       .operation = get_operation(entry),
+                       .session_version = session_version_};
+  if (request.operation == Operation::kOpenSession) {
+    set_session_claim(request, claim_);
+  }
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kWriteRequest,
                           get_object_bytes(request), fragment.payload.checksums,
                           fragment.payload.data);
@@ -122,6 +133,16 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
   }
   if (!entry.fragment) {
     handle_session_reply(position, reply);
+    return;
+  }
+  if (reply.status == ReplyStatus::kSessionMismatch) {
+    // The table never drops its writer, so the session has not written or is fenced. In both cases
+    // a resent write cannot take effect twice.
+    count_probe("gateway.session_reopened");
+    for (auto& [number, waiting] : entries_) {
+      refuse_entry(waiting, 0ns);
+    }
+    open_session();
     return;
   }
   const std::optional<IoStatus> status = get_final_status(reply.status);
@@ -145,7 +166,11 @@ void WriteWindow::handle_session_reply(EntryMap::iterator position, const WriteR
     choose_token();
     position->second.send_count = 0;
     transmit_entry(*position, context_.loop.get_time());
-  } else if (reply.status == ReplyStatus::kOk || (!is_opening && get_final_status(reply.status))) {
+  } else if (reply.status == ReplyStatus::kOk) {
+    if (reply.session_version != 0) {
+      claim_.generation = static_cast<std::uint32_t>(reply.session_version);
+    }
+    claim_.renewal = Renewal::kNever;
     session_state_ = is_opening ? SessionState::kOpen : SessionState::kClosed;
     finish_entry(position, IoStatus::kOk);
   } else {

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "base/assign_or_return.h"
-#include "base/checksum.h"
 #include "gateway_process/gateway_metrics.h"
+#include "gateway_process/peer_process.h"
 #include "gateway_process/shard.h"
 #include "io/socket.h"
 #include "metrics/metrics_server.h"
@@ -57,12 +57,16 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
 class GatewayProcess {
  public:
   Status create_shards(const NodeConfig& config) {
+    CATENA_ASSIGN_OR_RETURN(client_file_, ClientFile::open(config.data_directory / "clients"));
+    CATENA_ASSIGN_OR_RETURN(auto identification_loop, UringLoop::create());
+    identification_loop_ = std::make_unique<BackgroundLoop>(std::move(identification_loop));
     for (std::uint32_t index = 0; index < config.gateway.thread_count; ++index) {
       CATENA_ASSIGN_OR_RETURN(
           shards_.emplace_back(),
-          Shard::create(config, index, [this](const std::string& name) -> nbd::Server& {
-            return *shards_[compute_crc32c(to_bytes(name)) % shards_.size()]->server;
-          }));
+          Shard::create(config, index, *client_file_,
+                        [this](const std::string& name) -> nbd::Server& {
+                          return *shards_[get_shard_index(name, shards_.size())]->server;
+                        }));
     }
     return {};
   }
@@ -110,16 +114,31 @@ class GatewayProcess {
  private:
   // Negotiations, and their TLS handshakes, are spread over all shards.
   void assign_connection(FileDescriptor socket, bool requires_tls) {
+    Shard& shard = *shards_[accepted_count_++ % shards_.size()];
+    const auto add_connection = [&shard, requires_tls](FileDescriptor client,
+                                                       proto::ClientIdentity identity) {
+      shard.loop->post([&shard, requires_tls, client = std::move(client),
+                        identity = std::move(identity)]() mutable {
+        shard.server->add_connection(std::move(client), requires_tls, std::move(identity));
+      });
+    };
     if (requires_tls) {
       set_dead_peer_timeout(socket, kDeadClientTimeout);
+      proto::ClientIdentity identity = identify_remote_peer(socket);
+      add_connection(std::move(socket), std::move(identity));
+      return;
     }
-    Shard& shard = *shards_[accepted_count_++ % shards_.size()];
-    shard.loop->post([&shard, socket = std::move(socket), requires_tls]() mutable {
-      shard.server->add_connection(std::move(socket), requires_tls);
+    identification_loop_->get().post([this, add_connection, socket = std::move(socket)]() mutable {
+      proto::ClientIdentity identity = peer_finder_.identify_peer(socket);
+      add_connection(std::move(socket), std::move(identity));
     });
   }
 
   std::vector<std::unique_ptr<Shard>> shards_;
+  // Both background threads post to the shards, so they end before the shards are destroyed.
+  std::unique_ptr<ClientFile> client_file_;
+  LocalPeerFinder peer_finder_;
+  std::unique_ptr<BackgroundLoop> identification_loop_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::size_t accepted_count_ = 0;
 };

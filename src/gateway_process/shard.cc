@@ -1,19 +1,29 @@
 #include "gateway_process/shard.h"
 
 #include "base/assign_or_return.h"
+#include "base/checksum.h"
 #include "node/node_transport.h"
+#include "wire/export_name.h"
 
 namespace catena {
 
-Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint32_t index,
+std::uint32_t get_shard_index(const std::string& export_name, std::uint32_t shard_count) {
+  return compute_crc32c(to_bytes(parse_export_name(export_name).volume_name)) % shard_count;
+}
 
+Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint32_t index,
+                                             ClientFile& client_file,
                                              nbd::Server::ServerSelector select_server) {
   auto shard = std::make_unique<Shard>();
   CATENA_ASSIGN_OR_RETURN(shard->loop, UringLoop::create(config.max_poll_duration));
   CATENA_ASSIGN_OR_RETURN(shard->transport, create_node_transport(*shard->loop, config, index));
   shard->memory_budget = std::make_unique<nbd::MemoryBudget>(*shard->loop);
+  shard->client_store = client_file.create_store(
+      *shard->loop, [index, count = config.gateway.thread_count](const std::string& name) {
+        return get_shard_index(name, count) == index;
+      });
   shard->gateway = std::make_unique<Gateway>(
-      *shard->loop, *shard->transport,
+      *shard->loop, *shard->transport, *shard->client_store,
       GatewayOptions{.node = make_node_id(Role::kGateway, get_number(config.id), index),
                      .config_replicas = get_config_nodes(config),
                      .credentials_callback = [self = shard.get()](const auto& credentials) {

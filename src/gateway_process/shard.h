@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "gateway/gateway.h"
+#include "gateway_process/client_file.h"
 #include "io/socket_transport.h"
 #include "io/uring_loop.h"
 #include "nbd/server.h"
@@ -12,10 +13,12 @@
 
 namespace catena {
 
+std::uint32_t get_shard_index(const std::string& export_name, std::uint32_t shard_count);
+
 // What one thread of a gateway owns. Each volume belongs to one shard.
 struct Shard {
   static Result<std::unique_ptr<Shard>> create(const NodeConfig& config, std::uint32_t index,
-
+                                               ClientFile& client_file,
                                                nbd::Server::ServerSelector select_server);
 
   // Runs the loop until it is stopped. Once every shard has arrived at `stopped`, so that none
@@ -25,6 +28,7 @@ struct Shard {
   std::unique_ptr<UringLoop> loop;
   std::unique_ptr<SocketTransport> transport;
   std::unique_ptr<nbd::MemoryBudget> memory_budget;  // Abandoned requests in `gateway` refer to it.
+  std::unique_ptr<ClientStore> client_store;
   std::unique_ptr<Gateway> gateway;
   std::unique_ptr<nbd::Server> server;
 };

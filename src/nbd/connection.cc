@@ -72,7 +72,7 @@ Failure describe_failure(IoStatus status, Command command) {
       return {ErrorNumber::kPermission, "the volume is read-only"};
     case IoStatus::kFenced:
       return {ErrorNumber::kPermission,
-              "another gateway has taken the volume over; see `catena volume attach`"};
+              "another client has taken the volume over; see `catena volume attach`"};
     case IoStatus::kNoSpace:
       return {ErrorNumber::kNoSpace, "a storage server of the volume is full"};
     case IoStatus::kDamaged:
@@ -204,7 +204,12 @@ void Connection::resume_if_possible() {
   }
 }
 
-void Connection::handle_close(const Error& /*reason*/) {
+void Connection::handle_close(const Error& reason) {
+  // The network can reset a connection, but not a local one, and it cannot close one in order.
+  if (phase_ == Phase::kServing && attachment_ != nullptr &&
+      (reason.code == ErrorCode::kUnavailable || !state_.identity.process().empty())) {
+    attachment_->mark_socket_closed();
+  }
   is_stream_closed_ = true;
   if (phase_ != Phase::kClosingAttachment) {
     handler_.remove_connection(this);
@@ -314,7 +319,7 @@ bool Connection::validate_request(const Request& request) {
     message = fmt::format("flags={:#x} are not valid for the command", request.flags.get());
   } else if (has_payload(command) && request.length.get() > kMaxPayloadSize) {
     message = fmt::format("the limit is length={}", kMaxPayloadSize);
-  } else if (command == Command::kBlockStatus && state_.allocation_export != volume_.name()) {
+  } else if (command == Command::kBlockStatus && !state_.allocation_export) {
     message = fmt::format("the meta context {} was not negotiated", kAllocationContext);
   } else {
     return true;

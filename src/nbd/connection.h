@@ -22,7 +22,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
     virtual ~Handler() = default;
     // Called when a connection of the volume has released its attachment.
     virtual void start_waiting_connections(VolumeId volume) = 0;
-    // Returns whether an earlier connection of the same volume has_marked_backlog.
+    // Returns whether an earlier connection of the same client and volume has_marked_backlog.
     virtual bool has_backlogged_predecessor(const Connection& connection) = 0;
     // Destroys the connection.
     virtual void remove_connection(Connection* connection) = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "wire/export_name.h"
 
 namespace catena::nbd {
 namespace {
@@ -55,10 +56,10 @@ bool is_valid_export_name(const std::string& name) {
 
 }  // namespace
 
-Negotiation::Negotiation(const Context& context, FileDescriptor socket, bool requires_tls)
+Negotiation::Negotiation(const Context& context, FileDescriptor socket, ClientState state)
     : context_(context),
       stream_(context.loop, std::move(socket), *this),
-      state_{.requires_tls = requires_tls},
+      state_(std::move(state)),
       timeout_timer_(context.loop),
       transfer_timer_(context.loop) {
   start_limits();
@@ -165,6 +166,10 @@ bool Negotiation::authenticate_client() {
   if (!state_.principal && stream_.get_ssl() != nullptr) {
     state_.principal =
         context_.authenticator.identify_client(stream_.get_ssl(), offered_principal_);
+    if (state_.principal) {
+      state_.identity.set_program(
+          fmt::format("{} {}", state_.principal->credential.identity(), state_.identity.program()));
+    }
   }
   return !state_.requires_tls || state_.principal;
 }
@@ -289,9 +294,11 @@ void Negotiation::handle_export_option(Option option, Buffer data) {
 
 void Negotiation::look_up_export(ExportRequest request) {
   set_waiting(true);
-  const std::string name = request.name;
+  const ExportName name = parse_export_name(request.name);
+  state_.identity.set_pinned_volume_id(name.volume_id);
   context_.directory.find_volume(
-      name, lifetime_.guard([this, request = std::move(request)](Result<proto::VolumeSpec> volume) {
+      name.volume_name, state_.identity,
+      lifetime_.guard([this, request = std::move(request)](Result<proto::VolumeSpec> volume) {
         set_waiting(false);
         answer_export_request(request, std::move(volume));
       }));
@@ -330,6 +337,9 @@ void Negotiation::answer_export_request(const ExportRequest& request,
     send_reply(option, OptionReplyType::kAck);
   }
   if (option != Option::kInfo) {
+    if (state_.allocation_export != request.name) {
+      state_.allocation_export.reset();
+    }
     context_.handler.start_transmission(this, stream_.detach(), std::move(state_), *volume);
   }
 }

@@ -16,10 +16,12 @@ inline constexpr std::uint32_t kAllocationContextId = 1;
 // What a client has negotiated so far. May be passed to another thread.
 struct ClientState {
   bool requires_tls = false;
+  proto::ClientIdentity identity;
   std::optional<Principal> principal;  // Absent on a connection without TLS, which is trusted.
   bool omits_padding = false;
   bool has_structured_replies = false;
-  // The export for which the client selected kAllocationContext.
+  // The export for which the client selected kAllocationContext. In the transmission phase it is
+  // absent unless it is the chosen export.
   std::optional<std::string> allocation_export;
 };
 
@@ -54,7 +56,7 @@ class Negotiation final : private StreamHandler {
   };
 
   // Greets a new client.
-  Negotiation(const Context& context, FileDescriptor socket, bool requires_tls);
+  Negotiation(const Context& context, FileDescriptor socket, ClientState state);
   // Continues a transferred negotiation by answering `request`.
   Negotiation(const Context& context, DetachedStream stream, ClientState state,
               ExportRequest request);

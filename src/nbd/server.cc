@@ -56,8 +56,10 @@ void Server::limit_negotiations(bool requires_tls) {
   }
 }
 
-void Server::add_connection(FileDescriptor socket, bool requires_tls) {
-  add_negotiation(std::move(socket), requires_tls);
+void Server::add_connection(FileDescriptor socket, bool requires_tls,
+                            proto::ClientIdentity identity) {
+  add_negotiation(std::move(socket),
+                  ClientState{.requires_tls = requires_tls, .identity = std::move(identity)});
 }
 
 bool Server::is_revoked(const ClientState& state) const {
@@ -154,7 +156,7 @@ void Server::start_waiting_connections(VolumeId volume) {
   }
   for (auto connection = connections.begin(); connection != connections.end(); ++connection) {
     if (!(*connection)->has_started()) {
-      (*connection)->start(directory_.attach_volume(volume));
+      (*connection)->start(directory_.attach_volume(volume, (*connection)->get_state().identity));
     }
     if (std::next(connection) != connections.end() && (*connection)->is_disconnecting()) {
       count_probe("nbd.wait_for_previous_connection");
@@ -168,7 +170,11 @@ bool Server::has_backlogged_predecessor(const Connection& connection) {
   return std::ranges::any_of(
       connections.begin(),
       std::ranges::find(connections, &connection, &std::unique_ptr<Connection>::get),
-      &Connection::has_marked_backlog);
+      [&](const auto& earlier) {  // The writes of another client are fenced instead.
+        return earlier->get_state().identity.program() ==
+                   connection.get_state().identity.program() &&
+               earlier->has_marked_backlog();
+      });
 }
 
 void Server::remove_connection(Connection* connection) {

@@ -31,7 +31,7 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   // Closes the connections of credentials that are no longer included.
   void set_credentials(const proto::GatewayUpdate::Credentials& credentials);
   // A client without TLS may open every volume.
-  void add_connection(FileDescriptor socket, bool requires_tls);
+  void add_connection(FileDescriptor socket, bool requires_tls, proto::ClientIdentity identity);
 
   [[nodiscard]] const ServerStatistics& get_statistics() const { return statistics_; }
 

@@ -3,6 +3,8 @@
 // Messages between gateways and storage servers, on Lane::kData. The structures are sent as they
 // are laid out in memory: little-endian and without padding.
 
+#include <array>
+#include <bit>
 #include <cstdint>
 
 #include "base/ids.h"
@@ -20,15 +22,31 @@ enum class Operation : std::uint32_t {
   kWrite = 1,
   // Any number of whole blocks. No payload.
   kZero = 2,
-  // Binds `session_token` to the gateway's session, which invalidates its previous token. An
-  // existing session keeps its generation and stays fenced if it was; otherwise a session with the
-  // highest generation is created. Requires the current `session_version`, so that a delayed
+  // Binds `session_token` to the session that the request's SessionClaim describes, which
+  // invalidates its previous token. Requires the current `session_version`, so that a delayed
   // request has no effect. `request_number` is only echoed.
   kOpenSession = 3,
   // Ends the session if `session_token` is its token. `request_number` is only echoed.
   kCloseSession = 4,
   // Written by the head for `catena volume attach`; not accepted from a gateway.
   kAttachSession = 5,
+};
+
+// When a client that has a generation gets a new one, which is above all others.
+enum class Renewal : std::uint32_t {
+  kNever = 0,
+  kIfUnused = 1,    // Every other session is fenced.
+  kIfUnfenced = 2,  // Its present generation is not fenced.
+};
+
+// Whose session a kOpenSession request opens. It is sent in `offset` and `length`.
+struct SessionClaim {
+  std::uint32_t client = 0;  // Unique among the volume's clients on the gateway.
+  // Applies if the session is not in the table. 0 asks for a new generation.
+  std::uint32_t generation = 0;
+  Renewal renewal = Renewal::kNever;
+  // Nonzero if the client may take over the gateway's session from format 1, which has no client.
+  std::uint32_t may_adopt = 0;
 };
 
 enum class ReplyStatus : std::uint32_t {
@@ -43,7 +61,7 @@ enum class ReplyStatus : std::uint32_t {
   // Write: a newer session has written. Final.
   kFenced = 4,
   // kOpenSession: repeat with the reply's `session_version`. Write: the token is unknown, because
-  // the session was dropped from a full session table; final, like kFenced.
+  // the session was dropped from a full session table. Open it again and resend the write.
   kSessionMismatch = 5,
   // Read: this member's copy of a block is damaged; try another full member. Write: no member
   // could supply the rest of the block for a sub-block write.
@@ -72,6 +90,15 @@ struct WriteRequest {
 };
 static_assert(sizeof(WriteRequest) == 72);
 
+inline SessionClaim get_session_claim(const WriteRequest& request) {
+  return std::bit_cast<SessionClaim>(std::array{request.offset, request.length});
+}
+inline void set_session_claim(WriteRequest& request, const SessionClaim& claim) {
+  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(claim);
+  request.offset = words[0];
+  request.length = words[1];
+}
+
 struct WriteReply {
   VolumeId volume = 0;
   Epoch epoch = 0;  // The epoch of the request, or for kOk the epoch in which it committed.
@@ -83,7 +110,9 @@ struct WriteReply {
   std::uint16_t retry_after_ms = 0;
   Contention contention = Contention::kNone;
   std::uint8_t reserved = 0;
-  std::uint64_t session_version = 0;  // Only for kSessionMismatch.
+  // For kSessionMismatch, the table's version. For an opened or closed session, its generation, or
+  // 0 if that is not known.
+  std::uint64_t session_version = 0;
 };
 static_assert(sizeof(WriteReply) == 56);
 

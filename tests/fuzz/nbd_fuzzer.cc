@@ -43,6 +43,7 @@ class NullAttachment final : public Attachment {
              std::move(completion));
   }
   void close(Callback callback) override { loop_.defer(lifetime_.guard(std::move(callback))); }
+  void mark_socket_closed() override {}
 
  private:
   void complete(std::uint64_t offset, std::uint64_t length, IoResult result,
@@ -69,7 +70,8 @@ class NullDirectory final : public VolumeDirectory {
     spec_.set_size_bytes(kVolumeSize);
   }
 
-  void find_volume(const std::string& name, LookupCallback callback) override {
+  void find_volume(const std::string& name, const proto::ClientIdentity& /*client*/,
+                   LookupCallback callback) override {
     loop_.defer([this, name, callback = std::move(callback)]() mutable {
       callback(name == spec_.name() ? Result<proto::VolumeSpec>(spec_)
                                     : make_error(ErrorCode::kNotFound, "unknown volume"));
@@ -78,7 +80,8 @@ class NullDirectory final : public VolumeDirectory {
   void list_volumes(const std::string& /*tenant*/, ListCallback callback) override {
     loop_.defer([this, callback = std::move(callback)]() mutable { callback(std::vector{spec_}); });
   }
-  std::unique_ptr<Attachment> attach_volume(VolumeId /*volume*/) override {
+  std::unique_ptr<Attachment> attach_volume(VolumeId /*volume*/,
+                                            const proto::ClientIdentity& /*client*/) override {
     return std::make_unique<NullAttachment>(loop_, spec_);
   }
 
@@ -136,7 +139,7 @@ class Harness {
     CATENA_CHECK(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()) == 0,
                  "socketpair failed with errno={}", errno);
     const bool requires_tls = (mode & 16U) != 0;
-    server_.add_connection(FileDescriptor(sockets[0]), requires_tls);
+    server_.add_connection(FileDescriptor(sockets[0]), requires_tls, {});
     const Client client(*loop_, FileDescriptor(sockets[1]), build_prefix(mode).append(input));
     loop_->run();
     CATENA_CHECK(

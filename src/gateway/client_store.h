@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "gateway/client_record.pb.h"
+#include "io/event_loop.h"
+
+namespace catena {
+
+// What a gateway needs from its host to recognize its clients after a restart.
+class ClientStore {
+ public:
+  virtual ~ClientStore() = default;
+
+  // Returns the records that earlier gateway processes have left.
+  virtual std::vector<proto::ClientRecord> load_records() = 0;
+  // Replaces the record with the same volume and id. `callback` runs once that is durable, in the
+  // order of the calls.
+  virtual void save_record(const proto::ClientRecord& record, Callback callback) = 0;
+  virtual void erase_record(const proto::ClientRecord& record) = 0;
+  // Takes ClientIdentity::program or ClientIdentity::process of a client that is not anonymous.
+  virtual bool is_process_running(const std::string& process) = 0;
+};
+
+}  // namespace catena

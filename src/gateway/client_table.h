@@ -1,0 +1,83 @@
+#pragma once
+
+#include <list>
+
+#include "base/lifetime.h"
+#include "gateway/client_record.pb.h"
+#include "gateway/write_window.h"
+
+namespace catena {
+
+// One client's session on one volume. All connections of the client share it, and it outlasts them
+// and the gateway process for as long as the client may return.
+struct ClientSession {
+  ClientSession(GatewayContext& context, const proto::Volume& volume,
+                RequestWindow::Handler& handler, proto::ClientRecord initial_record);
+
+  // No request is sent before the record is durable: a restarted gateway would take the client
+  // for a new one.
+  [[nodiscard]] bool is_saved() const { return pending_save_count == 0; }
+
+  proto::ClientRecord record;
+  WriteWindow write_window;
+  GuestRequestList waiting_writes;  // The first request may have fragments in the window.
+  GuestRequestList held_reads;      // Until is_saved.
+
+  std::size_t connection_count = 0;
+  std::size_t reference_count = 0;  // Includes the attachments that have disconnected cleanly.
+  std::size_t pending_save_count = 0;
+  bool is_interrupted = false;  // A connection was lost, so the client is expected to return.
+  // A connection was ever lost. Until then, a process that connects again does so on purpose.
+  bool was_interrupted = false;
+  // Set while an anonymous connection has resumed the session and has not written. It may belong to
+  // another program than the one that is expected, so its disconnect does not end the session.
+  bool is_unconfirmed = false;
+  Timer process_timer;
+  Lifetime lifetime;
+};
+
+enum class Departure : std::uint8_t {
+  kDisconnected,  // NBD_CMD_DISC.
+  kSocketClosed,  // By the client, without NBD_CMD_DISC.
+  kInterrupted,   // By the gateway or the network.
+};
+
+// The clients of one volume on one gateway. It decides which session a connection belongs to and
+// when a session ends, and keeps the ClientStore up to date.
+class ClientTable {
+ public:
+  ClientTable(GatewayContext& context, const proto::Volume& volume, RequestWindow::Handler& handler)
+      : context_(context), volume_(volume), handler_(handler), removal_timer_(context.loop) {}
+
+  // Oldest first. No session is removed inside a call of this class.
+  std::list<ClientSession>& get_sessions() { return sessions_; }
+  [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
+  // Returns whether a connection of `identity` may be a reconnect to this volume.
+  [[nodiscard]] bool is_bound(const proto::ClientIdentity& identity) const;
+  // Returns the volume as `identity` must see it when it connects.
+  [[nodiscard]] proto::VolumeSpec describe_volume(const proto::ClientIdentity& identity) const;
+
+  void restore_session(const proto::ClientRecord& record);
+  ClientSession& add_connection(const proto::ClientIdentity& identity);
+  void remove_connection(ClientSession& session, Departure departure);
+  // Opens and closes the sessions in the chain, as their states require.
+  void update_sessions();
+
+ private:
+  ClientSession* find_resumable_session(const proto::ClientIdentity& identity);
+  ClientSession& add_session(const proto::ClientIdentity& identity);
+  void resume_session(ClientSession& session, const proto::ClientIdentity& identity);
+  void set_state(ClientSession& session, proto::ClientRecord::State state);
+  void save_session(ClientSession& session);
+  void watch_process(ClientSession& session, Duration delay);
+  [[nodiscard]] bool is_removable(const ClientSession& session) const;
+  void remove_sessions();
+
+  GatewayContext& context_;
+  const proto::Volume& volume_;
+  RequestWindow::Handler& handler_;
+  std::list<ClientSession> sessions_;
+  Timer removal_timer_;
+};
+
+}  // namespace catena

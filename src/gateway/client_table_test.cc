@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include "gateway/gateway_fixture.h"
+
+namespace catena {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class ClientTableTest : public GatewayFixture {
+ protected:
+  std::unique_ptr<Attachment> attach_with_generation(std::uint32_t generation) {
+    auto attachment = attach_volume();
+    reply_to(take_write(), ReplyStatus::kOk, generation);
+    run_for(1ms);
+    return attachment;
+  }
+
+  void use_anonymous_identity() {
+    identity_.clear_process();
+    identity_.set_pinned_volume_id(kVolume);
+  }
+};
+
+TEST_F(ClientTableTest, NoRequestIsSentBeforeItsClientIsSaved) {
+  client_store_.latency = 10ms;
+  const auto attachment = attach_volume();
+  write_blocks(*attachment, 1);
+  attachment->read(0, 512, record_result());
+  EXPECT_THAT(take_writes(), IsEmpty());
+  EXPECT_THAT(take_reads(), IsEmpty());
+
+  run_for(10ms);
+  EXPECT_THAT(take_reads(), SizeIs(1));
+  reply_to(take_write(), ReplyStatus::kOk, 5);
+  EXPECT_THAT(take_writes(), IsEmpty());
+  run_for(11ms);
+  EXPECT_EQ(client_store_.records.begin()->second.generation(), 5);
+  EXPECT_THAT(take_writes(), SizeIs(1));
+}
+
+TEST_F(ClientTableTest, EvictedSessionIsOpenedAgainWithItsGeneration) {
+  const auto attachment = attach_with_generation(5);
+  write_blocks(*attachment, 2);
+  reply_to(take_writes().front(), ReplyStatus::kSessionMismatch);
+  run_for(100ms);
+  const SentWrite open = take_write();
+  EXPECT_EQ(get_session_claim(open).generation, 5);
+
+  reply_to(open, ReplyStatus::kOk, 5);
+  run_for(200ms);
+  for (const SentWrite& write : take_writes()) {
+    EXPECT_EQ(write.session_token, open.session_token);
+    reply_to(write);
+  }
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk, IoStatus::kOk));
+}
+
+TEST_F(ClientTableTest, InterruptedClientKeepsItsVolumeWhenTheNameIsReused) {
+  attach_with_generation(1).reset();
+  record_.set_is_deleted(true);
+  push_record();
+  record_.set_is_deleted(false);
+  record_.mutable_spec()->set_id(kVolume + 1);
+
+  const auto attachment = attach_volume();
+  attachment->read(0, 512, record_result());
+  run_for(1ms);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kDeleted));
+  identity_ = make_identity("new");
+  EXPECT_EQ(find_volume("disk").value().id(), kVolume + 1);
+  identity_ = make_identity("new", kVolume);
+  EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(ClientTableTest, SecondAnonymousConnectionIsAnotherClientUnlessTheFirstIsFenced) {
+  use_anonymous_identity();
+  const auto first = attach_with_generation(5);
+  const auto second = attach_volume();
+  const SessionClaim claim = get_session_claim(take_write());
+  EXPECT_THAT(client_store_.records, SizeIs(2));
+  EXPECT_EQ(claim.generation, 5);
+  EXPECT_EQ(claim.renewal, Renewal::kIfUnfenced);
+}
+
+TEST_F(ClientTableTest, AmbiguousAnonymousClientGetsTheLowerGeneration) {
+  use_anonymous_identity();
+  auto first = attach_with_generation(5);
+  attach_with_generation(6).reset();
+  first.reset();
+
+  const auto returned = attach_volume();
+  const SentWrite close = take_write();
+  EXPECT_EQ(close.operation, Operation::kCloseSession);
+  reply_to(close);
+  run_for(1ms);
+  ASSERT_THAT(client_store_.records, SizeIs(1));
+  EXPECT_EQ(client_store_.records.begin()->second.generation(), 5);
+}
+
+TEST_F(ClientTableTest, AnonymousReaderDoesNotEndAnInterruptedSession) {
+  use_anonymous_identity();
+  attach_with_generation(5).reset();
+  const auto reader = attach_volume();
+  reader->close([] {});
+  run_for(1ms);
+  EXPECT_THAT(take_writes(), IsEmpty());
+
+  const auto writer = attach_volume();
+  write_blocks(*writer, 1);
+  reply_to(take_write());
+  writer->close([] {});
+  run_for(1ms);
+  EXPECT_EQ(take_write().operation, Operation::kCloseSession);
+}
+
+}  // namespace
+}  // namespace catena

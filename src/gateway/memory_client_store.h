@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "gateway/client_store.h"
+
+namespace catena {
+
+// A ClientStore for tests and the simulator. It outlives the gateway processes that use it, and a
+// change is lost if `loop` stops before it has taken effect.
+class MemoryClientStore final : public ClientStore {
+ public:
+  std::vector<proto::ClientRecord> load_records() override {
+    const auto values = std::views::values(records);
+    return {values.begin(), values.end()};
+  }
+  void save_record(const proto::ClientRecord& record, Callback callback) override {
+    loop->start_timer(latency, [this, record, callback = std::move(callback)]() mutable {
+      records[{record.volume().id(), record.id()}] = record;
+      callback();
+    });
+  }
+  void erase_record(const proto::ClientRecord& record) override {
+    loop->start_timer(latency,
+                      [this, record] { records.erase({record.volume().id(), record.id()}); });
+  }
+  bool is_process_running(const std::string& process) override {
+    return !exited_processes.contains(process);
+  }
+
+  EventLoop* loop = nullptr;
+  Duration latency{};
+  std::map<std::pair<std::uint64_t, std::uint32_t>, proto::ClientRecord> records;
+  std::set<std::string> exited_processes;
+};
+
+}  // namespace catena

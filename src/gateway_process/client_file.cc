@@ -1,0 +1,130 @@
+#include "gateway_process/client_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "base/assign_or_return.h"
+#include "base/file.h"
+#include "gateway_process/peer_process.h"
+
+namespace catena {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+
+std::pair<std::uint64_t, std::uint32_t> get_key(const proto::ClientRecord& record) {
+  return {record.volume().id(), record.id()};
+}
+
+std::string encode_record(const proto::ClientRecord& record) {
+  proto::ClientRecords records;
+  *records.add_records() = record;
+  return records.SerializeAsString();
+}
+
+}  // namespace
+
+class ClientFile::Store final : public ClientStore {
+ public:
+  Store(ClientFile& file, UringLoop& loop, std::function<bool(const std::string&)> is_local)
+      : file_(file), loop_(loop), is_local_(std::move(is_local)) {}
+
+  std::vector<proto::ClientRecord> load_records() override {
+    std::vector<proto::ClientRecord> records;
+    std::ranges::copy_if(file_.initial_records_.records(), std::back_inserter(records),
+                         [this](const auto& record) { return is_local_(record.volume().name()); });
+    return records;
+  }
+
+  void save_record(const proto::ClientRecord& record, Callback callback) override {
+    Callback completion = [&loop = loop_, callback = std::move(callback)]() mutable {
+      loop.post(std::move(callback));
+    };
+    file_.background_.get().post([&file = file_, key = get_key(record),
+                                  bytes = encode_record(record),
+                                  completion = std::move(completion)]() mutable {
+      file.encoded_records_[key] = std::move(bytes);
+      file.callbacks_.push_back(std::move(completion));
+      file.schedule_write();
+    });
+  }
+
+  void erase_record(const proto::ClientRecord& record) override {
+    file_.background_.get().post([&file = file_, key = get_key(record)] {
+      file.encoded_records_.erase(key);
+      file.schedule_write();
+    });
+  }
+
+  bool is_process_running(const std::string& process) override {
+    return catena::is_process_running(process);
+  }
+
+ private:
+  ClientFile& file_;
+  UringLoop& loop_;
+  std::function<bool(const std::string&)> is_local_;
+};
+
+Result<std::unique_ptr<ClientFile>> ClientFile::open(const std::filesystem::path& path) {
+  proto::ClientRecords records;
+  std::ifstream file(path, std::ios::binary);
+  if (!file && errno != ENOENT) {
+    return make_file_error("read", path);
+  }
+  if (file && !records.ParseFromIstream(&file)) {
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' is damaged: delete it to start without the gateway's record of clients",
+                      path.string());
+  }
+  CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
+  return std::make_unique<ClientFile>(path, std::move(records), std::move(loop));
+}
+
+ClientFile::ClientFile(std::filesystem::path path, proto::ClientRecords records,
+                       std::unique_ptr<UringLoop> loop)
+    : path_(std::move(path)), initial_records_(std::move(records)), background_(std::move(loop)) {
+  for (const proto::ClientRecord& record : initial_records_.records()) {
+    encoded_records_[get_key(record)] = encode_record(record);
+  }
+}
+
+ClientFile::~ClientFile() {
+  background_.get().post([this] { write_records(); });
+}
+
+std::unique_ptr<ClientStore> ClientFile::create_store(
+    UringLoop& loop, std::function<bool(const std::string&)> is_local) {
+  return std::make_unique<Store>(*this, loop, std::move(is_local));
+}
+
+void ClientFile::schedule_write() {
+  if (!std::exchange(is_write_scheduled_, true)) {
+    background_.get().defer([this] { write_records(); });
+  }
+}
+
+void ClientFile::write_records() {
+  if (!is_write_scheduled_) {
+    return;
+  }
+  std::string content;
+  for (const auto& [key, bytes] : encoded_records_) {
+    content += bytes;
+  }
+  if (const Status status = write_file_durably(path_, content, kSecretFileMode); !status) {
+    if (!std::exchange(has_failed_, true)) {
+      spdlog::error("the requests of new clients wait: {}", status.error().message);
+    }
+    background_.get().start_timer(kRetryDelay, [this] { write_records(); });
+    return;
+  }
+  has_failed_ = false;
+  is_write_scheduled_ = false;
+  for (Callback& callback : std::exchange(callbacks_, {})) {
+    callback();
+  }
+}
+
+}  // namespace catena

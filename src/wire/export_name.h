@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace catena {
+
+// An NBD export name: "NAME", or "NAME:ID", which never refers to a later volume of that name.
+struct ExportName {
+  std::string volume_name;
+  VolumeId volume_id = 0;  // 0 if the export name has none.
+};
+
+std::string format_export_name(std::string_view volume_name, VolumeId volume_id);
+// Without a valid id, all of `text` is the volume's name.
+ExportName parse_export_name(std::string_view text);
+
+}  // namespace catena

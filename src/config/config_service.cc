@@ -233,7 +233,6 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       return;
     }
     if (leader_) {
-      gateways_.set_plain_retry_enabled(leader_->is_plain_retry_enabled());
       leader_->handle_gateway_stalls(request->stalled_volumes());
     } else if (!request->stalled_volumes().empty()) {
       proto::PeerStatus status = status_;

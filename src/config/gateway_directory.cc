@@ -213,7 +213,6 @@ void GatewayDirectory::add_credentials(Gateway& gateway, proto::GatewayUpdate& u
 void GatewayDirectory::send_update(NodeId gateway, Update& update) {
   update.message.set_leader(std::to_underlying(leader_));
   update.message.set_is_backlogged(is_backlogged_);
-  update.message.set_is_plain_retry_enabled(is_plain_retry_enabled_);
   if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) {
     update.message.set_subscription_id(entry->second.subscription_id);
   }

@@ -33,7 +33,6 @@ class GatewayDirectory {
   void publish_missing_volumes();
   void publish_leader(NodeId leader);
   // Each gateway learns of it with its next update.
-  void set_plain_retry_enabled(bool is_enabled) { is_plain_retry_enabled_ = is_enabled; }
   void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
 
   // Returns whether `gateway` has ever sent this replica a request.
@@ -73,7 +72,6 @@ class GatewayDirectory {
   const MetadataState& state_;
   NodeId leader_ = NodeId::kNone;
   bool is_backlogged_ = false;
-  bool is_plain_retry_enabled_ = false;
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;
   absl::btree_set<NodeId> known_gateways_;

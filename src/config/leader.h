@@ -40,9 +40,6 @@ class Leader {
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
-  [[nodiscard]] bool is_plain_retry_enabled() const {
-    return zone_.scheduler.is_plain_retry_enabled();
-  }
 
  private:
   void handle_stalls(NodeId reporter,

@@ -168,9 +168,6 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
     handle_storage_message(sender, type, std::move(body));
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kGatewayUpdate) {
     if (const auto update = parse_protobuf<proto::GatewayUpdate>(body)) {
-      if (NodeId{update->leader()} == sender) {
-        context_.is_plain_retry_enabled = update->is_plain_retry_enabled();
-      }
       config_.handle_update(sender, *update);
     }
   }

@@ -28,7 +28,6 @@ struct GatewayContext {
   Buffer zeroes;  // As long as the largest fragment.
   BacklogPacer backlog_pacer{loop};
   GatewayStatistics statistics;
-  bool is_plain_retry_enabled = false;  // See RecoverySettings.
 };
 
 }  // namespace catena

@@ -156,7 +156,7 @@ void RequestWindow::transmit_all(State state) {
 // twice as long as the stall took, and any that remain then go at once.
 void RequestWindow::start_backlog(TimePoint stall_start_time) {
   const TimePoint now = context_.loop.get_time();
-  if (stall_start_time <= now - kMinPacedStall && !context_.is_plain_retry_enabled) {
+  if (stall_start_time <= now - kMinPacedStall) {
     backlog_end_time_ = std::max(backlog_end_time_,
                                  now + std::min(2 * (now - stall_start_time), kMaxPacingDuration));
   }
@@ -213,19 +213,7 @@ Duration RequestWindow::get_min_probe_interval() const {
                       kMaxProbesPerSecond);
 }
 
-void RequestWindow::resend_unanswered_entries(TimePoint now) {
-  for (auto& item : entries_) {
-    if (item.second.state == State::kRefused || now - item.second.send_time >= kMinTimeout) {
-      transmit_entry(item, now);
-    }
-  }
-}
-
 void RequestWindow::check_timeouts(TimePoint now) {
-  if (context_.is_plain_retry_enabled) {
-    resend_unanswered_entries(now);
-    return;
-  }
   const Duration timeout =
       std::max(std::clamp(kTimeoutLatencyFactor * smoothed_latency_, kMinTimeout, kMaxTimeout),
                get_min_probe_interval());

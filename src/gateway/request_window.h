@@ -94,7 +94,6 @@ class RequestWindow {
   void request_turn(TimePoint now);
   void take_turn();
   void retry_refused_entries();
-  void resend_unanswered_entries(TimePoint now);
   void record_answer(const Entry& entry);
   void finish_large_transfer(std::uint64_t byte_count, TimePoint start_time, IoStatus status,
                              Contention contention);

@@ -166,18 +166,6 @@ TEST_F(RequestWindowTest, ClosedServerOfAnIdleVolumeIsPingedOnceAndReportedWithT
   EXPECT_THAT(reports[0].unreachable_servers(), ElementsAre(std::to_underlying(kHead)));
 }
 
-TEST_F(RequestWindowTest, PlainRetriesResendEveryWriteAfterEachTimeout) {
-  proto::GatewayUpdate update;
-  update.set_leader(std::to_underlying(kFirstReplica));
-  update.set_is_plain_retry_enabled(true);
-  silent_replicas_ = {kFirstReplica, kSecondReplica};
-  transport_.handler->handle_message(kFirstReplica, Lane::kBulk, MessageType::kGatewayUpdate,
-                                     Buffer::copy_from(to_bytes(update.SerializeAsString())));
-  write_blocks(*attachment_, 10);
-  run_for(1s);
-  EXPECT_THAT(take_writes(), SizeIs(40));
-}
-
 TEST_F(RequestWindowTest, ReportsOnlyTheMemberThatAnswersNoPing) {
   write_blocks(*attachment_, 1);
   const auto answer_pings_for = [this](Duration duration) {

@@ -64,7 +64,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"recovery.priority", &RecoverySettings::is_priority_enabled,
      "Copies the volumes with the fewest copies first; turn off only for experiments", true},
     {"recovery.plain_retries", &RecoverySettings::is_plain_retry_enabled,
-     "Repeats every unanswered request after a fixed timeout; turn on only for experiments", true},
+     "Repeats the leader's commands after a fixed timeout; turn on only for experiments", true},
     {"recovery.reflex", &RecoverySettings::is_reflex_enabled,
      "Replaces unreachable servers at once and without a budget; turn on only for experiments",
      true},

@@ -11,9 +11,13 @@ namespace {
 
 constexpr Duration kRequestTimeout = 10min;
 constexpr Duration kRequestRetryDelay = 100ms;
+constexpr std::uint32_t kPortCount = 65535;
 
-std::string make_address(NodeId id) {
-  return get_role(id) == Role::kGateway ? "" : fmt::format("{}:1", id);
+std::string make_address(const ZoneNode& node) {
+  const Role role = get_role(node.id);
+  return role == Role::kGateway ? ""
+                                : fmt::format("host-of-{}:{}", make_node_id(role, node.host_index),
+                                              (get_number(node.id) % kPortCount) + 1);
 }
 
 }  // namespace
@@ -78,12 +82,12 @@ void CapacityZone::start_node(NodeId id) {
   if (node.process) {
     return;
   }
-  node.process = std::make_unique<Process>(network_, id, make_address(id));
+  node.process = std::make_unique<Process>(network_, id, make_address(node));
   SimulatedLoop& loop = node.process->get_loop();
   Transport& transport = node.process->get_transport();
   loop.get_costs() = get_role(id) == Role::kConfig ? options_.config_costs : options_.costs;
   for (const NodeId config_node : config_nodes_) {
-    transport.set_address(config_node, make_address(config_node));
+    transport.set_address(config_node, make_address(get_node(config_node)));
   }
   if (get_role(id) == Role::kStorage) {
     node.disk = std::make_unique<QueuedDisk>(loop, node.device, options_.disk);
@@ -118,7 +122,7 @@ void CapacityZone::open_server_store(ZoneNode& node) {
     node.server = std::make_unique<StorageServer>(
         node.process->get_loop(), node.process->get_transport(), node.store.get(),
         StorageOptions{.id = node.id,
-                       .address = make_address(node.id),
+                       .address = make_address(node),
                        .rack = fmt::format("rack-{}", node.host_index / options_.hosts_per_rack),
                        .config_nodes = config_nodes_,
                        .failure_timeout = options_.failure_timeout});

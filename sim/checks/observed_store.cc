@@ -54,7 +54,7 @@ void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max
                             Completion<void> completion) {
   const SpaceUsage usage = get_space_usage();
   // The repair of the one block that a guest waits for is not background work.
-  const bool is_for_guest = !batch.covered_versions.empty() && max_allocated_blocks == 1;
+  const bool is_for_guest = batch.covered_versions && max_allocated_blocks == 1;
   require(max_allocated_blocks == 0 || is_for_guest ||
               (usage.used_blocks + max_allocated_blocks) * 100 <=
                   usage.capacity_blocks * (100 - kSpaceReservePercent),

@@ -1,8 +1,11 @@
 #include "chain/backfill.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "chain/damage.h"
 #include "chain/range_map.h"
+#include "wire/codec.h"
 
 namespace catena {
 namespace {
@@ -99,18 +102,24 @@ void Backfill::install_next_batch() {
   }
 }
 
+// A lost extent erases what this replica holds in its range up to its version. The source may need
+// that for its repair.
 bool Backfill::accept_lost_blocks(const BlockBatch& batch) {
   const IntervalSet blocks = select_blocks(batch.extents, ExtentKind::kLost);
   if (blocks.empty()) {
     return true;
   }
-  const std::uint64_t block = blocks.get_intervals().front().begin;
-  if (!accepts_lost_blocks_ && (!refused_block_ || block > *refused_block_)) {
-    refused_block_ = block;
+  const IntervalSet coverage = get_log().get_coverage();
+  const IntervalSet unrepairable_blocks = decode_intervals(get_grant().unrepairable_blocks());
+  const auto is_acceptable = [&](const Extent& extent) {
+    const IntervalSet range{extent.get_range()};
+    return extent.kind != ExtentKind::kLost || !coverage.overlaps({0, extent.version + 1}) ||
+           range.intersect(unrepairable_blocks) == range;
+  };
+  if (!get_grant().accepts_lost_blocks() || !std::ranges::all_of(batch.extents, is_acceptable)) {
     return false;
   }
   count_probe("chain.lost_blocks_copied");
-  accepts_lost_blocks_ = true;
   record_damage(get_context(), get_log(), blocks);
   return true;
 }

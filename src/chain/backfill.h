@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <optional>
 
 #include "chain/granted_task.h"
 
@@ -15,15 +14,11 @@ namespace catena {
 // At the space reserve it applies the tombstones that the replica lacks and then ends, so that
 // blocks that were trimmed meanwhile do not hold the space that the next grant needs.
 //
-// It also ends at the first block that the source has lost, so that the next grant tries another
-// source. If that one cannot pass the block either, lost blocks are copied as such.
+// It also ends at a block that the source has lost, unless the grant accepts that. The leader then
+// tries another source, or has this one repaired.
 class Backfill final : public GrantedTask {
  public:
-  // `refused_block` is the lost block at which an earlier backfill of the replica ended.
-  Backfill(ChainContext& context, ReplicaLog& log, proto::Grant grant, Callback on_end,
-           std::optional<std::uint64_t>& refused_block)
-      : GrantedTask(context, log, std::move(grant), std::move(on_end)),
-        refused_block_(refused_block) {}
+  using GrantedTask::GrantedTask;
 
  private:
   void run() override;
@@ -35,12 +30,10 @@ class Backfill final : public GrantedTask {
   [[nodiscard]] bool accept_lost_blocks(const BlockBatch& batch);
   void handle_installed(std::uint64_t copied_bytes);
 
-  std::optional<std::uint64_t>& refused_block_;
   BackfillCursor fetch_cursor_;
   bool is_last_pass_ = false;
   bool is_fetching_ = false;
   bool is_installing_ = false;
-  bool accepts_lost_blocks_ = false;
   std::deque<FetchedBlocks> fetched_batches_;
   std::size_t unsynced_batch_count_ = 0;  // Fetched and not yet durable.
 };

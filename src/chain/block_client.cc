@@ -42,6 +42,7 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
   } else {
     return make_failure();
   }
+  fetched.commit_index = reply.commit_index();
   fetched.has_continuation = reply.has_continuation() && query.max_continuation_count != 0;
   return fetched;
 }

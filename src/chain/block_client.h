@@ -26,6 +26,7 @@ struct FetchedBlocks {
   IntervalSet covered_versions;
   std::uint64_t next_block = 0;
   BlockBatch batch;
+  LogIndex commit_index = 0;      // See proto::BlockReply.
   bool has_continuation = false;  // The completion runs again, for the following batch.
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "chain/damage.h"
+#include "chain/range_map.h"
 
 namespace catena {
 namespace {
@@ -83,12 +84,16 @@ void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
 
 void BlockRepairer::install(std::uint64_t block, FetchedBlocks fetched) {
   // A supplied block is not lost even if this disk fails to return it again, or if the peer or this
-  // member has yet to commit a write. A new copy that has not reached the block knows nothing.
-  const std::vector<Extent>& extents = fetched.batch.extents;
-  const bool is_supplied = extents.empty() ? fetched.covered_versions.contains(1)
-                                           : extents.front().kind != ExtentKind::kLost;
-  repairs_.at(block).may_have_unreachable_copy |=
-      is_supplied || log_.find_last_overlap({block, block + 1}) != nullptr;
+  // member has yet to commit a write.
+  Repair& repair = repairs_.at(block);
+  const RangeMap peer_map{fetched.batch.extents};
+  IntervalSet later_versions{
+      {peer_map.get_version(block) + 1, repair.lost_version.value_or(0) + 1}};
+  later_versions.remove_all(fetched.covered_versions);
+  repair.may_have_unreachable_copy |=
+      (later_versions.empty() && peer_map.list_lost_extents().empty()) ||
+      fetched.commit_index < repair.lost_version.value_or(0) ||
+      log_.find_last_overlap({block, block + 1}) != nullptr;
   BlockBatch batch = make_repair_batch(block, fetched, log_.get_commit_index());
   if (batch.extents.empty() || context_.ledger.get_available_blocks(SpaceLimit::kPhysical) == 0) {
     verify(block);
@@ -101,18 +106,25 @@ void BlockRepairer::install(std::uint64_t block, FetchedBlocks fetched) {
 }
 
 void BlockRepairer::verify(std::uint64_t block) {
-  context_.store.read(log_.get_volume(), {block, block + 1},
-                      lifetime_.guard([this, block](const Result<ReadResult>& result) {
-                        if (result && result->damaged_blocks.empty()) {
-                          count_probe("chain.block_repaired");
-                          ++context_.metrics.repaired_block_count;
-                          log_.remove_damaged_blocks({{block, block + 1}});
-                          complete(block, {});
-                        } else {
-                          repairs_.at(block).may_have_unreachable_copy |= !result;
-                          fetch_from_next_peer(block);
-                        }
-                      }));
+  auto handle_map = [this, block](const Result<RangeMap>& map) {
+    if (map && map->list_lost_extents().empty()) {
+      count_probe("chain.block_repaired");
+      ++context_.metrics.repaired_block_count;
+      log_.remove_damaged_blocks({{block, block + 1}});
+      complete(block, {});
+      return;
+    }
+    Repair& repair = repairs_.at(block);
+    const LogIndex version = map ? map->get_version(block) : 0;
+    // A peer that was asked before may cover the versions that are left.
+    if (!map || std::exchange(repair.lost_version, version).value_or(version) != version) {
+      repair.may_have_unreachable_copy = true;
+      log_.clear_repair_sources();
+    }
+    fetch_from_next_peer(block);
+  };
+  load_range_map(context_.store, log_.get_volume(), {block, block + 1}, lifetime_.guard(handle_map),
+                 true);
 }
 
 void BlockRepairer::complete(std::uint64_t block, const Status& status) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/lifetime.h"
@@ -28,6 +29,7 @@ class BlockRepairer {
   struct Repair {
     std::vector<NodeId> remaining_peers;
     bool may_have_unreachable_copy = false;
+    std::optional<LogIndex> lost_version;
     std::vector<Completion> completions;
   };
 

@@ -183,6 +183,7 @@ void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback 
   }
   IntervalSet covered_versions = scan.versions.intersect(replica->find_log()->get_coverage());
   if (request.message.is_repair()) {
+    request.commit_index = replica->find_log()->get_commit_index();
     keep_first_intervals(covered_versions, limits.interval_count);
   } else if (request.message.grant_id() != 0) {
     scan.versions = covered_versions;
@@ -228,6 +229,7 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
   *reply.message.mutable_covered_versions() =
       encode_intervals(covered_versions.intersect(log->get_coverage()));
   reply.message.set_is_failed(false);
+  reply.message.set_commit_index(request.commit_index);
   reply.message.set_next_block(result->next_block);
   for (const Extent& extent : result->batch.extents) {
     proto::BlockReply::Extent& encoded = *reply.message.add_extents();

@@ -30,6 +30,7 @@ class BlockServer {
     NodeId sender = NodeId::kNone;
     proto::BlockRequest message;
     bool is_continuation = false;
+    LogIndex commit_index = 0;  // See proto::BlockReply.
   };
 
   struct Reply {

@@ -37,9 +37,7 @@ BlockBatch make_repair_batch(std::uint64_t first_block, FetchedBlocks& fetched,
       fetched.next_block = first_block;
       break;
     }
-    if (extent.kind != ExtentKind::kLost) {
-      batch.extents.push_back(extent);
-    }
+    batch.extents.push_back(extent);
   }
   add_unwritten_blocks(fetched.next_block);
   truncate_batch(batch, batch.extents.size());

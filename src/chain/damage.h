@@ -14,8 +14,8 @@ void record_damage(ChainContext& context, ReplicaLog& log, const IntervalSet& bl
 BlockQuery make_repair_query(VolumeId volume, Interval range);
 
 // Turns the reply to a repair query that began at `first_block` into a batch for a replica with
-// `commit_index`. The batch omits what the source has lost too, and has a tombstone of version 0
-// where the source has nothing. It ends before the first write that the replica has yet to commit,
+// `commit_index`. The batch has a tombstone of version 0 where the source has nothing.
+// It ends before the first write that the replica has yet to commit,
 // and fetched.next_block is then the end of that write.
 BlockBatch make_repair_batch(std::uint64_t first_block, FetchedBlocks& fetched,
                              LogIndex commit_index);

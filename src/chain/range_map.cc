@@ -25,6 +25,13 @@ void truncate_batch(BlockBatch& batch, std::size_t count) {
   data = data.take_prefix(block_count * kBlockSize);
 }
 
+std::vector<Extent> RangeMap::list_lost_extents() const {
+  std::vector<Extent> lost_extents = extents;
+  std::erase_if(lost_extents,
+                [](const Extent& extent) { return extent.kind != ExtentKind::kLost; });
+  return lost_extents;
+}
+
 LogIndex RangeMap::get_version(std::uint64_t block) const {
   const auto extent = std::ranges::upper_bound(extents, block, {}, [](const Extent& candidate) {
     return candidate.first_block + candidate.block_count;

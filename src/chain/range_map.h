@@ -18,6 +18,7 @@ struct RangeMap {
   [[nodiscard]] IntervalSet get_allocated_blocks() const {
     return select_blocks(extents, ExtentKind::kData);
   }
+  [[nodiscard]] std::vector<Extent> list_lost_extents() const;
   // Returns 0 for a block that was never written.
   [[nodiscard]] LogIndex get_version(std::uint64_t block) const;
 };

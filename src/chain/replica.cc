@@ -260,7 +260,7 @@ void Replica::handle_grant(const proto::Grant& grant) {
     report_grant(task->get_grant_id(), task->get_state(), task->get_copied_bytes());
   };
   if (grant.kind() == proto::Grant::BACKFILL) {
-    task = std::make_unique<Backfill>(context_, *log_, grant, std::move(on_end), refused_block_);
+    task = std::make_unique<Backfill>(context_, *log_, grant, std::move(on_end));
   } else {
     task = std::make_unique<Scrub>(context_, *log_, grant, std::move(on_end));
   }
@@ -402,7 +402,6 @@ void Replica::stop_service() {
 
 void Replica::complete_prepare(Epoch epoch) {
   log_->set_prepared_epoch(epoch);
-  refused_block_.reset();
   if (first_prepared_epoch_ == 0) {
     first_prepared_epoch_ = epoch;
   }

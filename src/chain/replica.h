@@ -92,7 +92,6 @@ class Replica {
   Epoch first_prepared_epoch_ = 0;
   std::uint64_t reported_used_blocks_ = 0;
   IntervalSet reported_damaged_blocks_;
-  std::optional<std::uint64_t> refused_block_;  // See Backfill.
   TimePoint last_command_time_;
   std::map<NodeId, TimePoint> lease_expiries_;  // Of the leases that this process granted.
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.

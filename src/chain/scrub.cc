@@ -21,7 +21,7 @@ void Scrub::run() {
 void Scrub::compare_next_range() {
   comparable_versions_ = get_log().get_coverage();
   if (remaining_blocks_.empty() || comparable_versions_.empty()) {
-    if (damage_sequence_ == get_log().get_damage_sequence()) {
+    if (is_source_exhausted_ && damage_sequence_ == get_log().get_damage_sequence()) {
       get_log().add_repair_source(NodeId{get_grant().source()});
     }
     end(proto::GrantReport::FINISHED);
@@ -30,36 +30,35 @@ void Scrub::compare_next_range() {
   const Interval requested = remaining_blocks_.get_intervals().front();
   fetch({.range = requested, .versions = comparable_versions_, .include_data = false},
         [this, requested](FetchedBlocks fetched) {
-          const Interval range{requested.begin, fetched.next_block};
-          remaining_blocks_.remove(range);
+          range_ = {requested.begin, fetched.next_block};
+          remaining_blocks_.remove(range_);
           RangeMap source_map{std::move(fetched.batch.extents)};
           std::erase_if(source_map.extents,
                         [](const Extent& extent) { return extent.kind == ExtentKind::kLost; });
-          verify_blocks(range,
-                        [this, source_map = std::move(source_map)](const RangeMap& local_map) {
-                          blocks_to_repair_ = select_blocks(local_map.extents, ExtentKind::kLost);
-                          add_outdated_blocks(source_map, local_map);
-                          repair_next_range();
-                        });
+          verify_blocks([this, source_map = std::move(source_map)](const RangeMap& local_map) {
+            lost_extents_ = local_map.list_lost_extents();
+            blocks_to_repair_ = select_blocks(lost_extents_, ExtentKind::kLost);
+            add_outdated_blocks(source_map, local_map);
+            blocks_to_repair_.empty() ? compare_next_range() : repair_next_range();
+          });
         });
 }
 
-// Reads the blocks in `range`, and updates the replica's damaged blocks with the result.
-void Scrub::verify_blocks(Interval range, std::move_only_function<void(const RangeMap&)> callback) {
-  auto handle_map = [this, range,
-                     callback = std::move(callback)](const Result<RangeMap>& map) mutable {
+// Reads the blocks in `range_`, and updates the replica's damaged blocks with the result.
+void Scrub::verify_blocks(std::move_only_function<void(const RangeMap&)> callback) {
+  auto handle_map = [this, callback = std::move(callback)](const Result<RangeMap>& map) mutable {
     if (!map) {
       end(proto::GrantReport::FAILED);
       return;
     }
     const IntervalSet damaged_blocks = select_blocks(map->extents, ExtentKind::kLost);
-    IntervalSet intact_blocks{range};
+    IntervalSet intact_blocks{range_};
     intact_blocks.remove_all(damaged_blocks);
     get_log().remove_damaged_blocks(intact_blocks);
     record_damage(get_context(), get_log(), damaged_blocks);
     callback(*map);
   };
-  load_range_map(get_context().store, get_log().get_volume(), range,
+  load_range_map(get_context().store, get_log().get_volume(), range_,
                  get_lifetime().guard(std::move(handle_map)), true);
 }
 
@@ -81,33 +80,41 @@ void Scrub::add_outdated_blocks(const RangeMap& source_map, const RangeMap& loca
 
 void Scrub::repair_next_range() {
   if (blocks_to_repair_.empty()) {
-    compare_next_range();
+    verify_repairs();
     return;
   }
   const Interval requested = blocks_to_repair_.get_intervals().front();
   fetch(make_repair_query(get_log().get_volume(), requested), [this,
                                                                requested](FetchedBlocks fetched) {
     BlockBatch batch = make_repair_batch(requested.begin, fetched, get_log().get_commit_index());
-    const Interval range{requested.begin, fetched.next_block};
-    const std::uint64_t block_count = batch.blocks.get_block_count();
-    blocks_to_repair_.remove(range);
-    if (batch.extents.empty()) {
-      repair_next_range();
-    } else {
-      install(std::move(batch), [this, range, block_count] { verify_repair(range, block_count); });
-    }
+    is_source_exhausted_ &= !is_source_behind(fetched.commit_index);
+    fetched_block_count_ += batch.blocks.get_block_count();
+    blocks_to_repair_.remove({requested.begin, fetched.next_block});
+    install(std::move(batch), [this] { repair_next_range(); });
   });
 }
 
-// The store has ignored the blocks that may be older than the damaged ones.
-void Scrub::verify_repair(Interval range, std::uint64_t block_count) {
-  verify_blocks(range, [this, block_count](const RangeMap& map) {
-    if (select_blocks(map.extents, ExtentKind::kLost).empty()) {
+void Scrub::verify_repairs() {
+  verify_blocks([this](const RangeMap& map) {
+    const std::vector<Extent> remaining_extents = map.list_lost_extents();
+    const std::uint64_t block_count = std::exchange(fetched_block_count_, 0);
+    if (remaining_extents.empty() || remaining_extents != lost_extents_) {
       count_probe("chain.scrub_repaired_range");
       get_context().metrics.repaired_block_count += block_count;
+      // A source that was asked before may cover the versions that are left.
+      get_log().clear_repair_sources();
     }
-    repair_next_range();
+    compare_next_range();
   });
+}
+
+// A retained replica commits nothing until it rejoins.
+bool Scrub::is_source_behind(LogIndex source_commit_index) const {
+  return std::ranges::count(get_log().get_activation().members(), get_grant().source(),
+                            &proto::Member::server) != 0 &&
+         std::ranges::any_of(lost_extents_, [&](const Extent& extent) {
+           return extent.version > source_commit_index;
+         });
 }
 
 }  // namespace catena

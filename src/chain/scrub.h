@@ -17,15 +17,21 @@ class Scrub final : public GrantedTask {
  private:
   void run() override;
   void compare_next_range();
-  void verify_blocks(Interval range, std::move_only_function<void(const RangeMap&)> callback);
+  void verify_blocks(std::move_only_function<void(const RangeMap&)> callback);
   void add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map);
   void repair_next_range();
-  void verify_repair(Interval range, std::uint64_t block_count);
+  void verify_repairs();
+  [[nodiscard]] bool is_source_behind(LogIndex source_commit_index) const;
 
   IntervalSet remaining_blocks_;
   std::uint64_t damage_sequence_ = 0;  // The replica's, at the start.
   IntervalSet comparable_versions_;    // What this replica covered before the source was asked.
+  bool is_source_exhausted_ = true;    // Asking it again would not help.
+
+  Interval range_;
+  std::vector<Extent> lost_extents_;  // In `range_`, before the repairs.
   IntervalSet blocks_to_repair_;
+  std::uint64_t fetched_block_count_ = 0;
 };
 
 }  // namespace catena

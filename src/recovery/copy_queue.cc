@@ -103,7 +103,7 @@ void CopyQueue::update_repairs(const Volume& volume) {
   for (const Replica& replica : volume.replicas) {
     if (!find_repair_sources(zone_, volume, replica).empty()) {
       add_or_update_copy({volume.id, replica.server, proto::Grant::REPAIR}, volume, replica,
-                         volume.get_urgency(volume.copy_count - 1));
+                         volume.get_urgency(subtract_saturating(volume.copy_count, 1)));
     }
   }
 }
@@ -446,9 +446,9 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
                : StartResult::kSkipped;
   }
   if (destination == nullptr || !volume->is_active(*destination) ||
-      !zone_.is_present(*destination) || volume->is_full(*destination) == is_backfill(key.kind) ||
-      (key.kind == proto::Grant::REPAIR &&
-       find_repair_sources(zone_, *volume, *destination).empty()) ||
+      !zone_.is_present(*destination) ||
+      (key.kind == proto::Grant::REPAIR ? find_repair_sources(zone_, *volume, *destination).empty()
+                                        : volume->is_full(*destination) == is_backfill(key.kind)) ||
       (is_scrub(key.kind) && volume->copy_count < kMinMemberCount)) {
     return StartResult::kObsolete;
   }
@@ -553,6 +553,10 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
     message.set_preferred_burst_bytes(grant.route.preferred_burst_bytes);
     message.set_reserve_bytes(grant.reserve_bytes);
     message.set_reserve_floor_bytes(grant.reserve_floor_bytes);
+    if (const Replica* source =
+            volume != nullptr ? volume->find_replica(grant.route.source) : nullptr) {
+      allow_lost_blocks(zone_, *volume, *source, message);
+    }
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/codec.h"
+
 namespace catena::recovery {
 namespace {
 
@@ -9,34 +11,54 @@ IntervalSet get_damaged_blocks(const Replica& replica) {
   return replica.damage ? replica.damage->blocks : IntervalSet();
 }
 
+bool is_other_holder(const Zone& zone, const Replica& member, const Replica& replica) {
+  return &replica != &member && (replica.is_member() || replica.role == ReplicaRole::kRetained) &&
+         !zone.is_destroyed(replica) && !(replica.has_status && replica.prepared_epoch == 0);
+}
+
+bool has_asked(const Zone& zone, const Replica& member, const Replica& holder) {
+  return std::ranges::count(member.damage->asked_servers, zone.get_server(holder.server).view.id) !=
+         0;
+}
+
 }  // namespace
 
 ReplicaList find_repair_sources(const Zone& zone, const Volume& volume,
                                 const Replica& destination) {
   ReplicaList sources;
-  if (!destination.damage || !volume.is_full(destination) || !volume.is_active(destination) ||
-      !zone.is_present(destination)) {
+  if (!destination.damage || !volume.is_active(destination) || !zone.is_present(destination)) {
     return sources;
   }
   for (const Replica& source : volume.replicas) {
-    const bool is_member = volume.is_full(source) && volume.is_active(source);
-    const bool is_retained = source.role == ReplicaRole::kRetained && source.prepared_epoch != 0;
-    // A member is asked again until it reports the same damage, because its commit index may have
-    // lagged, or it may have been repaired since.
+    // A full member is asked again until it reports the same damage, which may have been transient.
     IntervalSet intact_blocks = destination.damage->blocks;
     intact_blocks.remove_all(get_damaged_blocks(source));
-    if (&source != &destination && zone.is_present(source) && (is_member || is_retained) &&
-        (may_need_replica(zone, destination, source) || (is_member && !intact_blocks.empty()))) {
+    if (is_other_holder(zone, destination, source) && zone.is_present(source) &&
+        (!has_asked(zone, destination, source) ||
+         (volume.is_full(source) && !intact_blocks.empty()))) {
       sources.push_back(&source);
     }
   }
   return sources;
 }
 
-bool may_need_replica(const Zone& zone, const Replica& member, const Replica& holder) {
-  return member.damage && !(holder.has_status && holder.prepared_epoch == 0) &&
-         std::ranges::count(member.damage->asked_servers, zone.get_server(holder.server).view.id) ==
-             0;
+const Replica* find_unasked_holder(const Zone& zone, const Volume& volume, const Replica& member) {
+  const auto* holder = std::ranges::find_if(volume.replicas, [&](const Replica& replica) {
+    return member.damage && is_other_holder(zone, member, replica) &&
+           !has_asked(zone, member, replica);
+  });
+  return holder != volume.replicas.end() ? holder : nullptr;
+}
+
+void allow_lost_blocks(const Zone& zone, const Volume& volume, const Replica& source,
+                       proto::Grant& grant) {
+  if (!source.damage || !find_repair_sources(zone, volume, source).empty()) {
+    return;
+  }
+  grant.set_accepts_lost_blocks(true);
+  if (find_unasked_holder(zone, volume, source) == nullptr) {
+    *grant.mutable_unrepairable_blocks() = encode_intervals(source.damage->blocks);
+  }
 }
 
 VolumeDamage describe_damage(const Zone& zone, const Volume& volume) {
@@ -51,11 +73,8 @@ VolumeDamage describe_damage(const Zone& zone, const Volume& volume) {
     if (!blocks.empty()) {
       damage.members.emplace_back(zone.get_server(replica.server).view.id, blocks);
     }
-    for (const Replica& holder : volume.replicas) {
-      if (holder.role == ReplicaRole::kRetained && !zone.is_destroyed(holder) &&
-          may_need_replica(zone, replica, holder)) {
-        damage.unasked_server = zone.get_server(holder.server).view.id;
-      }
+    if (const Replica* holder = find_unasked_holder(zone, volume, replica)) {
+      damage.unasked_server = zone.get_server(holder->server).view.id;
     }
   }
   damage.lost_blocks = lost_blocks.value_or(IntervalSet());

@@ -5,11 +5,17 @@
 
 namespace catena::recovery {
 
-// Returns the replicas that may have a block that `destination`, a full member, cannot read.
+// Returns the reachable replicas that may help with a block that the member `destination` cannot
+// read.
 ReplicaList find_repair_sources(const Zone& zone, const Volume& volume, const Replica& destination);
 
-// Returns whether `member` has yet to ask `holder` for its damaged blocks.
-bool may_need_replica(const Zone& zone, const Replica& member, const Replica& holder);
+// Returns a holder that `member` has yet to ask for its damaged blocks, or null. Until there is
+// none it may need every retained replica, because each answer can make another one useful.
+const Replica* find_unasked_holder(const Zone& zone, const Volume& volume, const Replica& member);
+
+// Says in `grant`, a backfill from `source`, which damaged blocks it may copy as lost.
+void allow_lost_blocks(const Zone& zone, const Volume& volume, const Replica& source,
+                       proto::Grant& grant);
 
 VolumeDamage describe_damage(const Zone& zone, const Volume& volume);
 

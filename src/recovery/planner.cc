@@ -230,7 +230,7 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
     }
     const auto holds_its_data = [&](const Replica* member) {
       return volume.is_active(*member) && volume.is_full(*member) &&
-             !may_need_replica(zone, *member, replica);
+             find_unasked_holder(zone, volume, *member) == nullptr;
     };
     if (replica.role == ReplicaRole::kRetained &&
         std::cmp_less(std::ranges::count_if(plan.members, holds_its_data), kMinMemberCount)) {
@@ -244,7 +244,8 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
       return false;
     }
     // A reachable replica that is not a target holds space that the volume's new copy may need.
-    const bool is_superseded = zone.is_present(replica) &&
+    // Once that copy runs, it is kept: the copy may find damage that only this replica can repair.
+    const bool is_superseded = zone.is_present(replica) && plan.backfills.empty() &&
                                (!replica.is_recorded_full || plan.targets.size() < kCopyCount) &&
                                !zone.is_leaving(replica);
     return confirmed_count >= kCopyCount || is_superseded;
@@ -312,7 +313,6 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
   plan.members = choose_members(zone, volume, plan);
   plan.change = choose_change(volume, plan);
   plan.new_copy_count = count_new_copies(zone, volume, plan);
-  plan.deletions = choose_deletions(zone, volume, plan);
 
   for (const Replica* member : plan.members) {
     // To regain a full member, a leaving one is filled too, and if no target succeeds, the one
@@ -328,6 +328,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
       plan.backfills.push_back(member);
     }
   }
+  plan.deletions = choose_deletions(zone, volume, plan);
   return plan;
 }
 

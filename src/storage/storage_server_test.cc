@@ -288,7 +288,7 @@ TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
   EXPECT_EQ(read_block(2, 0)->error(), ReplyStatus::kDamaged);
 }
 
-TEST_F(StorageServerTest, BackfillPrefersAnIntactSourceAndCopiesALostBlockAsLost) {
+TEST_F(StorageServerTest, BackfillCopiesLostBlocksOnlyIfItsGrantAcceptsThem) {
   write_blocks(0, 1, 'a');
   write_blocks(1, 1, 'b');
   write_blocks(2, 1, 'c');
@@ -301,6 +301,7 @@ TEST_F(StorageServerTest, BackfillPrefersAnIntactSourceAndCopiesALostBlockAsLost
 
   EXPECT_EQ(run_grant(0, 3, kFastRate, 5s).state(), proto::GrantReport::FAILED);
   EXPECT_EQ(run_grant(1, 3, kFastRate, 5s).state(), proto::GrantReport::FAILED);
+  declare_unrepairable({{0, 2}});
   const proto::ReplicaStatus status = run_grant(0, 3, kFastRate, 5s).status();
   EXPECT_TRUE(status.gaps().empty());
   EXPECT_EQ(decode_intervals(status.damage().blocks()), (IntervalSet{{0, 2}}));

@@ -3,15 +3,37 @@
 namespace catena {
 namespace {
 
+// Returns the highest version that a block of `extent` can have where the map has `lost_entry`.
+LogIndex get_version_bound(const BlockBatch& batch, const Extent& extent,
+                           const MapEntry& lost_entry) {
+  IntervalSet versions{{0, lost_entry.get_version() + 1}};
+  versions.remove_all(batch.covered_versions.value_or(IntervalSet()));
+  versions.add({0, extent.version + 1});
+  return versions.get_intervals().back().end - 1;
+}
+
 // Returns whether `extent` of `batch` is newer than `entry`, or repairs it.
 bool replaces_entry(const BlockBatch& batch, const Extent& extent, const MapEntry& entry) {
-  if (entry.is_lost() && extent.kind != ExtentKind::kLost) {
-    IntervalSet later_versions{{extent.version + 1, entry.get_version() + 1}};
-    later_versions.remove_all(batch.covered_versions);
-    return later_versions.empty();
+  if (extent.kind == ExtentKind::kLost) {
+    return !batch.covered_versions && entry.get_version() < extent.version;
+  }
+  if (entry.is_lost()) {
+    return get_version_bound(batch, extent, entry) == extent.version;
   }
   return extent.kind == ExtentKind::kData ? entry.get_version() <= extent.version
                                           : entry.get_version() < extent.version;
+}
+
+// Plans the lowest version for `entry`, which survives `extent`, if it is lost.
+void plan_lower_bound(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
+                      const MapEntry& entry) {
+  if (!entry.is_lost() || !batch.covered_versions) {
+    return;
+  }
+  if (const LogIndex version = get_version_bound(batch, extent, entry);
+      version < entry.get_version()) {
+    plan.tombstones.push_back(MapEntry::for_range(entry.get_range(), version, EntryKind::kLost));
+  }
 }
 
 // The following two expect the existing entries in the range of `extent` in `plan.lookup`.
@@ -27,6 +49,8 @@ void plan_data(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
       plan.data_entries.push_back(MapEntry::for_data(
           block, extent.version, {block_index, batch.blocks.get_checksum(block_index)}));
       plan.allocated_blocks += is_mapped && entry->is_data() ? 0 : 1;
+    } else {
+      plan_lower_bound(plan, batch, extent, entry->clip({block, block + 1}));
     }
   }
 }
@@ -34,7 +58,7 @@ void plan_data(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
 void plan_range(InstallPlan& plan, const BlockBatch& batch, const Extent& extent) {
   Interval range = extent.get_range();
   const auto add_piece = [&](std::uint64_t end) {
-    if (range.begin < end) {
+    if (range.begin < end && !(extent.kind == ExtentKind::kLost && batch.covered_versions)) {
       plan.tombstones.push_back(MapEntry::for_range({range.begin, end}, extent.version,
                                                     static_cast<EntryKind>(extent.kind)));
     }
@@ -42,6 +66,7 @@ void plan_range(InstallPlan& plan, const BlockBatch& batch, const Extent& extent
   for (const MapEntry& entry : plan.lookup.entries) {
     if (!replaces_entry(batch, extent, entry)) {
       add_piece(entry.get_begin());
+      plan_lower_bound(plan, batch, extent, entry);
       range.begin = entry.get_end();
     }
   }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,7 @@ struct Extent {
   LogIndex version = 0;
   ExtentKind kind = ExtentKind::kData;
 
+  bool operator==(const Extent&) const = default;
   [[nodiscard]] Interval get_range() const { return {first_block, first_block + block_count}; }
   [[nodiscard]] std::uint64_t get_data_block_count() const {
     return kind == ExtentKind::kData ? block_count : 0;
@@ -73,7 +75,7 @@ struct BlockBatch {
   std::vector<Extent> extents;
   BlockData blocks;  // The blocks of the data extents, concatenated.
   // Set for a repair: no write with one of these versions is later than its block's extent.
-  IntervalSet covered_versions;
+  std::optional<IntervalSet> covered_versions;
 };
 
 inline constexpr std::size_t kMaxBatchExtentCount = 4096;
@@ -179,11 +181,12 @@ class Store {
   virtual void discard_uncommitted(VolumeId volume) = 0;
 
   // Replaces each committed block or tombstone whose version is not above that in `batch`; an equal
-  // version repairs a damaged block, and a lost extent needs a higher one. An older extent replaces
-  // a lost one if batch.covered_versions has the versions in between. Only an extent with a version
-  // bound may exceed the commit index. The mutation takes effect just before `completion` runs.
-  // Fails, and changes nothing, with kInvalidArgument if `batch` is malformed, and with kNoSpace if
-  // more than `max_allocated_blocks` of its blocks would replace no data.
+  // version repairs a damaged block, and a lost extent needs a higher one. Only an extent with a
+  // version bound may exceed the commit index. A repair lowers the version of a lost entry by
+  // batch.covered_versions, replaces it if that reaches its extent, and makes no block lost.
+  // The mutation takes effect just before `completion` runs. Fails, and changes nothing, with
+  // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
+  // of its blocks would replace no data.
   virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                        Completion<void> completion) = 0;
   // Declares that the replica holds every write through its commit index, which allows the store to

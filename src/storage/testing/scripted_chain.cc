@@ -208,6 +208,8 @@ proto::GrantReport ScriptedChain::run_grant(std::uint32_t source, std::uint32_t 
   proto::Grant& grant = *commands.add_grants();
   grant.set_id(++grant_count_);
   grant.set_kind(kind);
+  grant.set_accepts_lost_blocks(!unrepairable_blocks_.empty());
+  *grant.mutable_unrepairable_blocks() = encode_intervals(unrepairable_blocks_);
   grant.set_volume_id(kVolume);
   grant.set_source(std::to_underlying(get_node(source)));
   grant.set_source_address(get_address(source));

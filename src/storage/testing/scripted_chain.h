@@ -44,6 +44,8 @@ class ScriptedChain {
                                std::uint64_t bytes_per_second, Duration duration,
                                proto::Grant::Kind kind = proto::Grant::BACKFILL,
                                std::uint64_t optional_bytes_per_second = 0);
+  // Lets later grants copy `blocks` as lost.
+  void declare_unrepairable(IntervalSet blocks) { unrepairable_blocks_ = std::move(blocks); }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 
   void open_session();
@@ -95,6 +97,7 @@ class ScriptedChain {
   std::map<std::uint32_t, proto::RetainedReplica> retained_;
   std::uint64_t request_count_ = 0;
   std::uint64_t grant_count_ = 0;
+  IntervalSet unrepairable_blocks_;
   Contention last_contention_ = Contention::kNone;  // Of the last write reply.
 };
 

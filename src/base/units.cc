@@ -173,6 +173,14 @@ std::string format_exact_size(std::uint64_t byte_count) {
   return fmt::format("{}{}", byte_count, suffix);
 }
 
+std::string format_latency(double seconds) {
+  if (seconds >= 100) {
+    return fmt::format("{:.0f} s", seconds);
+  }
+  return seconds >= 0.9995 ? fmt::format("{:.3g} s", seconds)
+                           : fmt::format("{:.3g} ms", 1000 * seconds);
+}
+
 std::string format_duration(Duration duration) {
   return absl::FormatDuration(absl::FromChrono(duration));
 }

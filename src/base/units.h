@@ -22,6 +22,8 @@ Result<Duration> parse_duration(std::string_view text);
 std::string format_size(std::uint64_t byte_count);
 // Returns the shortest text that parse_size maps to `byte_count`, for example "1536M".
 std::string format_exact_size(std::uint64_t byte_count);
+// Returns three significant digits for display, for example "1.25 ms".
+std::string format_latency(double seconds);
 // Returns text that parse_duration maps to `duration`, for example "1m30s".
 std::string format_duration(Duration duration);
 

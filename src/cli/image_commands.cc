@@ -1,10 +1,7 @@
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
-#include <csignal>
+#include <cstdlib>
 #include <memory>
 
 #include "base/assign_or_return.h"
@@ -12,10 +9,13 @@
 #include "base/file.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/image_file.h"
 #include "cli/progress_bar.h"
+#include "cli/qemu_img.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
 #include "deploy/wait_until.h"
+#include "wire/export_name.h"
 
 // qemu-img does the copying: it knows every image format, skips holes and reconnects.
 namespace catena {
@@ -36,43 +36,8 @@ struct ImageOptions {
   bool is_progress_visible = isatty(STDERR_FILENO) == 1;
 };
 
-// Returns the output of qemu-img, without the progress reports, which it passes to `progress`.
-Result<std::string> run_qemu_img(const std::vector<std::string>& arguments,
-                                 ProgressBar* progress = nullptr) {
-  std::string command_line = "exec 2>&1 qemu-img";
-  for (const std::string& argument : arguments) {
-    command_line += " " + quote_for_shell(argument);
-  }
-  FILE* pipe = popen(command_line.c_str(), "r");
-  if (pipe == nullptr) {
-    return make_system_error("cannot run qemu-img");
-  }
-  // As in system(): Ctrl-C ends only qemu-img, so that the caller can clean up.
-  const auto previous_handler = std::signal(SIGINT, SIG_IGN);
-  std::string output;
-  for (int character = 0; (character = std::fgetc(pipe)) != EOF;) {
-    output += static_cast<char>(character);
-    if (constexpr std::string_view kSuffix = "/100%)\r"; output.ends_with(kSuffix)) {
-      const std::size_t offset = output.rfind('(');
-      if (progress != nullptr && offset != std::string::npos) {
-        progress->set_fraction(std::strtod(&output[offset + 1], nullptr) / 100);
-        output.erase(offset);
-      }
-    }
-  }
-  const int status = pclose(pipe);
-  std::signal(SIGINT, previous_handler);
-  absl::StripAsciiWhitespace(&output);
-  if (status != 0) {
-    return make_error(
-        ErrorCode::kIo, "{}",
-        output.empty() ? "qemu-img was interrupted" : output.substr(0, output.find('\n')));
-  }
-  return output;
-}
-
-Result<std::string> get_volume_image_name(const ClusterConfig& cluster,
-                                          const ImageOptions& options) {
+Result<std::string> get_volume_image_name(const ClusterConfig& cluster, const ImageOptions& options,
+                                          const std::string& export_name) {
   CATENA_ASSIGN_OR_RETURN(const GatewayEndpoint gateway, find_gateway(cluster, options.gateway));
   CATENA_ASSIGN_OR_RETURN(const NbdServer server, get_local_server(gateway));
   if (!server.socket_path.empty() && access(server.socket_path.c_str(), W_OK) != 0) {
@@ -80,53 +45,8 @@ Result<std::string> get_volume_image_name(const ClusterConfig& cluster,
         fmt::format("cannot use the socket '{}' of {}", server.socket_path, gateway.id));
   }
   const nlohmann::ordered_json image = {
-      {"file", make_nbd_options(server, options.volume, kCopyReconnectDelaySeconds)}};
+      {"file", make_nbd_options(server, export_name, kCopyReconnectDelaySeconds)}};
   return "json:" + image.dump();
-}
-
-// Returns --format, or else the format that the file's extension implies.
-std::string get_image_format(const ImageOptions& options) {
-  if (!options.format.empty()) {
-    return options.format;
-  }
-  const std::string extension =
-      absl::AsciiStrToLower(std::filesystem::path(options.file).extension().string());
-  for (const char* format : {"qcow2", "vdi", "vhdx", "vmdk"}) {
-    if (extension == std::string(".") + format) {
-      return format;
-    }
-  }
-  return "raw";
-}
-
-// Returns the size of the disk in the image. A guest can write any header to a raw image, and a
-// header can refer to any file of this host, so the content never selects the format.
-Result<std::uint64_t> inspect_image(const std::string& path, const ImageOptions& options) {
-  const std::string format = get_image_format(options);
-  std::vector<std::string> arguments = {"info", "--output=json", path};
-  if (!options.format.empty() || format != "raw") {
-    arguments.insert(arguments.end(), {"-f", format});
-  }
-  CATENA_ASSIGN_OR_RETURN(const std::string output, run_qemu_img(arguments));
-  const nlohmann::json image = nlohmann::json::parse(output);
-  if (image["format"] != format) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "'{0}' looks like a {1} image: pass --format {1}, or --format raw to copy "
-                      "its bytes",
-                      options.file, image.value("format", ""));
-  }
-  using Pointer = nlohmann::json::json_pointer;
-  const nlohmann::json extents =
-      image.value(Pointer("/format-specific/data/extents"), nlohmann::json::array());
-  if (image.contains("backing-filename") ||
-      image.contains(Pointer("/format-specific/data/data-file")) ||
-      std::ranges::any_of(extents,
-                          [&path](const auto& extent) { return extent["filename"] != path; })) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "'{}' refers to other files: flatten it with `qemu-img convert` first",
-                      options.file);
-  }
-  return image["virtual-size"].get<std::uint64_t>();
 }
 
 Status copy_image(std::vector<std::string> arguments, std::uint64_t size_bytes,
@@ -137,38 +57,70 @@ Status copy_image(std::vector<std::string> arguments, std::uint64_t size_bytes,
   return {};
 }
 
+// Copies the image into the incomplete volume of `options`.
+Status fill_volume(const ClusterConfig& cluster, const ImageOptions& options,
+                   std::uint64_t image_size, std::filesystem::file_time_type inspected_version) {
+  const std::filesystem::path path = std::filesystem::absolute(options.file);
+  CATENA_ASSIGN_OR_RETURN(const std::string destination,
+                          get_volume_image_name(cluster, options, options.volume));
+  CATENA_RETURN_IF_ERROR(
+      copy_image({"-n", "-W", "--target-is-zero", "-f", get_image_format(path, options.format),
+                  "-O", "raw", path, destination},
+                 image_size, options));
+  if (std::error_code error; last_write_time(path, error) != inspected_version && !error) {
+    return make_error(ErrorCode::kFailedPrecondition, "'{}' was modified during the import",
+                      options.file);
+  }
+  return {};
+}
+
 Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
-  const std::string path = std::filesystem::absolute(options.file);
-  CATENA_ASSIGN_OR_RETURN(const std::uint64_t image_size, inspect_image(path, options));
+  const std::filesystem::path path = std::filesystem::absolute(options.file);
+  std::error_code ignored;
+  const std::filesystem::file_time_type version = last_write_time(path, ignored);
+  CATENA_ASSIGN_OR_RETURN(const std::uint64_t image_size, inspect_image(path, options.format));
   if (options.size_bytes != 0 && options.size_bytes < image_size) {
     return make_error(ErrorCode::kInvalidArgument, "--size {} is below the size of '{}', {}",
                       format_exact_size(options.size_bytes), options.file,
                       format_exact_size(image_size));
   }
-  CATENA_ASSIGN_OR_RETURN(const std::string destination, get_volume_image_name(cluster, options));
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
   admin::Request request;
-  request.mutable_create_volume()->set_name(options.volume);
-  request.mutable_create_volume()->set_tenant(options.tenant);
-  request.mutable_create_volume()->set_size_bytes(
-      options.size_bytes != 0 ? options.size_bytes : count_blocks(image_size) * kBlockSize);
-  CATENA_RETURN_IF_ERROR(client.call(request));
+  admin::CreateVolumeRequest& creation = *request.mutable_create_volume();
+  creation.set_name(options.volume);
+  creation.set_tenant(options.tenant);
+  creation.set_size_bytes(options.size_bytes != 0 ? options.size_bytes
+                                                  : count_blocks(image_size) * kBlockSize);
+  creation.set_incomplete(true);
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
 
-  const Status status = copy_image({"-n", "-W", "--target-is-zero", "-f", get_image_format(options),
-                                    "-O", "raw", path, destination},
-                                   image_size, options);
+  ImageOptions incomplete = options;
+  incomplete.volume = response.created().incomplete_name();
+  Status status = fill_volume(cluster, incomplete, image_size, version);
+  if (status) {
+    request.mutable_complete_volume()->set_name(incomplete.volume);
+    if (const Result<admin::Response> completed = client.call(request); !completed) {
+      status = std::unexpected(completed.error());
+    }
+  }
   if (!status) {
-    request.mutable_delete_volume()->set_name(options.volume);
+    request.mutable_delete_volume()->set_name(incomplete.volume);
     request.mutable_delete_volume()->set_force(true);
     return make_error(status.error().code, "{}; the incomplete volume '{}' {}",
-                      status.error().message, options.volume,
-                      client.call(request) ? "was deleted" : "still exists");
+                      status.error().message, incomplete.volume,
+                      client.call(request) ? "was deleted" : "may still exist");
   }
   fmt::print("Imported {} into volume {}\n", format_size(image_size), options.volume);
   return {};
 }
 
 Status check_output_file(const std::filesystem::path& path, const ImageOptions& options) {
+  if (options.format.empty() && has_container_extension(options.file)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is named like a compressed file or an archive, but an export is "
+                      "neither: choose another name, or pass --format",
+                      options.file);
+  }
   if (exists(path) && !is_regular_file(path)) {
     return make_error(ErrorCode::kInvalidArgument, "'{}' is not a regular file", options.file);
   }
@@ -196,18 +148,29 @@ Result<admin::VolumeInfo> get_exportable_volume(AdminClient& client, const Image
 }
 
 Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
-  const std::filesystem::path path = std::filesystem::absolute(options.file);
-  CATENA_ASSIGN_OR_RETURN(const std::string source, get_volume_image_name(cluster, options));
+  CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path,
+                          follow_symlinks(std::filesystem::absolute(options.file)));
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
   CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_exportable_volume(client, options));
   CATENA_RETURN_IF_ERROR(check_output_file(path, options));
+  CATENA_ASSIGN_OR_RETURN(
+      const std::string source,
+      get_volume_image_name(cluster, options, format_export_name(volume.name(), volume.id())));
 
-  const std::string temporary_path = fmt::format("{}.{}.partial", path.string(), getpid());
+  // A vmdk file records its own name, so the temporary file has the final one.
+  std::string directory = path.string() + ".partial-XXXXXX";
+  if (mkdtemp(directory.data()) == nullptr) {
+    return make_file_error("create a directory beside", path);
+  }
+  const std::filesystem::path temporary_path = directory / path.filename();
+  const absl::Cleanup remover = [&] {
+    unlink(temporary_path.c_str());
+    rmdir(directory.c_str());
+  };
   CATENA_RETURN_IF_ERROR(write_file(temporary_path, "", kSecretFileMode));
-  const absl::Cleanup remover = [&temporary_path] { unlink(temporary_path.c_str()); };
-  CATENA_RETURN_IF_ERROR(
-      copy_image({"-f", "raw", "-O", get_image_format(options), source, temporary_path},
-                 volume.size_bytes(), options));
+  CATENA_RETURN_IF_ERROR(copy_image(
+      {"-f", "raw", "-O", get_image_format(options.file, options.format), source, temporary_path},
+      volume.size_bytes(), options));
   CATENA_RETURN_IF_ERROR(rename_file_durably(temporary_path, path));
   fmt::print("Exported volume {} to {}\n", options.volume, options.file);
   return {};

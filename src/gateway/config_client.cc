@@ -116,6 +116,7 @@ void ConfigClient::send_request() {
   add_lookups(request);
   add_subscription_changes(request);
   add_listing(request);
+  add_guest_report(request);
   send_with_stall_reports(replica_, request);
   is_request_in_flight_ = true;
   request_timer_.start(kProbeDelay, [this] { check_slow_request(); });
@@ -224,6 +225,15 @@ void ConfigClient::add_listing(proto::GatewayRequest& request) {
   }
 }
 
+// Reports travel with the keep-alives, so a volume is due at the one that is nearest to its time.
+void ConfigClient::add_guest_report(proto::GatewayRequest& request) {
+  if (leader_ == replica_ && request_time_ >= next_guest_report_time_) {
+    next_guest_report_time_ = request_time_ + kKeepAliveInterval;
+    handler_.collect_activity(activity_interval_ - (kKeepAliveInterval / 2),
+                              *request.mutable_guest_report());
+  }
+}
+
 void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& update) {
   apply_update(update);
   if (sender != replica_) {
@@ -232,6 +242,7 @@ void ConfigClient::handle_update(NodeId sender, const proto::GatewayUpdate& upda
   }
   update_time_ = loop_.get_time();
   backlog_end_time_ = update_time_ + (update.is_backlogged() ? kBacklogLifetime : 0ns);
+  activity_interval_ = Duration(update.activity_interval_ns());
   set_leader(NodeId{update.leader()});
   if (is_request_in_flight_ && update.request_id() == request_id_) {
     handle_reply(update);
@@ -258,9 +269,15 @@ void ConfigClient::apply_update(const proto::GatewayUpdate& update) {
     }
     handler_.handle_volume(volume);
   }
-  if (update.has_credentials() && update.credentials().revision() > credentials_revision_) {
-    credentials_revision_ = update.credentials().revision();
-    handler_.handle_credentials(update.credentials());
+  const proto::GatewayUpdate::Credentials& credentials = update.credentials();
+  if (credentials.revision() <= credentials_revision_) {
+    return;
+  }
+  if (credentials.base_revision() == 0 || credentials.base_revision() == credentials_revision_) {
+    credentials_revision_ = credentials.revision();
+    handler_.handle_credentials(credentials);
+  } else {
+    schedule_request();  // It names the revision from which the change is needed.
   }
 }
 

@@ -27,6 +27,8 @@ class ConfigClient {
     virtual ~Handler() = default;
     virtual void handle_volume(const proto::Volume& volume) = 0;
     virtual void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) = 0;
+    // Adds the volumes that were last reported at least `interval` ago.
+    virtual void collect_activity(Duration interval, proto::GuestReport& report) = 0;
   };
 
   // A follower may still know a deleted volume under a name that has been reused.
@@ -86,6 +88,7 @@ class ConfigClient {
   void add_subscription_changes(proto::GatewayRequest& request);
   void restore_unconfirmed_changes();
   void add_listing(proto::GatewayRequest& request);
+  void add_guest_report(proto::GatewayRequest& request);
 
   void set_leader(NodeId leader);
   void apply_update(const proto::GatewayUpdate& update);
@@ -119,6 +122,8 @@ class ConfigClient {
   TimePoint next_probe_time_;
   std::uint64_t subscription_id_ = 0;
   std::uint64_t credentials_revision_ = 0;
+  TimePoint next_guest_report_time_;
+  Duration activity_interval_{};
 
   absl::btree_map<VolumeId, Subscription> subscriptions_;
   absl::btree_set<VolumeId> changed_volumes_;  // Their subscription is not sent yet.

@@ -30,6 +30,7 @@ Buffer allocate_zeroes() {
 Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_store,
                  GatewayOptions options)
     : credentials_callback_(std::move(options.credentials_callback)),
+      certificate_expiry_time_(options.certificate_expiry_time),
       monitor_(loop, transport),
       context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this),
@@ -230,6 +231,17 @@ void Gateway::handle_credentials(const proto::GatewayUpdate::Credentials& creden
   if (credentials_callback_) {
     credentials_callback_(credentials);
   }
+}
+
+void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
+  report.set_certificate_expiry_time(certificate_expiry_time_);
+  for (const auto& [volume, client] : clients_) {
+    client->collect_activity(interval, report);
+  }
+  // The order of `clients_` differs between runs of one simulation.
+  std::sort(
+      report.mutable_volumes()->pointer_begin(), report.mutable_volumes()->pointer_end(),
+      [](const auto* left, const auto* right) { return left->volume_id() < right->volume_id(); });
 }
 
 void Gateway::start_progress_timer() {

@@ -27,8 +27,9 @@ struct GatewayOptions {
   NodeId node = NodeId::kNone;  // With its shard.
   // The caller has given the transport their addresses.
   std::vector<NodeId> config_replicas;
-  // If set, receives all valid tenant credentials at the start and after each change.
+  // If set, receives all valid tenant credentials at the start, and then each change.
   std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback;
+  double certificate_expiry_time = 0;  // See GuestReport.
 };
 
 // Routes guest I/O to the chains of its volumes. Performs no I/O except through the loop and the
@@ -57,6 +58,7 @@ class Gateway final : public VolumeDirectory,
   void handle_connection_closed(NodeId peer, Lane lane) override;
   void handle_volume(const proto::Volume& record) override;
   void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) override;
+  void collect_activity(Duration interval, proto::GuestReport& report) override;
 
   [[nodiscard]] VolumeClient* find_client(VolumeId volume) const;
   [[nodiscard]] VolumeClient* find_bound_client(const std::string& name,
@@ -74,6 +76,7 @@ class Gateway final : public VolumeDirectory,
   void evict_unused_volumes();
 
   std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback_;
+  double certificate_expiry_time_;
   ServerMonitor monitor_;
   GatewayContext context_;
   ConfigClient config_;

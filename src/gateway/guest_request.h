@@ -26,6 +26,8 @@ struct GuestRequest {
   std::uint32_t max_range_count = 0;  // Only for kQueryAllocation.
   bool is_first_write = false;        // Of its attachment.
   bool is_probe = false;              // The gateway's own request, which has no attachment.
+  TimePoint arrival_time;
+  std::uint64_t transfer_size = 0;
   std::uint32_t fragment_count = 0;
   std::uint32_t finished_fragment_count = 0;
   IoResult result;

@@ -216,6 +216,8 @@ IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
 
 void VolumeClient::submit_request(GuestRequest request) {
   const IoStatus status = validate_request(request);
+  request.arrival_time = context_.loop.get_time();
+  request.transfer_size = get_transfer_size(request.kind, request.remaining_range);
   ClientSession& session = request.attachment->get_session();
   GuestRequestList& reads = session.is_saved() ? waiting_reads_ : session.held_reads;
   GuestRequestList& waiting = request.is_write() ? session.waiting_writes : reads;
@@ -270,6 +272,7 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
   }
   const TimePoint now = context_.loop.get_time();
   if (const Duration delay = rate_limiter_.get_delay(now); delay > 0ns) {
+    meter_.add_throttling(now, delay);
     rate_timer_.start(delay, [this] { dispatch_requests(); });
     return false;
   }
@@ -321,6 +324,10 @@ void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::it
   finished.splice(finished.end(), list, request);
   if (request->attachment != nullptr) {
     request->attachment->handle_request_finished();
+    if (request->kind != RequestKind::kQueryAllocation) {
+      meter_.add_request(request->is_write(), request->transfer_size,
+                         context_.loop.get_time() - request->arrival_time, request->result.status);
+    }
   }
   if (request->attachment != nullptr || request->is_probe) {
     request->completion(std::move(request->result));
@@ -371,6 +378,11 @@ bool VolumeClient::check_progress(TimePoint now) {
   return is_busy_;
 }
 
+void VolumeClient::collect_activity(Duration interval, proto::GuestReport& report) {
+  meter_.finish_period(get_spec().id(), context_.loop.get_time(), interval,
+                       is_stalled_ && is_attached_ ? stall_age_ : 0ns, report);
+}
+
 void VolumeClient::set_stalled(bool is_stalled) {
   if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
     context_.statistics.stalled_volume_count += is_stalled ? 1 : -1;
@@ -393,6 +405,7 @@ void VolumeClient::report_stall(TimePoint now) {
     is_interrupted |= session.write_window.is_interrupted();
   }
   const Duration age = now - start_time;
+  stall_age_ = age;
   set_stalled(age >= kStallThreshold || is_interrupted);
   if (is_stalled_) {
     send_stall_report(now, age);

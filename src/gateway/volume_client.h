@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "gateway/activity_meter.h"
 #include "gateway/client_table.h"
 #include "gateway/config_client.h"
 #include "gateway/rate_limiter.h"
@@ -35,6 +36,7 @@ class VolumeClient final : private RequestWindow::Handler {
   void handle_connection_closed(NodeId server);
   // Handles timeouts and reports a stall. Returns false once no message is unanswered.
   bool check_progress(TimePoint now);
+  void collect_activity(Duration interval, proto::GuestReport& report);
 
   // Runs `callback`, if it still exists, once the chain has answered a read that starts from now
   // on.
@@ -66,7 +68,7 @@ class VolumeClient final : private RequestWindow::Handler {
   void cancel_request(GuestRequestList& waiting, GuestRequestList::iterator request,
                       IoStatus status);
   void finish_fragment(const Fragment& fragment, IoStatus status) override;
-  static void complete_request(GuestRequestList& list, GuestRequestList::iterator request);
+  void complete_request(GuestRequestList& list, GuestRequestList::iterator request);
 
   bool has_unanswered_message();
   void report_stall(TimePoint now);
@@ -98,7 +100,9 @@ class VolumeClient final : private RequestWindow::Handler {
   Timer rate_timer_;
   bool is_write_next_ = false;  // Reads and writes alternate, so that both get a share of a limit.
 
+  ActivityMeter meter_{detach_time_};
   bool is_stalled_ = false;
+  Duration stall_age_{};
   TimePoint next_report_time_;
   bool has_reported_long_stall_ = false;  // In this epoch; long enough for the leader to act.
   std::uint32_t reported_unreachable_members_ = 0;  // One bit per member.

@@ -26,9 +26,11 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
       *shard->loop, *shard->transport, *shard->client_store,
       GatewayOptions{.node = make_node_id(Role::kGateway, get_number(config.id), index),
                      .config_replicas = get_config_nodes(config),
-                     .credentials_callback = [self = shard.get()](const auto& credentials) {
-                       self->server->set_credentials(credentials);
-                     }});
+                     .credentials_callback =
+                         [self = shard.get()](const auto& credentials) {
+                           self->server->set_credentials(credentials);
+                         },
+                     .certificate_expiry_time = find_certificate_expiry(config.credentials)});
   shard->server = std::make_unique<nbd::Server>(*shard->loop, *shard->gateway,
                                                 *shard->memory_budget, std::move(select_server));
   if (!config.gateway.nbd_tls_address.empty()) {

@@ -4,6 +4,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
+#include "io/certificate_expiry.h"
 
 namespace catena {
 namespace {
@@ -51,6 +52,11 @@ std::vector<NodeId> get_config_nodes(const NodeConfig& config) {
     nodes.push_back(replica.id);
   }
   return nodes;
+}
+
+double find_certificate_expiry(const CredentialFiles& files) {
+  return find_certificate_expiry(read_file(files.certificate_file).value_or("") +
+                                 read_file(files.ca_file).value_or(""));
 }
 
 }  // namespace catena

@@ -16,4 +16,7 @@ Result<std::unique_ptr<SocketTransport>> create_node_transport(UringLoop& loop,
 
 std::vector<NodeId> get_config_nodes(const NodeConfig& config);
 
+// Returns the Unix time at which the node's certificate or its CA expires, or 0 if it has none.
+double find_certificate_expiry(const CredentialFiles& files);
+
 }  // namespace catena

@@ -3,9 +3,12 @@
 import filecmp
 import os
 import shlex
+import subprocess
 from xml.etree import ElementTree
 
-from cluster import MIB, run_program, wait_until
+import pytest
+
+from cluster import CATENA, MIB, run_program, wait_until
 
 
 def write_sparse_image(path, size=256 * MIB):
@@ -67,6 +70,83 @@ def test_failed_import_leaves_no_volume(cluster, work_directory):
     ]:
         assert expected in cluster.run_failing("volume", "import", "data", *arguments)
         assert cluster.run_json("volume", "list") == []
+
+
+@pytest.mark.parametrize("image_format, options", [
+    ("qcow2", []), ("qcow2", ["-c"]), ("vmdk", []), ("vmdk", ["-o", "subformat=streamOptimized"]),
+    ("vdi", []), ("vhdx", ["-o", "block_size=1M"]), ("vpc", ["-o", "force_size=on"])])
+def test_truncated_image_is_refused(cluster, work_directory, image_format, options):
+    raw, image = work_directory / "disk.img", work_directory / "image"
+    with open(raw, "wb") as file:
+        file.write(os.urandom(MIB).hex().encode())
+        file.seek(1022 * MIB)  # Its entry is at the end of a qcow2 L2 table.
+        file.write(os.urandom(MIB).hex().encode())
+    run_program("qemu-img", "convert", "-O", image_format, *options, raw, image)
+    cluster.run("volume", "import", "whole", image, "--format", image_format)
+    with cluster.connect("whole") as handle, open(raw, "rb") as file:
+        for offset in (0, 1022 * MIB):
+            assert handle.pread(2 * MIB, offset) == os.pread(file.fileno(), 2 * MIB, offset)
+
+    size = image.stat().st_size
+    sizes = {size - 100_000, size * 3 // 4, size // 2, size // 4, 1024}
+    if image_format == "qcow2":
+        content = image.read_bytes()
+        l1_offset = int.from_bytes(content[40:48], "big")
+        sizes.add(int.from_bytes(content[l1_offset + 10:l1_offset + 16], "big") + 512)
+    for truncated_size in sorted(sizes, reverse=True):
+        os.truncate(image, truncated_size)
+        cluster.run_failing("volume", "import", "cut", image, "--format", image_format)
+    assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["whole"]
+
+
+def test_compressed_or_archived_image_is_refused(cluster, work_directory):
+    write_sparse_image(work_directory / "disk.img", 4 * MIB)
+    run_program("sh", "-ec", "gzip -k disk.img; xz -0k disk.img; tar -cf vm.ova disk.img; "
+                "cp disk.img.gz download", cwd=work_directory)
+    for name, options in [("disk.img.gz", []), ("disk.img.xz", []), ("vm.ova", []),
+                          ("download", []), ("disk.img.xz", ["--format", "raw"])]:
+        assert "compressed file or an archive" in cluster.run_failing(
+            "volume", "import", "data", work_directory / name, *options)
+    assert cluster.run_json("volume", "list") == []
+    cluster.run("volume", "import", "data", work_directory / "download", "--format", "raw")
+    assert "compressed" in cluster.run_failing("volume", "export", "data", work_directory / "a.gz")
+
+
+def test_killed_import_leaves_its_name_free_and_can_be_repeated(cluster, work_directory):
+    source, exported = write_sparse_image(work_directory / "disk.img"), work_directory / "copy.img"
+    cluster.pause("gateway-1")
+    with subprocess.Popen([CATENA, "volume", "import", "data", source],
+                          env=cluster.environment) as process:
+        wait_until(lambda: cluster.run_json("volume", "list"), "the import has created a volume")
+        process.kill()
+    cluster.kill()  # As in a power loss.
+    cluster.up()
+
+    (volume,) = cluster.run_json("volume", "list")
+    assert volume["name"].startswith("data+incomplete-") and volume["health"] == "incomplete"
+    assert "does not exist" in cluster.run_failing("volume", "show", "data")
+    cluster.run("volume", "import", "data", source)
+    assert [volume["name"] for volume in cluster.run_json("volume", "list")] == ["data"]
+    cluster.run("volume", "export", "data", exported)
+    assert filecmp.cmp(source, exported, shallow=False)
+
+
+def test_export_writes_through_a_symbolic_link(cluster, work_directory):
+    source = write_sparse_image(work_directory / "disk.img")
+    link, target = work_directory / "latest.img", work_directory / "backup.img"
+    link.symlink_to(target.name)
+    cluster.run("volume", "import", "data", source)
+    for options in ([], ["--force"]):
+        cluster.run("volume", "export", "data", link, *options)
+        assert link.is_symlink() and filecmp.cmp(source, target, shallow=False)
+        target.write_bytes(b"old")
+
+
+def test_exported_vmdk_names_itself_in_its_descriptor(cluster, work_directory):
+    cluster.create_volume("data", "1M")
+    cluster.run("volume", "export", "data", work_directory / "disk.vmdk")
+    assert b'SPARSE "disk.vmdk"' in (work_directory / "disk.vmdk").read_bytes()
+    assert list(work_directory.glob("*partial*")) == []
 
 
 def test_import_and_export_overwrite_nothing(cluster, work_directory):

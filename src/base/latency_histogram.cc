@@ -1,0 +1,20 @@
+#include "base/latency_histogram.h"
+
+#include <numeric>
+
+namespace catena {
+
+Duration LatencyHistogram::get_quantile(double quantile) const {
+  double rank = quantile * static_cast<double>(std::reduce(counts.begin(), counts.end()));
+  for (std::size_t bucket = 0; bucket < kBucketCount; ++bucket) {
+    const auto count = static_cast<double>(counts[bucket]);
+    if (count > 0 && rank <= count) {
+      const Duration width = get_lower_bound(bucket + 1) - get_lower_bound(bucket);
+      return get_lower_bound(bucket) + from_seconds(to_seconds(width) * rank / count);
+    }
+    rank -= count;
+  }
+  return 0ns;
+}
+
+}  // namespace catena

@@ -1,0 +1,219 @@
+#include "cli/image_file.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/assign_or_return.h"
+#include "base/file.h"
+#include "cli/qemu_img.h"
+
+namespace catena {
+namespace {
+
+using std::string_view_literals::operator""sv;
+
+struct ContainerType {
+  std::string_view name;
+  std::size_t magic_offset;
+  std::string_view magic;
+};
+
+constexpr auto kContainerTypes = std::to_array<ContainerType>({
+    {"gzip", 0, "\x1f\x8b\x08"},
+    {"compress", 0, "\x1f\x9d"},
+    {"xz", 0, "\3757zXZ\0"sv},
+    {"lzma", 0, "\x5d\0\0"sv},
+    {"zstd", 0, "\x28\xb5\x2f\xfd"},
+    {"zstd", 0, "\x50\x2a\x4d\x18"},  // pzstd starts with a skippable frame.
+    {"bzip2", 0, "BZh"},
+    {"lz4", 0, "\x04\x22\x4d\x18"},
+    {"lzip", 0, "LZIP"},
+    {"lzop", 0, "\x89LZO"},
+    {"zip", 0, "PK\3\4"},
+    {"7z", 0, "7z\xbc\xaf\x27\x1c"},
+    {"rar", 0, "Rar!\x1a\x07"},
+    {"vma", 0, "VMA\0"sv},
+    {"tar", 257, "ustar"},
+});
+
+constexpr auto kContainerExtensions = std::to_array<std::string_view>(
+    {".7z",  ".box", ".br",  ".bz2", ".gz",  ".lz",  ".lz4", ".lzma", ".lzo", ".ova", ".ovf",
+     ".rar", ".tar", ".tgz", ".txz", ".vma", ".xva", ".xz",  ".z",    ".zip", ".zst", ".zstd"});
+
+// The exit statuses of `qemu-img check` that leave the disk's content intact.
+constexpr int kLeakedClustersStatus = 3;
+constexpr int kCheckUnsupportedStatus = 63;
+
+std::string get_extension(const std::filesystem::path& path) {
+  return absl::AsciiStrToLower(path.extension().string());
+}
+
+// Bytes beyond the end of the file are zero.
+std::string read_bytes(std::ifstream& file, std::uint64_t offset, std::size_t length) {
+  std::string bytes(length, '\0');
+  file.clear();
+  file.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes));
+  return bytes;
+}
+
+std::uint64_t read_big_endian(std::ifstream& file, std::uint64_t offset, std::size_t length) {
+  std::uint64_t value = 0;
+  for (const char byte : read_bytes(file, offset, length)) {
+    value = (value << 8U) | static_cast<unsigned char>(byte);
+  }
+  return value;
+}
+
+// A guest may write any magic to its disk, and a disk may have any name. So --format overrides
+// either sign of a container, but not both.
+Status check_not_container(std::ifstream& file, const std::filesystem::path& path,
+                           const std::string& format) {
+  const auto* type = std::ranges::find_if(kContainerTypes, [&](const ContainerType& entry) {
+    return read_bytes(file, entry.magic_offset, entry.magic.size()) == entry.magic;
+  });
+  const bool has_magic = type != kContainerTypes.end();
+  const bool has_extension = has_container_extension(path);
+  if (format.empty() ? has_magic || has_extension : has_magic && has_extension) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is a compressed file or an archive ({}): extract the disk image and "
+                      "import that{}",
+                      path.string(), has_magic ? std::string(type->name) : get_extension(path),
+                      has_magic && has_extension ? "" : ", or pass --format raw to copy its bytes");
+  }
+  return {};
+}
+
+Status check_self_contained(const nlohmann::json& image, const std::filesystem::path& path) {
+  using Pointer = nlohmann::json::json_pointer;
+  const nlohmann::json extents =
+      image.value(Pointer("/format-specific/data/extents"), nlohmann::json::array());
+  if (image.contains("backing-filename") ||
+      image.contains(Pointer("/format-specific/data/data-file")) ||
+      std::ranges::any_of(
+          extents, [&path](const auto& extent) { return extent["filename"] != path.string(); })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' refers to other files: flatten it with `qemu-img convert` first",
+                      path.string());
+  }
+  return {};
+}
+
+// Returns the end of the last L1 or L2 table of a qcow2 image whose header qemu-img has accepted.
+std::uint64_t find_end_of_qcow2_tables(std::ifstream& file) {
+  constexpr std::uint64_t kEntrySize = 8;
+  constexpr std::uint64_t kOffsetMask = 0x00ff'ffff'ffff'fe00;
+  const std::uint64_t cluster_size = std::uint64_t{1} << read_big_endian(file, 20, 4);
+  const std::uint64_t l1_offset = read_big_endian(file, 40, 8);
+  const std::uint64_t l1_end = l1_offset + kEntrySize * read_big_endian(file, 36, 4);
+  std::uint64_t end = l1_end;
+  for (std::uint64_t offset = l1_offset; offset < l1_end; offset += kEntrySize) {
+    end = std::max(end, (read_big_endian(file, offset, kEntrySize) & kOffsetMask) + cluster_size);
+  }
+  return end;
+}
+
+// Returns the end of the last uncompressed data in the file. Truncated compressed data fails when
+// it is read.
+Result<std::uint64_t> find_end_of_data(const std::filesystem::path& path,
+                                       const std::string& format) {
+  CATENA_ASSIGN_OR_RETURN(const std::string output,
+                          run_qemu_img({"map", "--output=json", "-f", format, path}));
+  std::uint64_t end = 0;
+  const auto visit_extent = [&end](int depth, nlohmann::json::parse_event_t event,
+                                   const nlohmann::json& extent) {
+    if (depth != 1 || event != nlohmann::json::parse_event_t::object_end) {
+      return true;
+    }
+    if (extent["data"] == true && extent.contains("offset")) {
+      end = std::max(end,
+                     extent["offset"].get<std::uint64_t>() + extent["length"].get<std::uint64_t>());
+    }
+    return false;  // A large image has millions of extents.
+  };
+  std::ignore = nlohmann::json::parse(output, visit_extent);
+  return end;
+}
+
+// qemu-img reads zeroes beyond the end of a file, both for data and for the tables that locate it.
+Status check_complete(std::ifstream& file, const std::filesystem::path& path,
+                      const std::string& format) {
+  CATENA_ASSIGN_OR_RETURN(std::uint64_t required_size, find_end_of_data(path, format));
+  if (format == "qcow2") {
+    required_size = std::max(required_size, find_end_of_qcow2_tables(file));
+  }
+  file.clear();
+  const std::streamoff file_size = file.seekg(0, std::ios::end).tellg();
+  if (std::cmp_less(file_size, required_size)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "it has {} bytes, but refers to data up to byte {}", file_size,
+                      required_size);
+  }
+  CATENA_ASSIGN_OR_RETURN(const QemuImgOutput check,
+                          capture_qemu_img({"check", "-f", format, path}));
+  if (check.exit_status != 0 && check.exit_status != kLeakedClustersStatus &&
+      check.exit_status != kCheckUnsupportedStatus) {
+    return make_error(ErrorCode::kInvalidArgument, "{}",
+                      check.text.substr(0, check.text.find('\n')));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string get_image_format(const std::filesystem::path& path, const std::string& format) {
+  if (!format.empty()) {
+    return format;
+  }
+  const std::string extension = get_extension(path);
+  for (const char* candidate : {"qcow2", "vdi", "vhdx", "vmdk"}) {
+    if (extension == std::string(".") + candidate) {
+      return candidate;
+    }
+  }
+  return "raw";
+}
+
+bool has_container_extension(const std::filesystem::path& path) {
+  return std::ranges::count(kContainerExtensions, get_extension(path)) != 0;
+}
+
+// A guest can write any header to a raw image, and a header can refer to any file of this host, so
+// the content never selects the format.
+Result<std::uint64_t> inspect_image(const std::filesystem::path& path, const std::string& format) {
+  if (exists(path) && !is_regular_file(path) && !is_block_file(path)) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a regular file or block device",
+                      path.string());
+  }
+  std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    return make_file_error("open", path);
+  }
+  CATENA_RETURN_IF_ERROR(check_not_container(file, path, format));
+  const std::string expected_format = get_image_format(path, format);
+  std::vector<std::string> arguments = {"info", "--output=json", path};
+  if (!format.empty() || expected_format != "raw") {
+    arguments.insert(arguments.end(), {"-f", expected_format});
+  }
+  CATENA_ASSIGN_OR_RETURN(const std::string output, run_qemu_img(arguments));
+  const nlohmann::json image = nlohmann::json::parse(output);
+  if (image["format"] != expected_format) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{0}' looks like a {1} image: pass --format {1}, or --format raw to copy "
+                      "its bytes",
+                      path.string(), image.value("format", ""));
+  }
+  CATENA_RETURN_IF_ERROR(check_self_contained(image, path));
+  if (const Status status =
+          expected_format == "raw" ? Status() : check_complete(file, path, expected_format);
+      !status) {
+    return make_error(status.error().code, "'{}' is truncated or damaged: {}", path.string(),
+                      status.error().message);
+  }
+  return image["virtual-size"].get<std::uint64_t>();
+}
+
+}  // namespace catena

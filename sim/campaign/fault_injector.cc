@@ -51,6 +51,8 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
        Role::kGateway, 1},
       {"fault.delete_volume", [](Self& self, NodeId) { self.users_.delete_volume(); }, Role::kNone,
        1},
+      {"fault.reuse_name", [](Self& self, NodeId node) { self.users_.reuse_name(node); },
+       Role::kGateway, 2},
       {"fault.attach_volume", [](Self& self, NodeId) { self.users_.attach_volume(); }, Role::kNone,
        1},
       {"fault.reconnect_guest", [](Self& self, NodeId) { self.users_.reconnect_guest(); },

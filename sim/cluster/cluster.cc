@@ -184,8 +184,10 @@ void Cluster::start_server(Node& node, Result<std::unique_ptr<Store>> store) {
 }
 
 void Cluster::start_config_replica(Node& node) {
-  ConfigOptions options{
-      .self = node.id, .peers = list_nodes(Role::kConfig), .settings = make_settings(options_)};
+  ConfigOptions options{.self = node.id,
+                        .peers = list_nodes(Role::kConfig),
+                        .settings = make_settings(options_),
+                        .lease_duration = options_.lease_duration};
   std::erase(options.peers, node.id);
   node.metadata = metadata_cluster_.connect(node.id, node.process->get_loop());
   node.config = std::make_unique<ConfigService>(

@@ -34,6 +34,7 @@ Result<ConfigOptions> make_service_options(const NodeConfig& config) {
   ConfigOptions options{.self = config.id,
                         .settings = config.recovery_settings,
                         .failure_timeout = config.failure_timeout,
+                        .lease_duration = config.lease_duration,
                         .get_unix_time = [] {
                           return to_seconds(std::chrono::system_clock::now().time_since_epoch());
                         }};

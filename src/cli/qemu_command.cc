@@ -95,7 +95,9 @@ void print_commandline_element(std::vector<std::string> arguments) {
 Result<NbdServer> find_server(const ClusterConfig& cluster, const QemuOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const GatewayEndpoint gateway, find_gateway(cluster, options.gateway));
   if (options.tls_directory.empty()) {
-    return get_local_server(gateway);
+    // A live migration starts the target with the arguments of the source.
+    return gateway.nbd_socket_link.empty() ? get_local_server(gateway)
+                                           : NbdServer{.socket_path = gateway.nbd_socket_link};
   }
   if (gateway.nbd_tls_address.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "{} has no nbd_tls_address", gateway.id);

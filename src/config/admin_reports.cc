@@ -7,6 +7,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
+#include "config/attachments.h"
 #include "config/automatic_drain.h"
 #include "config/chain_planner.h"
 #include "config/damage_report.h"
@@ -280,6 +281,10 @@ admin::VolumeInfo describe_live_volume(Zone& zone, const proto::VolumeSpec& spec
                                        const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   admin::VolumeInfo info = describe_volume_record(zone, spec, record);
+  info.clear_attached_gateways();
+  for (const NodeId gateway : list_attached_gateways(zone, volume)) {
+    info.add_attached_gateways(format_node_id(gateway));
+  }
   info.set_health(std::string(get_health(zone, volume)));
   info.set_copy_count(count_copies(zone, volume));
   add_damaged_ranges(zone, volume, info);

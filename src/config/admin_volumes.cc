@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "config/admin_reports.h"
 #include "config/admin_tenants.h"
+#include "config/attachments.h"
 #include "config/chain_planner.h"
 #include "config/incomplete_volumes.h"
 #include "config/volume_controller.h"
@@ -83,6 +84,13 @@ class VolumeCreation {
   }
 
   std::optional<AdminResult> operator()() {
+    if (!are_names_released_) {
+      CATENA_ASSIGN_OR_RETURN(are_names_released_, check_reserved_names());
+      progress_time_ = zone_.get_time();
+      if (!are_names_released_) {
+        return std::nullopt;
+      }
+    }
     while (!pending_.empty() && is_finished(pending_.front())) {
       pending_.pop_front();
       progress_time_ = zone_.get_time();
@@ -122,6 +130,18 @@ class VolumeCreation {
   }
 
  private:
+  // Asks about every name, so that their waits overlap.
+  Result<bool> check_reserved_names() {
+    bool are_released = true;
+    for (std::uint64_t index = 0; !zone_.reserved_names.empty() && index < names_.get_size();
+         ++index) {
+      CATENA_ASSIGN_OR_RETURN(const bool is_released,
+                              is_name_released(zone_, names_.get_name(index), start_time_));
+      are_released = are_released && is_released;
+    }
+    return are_released;
+  }
+
   // Returns the volume that an earlier attempt of this request created, or 0 if `name` is free.
   Result<VolumeId> find_own_volume(const std::string& name) {
     const auto named = zone_.volume_names.find(name);
@@ -182,6 +202,7 @@ class VolumeCreation {
   Zone& zone_;
   admin::CreateVolumeRequest request_;
   NameRange names_;
+  bool are_names_released_ = false;
   std::uint64_t next_index_ = 0;
   std::deque<VolumeId> pending_;
   TimePoint start_time_;
@@ -191,9 +212,12 @@ class VolumeCreation {
 
 Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
   for (const VolumeId id : ids) {
-    const std::vector<NodeId> gateways = zone.gateways.get_attached_gateways(id);
     const VolumeState* volume = zone.find_volume(id);
-    if (!gateways.empty() && volume != nullptr) {
+    if (volume == nullptr) {
+      continue;
+    }
+    if (const std::vector<NodeId> gateways = list_attached_gateways(zone, *volume);
+        !gateways.empty()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume {} is attached on {}; use --force to delete it anyway",
                         quote_text(volume->record.volume().spec().name()),
@@ -304,6 +328,7 @@ Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequ
       VolumeState* volume = zone.find_volume(ids.back());
       ids.pop_back();
       if (volume != nullptr && !volume->record.volume().is_deleted()) {
+        reserve_name(zone, *volume);
         delete_volume(zone, *volume);
       }
     }

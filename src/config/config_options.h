@@ -18,6 +18,7 @@ struct ConfigOptions {
   std::map<std::string, std::string> settings;
   // Silence after which a server is unreachable. It grows while the leader is overloaded.
   Duration failure_timeout = 1s;
+  Duration lease_duration = 400ms;  // Of the storage servers.
   // Returns the Unix time in seconds. It is only displayed, never used for a decision.
   std::function<double()> get_unix_time = [] { return 0.0; };
 };

@@ -4,6 +4,7 @@
 
 #include "base/assign_or_return.h"
 #include "config/admin_reports.h"
+#include "config/attachments.h"
 #include "config/volume_controller.h"
 
 namespace catena::config {
@@ -53,6 +54,11 @@ AdminResult complete_volume(Zone& zone, const admin::VolumeName& request) {
   if (!is_repeated) {
     CATENA_RETURN_IF_ERROR(volume = find_named_volume(zone, request.name()));
     CATENA_RETURN_IF_ERROR(check_name_free(zone, final_name));
+    if (!is_name_released(zone, final_name, zone.get_time()).value_or(false)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the members of the deleted volume {} have not confirmed its deletion",
+                        quote_text(final_name));
+    }
     zone.volume_names.erase(request.name());
     zone.volume_names[final_name] = (*volume)->id;
     (*volume)->record.mutable_volume()->mutable_spec()->set_name(final_name);

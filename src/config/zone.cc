@@ -66,6 +66,8 @@ void load_volumes(Zone& zone) {
     zone.scheduler.update_volume(record);
     if (!record.is_deleted()) {
       zone.list_volume(volume);
+    } else if (!volume.record.last_members().empty()) {
+      zone.reserved_names[record.spec().name()] = {.volume = id};
     }
     if (record.is_deleted() || record.epoch() == 0) {
       zone.queue.push(volume);
@@ -185,6 +187,10 @@ void Zone::erase_volume(VolumeState& volume) {
     }
   }
   volume.replicas.clear();
+  if (const auto entry = reserved_names.find(volume.record.volume().spec().name());
+      entry != reserved_names.end() && entry->second.volume == id) {
+    reserved_names.erase(entry);
+  }
   volume.record.Clear();
   index_volume(volume);
   committer.erase_volume(id);

@@ -51,6 +51,11 @@ enum class LeaderPhase : std::uint8_t {
   kRolledBack,  // Only a rebuild changes anything.
 };
 
+struct NameReservation {
+  VolumeId volume = 0;
+  TimePoint release_time = kNever;
+};
+
 // The state of one leadership, which the leader's components share.
 struct Zone : ReplicaContext {
   Zone(const ReplicaContext& context, Committer::Listener commit_listener,
@@ -102,7 +107,8 @@ struct Zone : ReplicaContext {
   std::map<NodeId, ServerState> servers;
   // Never iterated: it has no fixed order.
   absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeState>> volumes;
-  absl::btree_map<std::string, VolumeId> volume_names;  // Excludes deleted volumes.
+  absl::btree_map<std::string, VolumeId> volume_names;           // Excludes deleted volumes.
+  absl::btree_map<std::string, NameReservation> reserved_names;  // Of deleted volumes.
   TenantStates tenants;
   std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();
   VolumeQueue queue;

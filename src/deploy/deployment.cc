@@ -50,6 +50,7 @@ Status drop_unbindable_socket(GatewaySettings& gateway,
                       path.string(), sizeof(sockaddr_un::sun_path) - 1);
   }
   gateway.nbd_socket.clear();
+  gateway.nbd_socket_link.clear();
   return {};
 }
 
@@ -78,12 +79,14 @@ Status write_operator_files(const ClusterSecrets& secrets, const std::vector<Pla
   for (const PlannedNode& node : nodes) {
     if (get_role(node.config.id) == Role::kGateway) {
       const GatewaySettings& gateway = node.config.gateway;
-      const std::filesystem::path socket =
-          gateway.nbd_socket.empty()
-              ? ""
-              : get_node_directory("", node.host_name, node.config.id) / gateway.nbd_socket;
-      cluster.gateways.push_back({node.config.id, socket.lexically_normal(), gateway.nbd_address,
-                                  gateway.nbd_tls_address});
+      const auto resolve_path = [&node](const std::filesystem::path& path) {
+        return path.empty() ? path
+                            : (get_node_directory("", node.host_name, node.config.id) / path)
+                                  .lexically_normal();
+      };
+      cluster.gateways.push_back({node.config.id, resolve_path(gateway.nbd_socket),
+                                  gateway.nbd_address, gateway.nbd_tls_address,
+                                  resolve_path(gateway.nbd_socket_link)});
     }
   }
   CATENA_RETURN_IF_ERROR(create_private_directory(directory / "operator"));

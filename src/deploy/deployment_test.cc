@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/testing/temporary_directory.h"
 #include "deploy/credential_files.h"
+#include "settings/cluster_config.h"
 
 namespace catena {
 namespace {
@@ -62,6 +63,18 @@ TEST_F(DeploymentTest, NodesOfOneHostGetDistinctAddresses) {
   EXPECT_EQ(load_node("e", "gateway-2").value().gateway.nbd_tls_address, "[2001:db8::5]:7413");
   EXPECT_EQ(load_node("e", "gateway-2").value().gateway.nbd_address, "");
   EXPECT_EQ(load_node("b", "config-2").value().data_directory, "/var/lib/catena/config-2");
+}
+
+TEST_F(DeploymentTest, FirstGatewayOfEveryHostHasTheSameSocketLink) {
+  inventory_.hosts.push_back({.name = "f", .address = "192.0.2.6", .gateway_count = 1});
+  ASSERT_EQ(apply_inventory(), "");
+  const std::filesystem::path link = "/var/lib/catena/nbd.sock";
+  EXPECT_EQ(load_node("e", "gateway-1").value().gateway.nbd_socket_link, link);
+  EXPECT_EQ(load_node("e", "gateway-2").value().gateway.nbd_socket_link, "");
+  EXPECT_EQ(load_node("f", "gateway-3").value().gateway.nbd_socket_link, link);
+  const ClusterConfig cluster =
+      load_cluster_config(directory_.get_path() / kClusterFileName).value();
+  EXPECT_EQ(cluster.gateways.at(2).nbd_socket_link, link);
 }
 
 TEST_F(DeploymentTest, HostHoldsOnlyTheSecretsOfItsRoles) {

@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "io/file_descriptor.h"
 #include "settings/node_config.h"
+#include "settings/socket_link.h"
 
 namespace catena {
 namespace {
@@ -73,6 +74,7 @@ Status grant_gateway_files(const fs::path& config_file, const std::string& user_
     return make_file_error("inspect", node_directory.parent_path());
   }
   CATENA_RETURN_IF_ERROR(create_private_directory(config.data_directory));
+  CATENA_RETURN_IF_ERROR(create_socket_link(config.gateway));
   for (const fs::path& directory : {node_directory, config.data_directory}) {
     fs::permissions(directory.parent_path(), fs::perms::others_exec, fs::perm_options::add);
   }

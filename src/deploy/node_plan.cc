@@ -111,6 +111,10 @@ class NodePlanner {
         add_node(host, options, Role::kGateway, fmt::format("gateway {}", index + 1), port + 2);
     config.gateway = prototype_.gateway;
     config.gateway.nbd_socket = config.data_directory / "nbd.sock";
+    // Loopback hosts are one machine, and may share the parent directory.
+    if (index == 0 && !is_loopback(host)) {
+      config.gateway.nbd_socket_link = config.data_directory.parent_path() / "nbd.sock";
+    }
     config.gateway.nbd_tls_address = claim_address(host, host.address, port);
     if (options.nbd_loopback) {
       config.gateway.nbd_address =

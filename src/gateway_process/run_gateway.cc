@@ -12,6 +12,7 @@
 #include "io/socket.h"
 #include "metrics/metrics_server.h"
 #include "settings/data_directory.h"
+#include "settings/socket_link.h"
 
 namespace catena {
 namespace {
@@ -150,6 +151,7 @@ Status run_gateway(const NodeConfig& config) {
   CATENA_ASSIGN_OR_RETURN(const auto lock,
                           DataDirectoryLock::acquire(config.data_directory, config.cluster_id,
                                                      format_node_id(config.id)));
+  CATENA_RETURN_IF_ERROR(create_socket_link(config.gateway));
   GatewayProcess process;
   CATENA_RETURN_IF_ERROR(process.create_shards(config));
   for (const Endpoint& endpoint : endpoints) {

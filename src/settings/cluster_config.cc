@@ -9,6 +9,7 @@ Schema make_gateway_schema(GatewayEndpoint& gateway) {
   return {.fields = {
               {"id", bind_node_id(gateway.id), kRequired},
               {"nbd_socket", bind_path(gateway.nbd_socket)},
+              {"nbd_socket_link", bind_path(gateway.nbd_socket_link)},
               {"nbd_address", bind_address(gateway.nbd_address)},
               {"nbd_tls_address", bind_address(gateway.nbd_tls_address)},
           }};

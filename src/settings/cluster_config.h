@@ -16,6 +16,7 @@ struct GatewayEndpoint {
   std::filesystem::path nbd_socket;
   std::string nbd_address;
   std::string nbd_tls_address;
+  std::filesystem::path nbd_socket_link;
 };
 
 // The operator's cluster.toml.

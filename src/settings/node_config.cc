@@ -48,6 +48,7 @@ Schema make_schema(NodeConfig& config) {
                   {"storage.sparse_file", bind_boolean(config.storage.sparse_file)},
                   {"storage.forward_after_sync", bind_boolean(config.storage.forward_after_sync)},
                   {"gateway.nbd_socket", bind_path(gateway.nbd_socket)},
+                  {"gateway.nbd_socket_link", bind_path(gateway.nbd_socket_link)},
                   {"gateway.nbd_address", bind_address(gateway.nbd_address)},
                   {"gateway.nbd_tls_address", bind_address(gateway.nbd_tls_address)},
                   {"gateway.thread_count", bind_integer(gateway.thread_count, 1, kMaxShardCount)},

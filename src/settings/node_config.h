@@ -58,9 +58,11 @@ struct StorageSettings {
 
 struct GatewaySettings {
   std::filesystem::path nbd_socket;  // Unix socket, without authentication.
-  std::string nbd_address;           // TCP without authentication; loopback only.
-  std::string nbd_tls_address;       // TCP that requires TLS and a tenant's credential.
-  std::uint32_t thread_count = 4;    // At most kMaxShardCount.
+  // A symbolic link to it, at a path that is the same on every host.
+  std::filesystem::path nbd_socket_link;
+  std::string nbd_address;         // TCP without authentication; loopback only.
+  std::string nbd_tls_address;     // TCP that requires TLS and a tenant's credential.
+  std::uint32_t thread_count = 4;  // At most kMaxShardCount.
 
   bool operator==(const GatewaySettings&) const = default;
 };

@@ -1,0 +1,64 @@
+#include "config/attachments.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/admin_operation.h"
+
+namespace catena::config {
+namespace {
+
+constexpr Duration kReleaseTimeout = 5s;
+
+}  // namespace
+
+std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume) {
+  return zone.gateways.get_attached_gateways(volume.id);
+}
+
+void reserve_name(Zone& zone, VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  if (record.epoch() == 0) {
+    return;
+  }
+  for (const proto::Member& member : record.members()) {
+    // The head may have completed a delegated change, and then the chain works without the others.
+    if (!volume.change || !volume.change->is_delegated ||
+        std::ranges::count(volume.change->members, NodeId{member.server()},
+                           &PlannedMember::server) != 0) {
+      volume.record.add_last_members(member.server());
+    }
+  }
+  zone.reserved_names[record.spec().name()] = {.volume = volume.id};
+}
+
+Result<bool> is_name_released(Zone& zone, const std::string& name, TimePoint start_time) {
+  const auto entry = zone.reserved_names.find(name);
+  if (entry == zone.reserved_names.end()) {
+    return true;
+  }
+  const proto::VolumeRecord& record = zone.get_volume(entry->second.volume).record;
+  std::vector<NodeId> remaining_members;
+  for (const std::uint32_t server : record.last_members()) {
+    if (has_delete_order(record.volume(), NodeId{server})) {
+      remaining_members.push_back(NodeId{server});
+    }
+  }
+  const TimePoint now = zone.get_time();
+  TimePoint& release_time = entry->second.release_time;
+  if (std::ssize(remaining_members) < record.last_members_size()) {
+    // The others serve reads until their leases end. The factor covers clock drift.
+    release_time = std::min(release_time, now + (2 * zone.options.lease_duration));
+  } else if (now - start_time > kReleaseTimeout) {
+    count_probe("config.name_still_reserved");
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the deleted volume {} may still be in use, because none of {} has confirmed "
+                      "the deletion; start or remove one of them, or choose another name",
+                      quote_text(name), fmt::join(remaining_members, ", "));
+  }
+  return remaining_members.empty() || now >= release_time;
+}
+
+}  // namespace catena::config

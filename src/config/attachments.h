@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/zone.h"
+
+// Where volumes are in use, and when the name of a deleted volume may be used again.
+namespace catena::config {
+
+std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume);
+
+// Precedes the deletion. A gateway that is cut off from the config service can use the chain under
+// its name until a member has deleted its replica, so the name stays reserved until then.
+void reserve_name(Zone& zone, VolumeState& volume);
+// Returns false while a deleted volume reserves `name`, and fails once that has lasted for long
+// since `start_time`.
+Result<bool> is_name_released(Zone& zone, const std::string& name, TimePoint start_time);
+
+}  // namespace catena::config

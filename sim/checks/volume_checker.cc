@@ -9,6 +9,17 @@
 #include "sim/checks/violation.h"
 
 namespace catena::sim {
+namespace {
+
+Interval get_sectors(std::uint64_t block) {
+  return {block * kBlockSize / kSectorSize, (block + 1) * kBlockSize / kSectorSize};
+}
+
+bool covers_block(Interval sectors, std::uint64_t block) {
+  return sectors.begin <= get_sectors(block).begin && get_sectors(block).end <= sectors.end;
+}
+
+}  // namespace
 
 Tick VolumeChecker::start_write(ClientNumber client, Interval sectors, bool is_zeroing) {
   const Tick write = history_.start_write(sectors, is_zeroing);
@@ -52,6 +63,11 @@ void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) 
       session.first_acknowledgement = history_.take_tick();
     }
   }
+  for (auto& [block, overwrite_end] : lost_blocks_) {
+    if (!overwrite_end && covers_block(sectors, block)) {
+      overwrite_end = history_.take_tick();
+    }
+  }
   history_.finish_write(write, sectors, [&](Tick other_write) {
     const auto entry = unacknowledged_writes_.find(other_write);
     // A client applies a failed or abandoned write before its later ones, or never.
@@ -90,6 +106,35 @@ void VolumeChecker::finish_read(Tick read, Interval sectors, const IoResult& res
   }
   history_.finish_read(read);
   pending_reads_.erase(read);
+}
+
+void VolumeChecker::set_lost_blocks(const IntervalSet& blocks) {
+  lost_blocks_.clear();
+  for (const Interval interval : blocks.get_intervals()) {
+    for (std::uint64_t block = interval.begin; block < interval.end; ++block) {
+      lost_blocks_[block] = std::nullopt;
+    }
+  }
+}
+
+IntervalSet VolumeChecker::get_lost_blocks() const {
+  IntervalSet blocks;
+  for (const auto& [block, overwrite_end] : lost_blocks_) {
+    if (!overwrite_end) {
+      blocks.add({block, block + 1});
+    }
+  }
+  return blocks;
+}
+
+bool VolumeChecker::may_meet_lost_block(Tick operation, Interval sectors) const {
+  // A write reads only the blocks that it covers in part.
+  const bool is_write = unacknowledged_writes_.contains(operation);
+  return std::ranges::any_of(lost_blocks_, [&](const auto& entry) {
+    const auto& [block, overwrite_end] = entry;
+    return get_sectors(block).overlaps(sectors) && !(is_write && covers_block(sectors, block)) &&
+           (!overwrite_end || operation < *overwrite_end);
+  });
 }
 
 void VolumeChecker::check_sector(Tick read, std::uint64_t sector, ByteSpan content) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "gateway/attachment.h"
@@ -28,6 +29,13 @@ class VolumeChecker {
   Tick start_read(ClientNumber client);
   // Takes the result of a read or of an allocation query.
   void finish_read(Tick read, Interval sectors, const IoResult& result);
+
+  // Allows EIO for `blocks`, each until a write of the whole block is acknowledged.
+  void set_lost_blocks(const IntervalSet& blocks);
+  // Returns those of `set_lost_blocks` that are not overwritten yet.
+  [[nodiscard]] IntervalSet get_lost_blocks() const;
+  // Returns whether `operation` on `sectors` may fail because a block is damaged on every copy.
+  [[nodiscard]] bool may_meet_lost_block(Tick operation, Interval sectors) const;
 
   // The client's pending operations will not complete.
   void abandon_operations(ClientNumber client);
@@ -61,6 +69,7 @@ class VolumeChecker {
   std::string name_;
   std::uint64_t sector_count_;
   History history_;
+  std::map<std::uint64_t, std::optional<Tick>> lost_blocks_;  // To the end of their overwrite.
   std::map<Tick, PendingWrite> unacknowledged_writes_;
   std::map<Tick, ClientNumber> pending_reads_;
   std::map<ClientNumber, Session> sessions_;

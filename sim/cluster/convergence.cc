@@ -128,27 +128,33 @@ void wait_until_healthy(Cluster& cluster) {
   }
 }
 
-void scrub_until_repaired(Cluster& cluster, NodeId server) {
+void scrub_until(Cluster& cluster, const std::function<Status()>& check) {
   const auto set_scrub_interval = [&](std::string_view value) {
     const std::string text =
         fmt::format("set_setting {{ key: 'recovery.scrub_interval' value: '{}' }}", value);
     execute_admin_request(cluster, parse_admin_request(text)).value();
   };
   World& world = cluster.get_world();
-  const Node& node = cluster.get_node(server);
   const Duration deadline = world.get_time() + kLivenessTimeout;
   set_scrub_interval("1s");
-  while (!node.is_decommissioned) {
-    const Result<StoreReport> report = check_disk(world, node.image);
-    if (report) {
-      break;
-    }
-    require(world.get_time() < deadline, "healing: the scrub did not repair {}: {}", server,
-            report.error().message);
+  for (Status status = check(); !status; status = check()) {
+    require(world.get_time() < deadline, "healing: after the scrub, {}", status.error().message);
     world.run_for(1s);
   }
   set_scrub_interval("");
   wait_until_healthy(cluster);
+}
+
+void scrub_until_repaired(Cluster& cluster, NodeId server) {
+  const Node& node = cluster.get_node(server);
+  scrub_until(cluster, [&]() -> Status {
+    if (node.is_decommissioned) {
+      return {};
+    }
+    const Result<StoreReport> report = check_disk(cluster.get_world(), node.image);
+    return report ? Status()
+                  : make_error(ErrorCode::kCorruption, "{} has {}", server, report.error().message);
+  });
 }
 
 void check_healed_stores(Cluster& cluster) {

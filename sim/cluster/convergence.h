@@ -16,6 +16,8 @@ void decommission_server(Cluster& cluster, NodeId server);
 // or reservation is left over.
 void wait_until_healthy(Cluster& cluster);
 
+// Turns on the scrub until `check` succeeds, and waits until that has ended.
+void scrub_until(Cluster& cluster, const std::function<Status()>& check);
 // Turns on the scrub until the disk of `server` has no damage, and waits until that has ended.
 void scrub_until_repaired(Cluster& cluster, NodeId server);
 

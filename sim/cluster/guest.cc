@@ -200,7 +200,7 @@ Attachment::Completion Guest::start_read(Interval sectors) {
                 read, sectors.begin, sectors.end);
   return [this, read, sectors](const IoResult& result) {
     volume_.checker.finish_read(read, sectors, result);
-    finish_operation(read, result.status);
+    finish_operation(read, sectors, result.status);
   };
 }
 
@@ -210,14 +210,15 @@ Attachment::Completion Guest::make_write_completion(Tick write, Interval sectors
                 write, sectors.begin, sectors.end);
   return [this, write, sectors](const IoResult& result) {
     volume_.checker.finish_write(write, sectors, result.status);
-    finish_operation(write, result.status);
+    finish_operation(write, sectors, result.status);
   };
 }
 
-void Guest::finish_operation(Tick tick, IoStatus status) {
+void Guest::finish_operation(Tick tick, Interval sectors, IoStatus status) {
   spdlog::trace("guest: {} {} finished={} status={}", gateway_.id, volume_.checker.get_name(), tick,
                 std::to_underlying(status));
-  require(status == IoStatus::kOk || volume_.expected_errors.contains(status),
+  require(status == IoStatus::kOk || volume_.expected_errors.contains(status) ||
+              (status == IoStatus::kDamaged && volume_.checker.may_meet_lost_block(tick, sectors)),
           "availability: operation={} of {} on {} failed with status={}", tick,
           volume_.checker.get_name(), gateway_.id, std::to_underlying(status));
   --pending_count_;

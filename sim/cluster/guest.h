@@ -82,7 +82,7 @@ class Guest {
   Interval draw_sectors();
   Attachment::Completion start_read(Interval sectors);
   Attachment::Completion make_write_completion(Tick write, Interval sectors);
-  void finish_operation(Tick tick, IoStatus status);
+  void finish_operation(Tick tick, Interval sectors, IoStatus status);
 
   World& world_;
   Node& gateway_;

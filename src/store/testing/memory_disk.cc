@@ -79,6 +79,15 @@ void DiskImage::flip_bit(std::uint64_t offset, unsigned bit) {
   block.data()[offset % kBlockSize] ^= std::byte{1} << bit;
 }
 
+std::vector<std::uint64_t> DiskImage::list_written_offsets(Interval offsets) const {
+  std::vector<std::uint64_t> written_offsets;
+  for (auto block = blocks_.lower_bound(count_blocks(offsets.begin));
+       block != blocks_.end() && block->first * kBlockSize < offsets.end; ++block) {
+    written_offsets.push_back(block->first * kBlockSize);
+  }
+  return written_offsets;
+}
+
 std::uint64_t DiskImage::flip_random_bit(std::uint64_t seed) {
   if (blocks_.empty()) {
     return 0;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <vector>
 
 #include "base/block.h"
 #include "base/interval_set.h"
@@ -33,6 +34,8 @@ class DiskImage {
   // Keeps a random subset of the unflushed sectors.
   void lose_power(std::uint64_t seed);
   void flip_bit(std::uint64_t offset, unsigned bit = 0);
+  // Returns the offsets within `offsets` of the blocks that have been written.
+  [[nodiscard]] std::vector<std::uint64_t> list_written_offsets(Interval offsets) const;
   // Flips a bit in a random block that has been written. Returns its offset, or 0 if none exists.
   std::uint64_t flip_random_bit(std::uint64_t seed);
 

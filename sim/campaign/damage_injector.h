@@ -1,0 +1,21 @@
+#pragma once
+
+#include "sim/cluster/workload.h"
+
+namespace catena::sim {
+
+// Flips a bit in `share` of the written blocks in `offsets`.
+void damage_area(Random& random, Node& node, Interval offsets, double share);
+
+// Stops the servers of an idle, healthy cluster, damages data blocks and map pages on any number of
+// them, may erase one disk, and starts them again. It then allows EIO for exactly the blocks that
+// no disk has intact, which it finds by reading snapshots of the disks.
+void damage_servers(Cluster& cluster, Workload& workload);
+
+// Scrubs until only those blocks are damaged, and checks that the config service reports them.
+void check_reported_damage(Cluster& cluster, Workload& workload);
+
+// Writes or trims the blocks for which EIO is allowed.
+void overwrite_lost_blocks(Cluster& cluster, Workload& workload);
+
+}  // namespace catena::sim

@@ -52,11 +52,28 @@ leader gives each member that reports damage a repair grant: a scrub of those ra
 holder in turn. Only a block that a guest waits for is fetched without a grant, as before.
 
 Always accepting lost entries was the simplest rule, but a source whose disk fails every read would
-then produce a "full" copy of nothing. So a backfill ends at the first lost block, the leader tries
-another source, and the copy accepts lost entries only if that one gets no further.
+then produce a "full" copy of nothing. So a backfill ends at the first lost block.
+
+The first rule for going on was local: accept if the next attempt gets no further. It passed the
+reproductions and 600 seeds, and **lost data with damage on only one server**, in one of about 5,000
+seeds with many bad pages. Both other members were behind, with different gaps. Each caught up from the
+damaged one, and the lost entry, having the higher version, erased their good blocks. No single one of
+them covered (w, V], so neither had been able to repair it. Two changes followed:
+
+- An answer that cannot replace a lost entry still lowers its version, to the highest one that the
+  source does not cover. Partial holders therefore add up, in as many rounds as it takes.
+- The leader decides. A backfill may copy a lost entry once its source has asked every reachable holder
+  and nothing is erased, as in a new copy, or once the source has asked every holder.
+
+That version could livelock, in one of 2,000 seeds. Repairs backed off after every grant, to 8 s, so
+asking four holders took longer than the eight failures after which a backfill's destination is
+replaced, and each chain change started the asking again. A repair now waits only after a grant that
+brought nothing, and a backfill that has failed waits for its source's repair.
 
 Since a full member can now lack blocks, two full members no longer prove that a retained replica is
-superfluous. It is kept until two members have no damage or have asked it.
+superfluous. All are kept until two members have no damage or have asked every holder. The simulator
+also showed a third copy being deleted for space while its replacement was still running, which then
+found the other two damaged. It now stays until that copy ends.
 
 A partial replica's pages are sparse, so one of them may span most of a volume. In a merge, its lost
 entry would erase the older blocks of the other holders in all of that range. It is true that none of

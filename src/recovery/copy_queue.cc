@@ -199,9 +199,7 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
   if (is_complete) {
     record_completion(grant);
   } else if (key.kind == proto::Grant::REPAIR) {
-    // It ends when no source is left.
-    copy.failed_source = grant.route.source;
-    copy.retry_time = zone_.now + get_retry_delay(++copy.failure_count);
+    record_repair(grant, copy, report.status());
   } else if (is_backfill(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
     record_failure(grant, copy, report.state() == proto::GrantReport::OUT_OF_SPACE);
   }
@@ -233,6 +231,21 @@ void CopyQueue::record_completion(const Grant& grant) {
   if (grant.start_time) {
     estimator_.record_duration(grant.copied_bytes, grant.rate, zone_.now - *grant.start_time);
   }
+}
+
+// A repair stays queued until no source is left. It waits only if that is no nearer.
+void CopyQueue::record_repair(const Grant& grant, Copy& copy, const proto::ReplicaStatus& status) {
+  const Volume* volume = zone_.find_volume(grant.key.volume_id);
+  const Replica* replica =
+      volume != nullptr ? volume->find_replica(grant.key.destination) : nullptr;
+  const std::size_t asked_count =
+      replica != nullptr && replica->damage ? replica->damage->asked_servers.size() : 0;
+  if (std::cmp_greater(status.damage().asked_servers_size(), asked_count)) {
+    copy.failure_count = 0;
+  } else {
+    copy.retry_time = zone_.now + get_retry_delay(++copy.failure_count);
+  }
+  copy.failed_source = grant.route.source;
 }
 
 void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_space) {
@@ -500,6 +513,14 @@ std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica
   const bool is_repair = key.kind == proto::Grant::REPAIR;
   ReplicaList sources = is_repair ? find_repair_sources(zone_, volume, destination)
                                   : find_backfill_sources(zone_, volume, destination);
+  if (is_backfill(key.kind) && copy.failure_count > 0) {
+    // A source that is being repaired would fail the copy again, which counts against its
+    // destination.
+    const auto removed = std::ranges::remove_if(sources, [&](const Replica* source) {
+      return !find_repair_sources(zone_, volume, *source).empty();
+    });
+    sources.erase(removed.begin(), removed.end());
+  }
   if ((volume.copy_count == 0 || is_repair) && copy.failure_count > 0 && !sources.empty()) {
     sources = {sources[copy.failure_count % sources.size()]};
   }

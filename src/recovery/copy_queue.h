@@ -99,6 +99,7 @@ class CopyQueue {
   void enqueue(const Key& key, Copy& copy);
   void dequeue(const Key& key, Copy& copy);
   void record_completion(const Grant& grant);
+  void record_repair(const Grant& grant, Copy& copy, const proto::ReplicaStatus& status);
   void record_failure(const Grant& grant, Copy& copy, bool is_out_of_space);
 
   [[nodiscard]] bool may_grant() const;

@@ -9,7 +9,7 @@ LINT_PACKAGES := git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 myp
 TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist python3-libnbd \
 	libnbd-bin fio qemu-system-x86 busybox-static e2fsprogs nftables iproute2 spin nbdkit \
 	chromium chromium-sandbox chromium-driver python3-selenium python3-jsonschema prometheus \
-	libvirt0 libxml2-utils netbase
+	libvirt-clients libvirt-daemon libvirt-daemon-driver-qemu libxml2-utils netbase
 DEB_PACKAGES := dpkg-dev file
 
 INSTALL_PACKAGES := @scripts/install-packages.sh

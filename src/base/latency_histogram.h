@@ -22,11 +22,15 @@ struct LatencyHistogram {
     return kUnit * static_cast<std::int64_t>((4 + (bucket % 4)) << (bucket / 4));
   }
 
-  void add_latency(Duration latency) { ++counts[get_bucket(latency)]; }
+  void add_latency(Duration latency) {
+    ++counts[get_bucket(latency)];
+    total += latency;
+  }
   // Interpolates within the bucket. Returns 0 if the histogram is empty.
   [[nodiscard]] Duration get_quantile(double quantile) const;
 
   std::array<std::int64_t, kBucketCount> counts{};
+  Duration total{};
 
  private:
   static constexpr Duration kUnit = 4us;

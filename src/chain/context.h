@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "base/latency_histogram.h"
 #include "chain/block_client.h"
 #include "chain/commit_queue.h"
 #include "chain/contention_monitor.h"
@@ -37,6 +38,8 @@ struct ChainMetrics {
   std::uint64_t sent_recovery_bytes = 0;
   std::uint64_t received_recovery_bytes = 0;
   std::uint64_t repaired_block_count = 0;
+  LatencyHistogram sync_latencies;  // Until the appended records of one replica are durable.
+  LatencyHistogram read_latencies;  // Until the data of a read is fetched and verified.
 };
 
 // The parts of one storage server that all of its replicas share.

@@ -100,6 +100,7 @@ void Reader::fetch_data(Read read) {
   repairer_.read_repairing(range, lifetime_.guard([this, start_time, read = std::move(read)](
                                                       Result<ReadResult> result) mutable {
     const TimePoint now = context_.loop.get_time();
+    context_.metrics.read_latencies.add_latency(now - start_time);
     if (result) {
       context_.contention.record_read(result->blocks.data.size(), now - start_time, now);
       read.contention = context_.contention.get_read_contention(now - start_time,

@@ -218,6 +218,7 @@ void Replicator::start_sync() {
       position_.volume, lifetime_.guard([this, index = syncing_index_, block_count, start_time] {
         const TimePoint now = context_.loop.get_time();
         context_.contention.record_sync(block_count * kBlockSize, now - start_time, now);
+        context_.metrics.sync_latencies.add_latency(now - start_time);
         context_.forwarding.record_sync(now - start_time);
         local_contention_ = context_.contention.get_contention(now - start_time, now);
         context_.longest_sync_duration =

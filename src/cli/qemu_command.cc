@@ -60,7 +60,14 @@ std::vector<std::string> make_qemu_arguments(const admin::VolumeInfo& volume,
   return arguments;
 }
 
-void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server) {
+void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server,
+                        const QemuOptions& options) {
+  const bool has_tls = !options.tls_directory.empty();
+  if (has_tls) {
+    fmt::print(
+        "<!-- For the next element, set nbd_tls_x509_cert_dir in the host's qemu.conf to the "
+        "directory of the certificate. -->\n");
+  }
   const std::string host =
       server.socket_path.empty()
           ? fmt::format("name='{}' port='{}'", escape_xml(server.host), server.port)
@@ -68,7 +75,7 @@ void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server
   fmt::print(R"(<!-- For <devices>, with libvirt 9.2 or later. -->
 <disk type='network' device='disk'>
   <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop' rerror_policy='stop'/>
-  <source protocol='nbd' name='{}'>
+  <source protocol='nbd' name='{}'{}>
     <host {}/>
     <reconnect delay='{}'/>
   </source>
@@ -76,8 +83,9 @@ void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server
   <target dev='vda' bus='virtio'/>{}
 </disk>
 )",
-             escape_xml(format_export_name(volume.name(), volume.id())), host,
-             kReconnectDelaySeconds, volume.read_only() ? "\n  <readonly/>" : "");
+             escape_xml(format_export_name(volume.name(), volume.id())),
+             has_tls ? " tls='yes'" : "", host, kReconnectDelaySeconds,
+             volume.read_only() ? "\n  <readonly/>" : "");
 }
 
 void print_commandline_element(std::vector<std::string> arguments) {
@@ -113,8 +121,8 @@ Status print_attachment(const ClusterConfig& cluster, const QemuOptions& options
   if (options.is_json) {
     fmt::print("{}\n", Json(arguments).dump());
   } else if (options.is_libvirt) {
-    if (options.tls_directory.empty()) {
-      print_disk_element(volume, server);
+    if (options.psk_identity.empty()) {  // A <disk> element cannot name a pre-shared key.
+      print_disk_element(volume, server, options);
       fmt::print("<!-- Use only one of these two elements. -->\n");
     }
     print_commandline_element(arguments);

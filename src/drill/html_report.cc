@@ -20,6 +20,7 @@ constexpr double kTop = 42;
 constexpr double kBottom = 192;
 constexpr double kLabelWidth = 14;
 constexpr int kChartHeight = 216;
+constexpr double kMaxBudgetScale = 4;
 
 constexpr const char* kBlue = "#2463c9";
 constexpr const char* kGreen = "#17854b";
@@ -30,6 +31,8 @@ constexpr std::string_view kStyle = R"(
 body { font: 14px system-ui, sans-serif; color: #1c2330; max-width: 1000px; margin: 24px auto }
 table { border-collapse: collapse; width: 100% } td { padding: 4px 8px; border-top: 1px solid #dde }
 .pass { color: #17854b; font-weight: bold } .fail { color: #c92a2a; font-weight: bold }
+#verdict { padding: 10px 14px; border-left: 6px solid; background: #f3f5f8; font-size: 18px }
+#verdict ul { margin: 6px 0 0; color: #1c2330; font-size: 14px; font-weight: normal }
 svg { margin-top: 12px }
 )";
 
@@ -168,6 +171,12 @@ Chart make_traffic_chart(const DrillRecord& record) {
   }
   const double budget =
       static_cast<double>(record.get_final_status().recovery().zone_bandwidth()) / kMiB;
+  // A budget far above the traffic would flatten it to the axis.
+  if (std::ranges::none_of(copied.points, [budget](const auto& point) {
+        return kMaxBudgetScale * point.second >= budget;
+      })) {
+    return {fmt::format("Recovery traffic, MiB/s, of a zone budget of {:g}", budget), {copied}};
+  }
   return {"Recovery traffic, MiB/s", {make_limit("zone budget", budget, record), copied}};
 }
 
@@ -212,14 +221,50 @@ std::string format_event(const DrillRecord& record, std::size_t index) {
                      record.events[index].seconds);
 }
 
+std::string format_verdict(const DrillRecord& record, const std::vector<Check>& checks) {
+  std::string items;
+  const auto add_item = [&items](const std::string& text) {
+    items += fmt::format("<li>{}</li>", escape_html(text));
+  };
+  if (record.error) {
+    add_item("The drill ended early: " + record.error->message);
+  }
+  for (const Heal& heal : record.heals) {
+    if (!heal.is_finished) {
+      add_item(
+          fmt::format("The heal that began at {:.1f} s never finished; the drill stopped "
+                      "waiting after {:.1f} s.",
+                      heal.period.begin_seconds, heal.period.get_seconds()));
+    } else if (heal.blocked_volume_count > 0) {
+      add_item(
+          fmt::format("The heal that began at {:.1f} s never finished for {} volumes, which "
+                      "wait for space.",
+                      heal.period.begin_seconds, heal.blocked_volume_count));
+    }
+  }
+  for (const Check& check : checks) {
+    if (check.has_failed()) {
+      add_item(fmt::format("{}: {}", check.promise, check.measured));
+    }
+  }
+  const auto failed_count = std::ranges::count_if(checks, &Check::has_failed);
+  const auto applied_count = std::ranges::count_if(checks, &Check::is_applicable);
+  return fmt::format(
+      R"(<div id="verdict" class="{}">{}<ul>{}</ul></div>)", failed_count == 0 ? "pass" : "fail",
+      failed_count == 0 ? fmt::format("PASSED all {} checks", applied_count)
+                        : fmt::format("FAILED {} of {} checks", failed_count, applied_count),
+      items);
+}
+
 }  // namespace
 
 std::string format_html_report(const DrillRecord& record, const std::vector<Check>& checks) {
   std::string page = fmt::format(
       "<!DOCTYPE html>\n<html lang=\"en\"><meta charset=\"utf-8\"><title>Catena drill: "
       "{0}</title>\n"
-      "<style>{1}{2}</style>\n<h1>Drill: {0}</h1>\n<p>{3}</p>\n<table>\n",
-      escape_html(record.scenario), kStyle, kChartStyle, escape_html(record.description));
+      "<style>{1}{2}</style>\n{4}\n<h1>Drill: {0}</h1>\n<p>{3}</p>\n<table>\n",
+      escape_html(record.scenario), kStyle, kChartStyle, escape_html(record.description),
+      format_verdict(record, checks));
   for (const Check& check : checks) {
     page += fmt::format("<tr><td class=\"{0}\">{0}</td><td>{1}</td><td>{2}</td></tr>\n",
                         check.has_failed() ? "fail" : check.get_verdict(),

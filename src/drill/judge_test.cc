@@ -5,6 +5,8 @@
 
 #include <functional>
 
+#include "drill/html_report.h"
+
 namespace catena::drill {
 namespace {
 
@@ -231,6 +233,18 @@ TEST(JudgeTest, AcceptsAStaleAnswerIfTheScenarioRemovesTheLeader) {
   record.is_leader_removed = true;
   record.observations.probes[9].is_stale = true;
   EXPECT_THAT(list_failed_keys(record), IsEmpty());
+}
+
+TEST(HtmlReportTest, StartsWithTheVerdictAndNamesAnUnfinishedHeal) {
+  DrillRecord record = make_record(FaultKind::kPartition);
+  const auto get_text_before_title = [&record] {
+    const std::string page = format_html_report(record, judge_drill(record));
+    return page.substr(0, page.find("<h1>"));
+  };
+  EXPECT_THAT(get_text_before_title(), testing::HasSubstr("PASSED all"));
+  record.heals[0].is_finished = false;
+  EXPECT_THAT(get_text_before_title(),
+              testing::AllOf(testing::HasSubstr("FAILED"), testing::HasSubstr("never finished")));
 }
 
 }  // namespace

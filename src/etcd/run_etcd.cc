@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <array>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -79,7 +80,6 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=1m",
       "--snapshot-count=10000",
-      "--experimental-backend-bbolt-freelist-type=map",
       "--logger=zap",
       "--log-level=warn",
       // Otherwise a peer must connect from an address in its certificate, which rules out
@@ -139,7 +139,11 @@ Status run_etcd(const NodeConfig& config) {
   }
   pointers.push_back(nullptr);
   lock.keep_across_exec();
-  execvp(pointers.front(), pointers.data());
+  // etcd would obey the caller's proxy and ETCD_ variables. The one setting here is the default
+  // since 3.5, which refuses it as a flag but only warns about an unknown variable.
+  std::string setting = "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map";
+  const std::array<char*, 2> environment = {setting.data(), nullptr};
+  execvpe(pointers.front(), pointers.data(), environment.data());
   return make_system_error("cannot run etcd (Debian package etcd-server)");
 }
 

@@ -16,7 +16,6 @@ void ActivityMeter::add_request(bool is_write, std::uint64_t byte_count, Duratio
   if (status == IoStatus::kOk) {
     Requests& requests = requests_[is_write ? 1 : 0];
     requests.byte_count += byte_count;
-    requests.total_latency += latency;
     requests.latencies.add_latency(latency);
   } else if (status == IoStatus::kNoSpace) {
     errors_.set_no_space(errors_.no_space() + 1);
@@ -68,7 +67,7 @@ void ActivityMeter::encode_requests(const Requests& requests, proto::RequestCoun
   const auto* end = std::find_if(buckets.rbegin(), buckets.rend(), std::identity()).base();
   if (begin < end) {
     counts.set_byte_count(requests.byte_count);
-    counts.set_total_latency_ns(requests.total_latency.count());
+    counts.set_total_latency_ns(requests.latencies.total.count());
     counts.set_first_bucket(begin - buckets.begin());
     counts.mutable_latency_counts()->Add(begin, end);
   }

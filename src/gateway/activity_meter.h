@@ -27,7 +27,6 @@ class ActivityMeter {
  private:
   struct Requests {
     std::uint64_t byte_count = 0;
-    Duration total_latency{};
     LatencyHistogram latencies;
   };
 

@@ -35,6 +35,20 @@ void MetricsWriter::add_histogram(std::string_view name, std::string_view help,
   }
 }
 
+void MetricsWriter::add_histogram(std::string_view name, std::string_view help,
+                                  const LatencyHistogram& latencies) {
+  constexpr std::size_t kJoinedCount = 4;
+  std::vector<double> upper_bounds;
+  std::vector<std::uint64_t> counts(LatencyHistogram::kBucketCount / kJoinedCount);
+  for (std::size_t bucket = 0; bucket < LatencyHistogram::kBucketCount; ++bucket) {
+    counts[bucket / kJoinedCount] += latencies.counts[bucket];
+    if (bucket != 0 && bucket % kJoinedCount == 0) {
+      upper_bounds.push_back(to_seconds(LatencyHistogram::get_lower_bound(bucket)));
+    }
+  }
+  add_histogram(name, help, upper_bounds, counts, to_seconds(latencies.total));
+}
+
 std::string MetricsWriter::format() const {
   return prometheus::TextSerializer().Serialize(families_);
 }

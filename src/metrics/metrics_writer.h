@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/latency_histogram.h"
+
 namespace catena {
 
 // Values may be any text; they are escaped.
@@ -27,6 +29,9 @@ class MetricsWriter {
   void add_histogram(std::string_view name, std::string_view help,
                      std::span<const double> upper_bounds, std::span<const std::uint64_t> counts,
                      double sum, const MetricLabels& labels = {});
+  // Has one bucket for each power of two.
+  void add_histogram(std::string_view name, std::string_view help,
+                     const LatencyHistogram& latencies);
 
   // Adds `labels` to every later sample.
   void set_common_labels(MetricLabels labels) { common_labels_ = std::move(labels); }

@@ -21,6 +21,10 @@ void write_storage_metrics(StorageServer& server, MetricsWriter& writer) {
               metrics.received_recovery_bytes);
   add_counter("storage_repaired_blocks_total", "Damaged or outdated blocks that were replaced.",
               metrics.repaired_block_count);
+  writer.add_histogram("storage_sync_seconds", "Time until a replica's new records are durable.",
+                       metrics.sync_latencies);
+  writer.add_histogram("storage_read_seconds", "Time to fetch and verify the data of a read.",
+                       metrics.read_latencies);
 
   const proto::Heartbeat status = server.get_status();
   add_gauge("storage_capacity_bytes", "Capacity for live data.", status.space().capacity_bytes());

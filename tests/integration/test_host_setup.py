@@ -78,3 +78,11 @@ def test_gateway_user_serves_io_and_reads_no_other_node(cluster, work_directory)
     assert is_allowed("nobody", "cat", Path(gateway["config_file"]).with_name("node.key"))
     for path in (neighbor / "node.key", cluster.directory / "data/storage-1/store"):
         assert path.exists() and not is_allowed("nobody", "head", "-c1", path)
+
+
+def test_cluster_forms_whatever_the_environment_sets_for_etcd(register_cluster, work_directory):
+    cluster = register_cluster(work_directory / "cluster")
+    cluster.environment.update(https_proxy="http://127.0.0.1:9", ETCD_NAME="other")
+    cluster.up("--servers", 3, "--capacity", "64M")
+    # etcd bypasses a proxy for loopback addresses, so a working cluster does not prove enough.
+    assert b"proxy" not in Path(f"/proc/{cluster.get_node('etcd-1')['pid']}/environ").read_bytes()

@@ -45,3 +45,14 @@ def test_every_role_serves_valid_metrics_that_cover_the_rules(make_cluster):
     text = "".join(scrape_metrics(node) for node in nodes)
     assert text.splitlines().count("catena_config_is_leader 1") == 1
     assert sum(map(int, re.findall(r'^catena_volumes\{health="\w+"\} (\d+)', text, re.M))) == 4
+
+
+def test_storage_servers_measure_the_latency_of_their_syncs_and_reads(cluster):
+    cluster.create_volume("data")
+    with cluster.connect("data") as handle:
+        for _ in range(10):
+            handle.pwrite(b"x" * 4096, 0)
+            handle.pread(4096, 0)
+    chain = cluster.get_chain("data")
+    assert all(cluster.get_metric(server, "storage_sync_seconds_count") >= 10 for server in chain)
+    assert sum(cluster.get_metric(server, "storage_read_seconds_count") for server in chain) >= 10

@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "chain/session_table.h"
 #include "sim/campaign/fault_injector.h"
+#include "sim/campaign/operator_rollback.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
@@ -55,9 +56,18 @@ class SeedRun {
       : world_(seed), cluster_(world_, draw_cluster_options(random_, options)) {}
 
   std::uint64_t execute() {
+    wait_for_servers();
+    const bool has_overload = !is_space_scarce() && random_.draw_chance(0.1);
+    if (!has_overload && !is_space_scarce() && cluster_.get_options().server_count > kCopyCount &&
+        random_.draw_chance(0.1)) {
+      using enum RollbackKind;
+      run_operator_rollback(cluster_, workload_,
+                            random_.draw_choice({kConfirm, kLoneWitness, kForcedRebuild,
+                                                 kSalvageOldCopy, kSalvageMerged}));
+    }
     create_volumes();
     // It comes first, because a connection may close seconds after an earlier fault has ended.
-    if (!is_space_scarce() && random_.draw_chance(0.1)) {
+    if (has_overload) {
       check_overload();
     }
     if (random_.draw_chance(0.15)) {
@@ -83,12 +93,15 @@ class SeedRun {
     return cluster_.get_options().capacity_blocks == kSmallCapacityBlocks;
   }
 
-  void create_volumes() {
+  void wait_for_servers() {
     const std::uint32_t server_count = cluster_.get_options().server_count;
     while (get_cluster_status(cluster_).servers().up() < server_count) {
       require(world_.get_time() < kLivenessTimeout, "liveness: not every server has registered");
       world_.run_for(100ms);
     }
+  }
+
+  void create_volumes() {
     std::set<IoStatus> expected_errors;
     if (is_space_scarce()) {
       expected_errors.insert(IoStatus::kNoSpace);

@@ -211,6 +211,18 @@ void InvariantMonitor::handle_metadata_restore(const MetadataBatch& snapshot) {
   }
 }
 
+void InvariantMonitor::discard_history(VolumeId volume) {
+  VolumeState& state = volumes_[volume];
+  state.has_discarded_history = true;
+  state.committed_checksums.clear();
+  if (const proto::VolumeRecord* record = metadata_.find_volume(volume)) {
+    state.activations.erase(state.activations.upper_bound(record->volume().epoch()),
+                            state.activations.end());
+    state.uncommitted_epoch = 0;
+    state.last_served_epoch = 0;
+  }
+}
+
 void InvariantMonitor::record_volume(const proto::Volume& volume) {
   VolumeState& state = volumes_[volume.spec().id()];
   state.is_deleted |= volume.is_deleted();
@@ -270,6 +282,9 @@ void InvariantMonitor::check_delete_orders(const proto::Volume& volume) {
 
 void InvariantMonitor::handle_replica_removal(NodeId server, VolumeId volume) {
   VolumeState& state = volumes_[volume];
+  if (state.has_discarded_history) {
+    return;
+  }
   require(state.is_deleted || state.replicas[server].has_delete_order,
           "I5: {} deleted volume={} without a committed order", server, volume);
   require(

@@ -35,6 +35,9 @@ class InvariantMonitor {
   void handle_durable_record(NodeId server, const RecordSummary& record);
   void handle_committed_record(NodeId server, VolumeId volume, const RecordSummary& record);
   void handle_replica_removal(NodeId server, VolumeId volume);
+  // The operator is about to accept the loss of committed records of `volume`. Their indexes may
+  // then be reused, and a replica may be emptied.
+  void discard_history(VolumeId volume);
 
   // Returns the committed state of the config service.
   [[nodiscard]] const MetadataState& get_metadata() const { return metadata_; }
@@ -71,6 +74,7 @@ class InvariantMonitor {
     Epoch uncommitted_epoch = 0;
     Epoch last_io_epoch = 0;  // In which a record was appended or a read was answered.
     bool is_deleted = false;
+    bool has_discarded_history = false;
     bool is_rolled_back = false;  // Until its record is next committed.
   };
 

@@ -85,6 +85,7 @@ class Cluster {
   [[nodiscard]] std::vector<NodeId> list_nodes(Role role = Role::kNone) const;
   [[nodiscard]] const MetadataState& get_metadata() const { return monitor_.get_metadata(); }
   [[nodiscard]] const InvariantMonitor& get_monitor() const { return monitor_; }
+  InvariantMonitor& get_monitor() { return monitor_; }
   // Returns a hash of the time, the endpoints and the size of every message so far.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
 

@@ -62,6 +62,12 @@ void add_rebuild_command(CLI::App& group) {
         fmt::print("Rebuilt {} from {}\n",
                    format_count(response.rebuilt().volume_count(), "volume"),
                    format_count(response.rebuilt().server_count(), "server"));
+        if (const auto count = response.rebuilt().suspended_credential_count(); count != 0) {
+          fmt::print(
+              "Suspended {}. Revoke again those that were revoked since the store was saved, then "
+              "run `catena credential resume --all`\n",
+              format_count(count, "credential"));
+        }
       },
       kRebuildTimeout);
 }

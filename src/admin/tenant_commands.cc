@@ -127,12 +127,16 @@ Status list_credentials(const CommandContext& context, admin::Request& request) 
   request.mutable_list_tenants();
   CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.read(request));
   Json json = Json::array();
-  std::vector<TableRow> rows{{"IDENTITY", "TENANT"}};
+  std::vector<TableRow> rows{{"IDENTITY", "TENANT", "STATE"}};
   for (const admin::TenantInfo& tenant : response.tenant_list().tenants()) {
-    for (const std::string& identity : tenant.credentials()) {
-      json.push_back({{"identity", identity}, {"tenant", tenant.name()}});
-      rows.push_back({identity, tenant.name()});
-    }
+    const auto add_rows = [&](const auto& identities, const char* state) {
+      for (const std::string& identity : identities) {
+        json.push_back({{"identity", identity}, {"tenant", tenant.name()}, {"state", state}});
+        rows.push_back({identity, tenant.name(), state});
+      }
+    };
+    add_rows(tenant.credentials(), "active");
+    add_rows(tenant.suspended_credentials(), "suspended");
   }
   context.is_json ? print_json(json) : print_table(rows);
   return {};
@@ -144,6 +148,20 @@ void add_revoke_command(CLI::App& group) {
                        "Identity of the credential");
   command.set_printer([](const admin::Request& request, const auto&) {
     fmt::print("Revoked credential {}\n", request.revoke_credential().identity());
+  });
+}
+
+void add_resume_command(CLI::App& group) {
+  const AdminCommand command(group, "resume",
+                             "Accept a credential again that `catena config rebuild` suspended");
+  auto* resume = command.request->mutable_resume_credentials();
+  command.app.add_option("identity", *resume->mutable_identity(), "Identity of the credential");
+  command.app.add_flag_callback(
+      "--all", [=] { resume->set_all(true); },
+      "Every suspended credential; first repeat the revocations that the store has lost");
+  command.set_printer([=](const auto&, const auto&) {
+    fmt::print("Resumed {}\n",
+               resume->all() ? "all credentials" : "credential " + resume->identity());
   });
 }
 
@@ -160,6 +178,7 @@ void add_tenant_commands(CLI::App& program) {
   add_create_credential_command(credentials);
   AdminCommand(credentials, "list", "List credentials").set_action(list_credentials);
   add_revoke_command(credentials);
+  add_resume_command(credentials);
 }
 
 }  // namespace catena

@@ -50,7 +50,7 @@ std::string format_limits(const admin::VolumeInfo& volume) {
 
 void print_volume(const admin::Request& /*request*/, const admin::Response& response) {
   const admin::VolumeInfo& volume = response.volume();
-  print_table({
+  std::vector<TableRow> rows({
       {"Name:", volume.name()},
       {"Tenant:", volume.tenant()},
       {"Size:", fmt::format("{}, {} used{}", format_size(volume.size_bytes()),
@@ -62,6 +62,10 @@ void print_volume(const admin::Request& /*request*/, const admin::Response& resp
       {"Limits:", format_limits(volume)},
       {"Attached:", join_names(volume.attached_gateways())},
   });
+  if (!volume.data_loss().empty()) {
+    rows.push_back({"Data loss:", volume.data_loss()});
+  }
+  print_table(rows);
 }
 
 template <typename Request>
@@ -246,13 +250,62 @@ void add_confirm_command(CLI::App& group) {
   });
 }
 
+void print_salvage_report(const admin::Request& request, const admin::Response& response) {
+  const admin::SalvageReport& report = response.salvage();
+  std::vector<TableRow> rows{
+      {"Remains:",
+       fmt::format("{} on {}", format_size(report.remaining_bytes()), report.server())}};
+  if (report.lost_write_count() != 0) {
+    rows.push_back({"Lost:", fmt::format("{} at unknown offsets, at most {}",
+                                         format_count(report.lost_write_count(), "write"),
+                                         format_size(report.max_lost_bytes()))});
+  }
+  if (report.lacks_last_writes()) {
+    rows.push_back(
+        {"Lost:", "every write since that server left the chain or its disk was copied"});
+  }
+  rows.push_back({"Effect:", "a block whose last write is lost reads as older data or as zeroes"});
+  if (!report.divergent_servers().empty()) {
+    rows.push_back({"Unused:", join_names(report.divergent_servers()) +
+                                   ", whose history was discarded earlier"});
+  }
+  if (!report.unreachable_servers().empty()) {
+    rows.push_back(
+        {"Unreachable:", join_names(report.unreachable_servers()) + ", which may hold more"});
+  }
+  const std::string& name = request.salvage_volume().name();
+  if (!report.applied()) {
+    rows.push_back({"Result:", "nothing was changed; add --accept-loss to salvage " + name});
+  } else if (report.needs_merge()) {
+    rows.push_back({"Result:", "the replicas are being merged; `catena volume explain " + name +
+                                   "` says whether to repeat the command"});
+  } else {
+    rows.push_back({"Result:", name + " is salvaged; check its file system before use"});
+  }
+  print_table(rows);
+}
+
+void add_salvage_command(CLI::App& group) {
+  const AdminCommand command(
+      group, "salvage", "Report what a volume has lost for good, and continue it from the rest");
+  auto* salvage = command.request->mutable_salvage_volume();
+  command.add_argument("name", salvage->mutable_name(), kNameHelp);
+  command.app.add_flag_callback(
+      "--accept-loss", [=] { salvage->set_accept_loss(true); },
+      "Salvage it; without this flag the command only reports");
+  command.app.add_flag_callback(
+      "--force", [=] { salvage->set_force(true); }, "Also if an NBD client is connected");
+  command.set_printer(print_salvage_report);
+}
+
 }  // namespace
 
 void add_volume_commands(CLI::App& program) {
   CLI::App& group = get_command_group(program, "volume", "Manage volumes");
-  for (const auto add_command : {add_create_command, add_list_command, add_show_command,
-                                 add_resize_command, add_update_command, add_delete_command,
-                                 add_attach_command, add_explain_command, add_confirm_command}) {
+  for (const auto add_command :
+       {add_create_command, add_list_command, add_show_command, add_resize_command,
+        add_update_command, add_delete_command, add_attach_command, add_explain_command,
+        add_confirm_command, add_salvage_command}) {
     add_command(group);
   }
 }

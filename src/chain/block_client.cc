@@ -68,6 +68,7 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
   message.set_omit_data_extents(!query.include_data_extents);
   message.set_max_continuation_count(query.max_continuation_count);
   message.set_is_repair(query.is_repair);
+  *message.mutable_rollbacks() = query.rollbacks;
   send_protobuf(transport_, peer, Lane::kBulk, MessageType::kBlockRequest, message);
 
   Request& request = requests_.try_emplace(request_id, loop_).first->second;

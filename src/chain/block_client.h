@@ -8,6 +8,7 @@
 #include "io/transport.h"
 #include "store/store.h"
 #include "wire/chain.pb.h"
+#include "wire/rollback.h"
 
 namespace catena {
 
@@ -20,6 +21,7 @@ struct BlockQuery {
   bool include_data_extents = true;          // If both are false, the reply has only tombstones.
   std::uint32_t max_continuation_count = 0;  // Further batches that the source may send unasked.
   bool is_repair = false;                    // See proto::BlockRequest.
+  Rollbacks rollbacks;
 };
 
 struct FetchedBlocks {

@@ -70,16 +70,16 @@ void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
   }
   const NodeId peer = repair.remaining_peers.back();
   repair.remaining_peers.pop_back();
-  context_.block_client.fetch(
-      peer, make_repair_query(log_.get_volume(), {block, block + 1}), kFetchTimeout,
-      lifetime_.guard([this, block](Result<FetchedBlocks> fetched) {
-        if (fetched) {
-          install(block, std::move(*fetched));
-          return;
-        }
-        repairs_.at(block).may_have_unreachable_copy |= fetched.error().code == ErrorCode::kTimeout;
-        fetch_from_next_peer(block);
-      }));
+  context_.block_client.fetch(peer, make_repair_query(log_, {block, block + 1}), kFetchTimeout,
+                              lifetime_.guard([this, block](Result<FetchedBlocks> fetched) {
+                                if (fetched) {
+                                  install(block, std::move(*fetched));
+                                  return;
+                                }
+                                repairs_.at(block).may_have_unreachable_copy |=
+                                    fetched.error().code == ErrorCode::kTimeout;
+                                fetch_from_next_peer(block);
+                              }));
 }
 
 void BlockRepairer::install(std::uint64_t block, FetchedBlocks fetched) {

@@ -211,7 +211,7 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
   reply.message.set_continued_block(request.is_continuation ? request.message.first_block() : 0);
   Replica* replica = find_replica_(request.message.volume_id());
   const ReplicaLog* log = replica == nullptr ? nullptr : replica->find_log();
-  if (log == nullptr || !result) {
+  if (log == nullptr || !result || is_divergent(log->get_position(), request.message.rollbacks())) {
     callback(std::move(reply));
     return;
   }

@@ -49,7 +49,10 @@ void ChangeCoordinator::handle_reply(NodeId sender, const proto::ChangeReply& re
   if (is_done || (step_ == Request::ACTIVATE && !participant->is_old_member)) {
     participant->is_awaited = false;
     participant->is_full = reply.is_full();
-    base_index_ = std::max(base_index_, step_ == Request::SEAL ? reply.commit_index() : 0);
+    // A joining replica is ahead of the members only if it is divergent.
+    if (step_ == Request::SEAL && participant->is_old_member) {
+      base_index_ = std::max(base_index_, reply.commit_index());
+    }
     timeout_count_ = 0;
     if (std::ranges::none_of(participants_, &Participant::is_awaited)) {
       finish_step();
@@ -104,6 +107,8 @@ proto::ChangeRequest ChangeCoordinator::make_request(const Participant& particip
     prepare.set_previous_epoch(change_.previous_epoch());
     prepare.set_base_index(base_index_);
     prepare.set_last_index(log_.get_last_index());
+    *prepare.mutable_rollbacks() = log_.get_activation().rollbacks();
+    prepare.set_may_discard(log_.is_full());
     prepare.set_source(std::to_underlying(context_.self));
     prepare.set_source_address(
         std::ranges::find(participants_, context_.self, &Participant::get_server)

@@ -18,8 +18,12 @@ void record_damage(ChainContext& context, ReplicaLog& log, const IntervalSet& bl
   context.host.report_status(log.get_volume());
 }
 
-BlockQuery make_repair_query(VolumeId volume, Interval range) {
-  return {.volume = volume, .range = range, .versions = get_all_versions(), .is_repair = true};
+BlockQuery make_repair_query(const ReplicaLog& log, Interval range) {
+  return {.volume = log.get_volume(),
+          .range = range,
+          .versions = get_all_versions(),
+          .is_repair = true,
+          .rollbacks = log.get_activation().rollbacks()};
 }
 
 BlockBatch make_repair_batch(std::uint64_t first_block, FetchedBlocks& fetched,

@@ -11,7 +11,7 @@ namespace catena {
 void record_damage(ChainContext& context, ReplicaLog& log, const IntervalSet& blocks);
 
 // Returns the query for whatever another replica holds in `range`.
-BlockQuery make_repair_query(VolumeId volume, Interval range);
+BlockQuery make_repair_query(const ReplicaLog& log, Interval range);
 
 // Turns the reply to a repair query that began at `first_block` into a batch for a replica with
 // `commit_index`. The batch has a tombstone of version 0 where the source has nothing.

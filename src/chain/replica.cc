@@ -1,5 +1,7 @@
 #include "chain/replica.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
@@ -29,6 +31,12 @@ std::optional<ChainPosition> find_position(const proto::Volume& volume, NodeId s
   }
   position.index = entry - position.members.begin();
   return position;
+}
+
+bool is_salvaged_server(const proto::Volume& volume, NodeId server) {
+  return std::ranges::any_of(volume.rollbacks(), [&](const proto::Rollback& rollback) {
+    return rollback.epoch() == volume.epoch() && NodeId{rollback.salvaged_server()} == server;
+  });
 }
 
 bool has_error(const Status& status, ErrorCode code) {
@@ -94,6 +102,19 @@ void Replica::apply_prepare(const proto::Prepare& prepare, LogFetcher::Completio
   if (log_fetcher_) {
     return;
   }
+  if (log_ && NodeId{prepare.source()} != context_.self &&
+      (log_->get_previous_epoch() > prepare.previous_epoch() ||
+       is_divergent(log_->get_position(), prepare.rollbacks()))) {
+    if (!prepare.may_discard()) {
+      count_probe("chain.divergent_replica_kept");
+      completion({});
+      return;
+    }
+    count_probe("chain.divergent_replica_discarded");
+    spdlog::warn("volume={} is emptied: its log through index={} holds discarded writes", volume_,
+                 log_->get_commit_index());
+    remove_log();
+  }
   if (!log_ && !context_.store.can_add_replica()) {
     completion(make_error(ErrorCode::kNoSpace, "no space for another replica"));
     return;
@@ -114,16 +135,17 @@ void Replica::apply_prepare(const proto::Prepare& prepare, LogFetcher::Completio
   }
   log_->commit_through(std::min(log_->get_last_index(), prepare.base_index()));
   if (log_->get_last_index() == prepare.last_index()) {
-    complete_prepare(epoch);
+    complete_prepare(epoch, prepare.previous_epoch());
     completion({});
     return;
   }
   log_fetcher_ = std::make_unique<LogFetcher>(
       context_, *log_, prepare,
-      [this, epoch, completion = std::move(completion)](const Status& status) mutable {
+      [this, epoch, previous_epoch = prepare.previous_epoch(),
+       completion = std::move(completion)](const Status& status) mutable {
         log_fetcher_.reset();
         if (status) {
-          complete_prepare(epoch);
+          complete_prepare(epoch, previous_epoch);
         }
         completion(status);
       });
@@ -143,6 +165,9 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
   if (is_first) {
     // Every member has stored these records, so every later epoch will contain them.
     log_->commit_through(log_->get_last_index());
+    if (is_salvaged_server(volume, context_.self)) {
+      log_->advance_cursor({log_->get_gaps(), kMaxVolumeBlockCount}, 0);
+    }
   }
   if (is_first ||
       (volume.revision() > stored.revision() && volume.members_size() == stored.members_size())) {
@@ -228,16 +253,9 @@ void Replica::handle_delete_order(const proto::DeleteOrder& order) {
   if (order.epoch() >= sealed_epoch_ && order.record_epoch() >= get_prepared_epoch()) {
     stop_service();
     coordinator_.reset();
-    end_task(task_);
-    end_task(repair_task_);
-    repairer_.reset();
-    if (log_) {
-      log_.reset();
-      context_.store.remove_replica(volume_);
-    }
+    remove_log();
     deleted_epoch_ = std::max(deleted_epoch_, order.epoch());
     sealed_epoch_ = 0;
-    first_prepared_epoch_ = 0;
   } else {
     count_probe("chain.delete_order_void");
   }
@@ -328,6 +346,8 @@ proto::ReplicaStatus Replica::make_status() {
   if (log_) {
     const SessionTable::Counters& counters = log_->get_sessions().get_counters();
     status.set_prepared_epoch(std::max<Epoch>(log_->get_prepared_epoch(), 1));
+    status.set_previous_epoch(log_->get_previous_epoch());
+    status.set_activated_epoch(log_->get_activation().epoch());
     status.set_commit_index(log_->get_commit_index());
     status.set_last_index(log_->get_last_index());
     *status.mutable_gaps() = encode_intervals(log_->get_gaps());
@@ -392,6 +412,17 @@ void Replica::create_log(ReplicaLog log) {
   repairer_.emplace(context_, *log_);
 }
 
+void Replica::remove_log() {
+  end_task(task_);
+  end_task(repair_task_);
+  repairer_.reset();
+  if (log_) {
+    log_.reset();
+    context_.store.remove_replica(volume_);
+  }
+  first_prepared_epoch_ = 0;
+}
+
 void Replica::stop_service() {
   last_command_time_ = context_.loop.get_time();
   seal_lifetime_.reset();
@@ -400,8 +431,8 @@ void Replica::stop_service() {
   log_fetcher_.reset();
 }
 
-void Replica::complete_prepare(Epoch epoch) {
-  log_->set_prepared_epoch(epoch);
+void Replica::complete_prepare(Epoch epoch, Epoch previous_epoch) {
+  log_->set_prepared_epoch(epoch, previous_epoch);
   if (first_prepared_epoch_ == 0) {
     first_prepared_epoch_ = epoch;
   }

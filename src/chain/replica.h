@@ -74,7 +74,8 @@ class Replica {
   void apply_prepare(const proto::Prepare& prepare, LogFetcher::Completion completion);
   void apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision);
   static void end_task(std::unique_ptr<GrantedTask>& task);
-  void complete_prepare(Epoch epoch);
+  void complete_prepare(Epoch epoch, Epoch previous_epoch);
+  void remove_log();
   [[nodiscard]] Epoch get_prepared_epoch() const { return log_ ? log_->get_prepared_epoch() : 0; }
   void answer_probe(NodeId head, proto::ChangeRequest probe, int remaining_poll_count);
   void send_change_reply(NodeId head, Epoch epoch, proto::ChangeRequest::Step step,

@@ -115,10 +115,17 @@ void ReplicaLog::skip_to(LogIndex index, const SessionTable& sessions) {
   store_commit_index();
 }
 
-void ReplicaLog::set_prepared_epoch(Epoch epoch) {
+void ReplicaLog::set_prepared_epoch(Epoch epoch, Epoch previous_epoch) {
   metadata_.set_prepared_epoch(epoch);
+  metadata_.set_previous_epoch(previous_epoch);
   repair_sources_.clear();  // A replica that rejoins commits its last records.
   store_metadata();
+}
+
+LogPosition ReplicaLog::get_position() const {
+  return {.prepared_epoch = get_prepared_epoch(),
+          .known_epoch = std::max(get_previous_epoch(), get_activation().epoch()),
+          .commit_index = commit_index_};
 }
 
 void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision* decision) {

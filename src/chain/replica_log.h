@@ -7,6 +7,7 @@
 #include "chain/metadata.pb.h"
 #include "chain/session_table.h"
 #include "store/store.h"
+#include "wire/rollback.h"
 
 namespace catena {
 
@@ -48,7 +49,9 @@ class ReplicaLog {
   void skip_to(LogIndex index, const SessionTable& sessions);
 
   [[nodiscard]] Epoch get_prepared_epoch() const { return metadata_.prepared_epoch(); }
-  void set_prepared_epoch(Epoch epoch);
+  [[nodiscard]] Epoch get_previous_epoch() const { return metadata_.previous_epoch(); }
+  void set_prepared_epoch(Epoch epoch, Epoch previous_epoch);
+  [[nodiscard]] LogPosition get_position() const;
   [[nodiscard]] const proto::Volume& get_activation() const { return metadata_.activation(); }
   // `decision` is null for a committed record.
   void set_activation(proto::Volume volume, const proto::ChainDecision* decision);

@@ -84,8 +84,7 @@ void Scrub::repair_next_range() {
     return;
   }
   const Interval requested = blocks_to_repair_.get_intervals().front();
-  fetch(make_repair_query(get_log().get_volume(), requested), [this,
-                                                               requested](FetchedBlocks fetched) {
+  fetch(make_repair_query(get_log(), requested), [this, requested](FetchedBlocks fetched) {
     BlockBatch batch = make_repair_batch(requested.begin, fetched, get_log().get_commit_index());
     is_source_exhausted_ &= !is_source_behind(fetched.commit_index);
     fetched_block_count_ += batch.blocks.get_block_count();

@@ -6,6 +6,7 @@
 #include "config/admin_tenants.h"
 #include "config/admin_volumes.h"
 #include "config/incomplete_volumes.h"
+#include "config/salvage.h"
 
 namespace catena::config {
 namespace {
@@ -92,6 +93,8 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
       return start_volume_deletion(zone_, request.delete_volume());
     case admin::Request::kAttachVolume:
       return start_volume_attachment(zone_, detector_, request.attach_volume());
+    case admin::Request::kSalvageVolume:
+      return start_salvage(zone_, request.salvage_volume());
     default:
       return [result = apply_change(request)] { return result; };
   }
@@ -119,6 +122,8 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return add_credential(zone_, request.add_credential());
     case admin::Request::kRevokeCredential:
       return revoke_credential(zone_, request.revoke_credential());
+    case admin::Request::kResumeCredentials:
+      return resume_credentials(zone_, request.resume_credentials());
     case admin::Request::kSetSetting:
       return set_setting(zone_, request.set_setting().key(), request.set_setting().value());
     case admin::Request::kPauseRecovery:

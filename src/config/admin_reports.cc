@@ -7,11 +7,13 @@
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
+#include "config/admin_tenants.h"
 #include "config/attachments.h"
 #include "config/automatic_drain.h"
 #include "config/chain_planner.h"
 #include "config/damage_report.h"
 #include "config/incomplete_volumes.h"
+#include "config/rollback_policy.h"
 
 namespace catena::config {
 namespace {
@@ -214,6 +216,12 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
                                 zone.unknown_volumes.size()),
                     "catena config rebuild"});
   }
+  if (const std::size_t count = count_suspended_credentials(zone.tenants); count != 0) {
+    add_problem(
+        0,
+        {fmt::format("the last rebuild has suspended {} credentials; revoke or resume them", count),
+         "catena credential resume"});
+  }
   if (zone.committer.is_stalled()) {
     add_problem(0, {"a commit to etcd is overdue, and every change waits for it"});
   }
@@ -262,6 +270,9 @@ admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
   info.set_iops_limit(spec.iops_limit());
   info.set_bandwidth_limit(spec.bandwidth_limit());
   info.set_burst_seconds(spec.burst_seconds());
+  if (record.has_data_loss()) {
+    info.set_data_loss(describe_data_loss(record.data_loss()));
+  }
   for (const proto::Member& member : record.members()) {
     admin::ChainMemberInfo& entry = *info.add_chain();
     entry.set_server(format_node_id(NodeId{member.server()}));

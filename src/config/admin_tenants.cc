@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
@@ -15,6 +16,12 @@ constexpr int kMaxCredentialsPerTenant = 64;
 constexpr std::size_t kMinKeyBytes = 16;
 constexpr std::size_t kMaxKeyBytes = 64;
 
+using Credentials = google::protobuf::RepeatedPtrField<proto::TenantCredential>;
+
+std::array<const Credentials*, 2> list_credential_sets(const proto::TenantRecord& record) {
+  return {&record.credentials(), &record.suspended_credentials()};
+}
+
 Result<TenantState*> find_tenant(Zone& zone, std::string_view name) {
   const auto entry = zone.tenants.find(name);
   if (entry == zone.tenants.end()) {
@@ -25,9 +32,10 @@ Result<TenantState*> find_tenant(Zone& zone, std::string_view name) {
 
 TenantState* find_credential_owner(Zone& zone, const std::string& identity) {
   for (auto& [name, tenant] : zone.tenants) {
-    if (std::ranges::count(tenant.record.credentials(), identity,
-                           &proto::TenantCredential::identity) != 0) {
-      return &tenant;
+    for (const Credentials* credentials : list_credential_sets(tenant.record)) {
+      if (std::ranges::count(*credentials, identity, &proto::TenantCredential::identity) != 0) {
+        return &tenant;
+      }
     }
   }
   return nullptr;
@@ -42,6 +50,9 @@ admin::TenantInfo describe_tenant(const TenantState& tenant) {
   for (const proto::TenantCredential& credential : tenant.record.credentials()) {
     info.add_credentials(credential.identity());
   }
+  for (const proto::TenantCredential& credential : tenant.record.suspended_credentials()) {
+    info.add_suspended_credentials(credential.identity());
+  }
   return info;
 }
 
@@ -52,21 +63,36 @@ admin::Response write_tenant(Zone& zone, const TenantState& tenant) {
   return response;
 }
 
-void record_revocation(Zone& zone, const TenantState& tenant, const std::string& identity) {
-  proto::RevocationRecord& record = zone.revocations[identity];
-  record.set_tenant(tenant.record.name());
-  zone.committer.write(make_revocation_key(identity), record);
+void revoke_credentials(Zone& zone, proto::TenantRecord& tenant,
+                        const std::function<bool(const std::string& identity)>& is_selected) {
+  const auto revoke_if_selected = [&](const proto::TenantCredential& credential) {
+    if (!is_selected(credential.identity())) {
+      return false;
+    }
+    proto::RevocationRecord& record = zone.revocations[credential.identity()];
+    record.set_tenant(tenant.name());
+    zone.committer.write(make_revocation_key(credential.identity()), record);
+    return true;
+  };
+  erase_elements(*tenant.mutable_credentials(), revoke_if_selected);
+  erase_elements(*tenant.mutable_suspended_credentials(), revoke_if_selected);
 }
 
 }  // namespace
+
+void revoke_all_credentials(Zone& zone, proto::TenantRecord& tenant) {
+  revoke_credentials(zone, tenant, [](const std::string&) { return true; });
+}
 
 Status check_credential_capacity(const TenantStates& tenants,
                                  const proto::TenantCredential& added) {
   constexpr std::size_t kFieldHeaderSize = 3;
   std::size_t byte_count = kFieldHeaderSize + added.ByteSizeLong();
   for (const auto& [name, tenant] : tenants) {
-    for (const proto::TenantCredential& credential : tenant.record.credentials()) {
-      byte_count += kFieldHeaderSize + credential.ByteSizeLong();
+    for (const Credentials* credentials : list_credential_sets(tenant.record)) {
+      for (const proto::TenantCredential& credential : *credentials) {
+        byte_count += kFieldHeaderSize + credential.ByteSizeLong();
+      }
     }
   }
   if (byte_count > kMaxCredentialBytes) {
@@ -101,14 +127,18 @@ admin::Response list_tenants(const TenantStates& tenants) {
 
 AdminResult set_tenant(Zone& zone, const admin::SetTenantRequest& request) {
   CATENA_RETURN_IF_ERROR(validate_name("tenant", request.name()));
-  TenantState& tenant = zone.tenants[request.name()];
+  const auto [entry, is_new] = zone.tenants.try_emplace(request.name());
+  TenantState& tenant = entry->second;
+  if (is_new) {
+    tenant.record.set_id(zone.committer.allocate_revision());
+  }
   tenant.record.set_name(request.name());
   tenant.record.set_quota_bytes(request.quota_bytes());
   return write_tenant(zone, tenant);
 }
 
 AdminResult delete_tenant(Zone& zone, const admin::TenantName& request) {
-  CATENA_ASSIGN_OR_RETURN(const TenantState* tenant, find_tenant(zone, request.name()));
+  CATENA_ASSIGN_OR_RETURN(TenantState * tenant, find_tenant(zone, request.name()));
   if (request.name() == kDefaultTenant) {
     return make_error(ErrorCode::kFailedPrecondition, "tenant '{}' cannot be deleted",
                       kDefaultTenant);
@@ -117,9 +147,7 @@ AdminResult delete_tenant(Zone& zone, const admin::TenantName& request) {
     return make_error(ErrorCode::kFailedPrecondition, "tenant {} still has volume_count={}",
                       quote_text(request.name()), tenant->volume_count);
   }
-  for (const proto::TenantCredential& credential : tenant->record.credentials()) {
-    record_revocation(zone, *tenant, credential.identity());
-  }
+  revoke_all_credentials(zone, tenant->record);
   zone.tenants.erase(request.name());
   zone.committer.erase(make_tenant_key(request.name()));
   return make_empty_response();
@@ -152,7 +180,8 @@ AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& reques
     return make_error(ErrorCode::kAlreadyExists, "credential {} already exists",
                       quote_text(request.identity()));
   }
-  if (tenant->record.credentials_size() >= kMaxCredentialsPerTenant) {
+  if (tenant->record.credentials_size() + tenant->record.suspended_credentials_size() >=
+      kMaxCredentialsPerTenant) {
     return make_error(ErrorCode::kFailedPrecondition, "tenant {} has the maximum of {} credentials",
                       quote_text(request.tenant()), kMaxCredentialsPerTenant);
   }
@@ -160,6 +189,7 @@ AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& reques
   credential.set_identity(request.identity());
   credential.set_tenant(request.tenant());
   credential.set_pre_shared_key(key_bytes);
+  credential.set_min_certificate_time(zone.committer.get_cluster().rebuild_time());
   CATENA_RETURN_IF_ERROR(check_credential_capacity(zone.tenants, credential));
   *tenant->record.add_credentials() = std::move(credential);
   return write_tenant(zone, *tenant);
@@ -171,13 +201,42 @@ AdminResult revoke_credential(Zone& zone, const admin::CredentialName& request) 
     return make_error(ErrorCode::kNotFound, "credential {} does not exist",
                       quote_text(request.identity()));
   }
-  record_revocation(zone, *tenant, request.identity());
-  erase_elements(*tenant->record.mutable_credentials(),
-                 [&](const proto::TenantCredential& credential) {
-                   return credential.identity() == request.identity();
-                 });
+  revoke_credentials(zone, tenant->record,
+                     [&](const std::string& identity) { return identity == request.identity(); });
   write_tenant(zone, *tenant);
   return make_empty_response();
+}
+
+AdminResult resume_credentials(Zone& zone, const admin::ResumeCredentialsRequest& request) {
+  if (request.all() != request.identity().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "expected either an identity or all=true");
+  }
+  if (!request.all() && find_credential_owner(zone, request.identity()) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "credential {} does not exist",
+                      quote_text(request.identity()));
+  }
+  for (auto& [name, tenant] : zone.tenants) {
+    proto::TenantRecord& record = tenant.record;
+    const auto resume_if_selected = [&](const proto::TenantCredential& credential) {
+      const bool is_selected = request.all() || credential.identity() == request.identity();
+      if (is_selected) {
+        *record.add_credentials() = credential;
+      }
+      return is_selected;
+    };
+    if (erase_elements(*record.mutable_suspended_credentials(), resume_if_selected)) {
+      write_tenant(zone, tenant);
+    }
+  }
+  return make_empty_response();
+}
+
+std::size_t count_suspended_credentials(const TenantStates& tenants) {
+  std::size_t count = 0;
+  for (const auto& [name, tenant] : tenants) {
+    count += tenant.record.suspended_credentials_size();
+  }
+  return count;
 }
 
 }  // namespace catena::config

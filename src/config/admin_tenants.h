@@ -21,5 +21,11 @@ AdminResult set_tenant(Zone& zone, const admin::SetTenantRequest& request);
 AdminResult delete_tenant(Zone& zone, const admin::TenantName& request);
 AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& request);
 AdminResult revoke_credential(Zone& zone, const admin::CredentialName& request);
+// The caller writes or erases `tenant`.
+void revoke_all_credentials(Zone& zone, proto::TenantRecord& tenant);
+
+// A rebuild suspends every credential, because the store may have forgotten its revocation.
+AdminResult resume_credentials(Zone& zone, const admin::ResumeCredentialsRequest& request);
+std::size_t count_suspended_credentials(const TenantStates& tenants);
 
 }  // namespace catena::config

@@ -168,6 +168,7 @@ class VolumeCreation {
     spec.set_id(cluster.last_volume_id());
     spec.set_name(name);
     spec.set_tenant(request_.tenant());
+    spec.set_tenant_id(zone_.tenants[request_.tenant()].record.id());
     spec.set_size_bytes(request_.size_bytes());
     spec.set_is_read_only(request_.read_only());
     spec.set_iops_limit(request_.iops_limit());

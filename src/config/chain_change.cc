@@ -6,6 +6,9 @@
 
 #include "base/probe.h"
 #include "config/retry_policy.h"
+#include "config/rollback_policy.h"
+#include "config/salvage.h"
+#include "wire/rollback.h"
 #include "wire/volume_record.h"
 
 namespace catena::config {
@@ -90,6 +93,12 @@ proto::Prepare make_prepare(Zone& zone, const VolumeState& volume,
   prepare.set_last_index(reconciliation.last_index);
   prepare.set_source(std::to_underlying(reconciliation.source));
   prepare.set_source_address(zone.get_server(reconciliation.source).record.address());
+  const ChainChange& change = *volume.change;
+  *prepare.mutable_rollbacks() = volume.record.volume().rollbacks();
+  if (change.rollback) {
+    *prepare.add_rollbacks() = *change.rollback;
+  }
+  prepare.set_may_discard(may_discard_divergent_replicas(change));
   return prepare;
 }
 
@@ -171,7 +180,8 @@ Blocker describe_missing_witness(const VolumeState& volume) {
     return {fmt::format("no reachable server holds the latest writes; waiting for {}",
                         fmt::join(missing, " or "))};
   }
-  return {"every member has lost its disk or runs on an old one; restore the disk of one member"};
+  return {"every member has lost its disk or runs on an old one; restore the disk of one member",
+          fmt::format("catena volume salvage {}", record.spec().name())};
 }
 
 // Returns false if it abandoned the change.
@@ -180,7 +190,11 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
   if (is_any_awaited(change, change.members.size())) {
     return true;
   }
-  change.reconciliation = reconcile_change(change, volume.record.volume().epoch());
+  if (change.is_salvage) {
+    reconcile_salvage(zone, volume);
+  } else if ((change.reconciliation = reconcile_change(change, volume.record.volume().epoch()))) {
+    plan_rollback(zone, volume);
+  }
   if (change.reconciliation) {
     change.phase_start_time = zone.get_time();
     reset_resend_timer(volume);
@@ -224,6 +238,8 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
 
 void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& reconciliation) {
   const ChainChange& change = *volume.change;
+  const std::optional<proto::Rollback> rollback = change.rollback;
+  const std::optional<proto::DataLoss> data_loss = change.data_loss;
   proto::ChainDecision decision;
   decision.set_epoch(change.epoch);
   decision.set_base_index(reconciliation.base_index);
@@ -234,6 +250,9 @@ void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& re
   }
   volume.is_sealed = false;
   finish_change(zone, volume, std::move(decision));
+  if (rollback) {
+    record_rollback(volume, *rollback, data_loss);
+  }
   zone.write_volume_for_members(volume);
 }
 
@@ -246,7 +265,7 @@ bool is_activation_committed(const VolumeState& volume) {
 bool can_start_change(const Zone& zone, const VolumeState& volume) {
   return !volume.change && !volume.decision && is_activation_committed(volume) &&
          !volume.record.volume().is_deleted() && zone.get_time() >= volume.retry_time &&
-         !zone.needs_new_term;
+         !zone.needs_new_term && !zone.unknown_volumes.contains(volume.id);
 }
 
 void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
@@ -283,7 +302,7 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) 
 void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) {
   ChainChange& change = *volume.change;
   const TimePoint now = zone.get_time();
-  if (!bind_participants(zone, volume)) {
+  if (!bind_participants(zone, volume) || zone.unknown_volumes.contains(volume.id)) {
     count_probe("config.change_lost_participant");
     abandon_change(zone, volume, 0ns);
     return;
@@ -399,6 +418,7 @@ void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& serv
   }
   SealOutcome& outcome = volume.change->outcomes[*index];
   outcome.report = report;
+  outcome.is_divergent = is_divergent(report.status(), volume.record.volume());
   outcome.report_time = zone.get_time();
   handle_progress(zone, volume);
 }

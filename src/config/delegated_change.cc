@@ -26,7 +26,8 @@ bool can_delegate(Zone& zone, const VolumeState& volume, const PlannedChain& mem
   const auto is_old_member = [&](const PlannedMember& member) {
     return find_member(record, member.server) != nullptr;
   };
-  return !volume.is_sealed && std::ranges::all_of(record.members(), is_active) &&
+  return !volume.is_sealed && !volume.record.is_rebuilt() &&
+         std::ranges::all_of(record.members(), is_active) &&
          std::ranges::any_of(members, is_old_member);
 }
 

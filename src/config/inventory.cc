@@ -63,6 +63,18 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   if (status.has_decision()) {
     handle_decision(zone, *volume, status.decision());
   }
+  // Until the volume changes, a second rebuild can adopt the epoch that the first one missed.
+  if (volume->record.is_rebuilt() && !volume->decision &&
+      status.activated_epoch() > volume->record.volume().epoch()) {
+    count_probe("config.missed_epoch_reported");
+    zone.unknown_volumes.insert(volume->id);
+    zone.blockers[volume->id] = {
+        fmt::format("{} holds a later chain, which the last rebuild missed", server.id),
+        "catena config rebuild"};
+  }
+  if (const auto statuses = volume->status_collector.lock()) {
+    (*statuses)[server.id] = status;
+  }
   auto* replica = std::ranges::find(volume->replicas, server.id, &ReplicaState::server);
   if (replica == volume->replicas.end()) {
     if (status.prepared_epoch() == 0) {

@@ -210,6 +210,11 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
     zone_.phase = LeaderPhase::kActive;
     zone_.queue.start();
   }
+  // Only the servers can reveal that a restored store has forgotten a revocation.
+  if (const proto::ClusterRecord& cluster = zone_.committed.get_cluster();
+      cluster.credentials_revision() == cluster.revision()) {
+    announce_revision();
+  }
 }
 
 void Leader::handle_volume_commit(VolumeId id) {

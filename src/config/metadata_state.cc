@@ -161,9 +161,13 @@ const proto::VolumeRecord* MetadataState::find_volume(VolumeId volume) const {
 }
 
 bool MetadataState::is_purged(VolumeId volume) const {
-  const bool is_known_absent = volume > cluster_.last_rebuilt_volume_id() ||
-                               std::ranges::count(cluster_.purged_volume_ids(), volume) != 0;
-  return is_known_absent && volume <= cluster_.last_volume_id() && !cluster_.is_rolled_back();
+  return is_purged_id(cluster_, volume) && !cluster_.is_rolled_back();
+}
+
+bool is_purged_id(const proto::ClusterRecord& cluster, VolumeId volume) {
+  const bool is_known_absent = volume > cluster.last_rebuilt_volume_id() ||
+                               std::ranges::count(cluster.purged_volume_ids(), volume) != 0;
+  return is_known_absent && volume <= cluster.last_volume_id();
 }
 
 }  // namespace catena

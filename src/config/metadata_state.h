@@ -24,6 +24,9 @@ std::string make_volume_key(VolumeId volume);
 std::string make_tenant_key(std::string_view name);
 std::string make_revocation_key(std::string_view identity);
 
+// Returns whether the store of `cluster` has deleted `volume`, given that it has no record of it.
+bool is_purged_id(const proto::ClusterRecord& cluster, VolumeId volume);
+
 struct TenantUsage {
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t volume_count = 0;

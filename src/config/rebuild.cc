@@ -7,6 +7,8 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "config/admin_tenants.h"
+#include "config/volume_controller.h"
 #include "wire/codec.h"
 
 namespace catena::config {
@@ -19,7 +21,8 @@ constexpr Duration kCollectionTimeout = 8s;
 // The lost commits may have used values that no reporting server has seen.
 constexpr std::uint64_t kTermMargin = 100;
 constexpr std::uint64_t kRevisionMargin = 100'000'000;
-constexpr std::uint64_t kVolumeIdMargin = 1'000'000;
+// More than a leader can assign. An id stays below 2^53, and so exact in JSON, until the year 2242.
+constexpr std::uint64_t kVolumeIdsPerSecond = 1U << 20U;
 
 bool is_newer(const proto::Volume& first, const proto::Volume& second) {
   return std::pair(first.epoch(), first.revision()) > std::pair(second.epoch(), second.revision());
@@ -38,8 +41,10 @@ Rebuild::Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revisio
 void Rebuild::handle_registration(NodeId server, const proto::Registration& registration) {
   highest_term_ = std::max(highest_term_, registration.highest_term());
   highest_revision_ = std::max(highest_revision_, registration.highest_revision());
+  highest_volume_id_ = std::max(highest_volume_id_, registration.highest_volume_id());
   for (const proto::ReplicaStatus& status : registration.replicas()) {
-    stored_volumes_.insert(status.volume_id());
+    stored_volumes_[status.volume_id()].insert(server);
+    highest_volume_id_ = std::max(highest_volume_id_, status.volume_id());
     highest_term_ = std::max(highest_term_, status.prepared_epoch() / kEpochsPerTerm);
   }
   for (const proto::Volume& activation : registration.activations()) {
@@ -60,6 +65,8 @@ std::optional<AdminResult> Rebuild::advance() {
     admin::Response response;
     response.mutable_rebuilt()->set_server_count(reported_servers_.size());
     response.mutable_rebuilt()->set_volume_count(volume_count_);
+    response.mutable_rebuilt()->set_suspended_credential_count(
+        count_suspended_credentials(zone_.tenants));
     return response;
   }
   const TimePoint now = zone_.get_time();
@@ -121,11 +128,48 @@ bool Rebuild::is_gone(const proto::Volume& volume) const {
          });
 }
 
-void Rebuild::write_volumes() {
+// Of the tenants that have had one name, the newest keeps it.
+void Rebuild::assign_tenant(proto::VolumeSpec& spec) {
+  for (;;) {
+    const auto [entry, is_new] = zone_.tenants.try_emplace(spec.tenant());
+    proto::TenantRecord& tenant = entry->second.record;
+    if (is_new || spec.tenant_id() > tenant.id()) {
+      revoke_all_credentials(zone_, tenant);
+      tenant.Clear();
+      tenant.set_name(spec.tenant());
+      tenant.set_id(spec.tenant_id());
+    }
+    if (spec.tenant_id() == tenant.id()) {
+      return;
+    }
+    count_probe("config.tenant_renamed");
+    spec.set_tenant(fmt::format("{}-{}", spec.tenant(), spec.tenant_id()));
+  }
+}
+
+void Rebuild::write_tenants() {
+  for (auto& [name, tenant] : zone_.tenants) {
+    proto::TenantRecord& record = tenant.record;
+    record.mutable_suspended_credentials()->MergeFrom(record.credentials());
+    record.clear_credentials();
+    zone_.committer.write(make_tenant_key(name), record);
+  }
+}
+
+void Rebuild::write_volumes(const proto::ClusterRecord& previous) {
   std::map<VolumeId, proto::VolumeRecord, std::greater<>> records(
       zone_.committed.get_volumes().begin(), zone_.committed.get_volumes().end());
   for (const auto& [id, activation] : activations_) {
+    // The tenant of a volume that the store knows to be deleted may have a successor of its name.
+    const bool is_purged = !records.contains(id) && is_purged_id(previous, id);
     proto::Volume& volume = *records[id].mutable_volume();
+    if (is_purged) {
+      volume.mutable_spec()->set_id(id);
+      volume.set_is_deleted(true);
+      for (const NodeId server : stored_volumes_[id]) {
+        add_delete_order(volume, server, kDeletedVolumeEpoch);
+      }
+    }
     if (!volume.is_deleted() && is_newer(activation, volume)) {
       volume = activation;
     }
@@ -143,6 +187,8 @@ void Rebuild::write_volumes() {
       while (!names.insert(volume.spec().name()).second) {
         volume.mutable_spec()->set_name(fmt::format("{}-{}", volume.spec().name(), id));
       }
+      assign_tenant(*volume.mutable_spec());
+      record.set_is_rebuilt(volume.epoch() != 0);
       ++volume_count_;
     }
     volume.set_revision(zone_.committer.allocate_revision());
@@ -155,11 +201,12 @@ void Rebuild::write_state() {
   count_probe("config.rebuild");
   phase_ = Phase::kWriting;
   proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-  const VolumeId highest_id = stored_volumes_.empty() ? 0 : *stored_volumes_.rbegin();
-  // The volumes created since an earlier rebuild may all have been deleted. The term counts the
-  // rebuilds, so that each skips more ids than the one before.
-  const VolumeId margin = kVolumeIdMargin * (1 + (highest_term_ / kTermMargin));
-  cluster.set_last_volume_id(std::max(cluster.last_volume_id(), highest_id) + margin);
+  const proto::ClusterRecord previous = cluster;
+  cluster.set_rebuild_time(static_cast<std::uint64_t>(zone_.options.get_unix_time()));
+  // The clock covers the ids that only missing servers have seen, and the servers a wrong clock.
+  cluster.set_last_volume_id(std::max({cluster.last_volume_id() + kVolumeIdsPerSecond,
+                                       highest_volume_id_ + kVolumeIdsPerSecond,
+                                       cluster.rebuild_time() * kVolumeIdsPerSecond}));
   cluster.set_last_rebuilt_volume_id(cluster.last_volume_id());
   cluster.set_term(highest_term_ + kTermMargin);
   cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);
@@ -167,7 +214,8 @@ void Rebuild::write_state() {
   for (const auto& [id, server] : zone_.servers) {
     zone_.committer.write(make_server_key(id), server.record);
   }
-  write_volumes();
+  write_volumes(previous);
+  write_tenants();
   // An interrupted rebuild leaves the store marked as rolled back.
   zone_.committer.call_after_commit([this, &cluster] {
     spdlog::warn("rebuilt volume_count={} from server_count={}", volume_count_,

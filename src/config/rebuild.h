@@ -10,7 +10,8 @@ namespace catena::config {
 
 // Restores a lost or rolled-back store from the activations that the storage servers keep. It
 // adopts each volume's highest one and raises the term, the revision and the volume ids above
-// every reported value. It orders no deletion.
+// every reported value. It suspends every credential, and deletes only what the store knows to be
+// deleted.
 class Rebuild {
  public:
   // With `is_forced` it goes ahead without the servers that do not report in time.
@@ -26,7 +27,10 @@ class Rebuild {
   void request_activations();
   [[nodiscard]] std::vector<NodeId> list_missing_servers() const;
   [[nodiscard]] bool is_gone(const proto::Volume& volume) const;
-  void write_volumes();
+  void assign_tenant(proto::VolumeSpec& spec);
+  void write_tenants();
+  // `previous` is the cluster record before the rebuild.
+  void write_volumes(const proto::ClusterRecord& previous);
   void write_state();
 
   Zone& zone_;
@@ -38,9 +42,10 @@ class Rebuild {
   std::map<NodeId, int> registration_counts_;
   std::set<NodeId> reported_servers_;
   std::map<VolumeId, proto::Volume> activations_;
-  std::set<VolumeId> stored_volumes_;  // Those with a reported replica.
+  std::map<VolumeId, std::set<NodeId>> stored_volumes_;  // The servers that reported a replica.
   std::uint64_t highest_term_;
   std::uint64_t highest_revision_;
+  VolumeId highest_volume_id_ = 0;
   std::uint64_t volume_count_ = 0;
 };
 

@@ -54,8 +54,27 @@ TimePoint get_grant_expiry(const proto::SealReport& report, TimePoint report_tim
 }  // namespace
 
 bool is_witness(const SealOutcome& outcome, Epoch last_epoch) {
-  return outcome.report && is_sealed_member(outcome) &&
+  return outcome.report && is_sealed_member(outcome) && !outcome.is_divergent &&
          outcome.report->status().prepared_epoch() >= last_epoch;
+}
+
+int count_unproven_witnesses(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
+  int witness_count = 0;
+  for (const SealOutcome& outcome : outcomes) {
+    if (outcome.report && is_witness(outcome, last_epoch)) {
+      if (!has_restarted(*outcome.report, last_epoch)) {
+        return 0;
+      }
+      ++witness_count;
+    }
+  }
+  return witness_count < std::ranges::count_if(outcomes, &SealOutcome::was_member) ? witness_count
+                                                                                   : 0;
+}
+
+// Uncommitted records of an older epoch may have been replaced by others with the same index.
+LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch) {
+  return status.prepared_epoch() >= last_epoch ? status.last_index() : status.commit_index();
 }
 
 std::optional<Reconciliation> reconcile_logs(std::span<const SealOutcome> outcomes,
@@ -63,16 +82,18 @@ std::optional<Reconciliation> reconcile_logs(std::span<const SealOutcome> outcom
   if (last_epoch != 0 && !has_enough_witnesses(outcomes, last_epoch)) {
     return std::nullopt;
   }
+  return find_longest_log(outcomes, last_epoch);
+}
+
+Reconciliation find_longest_log(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
   Reconciliation result;
   std::tuple<LogIndex, bool, LogIndex> source_rank;
   for (const SealOutcome& outcome : outcomes) {
-    if (!outcome.report) {
+    if (!outcome.report || outcome.is_divergent) {
       continue;
     }
     const proto::ReplicaStatus& status = outcome.report->status();
-    // Uncommitted records of an older epoch may have been replaced by others with the same index.
-    const LogIndex usable_index =
-        status.prepared_epoch() >= last_epoch ? status.last_index() : status.commit_index();
+    const LogIndex usable_index = get_usable_index(status, last_epoch);
     const std::tuple rank(usable_index, is_witness(outcome, last_epoch), status.commit_index());
     if (result.source == NodeId::kNone || rank > source_rank) {
       source_rank = rank;
@@ -98,7 +119,7 @@ TimePoint get_lease_expiry(std::span<const SealOutcome> outcomes, Epoch last_epo
             reader_expiry, get_grant_expiry(*witness.report, witness.report_time, reader.server));
       }
     }
-    expiry = std::max(expiry, reader_expiry);
+    expiry = reader_expiry == TimePoint::max() ? expiry : std::max(expiry, reader_expiry);
   }
   return expiry;
 }

@@ -20,6 +20,7 @@ struct SealOutcome {
   // The disk that it had as a member is gone: it reports a new or failed one, or was removed.
   bool is_disk_lost = false;
   bool is_confirmed = false;  // The operator accepts it as the only witness.
+  bool is_divergent = false;  // Its report describes a history that the volume has discarded.
   std::optional<proto::SealReport> report;
   TimePoint report_time;
 };
@@ -33,14 +34,24 @@ struct Reconciliation {
 // Returns whether `outcome` is the report of a member of `last_epoch` that still has its log.
 bool is_witness(const SealOutcome& outcome, Epoch last_epoch);
 
+// Returns the number of witnesses if all of them have restarted and some member is none, and
+// otherwise 0. Unless it is 0, the reports lack the latest writes if each witness has an old disk.
+int count_unproven_witnesses(std::span<const SealOutcome> outcomes, Epoch last_epoch);
+
+// Returns the last index of `status` that belongs to the log of `last_epoch`.
+LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch);
+
+// Returns the longest log among the reports, without checking that it is the latest.
+Reconciliation find_longest_log(std::span<const SealOutcome> outcomes, Epoch last_epoch);
+
 // Returns the log of the new epoch, or nullopt if the reports do not prove that they contain every
 // write that `last_epoch` acknowledged. `outcomes` includes every member of `last_epoch`. Among
 // equally good sources the first is chosen.
 std::optional<Reconciliation> reconcile_logs(std::span<const SealOutcome> outcomes,
                                              Epoch last_epoch);
 
-// Returns the time from which no unsealed member of `last_epoch` can answer a read. Requires that
-// reconcile_logs succeeds.
+// Returns the time from which no unsealed member of `last_epoch` can answer a read. Without a
+// witness, the operator has declared that none does.
 TimePoint get_lease_expiry(std::span<const SealOutcome> outcomes, Epoch last_epoch);
 
 }  // namespace catena::config

@@ -1,7 +1,6 @@
 #include "config/volume_controller.h"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 #include "base/probe.h"
@@ -12,18 +11,8 @@
 namespace catena::config {
 namespace {
 
-constexpr Epoch kDeletedVolumeEpoch = std::numeric_limits<Epoch>::max();
-
 bool is_removed(Zone& zone, std::uint32_t server) {
   return zone.get_server(NodeId{server}).record.mode() == proto::ServerRecord::REMOVED;
-}
-
-void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
-  proto::DeleteOrder& order = *record.add_delete_orders();
-  order.set_server(std::to_underlying(server));
-  order.set_volume_id(record.spec().id());
-  order.set_epoch(epoch);
-  order.set_record_epoch(epoch == kDeletedVolumeEpoch ? epoch : record.epoch());
 }
 
 // Who must learn of a change of the record. A later value includes the earlier ones.
@@ -196,6 +185,14 @@ bool evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) 
 }
 
 }  // namespace
+
+void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
+  proto::DeleteOrder& order = *record.add_delete_orders();
+  order.set_server(std::to_underlying(server));
+  order.set_volume_id(record.spec().id());
+  order.set_epoch(epoch);
+  order.set_record_epoch(epoch == kDeletedVolumeEpoch ? epoch : record.epoch());
+}
 
 void evaluate_volume(Zone& zone, FailureDetector& detector, VolumeState& volume) {
   count_inactive_members(zone, volume);

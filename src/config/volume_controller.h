@@ -1,9 +1,15 @@
 #pragma once
 
+#include <limits>
+
 #include "config/failure_detector.h"
 #include "config/zone.h"
 
 namespace catena::config {
+
+inline constexpr Epoch kDeletedVolumeEpoch = std::numeric_limits<Epoch>::max();
+
+void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch);
 
 // Does whatever `volume` needs next, given only its current state: advances or starts a chain
 // change, updates its record, delivers its activation and its delete orders, or erases it.

@@ -120,6 +120,10 @@ struct ChainChange {
   std::optional<Reconciliation> reconciliation;  // Decided once; starts the prepare phase.
   TimePoint phase_start_time;
   bool is_delegated = false;  // The head runs it, so it has no reports and only one phase.
+  bool is_salvage = false;
+  // Both are decided with `reconciliation`, and recorded with the activation.
+  std::optional<proto::Rollback> rollback;
+  std::optional<proto::DataLoss> data_loss;
 };
 
 // Guest I/O that waits in the last active epoch.
@@ -138,6 +142,8 @@ struct AvoidedServer {
 };
 
 enum class VolumePriority : std::uint8_t { kChanging, kStalled, kBackground, kNotQueued };
+
+using StatusesByServer = std::map<NodeId, proto::ReplicaStatus>;
 
 struct VolumeState {
   VolumeId id = 0;
@@ -163,6 +169,7 @@ struct VolumeState {
   std::vector<AvoidedServer> avoided_servers;  // They made a change or the chain fail.
   NodeId confirmed_witness = NodeId::kNone;    // For the last active epoch.
   TimePoint status_request_time = kDistantPast;
+  std::weak_ptr<StatusesByServer> status_collector;  // Gets every status while a salvage runs.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};

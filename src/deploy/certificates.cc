@@ -9,12 +9,12 @@
 
 #include "base/assign_or_return.h"
 #include "base/check.h"
+#include "io/credentials.h"
 
 namespace catena {
 namespace {
 
 constexpr int kValidityDays = 10 * 365;
-constexpr int kBackdatedDays = 2;  // Tolerates hosts whose clocks are behind.
 
 template <auto free_function>
 struct Deleter {
@@ -57,7 +57,8 @@ Result<std::string> sign_certificate(const std::string& common_name, EVP_PKEY* k
       RAND_bytes(reinterpret_cast<unsigned char*>(&serial), sizeof(serial)) == 1 &&
       X509_set_version(certificate, X509_VERSION_3) == 1 &&
       ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial) == 1 &&
-      X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatedDays, 0, nullptr) != nullptr &&
+      X509_time_adj_ex(X509_getm_notBefore(certificate), -kCertificateBackdatedDays, 0, nullptr) !=
+          nullptr &&
       X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) != nullptr &&
       X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_UTF8,
                                  reinterpret_cast<const unsigned char*>(common_name.c_str()), -1,

@@ -13,6 +13,9 @@
 
 namespace catena {
 
+// A certificate is valid from this long before its issue, for hosts whose clocks are behind.
+inline constexpr int kCertificateBackdatedDays = 2;
+
 using Secret = std::array<std::byte, 32>;
 
 // Returns bytes from the cryptographic random number generator.

@@ -3,6 +3,9 @@
 #include <openssl/x509.h>
 
 #include <algorithm>
+#include <chrono>
+
+#include "io/credentials.h"
 
 namespace catena::nbd {
 namespace {
@@ -34,6 +37,13 @@ std::string get_common_name(const X509* certificate) {
   const ASN1_STRING* name = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(name)),
           static_cast<std::size_t>(ASN1_STRING_length(name))};
+}
+
+bool is_issued_since(const X509* certificate, std::uint64_t unix_time) {
+  const auto earliest_start =
+      std::chrono::seconds(unix_time) - std::chrono::days(kCertificateBackdatedDays);
+  return unix_time == 0 ||
+         ASN1_TIME_cmp_time_t(X509_get0_notBefore(certificate), earliest_start.count()) >= 0;
 }
 
 }  // namespace
@@ -107,8 +117,11 @@ std::optional<Principal> Authenticator::find_principal(const std::string& identi
 std::optional<Principal> Authenticator::identify_client(
     SSL* ssl, const std::optional<Principal>& offered_principal) const {
   if (const X509* certificate = SSL_get0_peer_certificate(ssl)) {
-    return SSL_get_verify_result(ssl) == X509_V_OK ? find_principal(get_common_name(certificate))
-                                                   : std::nullopt;
+    std::optional<Principal> principal = find_principal(get_common_name(certificate));
+    const bool is_valid =
+        principal && SSL_get_verify_result(ssl) == X509_V_OK &&
+        is_issued_since(certificate, principal->credential.min_certificate_time());
+    return is_valid ? principal : std::nullopt;
   }
   // TLS 1.3 reports a handshake with a pre-shared key as a resumption.
   const bool has_used_key = SSL_session_reused(ssl) == 1 || SSL_get_psk_identity(ssl) != nullptr;
@@ -122,7 +135,8 @@ bool Authenticator::is_revoked(const Principal& principal) const {
   }
   const auto entry = credentials_.find(principal.credential.identity());
   return entry == credentials_.end() || entry->second.tenant() != principal.credential.tenant() ||
-         entry->second.pre_shared_key() != principal.credential.pre_shared_key();
+         entry->second.pre_shared_key() != principal.credential.pre_shared_key() ||
+         entry->second.min_certificate_time() != principal.credential.min_certificate_time();
 }
 
 }  // namespace catena::nbd

@@ -79,7 +79,8 @@ std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const Co
                        format_size(volume->used_bytes));
   }
   if (volume->copy_count == 0) {
-    return "no reachable servers together hold all of its data; start the servers of its replicas";
+    return "no reachable servers together hold all of its data; start the servers of its replicas, "
+           "or if they are lost, see what remains with `catena volume salvage`";
   }
   if (!plan.awaited.empty()) {
     return explain_hold_down(hold_down, zone.get_server(plan.awaited.front()->server), now);

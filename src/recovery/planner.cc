@@ -47,7 +47,8 @@ bool is_joinable(const Zone& zone, const Replica& replica) {
 
 bool can_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
   return zone.settings.is_replica_reuse_enabled && !replica.is_temporary &&
-         is_joinable(zone, replica) && has_space_to_rejoin(zone, volume, replica);
+         !volume.is_join_deferred(replica) && is_joinable(zone, replica) &&
+         has_space_to_rejoin(zone, volume, replica);
 }
 
 // Sorts by the bytes left to copy. Only a replica that was dropped as a full member may displace a
@@ -92,7 +93,8 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
 void add_holders_to_merge(const Zone& zone, const Volume& volume, ReplicaList& members,
                           std::span<const NodeId> excluded) {
   ReplicaList holders = select_replicas(volume, [&](const Replica& replica) {
-    return is_joinable(zone, replica) && !contains(members, replica) &&
+    return is_joinable(zone, replica) && !volume.is_join_deferred(replica) &&
+           !contains(members, replica) &&
            std::ranges::count(excluded, zone.get_server(replica.server).view.id) == 0;
   });
   sort_by_remaining_bytes(volume, holders);

@@ -26,6 +26,7 @@ void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
   replica.sequence = status.sequence();
   replica.prepared_epoch = status.prepared_epoch();
   replica.active_epoch = status.active_epoch();
+  replica.known_epoch = std::max(status.previous_epoch(), status.activated_epoch());
   replica.commit_index = status.commit_index();
   replica.used_bytes = status.used_bytes();
   replica.written_bytes = status.written_bytes();
@@ -154,6 +155,7 @@ void Zone::update_volume(const proto::Volume& record) {
   if (std::exchange(volume.epoch, record.epoch()) != record.epoch()) {
     volume.epoch_time = now;
   }
+  volume.rollbacks = record.rollbacks();
   replace_replicas(volume, record);
   for (Replica& replica : volume.replicas) {
     if (!replica.is_member() && replica.role != ReplicaRole::kRetained) {

@@ -22,6 +22,7 @@
 #include "recovery/topology.h"
 #include "recovery/types.h"
 #include "wire/grant.h"
+#include "wire/rollback.h"
 
 namespace catena::recovery {
 
@@ -116,6 +117,7 @@ struct Replica {
   std::uint64_t sequence = 0;
   Epoch prepared_epoch = 0;
   Epoch active_epoch = 0;
+  Epoch known_epoch = 0;  // See LogPosition.
   LogIndex commit_index = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t written_bytes = 0;
@@ -140,6 +142,7 @@ struct Volume {
   std::uint64_t size_bytes = 0;
   absl::InlinedVector<Replica, kCopyCount> replicas;  // One per server; members first, in order.
   TimePoint epoch_time;                               // When this leader learned of `epoch`.
+  Rollbacks rollbacks;
   TimePoint status_request_time = TimePoint::min();
   bool is_changing = false;
   TimePoint change_time;  // When is_changing was last set.
@@ -164,6 +167,12 @@ struct Volume {
   [[nodiscard]] const Replica* find_replica(ServerIndex server) const;
   [[nodiscard]] Replica* find_replica(ServerIndex server);
   [[nodiscard]] bool is_full(const Replica& replica) const;
+  // A divergent replica is emptied when it joins, so it waits for a full member to copy from.
+  [[nodiscard]] bool is_join_deferred(const Replica& replica) const {
+    return copy_count == 0 &&
+           is_divergent({replica.prepared_epoch, replica.known_epoch, replica.commit_index},
+                        rollbacks);
+  }
   [[nodiscard]] bool needs_reordering() const { return is_healthy && reordering.epoch == epoch; }
   // Lower is more urgent. `copies` is the number of copies that the volume counts as having.
   [[nodiscard]] std::uint8_t get_urgency(std::size_t copies) const;

@@ -66,6 +66,10 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
                         commands.revision() > metadata_.highest_revision();
   metadata_.set_highest_term(commands.term());
   metadata_.set_highest_revision(std::max(metadata_.highest_revision(), commands.revision()));
+  for (const proto::Seal& seal : commands.seals()) {
+    is_metadata_dirty_ |= seal.volume_id() > metadata_.highest_volume_id();
+    metadata_.set_highest_volume_id(std::max(metadata_.highest_volume_id(), seal.volume_id()));
+  }
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
                              !commands.delete_orders().empty() ||
                              !commands.delegated_changes().empty();
@@ -165,6 +169,7 @@ void ReplicaTable::add_stall_reports(proto::Heartbeat& heartbeat, TimePoint now)
 
 void ReplicaTable::send_registration(proto::Registration registration, bool include_activations) {
   registration.set_highest_revision(metadata_.highest_revision());
+  registration.set_highest_volume_id(metadata_.highest_volume_id());
   registration.set_highest_term(metadata_.highest_term());
   *registration.mutable_space() = make_space_status();
   for (const VolumeId volume : stored_volumes_) {

@@ -56,9 +56,11 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("attach_volume", name="d0", gateway="gateway-1")
     call("explain_volume", name="d0")
     call("confirm_witness", 422, name="d0", server="storage-1")
+    call("salvage_volume", 422, name="d0", accept_loss=True)
     assert len(call("get_status", include_servers=True)["server_list"]) == 4
     assert call("list_tenants")["tenants"]
     call("delete_volume", name="d", count=2)
+    call("resume_credentials", identity="alice")
     call("revoke_credential", identity="alice")
     call("delete_tenant", name="acme")
     call("set_maintenance", server="storage-1", enabled=True)

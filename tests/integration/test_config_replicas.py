@@ -210,7 +210,8 @@ def test_rebuild_works_with_the_most_replicas_and_the_longest_names(make_cluster
         "volume", "create", "v" * 123, "--size", "1M", "--tenant", tenant, "--count", 21000)
     cluster.wait_until_healthy()
     erase_metadata_store(cluster)
-    assert cluster.run_json("config", "rebuild") == {"server_count": 3, "volume_count": 8192}
+    assert cluster.run_json("config", "rebuild") == {
+        "server_count": 3, "volume_count": 8192, "suspended_credential_count": 0}
 
 
 def test_lost_store_is_rebuilt_from_the_storage_servers(cluster):
@@ -220,7 +221,8 @@ def test_lost_store_is_rebuilt_from_the_storage_servers(cluster):
     erase_metadata_store(cluster)
     assert "catena config rebuild" in cluster.run("status").stdout
 
-    assert cluster.run_json("config", "rebuild") == {"server_count": 4, "volume_count": 1}
+    assert cluster.run_json("config", "rebuild") == {
+        "server_count": 4, "volume_count": 1, "suspended_credential_count": 0}
     cluster.wait_until_healthy()
     with cluster.connect("disk") as handle:
         assert handle.pread(4096, 0) == b"x" * 4096

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "wire/server.pb.h"
+
+// A chain change that cannot prove that it has the latest log reuses the indexes of the writes that
+// it lacks. The volume's record lists these rollbacks, so that a replica with such a write is never
+// taken for one that is merely behind.
+
+namespace catena {
+
+using Rollbacks = google::protobuf::RepeatedPtrField<proto::Rollback>;
+
+// What places a replica's log in the history of its volume.
+struct LogPosition {
+  std::uint64_t prepared_epoch = 0;
+  std::uint64_t known_epoch = 0;  // The highest that the replica knows to have been active.
+  std::uint64_t commit_index = 0;
+};
+
+// Returns whether the replica may hold a write that one of `rollbacks` has discarded.
+bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks);
+// Also true if the replica belongs to a successor of the volume's epoch that a rebuild has missed.
+bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volume);
+
+// Appends `rollback`. Beyond a limit it merges the two oldest, which makes no replica less
+// divergent.
+void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback);
+
+}  // namespace catena

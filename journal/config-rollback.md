@@ -42,4 +42,5 @@ A rebuild skipped a million ids above the highest one that a server reported. If
 first rebuild had been deleted, a second rebuild chose the same ids again. The servers remembered them as deleted
 and refused the seal, so the independent check's `volume create` never finished. Each rebuild now skips a million
 more than the one before, counted by the term, which the servers store. Storing the highest id on the servers
-would be exact, but changes their format. Ids can still repeat if over a million of the newest were deleted.
+would be exact, but changes their format. Ids could still repeat if over a million of the newest were deleted;
+[discarded-history.md](discarded-history.md) has the rule that replaced this one.

@@ -1,0 +1,48 @@
+#include "wire/rollback.h"
+
+#include <gtest/gtest.h>
+
+namespace catena {
+namespace {
+
+proto::Rollback make_rollback(std::uint64_t previous_epoch, std::uint64_t last_index) {
+  proto::Rollback rollback;
+  rollback.set_previous_epoch(previous_epoch);
+  rollback.set_epoch(previous_epoch + 5);
+  rollback.set_last_index(last_index);
+  return rollback;
+}
+
+TEST(RollbackTest, OnlyAnUncheckedReplicaBeyondTheLastIndexOrOfASkippedEpochIsDivergent) {
+  Rollbacks rollbacks;
+  append_rollback(rollbacks, make_rollback(10, 100));
+
+  EXPECT_FALSE(
+      is_divergent({.prepared_epoch = 10, .known_epoch = 10, .commit_index = 100}, rollbacks));
+  EXPECT_TRUE(
+      is_divergent({.prepared_epoch = 10, .known_epoch = 10, .commit_index = 101}, rollbacks));
+  EXPECT_FALSE(
+      is_divergent({.prepared_epoch = 12, .known_epoch = 10, .commit_index = 90}, rollbacks));
+  EXPECT_TRUE(
+      is_divergent({.prepared_epoch = 12, .known_epoch = 12, .commit_index = 90}, rollbacks));
+  EXPECT_FALSE(
+      is_divergent({.prepared_epoch = 15, .known_epoch = 15, .commit_index = 500}, rollbacks));
+}
+
+TEST(RollbackTest, ReplicaStaysDivergentAfterAnyNumberOfLaterRollbacks) {
+  Rollbacks rollbacks;
+  for (std::uint64_t round = 1; round <= 50; ++round) {
+    append_rollback(rollbacks, make_rollback(10 * round, 100 * round));
+  }
+
+  EXPECT_LT(rollbacks.size(), 10);
+  EXPECT_TRUE(
+      is_divergent({.prepared_epoch = 10, .known_epoch = 10, .commit_index = 101}, rollbacks));
+  EXPECT_TRUE(
+      is_divergent({.prepared_epoch = 12, .known_epoch = 12, .commit_index = 90}, rollbacks));
+  EXPECT_FALSE(
+      is_divergent({.prepared_epoch = 10, .known_epoch = 10, .commit_index = 100}, rollbacks));
+}
+
+}  // namespace
+}  // namespace catena

@@ -13,6 +13,8 @@ constexpr VolumeId kServerMetadataVolume = 0;
 constexpr Duration kTickInterval = 50ms;
 constexpr int kMaxRetriesPerSecond = 50;
 constexpr Duration kMaintenanceInterval = 5s;
+// Growth by this fraction of the capacity is reported at once, so that replicas can move in time.
+constexpr std::uint64_t kUsageReportDivisor = 100;
 constexpr Duration kSlowDiskDelay = 20ms;
 // The leader forgets a stall that is not reported for six heartbeats.
 constexpr std::size_t kHeartbeatsPerStallReport = 4;
@@ -136,6 +138,11 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_replica_count(stored_volumes_.size());
   heartbeat.set_inventory_digest(inventory_digest_);
   add_stall_reports(heartbeat, now);
+  const SpaceUsage usage = context_.store.get_space_usage();
+  reported_used_blocks_ = std::min(reported_used_blocks_, usage.used_blocks);
+  if (usage.used_blocks - reported_used_blocks_ > usage.capacity_blocks / kUsageReportDivisor) {
+    report_usage();
+  }
   measure_disk_delay();
 }
 
@@ -289,13 +296,18 @@ void ReplicaTable::run_maintenance() {
     return entry.second->is_obsolete(now) && !ticking_volumes_.contains(entry.first) &&
            replicas_.erase(entry.first) > 0;
   });
+  report_usage();
+  maintenance_timer_.start(kMaintenanceInterval, [this] { run_maintenance(); });
+}
+
+void ReplicaTable::report_usage() {
+  reported_used_blocks_ = context_.store.get_space_usage().used_blocks;
   const bool reports_all = std::exchange(may_have_lost_reports_, false);
   for (const VolumeId volume : stored_volumes_) {
     if (reports_all || find_replica(volume)->has_unreported_usage()) {
       report_status(volume);
     }
   }
-  maintenance_timer_.start(kMaintenanceInterval, [this] { run_maintenance(); });
 }
 
 void ReplicaTable::measure_disk_delay() {

@@ -53,6 +53,7 @@ class ReplicaTable final : public ReplicaHost {
   void handle_tick();
   void store_metadata();
   void run_maintenance();
+  void report_usage();
   void measure_disk_delay();
   [[nodiscard]] proto::SpaceStatus make_space_status() const;
 
@@ -68,6 +69,7 @@ class ReplicaTable final : public ReplicaHost {
   proto::ServerMetadata metadata_;
   bool is_metadata_dirty_ = false;
   bool may_have_lost_reports_ = false;
+  std::uint64_t reported_used_blocks_ = 0;  // Of the store, at the last report_usage.
   std::optional<proto::ServerReports> reports_;
 
   std::set<VolumeId> ticking_volumes_;

@@ -12,6 +12,7 @@
 #include "config/attachments.h"
 #include "config/chain_planner.h"
 #include "config/incomplete_volumes.h"
+#include "config/urgent_change.h"
 #include "config/volume_controller.h"
 
 namespace catena::config {

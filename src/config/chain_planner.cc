@@ -10,7 +10,6 @@
 namespace catena::config {
 namespace {
 
-constexpr Duration kPlanRetryDelay = 500ms;
 // In failure timeouts.
 constexpr int kStatusDelayFactor = 2;
 constexpr int kUnexplainedStallFactor = 10;
@@ -23,7 +22,7 @@ struct ChainSurvey {
   bool is_broken = false;  // It serves no I/O until it changes.
 };
 
-ChainSurvey survey_chain(Zone& zone, const VolumeState& volume) {
+ChainSurvey survey_chain(const Zone& zone, const VolumeState& volume) {
   ChainSurvey survey{.is_broken = volume.is_sealed};
   for (const proto::Member& member : volume.record.volume().members()) {
     const MemberState state = get_member_state(zone, volume, member);
@@ -48,15 +47,6 @@ ServerList list_full_members(const VolumeState& volume, const ServerList& server
   return full;
 }
 
-// Returns the member without which `servers` cannot serve I/O, or kNone.
-NodeId find_required_member(const VolumeState& volume, const ServerList& servers) {
-  const ServerList full = list_full_members(volume, servers);
-  if (full.size() == 1) {
-    return full.front();
-  }
-  return servers.size() == 1 ? servers.front() : NodeId::kNone;
-}
-
 // Returns whether `server` was removed from `survivors`.
 bool drop_unless_required(const VolumeState& volume, ServerList& survivors, NodeId server) {
   const auto* survivor = std::ranges::find(survivors, server);
@@ -68,7 +58,7 @@ bool drop_unless_required(const VolumeState& volume, ServerList& survivors, Node
 }
 
 // Returns whether it dropped a member. It never makes a temporary member necessary.
-bool drop_stopping_members(Zone& zone, const VolumeState& volume, ServerList& survivors) {
+bool drop_stopping_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
   ServerList remaining;
   std::ranges::copy_if(survivors, std::back_inserter(remaining), [&](NodeId server) {
     return !zone.get_server(server).heartbeat.is_stopping();
@@ -86,42 +76,29 @@ bool has_two_other_copies(const VolumeState& volume, const ServerList& survivors
   return full.size() - std::ranges::count(full, server) >= kMinMemberCount;
 }
 
+bool is_avoidance_current(const Zone& zone, const AvoidedServer& avoided) {
+  return zone.get_time() < avoided.end_time;
+}
+
 // Drops the members that are reachable but keep the chain from working. Returns whether any.
-bool drop_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& volume,
-                         ServerList& survivors) {
+bool drop_faulty_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
   const std::size_t initial_count = survivors.size();
-  std::erase_if(volume.avoided_servers,
-                [&](const AvoidedServer& avoided) { return zone.get_time() >= avoided.end_time; });
   for (const AvoidedServer& avoided : volume.avoided_servers) {
-    drop_unless_required(volume, survivors, avoided.server);
+    if (is_avoidance_current(zone, avoided)) {
+      drop_unless_required(volume, survivors, avoided.server);
+    }
   }
   for (const NodeId id : ServerList(survivors)) {
-    ServerState& server = zone.get_server(id);
-    server.stall_time = zone.get_time();
-    if (is_drained_and_slow(server) && has_two_other_copies(volume, survivors, id)) {
+    if (is_drained_and_slow(zone.get_server(id)) && has_two_other_copies(volume, survivors, id)) {
       count_probe("config.drained_member_dropped");
       drop_unless_required(volume, survivors, id);
-    } else if (id != find_required_member(volume, survivors) &&
-               detector.evict_if_slow(server, survivors)) {
-      count_probe("config.slow_member_evicted");
-      drop_unless_required(volume, survivors, id);
-      avoid_server(zone, volume, id);
     }
   }
-  for (;;) {
-    const NodeId id =
-        detector.find_half_connected_server(survivors, find_required_member(volume, survivors));
-    if (!drop_unless_required(volume, survivors, id)) {
-      return survivors.size() != initial_count;
-    }
-    count_probe("config.half_connected_member_evicted");
-    detector.evict_server(zone.get_server(id), "it cannot reach its chain neighbors");
-    avoid_server(zone, volume, id);
-  }
+  return survivors.size() != initial_count;
 }
 
 // A member that only the leader cannot hear stays for as long as the chain makes progress.
-bool is_stalled_by_unreachable_member(Zone& zone, const VolumeState& volume,
+bool is_stalled_by_unreachable_member(const Zone& zone, const VolumeState& volume,
                                       const ChainSurvey& survey) {
   return std::ranges::any_of(survey.unreachable, [&](NodeId server) {
     return std::ranges::count(volume.stall.suspects, server) != 0 ||
@@ -137,35 +114,34 @@ PlannedChain keep_members(const VolumeState& volume, const ServerList& servers) 
   return chain;
 }
 
-void postpone_planning(Zone& zone, VolumeState& volume, std::string reason) {
-  zone.blockers[volume.id] = {std::move(reason)};
-  volume.retry_time = zone.get_time() + kPlanRetryDelay;
+ChainPlan make_plan(Result<PlannedChain> chain) {
+  if (!chain) {
+    return {.blocker = std::move(chain.error().message)};
+  }
+  return {.members = std::move(*chain)};
 }
 
-std::optional<PlannedChain> plan_replacement(Zone& zone, FailureDetector& detector,
-                                             VolumeState& volume, const ServerList& survivors) {
+ChainPlan plan_replacement(const Zone& zone, const FailureDetector& detector,
+                           const VolumeState& volume, const ServerList& survivors) {
   ServerList excluded;
   for (const proto::DeleteOrder& order : volume.record.volume().delete_orders()) {
     excluded.push_back(NodeId{order.server()});
   }
   for (const AvoidedServer& avoided : volume.avoided_servers) {
-    excluded.push_back(avoided.server);
+    if (is_avoidance_current(zone, avoided)) {
+ excluded.push_back(avoided.server);
+}
   }
   for (const NodeId survivor : survivors) {
     std::ranges::copy(detector.list_unlinked_servers(survivor), std::back_inserter(excluded));
   }
-  Result<PlannedChain> chain = zone.scheduler.plan_urgent_chain(volume.id, survivors, excluded);
-  if (!chain) {
-    postpone_planning(zone, volume, std::move(chain.error().message));
-    return std::nullopt;
-  }
-  return std::move(*chain);
+  return make_plan(zone.scheduler.plan_urgent_chain(volume.id, survivors, excluded));
 }
 
 // A partial member that cannot grant the head's whole window is avoided, but may have space for the
 // waiting write. If no server can replace such members, the one with the most free space stays, so
 // that the others no longer withhold credit. Returns nullopt unless that shortens the chain.
-std::optional<PlannedChain> keep_emptiest_partial_member(Zone& zone, const VolumeState& volume,
+std::optional<PlannedChain> keep_emptiest_partial_member(const Zone& zone, const VolumeState& volume,
                                                          ServerList survivors) {
   const proto::Volume& record = volume.record.volume();
   ServerList candidates;
@@ -184,55 +160,31 @@ std::optional<PlannedChain> keep_emptiest_partial_member(Zone& zone, const Volum
   return keep_members(volume, survivors);
 }
 
-// The leader's statuses may be outdated, for example after a Seal of a deposed leader.
-void request_statuses(Zone& zone, VolumeState& volume, const ServerList& servers) {
-  const TimePoint now = zone.get_time();
-  if (now - std::max(volume.stall.start_time, volume.status_request_time) >=
-      kStatusDelayFactor * zone.failure_timeout) {
-    volume.status_request_time = now;
-    for (const NodeId server : servers) {
-      zone.request_status(server, volume.id);
-    }
-  }
-}
-
 // The servers of one fault return within a connection attempt of each other. Serving the first of
-// them at once would take a temporary member, and leave the volume with one copy.
-bool awaits_returning_members(Zone& zone, VolumeState& volume, const ChainSurvey& survey) {
+// them at once would take a temporary member, and leave the volume with one copy. Returns the end of
+// the wait for the others.
+TimePoint get_return_deadline(const Zone& zone, const ChainSurvey& survey) {
   if (survey.survivors.size() != 1 || survey.unreachable.empty()) {
-    return false;
+    return kDistantPast;
   }
   const ServerState& survivor = zone.get_server(survey.survivors.front());
-  const TimePoint end_time = survivor.liveness_time + zone.options.failure_timeout;
-  if (survivor.recent_failure_count == 0 || zone.get_time() >= end_time) {
-    return false;
-  }
-  count_probe("config.returning_members_awaited");
-  zone.queue.push_at(volume, end_time);
-  return true;
+  return survivor.recent_failure_count == 0 ? kDistantPast
+                                            : survivor.liveness_time + zone.options.failure_timeout;
 }
 
-std::optional<PlannedChain> plan_stalled_chain(Zone& zone, FailureDetector& detector,
-                                               VolumeState& volume, ChainSurvey survey) {
-  if (awaits_returning_members(zone, volume, survey)) {
-    return std::nullopt;
-  }
-  const bool has_faulty_member = drop_faulty_members(zone, detector, volume, survey.survivors);
-  if (has_faulty_member || survey.is_broken ||
-      is_stalled_by_unreachable_member(zone, volume, survey)) {
-    drop_stopping_members(zone, volume, survey.survivors);
-    const std::optional<PlannedChain> chain =
-        plan_replacement(zone, detector, volume, survey.survivors);
-    return chain ? chain : keep_emptiest_partial_member(zone, volume, survey.survivors);
-  }
-  request_statuses(zone, volume, survey.survivors);
+// Plans for a stall of a chain from which no member has to leave.
+ChainPlan plan_intact_chain(const Zone& zone, const FailureDetector& detector,
+                            const VolumeState& volume, const ChainSurvey& survey) {
   if (!survey.unreachable.empty()) {
-    return std::nullopt;
+    return {};
   }
   if (list_full_members(volume, survey.survivors).empty()) {
     // The members are merging. Another holder may have returned with indexes that all of them lack.
-    std::optional<PlannedChain> chain = plan_replacement(zone, detector, volume, survey.survivors);
-    return chain && chain->size() > survey.survivors.size() ? chain : std::nullopt;
+    ChainPlan plan = plan_replacement(zone, detector, volume, survey.survivors);
+    if (plan.members && plan.members->size() <= survey.survivors.size()) {
+      plan.members.reset();
+    }
+    return plan;
   }
   // A new epoch restarts the wait for a verdict on a link, so that must be able to end first.
   const auto is_verdict_overdue = [&](NodeId server) {
@@ -243,41 +195,61 @@ std::optional<PlannedChain> plan_stalled_chain(Zone& zone, FailureDetector& dete
   if (volume.stall.is_reported_by_member &&
       std::ranges::all_of(survey.survivors, is_verdict_overdue)) {
     count_probe("config.unexplained_stall");
-    return keep_members(volume, survey.survivors);
+    return {.members = keep_members(volume, survey.survivors)};
   }
-  return std::nullopt;
+  return {};
 }
 
-std::optional<PlannedChain> plan_first_chain(Zone& zone, VolumeState& volume) {
-  proto::Volume& record = *volume.record.mutable_volume();
-  const auto is_usable = [&](const proto::Member& member) {
-    return is_commandable(zone.get_server(NodeId{member.server()}));
-  };
-  if (record.members().empty() || !std::ranges::all_of(record.members(), is_usable) ||
-      !volume.avoided_servers.empty()) {
-    if (Status status = place_new_volume(zone, record); !status) {
-      postpone_planning(zone, volume, std::move(status.error().message));
-      return std::nullopt;
-    }
-    volume.avoided_servers.clear();
-    zone.write_volume(volume);
+ChainPlan plan_stalled_chain(const Zone& zone, const FailureDetector& detector,
+                             const VolumeState& volume, ChainSurvey survey) {
+  if (const TimePoint deadline = get_return_deadline(zone, survey); zone.get_time() < deadline) {
+    count_probe("config.returning_members_awaited");
+    return {.wakeup_time = deadline};
   }
+  const bool has_faulty_member = drop_faulty_members(zone, volume, survey.survivors);
+  if (has_faulty_member || survey.is_broken ||
+      is_stalled_by_unreachable_member(zone, volume, survey)) {
+    drop_stopping_members(zone, volume, survey.survivors);
+    ChainPlan plan = plan_replacement(zone, detector, volume, survey.survivors);
+    if (!plan.members) {
+      plan.members = keep_emptiest_partial_member(zone, volume, survey.survivors);
+    }
+    return plan;
+  }
+  ChainPlan plan = plan_intact_chain(zone, detector, volume, survey);
+  // The leader's statuses may be outdated, for example after a Seal of a deposed leader.
+  if (zone.get_time() - std::max(volume.stall.start_time, volume.status_request_time) >=
+      kStatusDelayFactor * zone.failure_timeout) {
+    plan.status_requests = survey.survivors;
+  }
+  return plan;
+}
+
+ChainPlan plan_first_chain(const Zone& zone, const VolumeState& volume) {
   PlannedChain chain;
-  for (const proto::Member& member : record.members()) {
+  for (const proto::Member& member : volume.record.volume().members()) {
     chain.push_back({NodeId{member.server()}});
   }
-  return chain;
+  const auto is_usable = [&](const PlannedMember& member) {
+    return is_commandable(zone.get_server(member.server));
+  };
+  if (!chain.empty() && std::ranges::all_of(chain, is_usable) && volume.avoided_servers.empty()) {
+    return {.members = std::move(chain)};
+  }
+  ChainPlan plan = make_plan(zone.scheduler.place_volume());
+  plan.is_new_placement = plan.members.has_value();
+  return plan;
 }
 
 // A volume without a client keeps its chain, so that a restart of its server copies nothing.
-bool needs_handover(Zone& zone, const VolumeState& volume, ServerList& survivors) {
+bool needs_handover(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
   return drop_stopping_members(zone, volume, survivors) &&
          !zone.gateways.get_attached_gateways(volume.id).empty();
 }
 
 }  // namespace
 
-MemberState get_member_state(Zone& zone, const VolumeState& volume, const proto::Member& member) {
+MemberState get_member_state(const Zone& zone, const VolumeState& volume, const proto::Member& member) {
   const ServerState& server = zone.get_server(NodeId{member.server()});
   if (is_disk_lost(server, member.disk_id())) {
     return MemberState::kLost;
@@ -301,48 +273,52 @@ MemberState get_member_state(Zone& zone, const VolumeState& volume, const proto:
   return replica->active_epoch == epoch ? MemberState::kActive : MemberState::kPrepared;
 }
 
-std::optional<PlannedChain> plan_chain_change(Zone& zone, FailureDetector& detector,
-                                              VolumeState& volume) {
+NodeId find_required_member(const VolumeState& volume, const ServerList& servers) {
+  const ServerList full = list_full_members(volume, servers);
+  if (full.size() == 1) {
+    return full.front();
+  }
+  return servers.size() == 1 ? servers.front() : NodeId::kNone;
+}
+
+ServerList list_stall_suspects(const Zone& zone, const VolumeState& volume) {
+  if (volume.record.volume().epoch() == 0 || !is_stalled(volume, zone.get_time())) {
+    return {};
+  }
+  ChainSurvey survey = survey_chain(zone, volume);
+  if (survey.has_unknown_member || zone.get_time() < get_return_deadline(zone, survey)) {
+    return {};
+  }
+  drop_faulty_members(zone, volume, survey.survivors);
+  return survey.survivors;
+}
+
+ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
+                            const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
     return plan_first_chain(zone, volume);
   }
   ChainSurvey survey = survey_chain(zone, volume);
   if (survey.has_unknown_member) {
-    return std::nullopt;
+    return {};
   }
   if (is_stalled(volume, zone.get_time())) {
     return plan_stalled_chain(zone, detector, volume, std::move(survey));
   }
   const bool is_complete = std::ssize(survey.survivors) == volume.record.volume().members_size();
-  if (is_complete && !survey.is_broken) {
-    zone.blockers.erase(volume.id);
-  }
   if (is_complete && volume.is_sealed) {
     count_probe("config.sealed_chain_repaired");
-    return keep_members(volume, survey.survivors);
+    return {.members = keep_members(volume, survey.survivors)};
   }
+  ChainPlan plan{.is_unblocked = is_complete && !survey.is_broken};
   if (needs_handover(zone, volume, survey.survivors)) {
     count_probe("config.chain_handed_over");
-    return keep_members(volume, survey.survivors);
+    plan.members = keep_members(volume, survey.survivors);
   }
-  return std::nullopt;
+  return plan;
 }
 
-Status place_new_volume(Zone& zone, proto::Volume& record) {
-  const Result<PlannedChain> chain = zone.scheduler.place_volume();
-  if (!chain) {
-    return std::unexpected(chain.error());
-  }
-  record.clear_members();
-  for (const PlannedMember& planned : *chain) {
-    proto::Member& member = *record.add_members();
-    member.set_server(std::to_underlying(planned.server));
-    member.set_disk_id(zone.get_server(planned.server).record.disk_id());
-  }
-  return {};
-}
-
-bool has_pending_handover(Zone& zone, const ServerState& server) {
+bool has_pending_handover(const Zone& zone, const ServerState& server) {
   return std::ranges::any_of(server.volumes, [&](VolumeId id) {
     const VolumeState& volume = zone.get_volume(id);
     if (volume.record.volume().is_deleted() ||

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "config/failure_detector.h"
 #include "config/zone.h"
 
 // Decides when a volume needs a chain change that cannot wait for the recovery scheduler: its
-// first activation, waiting I/O, a member that stops gracefully, or an abandoned change.
+// first activation, waiting I/O, a member that stops gracefully, or an abandoned change. No function
+// here changes any state; urgent_change.h executes the plans.
 
 namespace catena::config {
 
@@ -19,16 +21,26 @@ enum class MemberState : std::uint8_t {
   kActive,
 };
 
-MemberState get_member_state(Zone& zone, const VolumeState& volume, const proto::Member& member);
+MemberState get_member_state(const Zone& zone, const VolumeState& volume, const proto::Member& member);
 
-// Returns the members of the change that `volume` needs now, if any.
-std::optional<PlannedChain> plan_chain_change(Zone& zone, FailureDetector& detector,
-                                              VolumeState& volume);
+struct ChainPlan {
+  std::optional<PlannedChain> members;  // Of the change to start now.
+  bool is_new_placement = false;        // They replace those of a volume that was never active.
+  std::string blocker;                  // If not empty, why a change that is needed is impossible.
+  bool is_unblocked = false;            // The chain works, so an earlier blocker is void.
+  ServerList status_requests;
+  TimePoint wakeup_time = kNever;  // When to plan again.
+};
 
-// Chooses the servers of a volume that has never been active, and records them as its members.
-Status place_new_volume(Zone& zone, proto::Volume& record);
+ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
+                            const VolumeState& volume);
+
+// Returns the reachable members of a stalled chain that its next change would keep.
+ServerList list_stall_suspects(const Zone& zone, const VolumeState& volume);
+// Returns the member without which `servers` cannot serve I/O, or kNone.
+NodeId find_required_member(const VolumeState& volume, const ServerList& servers);
 
 // Returns whether the stopping `server` should keep running, to leave one of its chains first.
-bool has_pending_handover(Zone& zone, const ServerState& server);
+bool has_pending_handover(const Zone& zone, const ServerState& server);
 
 }  // namespace catena::config

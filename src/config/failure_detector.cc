@@ -469,7 +469,7 @@ NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> serve
   return worst;
 }
 
-ServerList FailureDetector::list_unlinked_servers(NodeId server) {
+ServerList FailureDetector::list_unlinked_servers(NodeId server) const {
   ServerList peers;
   for (const auto& [peer, link] : zone_.get_server(server).link_failures) {
     if (is_recent(link, zone_.get_time(), kLinkFailureMemory)) {

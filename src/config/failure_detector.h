@@ -35,7 +35,7 @@ class FailureDetector {
   // if there are none. Never returns `required`. Later servers are preferred.
   [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers, NodeId required);
   // Returns the servers that recently could not reach `server`, or that it could not reach.
-  [[nodiscard]] ServerList list_unlinked_servers(NodeId server);
+  [[nodiscard]] ServerList list_unlinked_servers(NodeId server) const;
 
   // Keeps `server` from joining chains, for longer after each recent eviction. `reason` must be a
   // string literal.

@@ -7,6 +7,7 @@
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
 #include "config/delegated_change.h"
+#include "config/urgent_change.h"
 
 namespace catena::config {
 namespace {
@@ -159,9 +160,7 @@ bool evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) 
     update_record(zone, volume);
   }
   if (can_start_change(zone, volume)) {
-    if (const std::optional<PlannedChain> members = plan_chain_change(zone, detector, volume)) {
-      start_change(zone, volume, *members);
-    }
+    start_urgent_change(zone, detector, volume);
   }
   if (volume.change && volume.change->is_delegated) {
     advance_delegated_change(zone, detector, volume);

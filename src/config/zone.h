@@ -65,8 +65,11 @@ struct Zone : ReplicaContext {
 
   // Adds an unreachable server if `id` is unknown.
   ServerState& get_server(NodeId id);
+  // Requires a known server, as is every one that a volume names.
+  [[nodiscard]] const ServerState& get_server(NodeId id) const { return *server_index_.at(id); }
   VolumeState* find_volume(VolumeId id);
   VolumeState& get_volume(VolumeId id) { return *volumes.at(id); }
+  [[nodiscard]] const VolumeState& get_volume(VolumeId id) const { return *volumes.at(id); }
   VolumeState& add_volume(VolumeId id);
   // Adds the volume to the names and to its tenant's totals, or removes it from them.
   void list_volume(const VolumeState& volume);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "wire/codec.h"
 #include "wire/grant.h"
 
 namespace catena::recovery {
@@ -14,7 +15,7 @@ constexpr double kMemberRatioCost = 0.5;  // Thin volumes are empty when they ar
 
 }  // namespace
 
-Result<PlannedChain> Placement::place_volume() {
+Result<PlannedChain> Placement::place_volume() const {
   PlacementRequest request{.floor_percent = kSpaceReservePercent};
   while (request.peers.size() < kCopyCount) {
     const ServerIndex server = choose_server(request);
@@ -50,7 +51,7 @@ Result<PlannedChain> Placement::place_volume() {
   return chain;
 }
 
-ServerIndex Placement::choose_server(const PlacementRequest& request) {
+ServerIndex Placement::choose_server(const PlacementRequest& request) const {
   ServerIndex best_server = kNoServer;
   Cost best_cost;
   const auto consider_server = [&](const Server& server) {
@@ -63,7 +64,7 @@ ServerIndex Placement::choose_server(const PlacementRequest& request) {
     }
   };
   if (zone_.get_servers().size() > 2 * kSampleCount) {
-    for (const ServerIndex index : sample_candidates(request.peers)) {
+    for (const ServerIndex index : sample_candidates(request)) {
       consider_server(zone_.get_server(index));
     }
     if (best_server != kNoServer && !best_cost.is_busy &&
@@ -77,19 +78,27 @@ ServerIndex Placement::choose_server(const PlacementRequest& request) {
 
 // Returns random servers, neighbors of the first peer, and the neighbors that the first two peers
 // have in common.
-std::vector<ServerIndex> Placement::sample_candidates(const ServerList& peers) {
+std::vector<ServerIndex> Placement::sample_candidates(const PlacementRequest& request) const {
+  const ServerList& peers = request.peers;
+  // The volume count tells apart the new volumes of one instant.
+  std::uint64_t state = seed_;
+  for (const std::uint64_t input :
+       {request.volume != nullptr ? request.volume->id : zone_.get_counts().volume_count,
+        static_cast<std::uint64_t>(zone_.now.time_since_epoch().count()), peers.size()}) {
+    state = hash_volume_id(state ^ input);
+  }
+  const auto draw_server = [&] { return (hash_volume_id(++state) >> 32U) % zone_.get_servers().size(); };
   std::vector<ServerIndex> candidates;
   candidates.reserve(4 * kSampleCount);
-  const std::size_t server_count = zone_.get_servers().size();
   for (std::size_t count = 0; count < kSampleCount; ++count) {
-    candidates.push_back(random_() % server_count);
+    candidates.push_back(draw_server());
   }
   if (peers.empty()) {
     return candidates;
   }
   const auto& neighbors = zone_.get_server(peers[0]).neighbors;
   for (std::size_t count = 0; count < kSampleCount && !neighbors.empty(); ++count) {
-    const auto neighbor = neighbors.lower_bound(random_() % server_count);
+    const auto neighbor = neighbors.lower_bound(draw_server());
     candidates.push_back((neighbor == neighbors.end() ? neighbors.begin() : neighbor)->first);
   }
   if (peers.size() > 1) {

@@ -5,7 +5,6 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
-#include <random>
 #include <span>
 
 #include "base/error.h"
@@ -35,14 +34,15 @@ struct PlacementRequest {
 };
 
 // Chooses servers by, in this order: distinct rows, racks and hosts, an idle inbound budget, and
-// the sum of load and of a penalty for links beyond RecoverySettings::max_neighbors.
+// the sum of load and of a penalty for links beyond RecoverySettings::max_neighbors. A choice is a
+// function of the zone's state and the seed.
 class Placement {
  public:
-  Placement(const Zone& zone, std::uint64_t seed) : zone_(zone), random_(seed) {}
+  Placement(const Zone& zone, std::uint64_t seed) : zone_(zone), seed_(seed) {}
 
-  Result<PlannedChain> place_volume();
+  [[nodiscard]] Result<PlannedChain> place_volume() const;
   // Returns kNoServer if no server is eligible.
-  ServerIndex choose_server(const PlacementRequest& request);
+  [[nodiscard]] ServerIndex choose_server(const PlacementRequest& request) const;
 
   [[nodiscard]] bool is_eligible(const Server& server, const PlacementRequest& request) const;
   // Whether the server could take the replica if it had the space.
@@ -64,10 +64,10 @@ class Placement {
 
   [[nodiscard]] Cost get_cost(const Server& server, const PlacementRequest& request) const;
 
-  std::vector<ServerIndex> sample_candidates(const ServerList& peers);
+  [[nodiscard]] std::vector<ServerIndex> sample_candidates(const PlacementRequest& request) const;
 
   const Zone& zone_;
-  std::mt19937_64 random_;
+  std::uint64_t seed_;
 };
 
 }  // namespace catena::recovery

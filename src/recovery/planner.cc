@@ -358,7 +358,7 @@ PlannedChain make_chain(const Zone& zone, const Volume& volume, ReplicaList memb
   return chain;
 }
 
-Result<PlannedChain> plan_urgent_chain(const Zone& zone, Placement& placement, const Volume& volume,
+Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placement, const Volume& volume,
                                        std::span<const NodeId> survivors,
                                        std::span<const NodeId> excluded) {
   const auto is_listed = [&](std::span<const NodeId> nodes, const Replica& replica) {

@@ -312,13 +312,13 @@ void RecoveryScheduler::set_changing(VolumeId volume_id, bool is_changing) {
   }
 }
 
-Result<PlannedChain> RecoveryScheduler::place_volume() {
+Result<PlannedChain> RecoveryScheduler::place_volume() const {
   return implementation_->placement.place_volume();
 }
 
 Result<PlannedChain> RecoveryScheduler::plan_urgent_chain(VolumeId volume_id,
                                                           std::span<const NodeId> survivors,
-                                                          std::span<const NodeId> excluded) {
+                                                          std::span<const NodeId> excluded) const {
   const Volume* volume = implementation_->zone.find_volume(volume_id);
   if (volume == nullptr) {
     return make_error(ErrorCode::kNotFound, "volume {} does not exist", volume_id);

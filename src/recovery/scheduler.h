@@ -57,12 +57,12 @@ class RecoveryScheduler {
 
   // Chooses three servers for a new volume. Call update_volume before the next placement, so that
   // it is counted. Returns kNoSpace or kUnavailable if there are no three suitable servers.
-  Result<PlannedChain> place_volume();
+  [[nodiscard]] Result<PlannedChain> place_volume() const;
   // Plans the change of a volume whose I/O waits. Keeps the members in `survivors`, and if they are
   // fewer than two or none is full, adds reachable retained replicas or a temporary member, never
   // on a server in `excluded`. Returns kUnavailable, with the reason, if it finds no two members.
-  Result<PlannedChain> plan_urgent_chain(VolumeId volume_id, std::span<const NodeId> survivors,
-                                         std::span<const NodeId> excluded = {});
+  [[nodiscard]] Result<PlannedChain> plan_urgent_chain(VolumeId volume_id, std::span<const NodeId> survivors,
+                                         std::span<const NodeId> excluded = {}) const;
 
   // Call it only while the leadership is certain. With `may_change_chains` false, for example while
   // urgent changes are queued, it returns no chain_requests.

@@ -1,0 +1,87 @@
+#include "config/urgent_change.h"
+
+#include <algorithm>
+
+#include "base/assign_or_return.h"
+#include "base/probe.h"
+#include "config/chain_change.h"
+#include "config/chain_planner.h"
+
+namespace catena::config {
+namespace {
+
+constexpr Duration kPlanRetryDelay = 500ms;
+
+// Has the next change avoid the members that are reachable but keep a stalled chain from working.
+void evict_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  ServerList members = list_stall_suspects(zone, volume);
+  const auto avoid_member = [&](NodeId id) {
+    members.erase(std::ranges::find(members, id));
+    avoid_server(zone, volume, id);
+  };
+  for (const NodeId id : ServerList(members)) {
+    ServerState& server = zone.get_server(id);
+    server.stall_time = zone.get_time();
+    if (id != find_required_member(volume, members) && detector.evict_if_slow(server, members)) {
+      count_probe("config.slow_member_evicted");
+      avoid_member(id);
+    }
+  }
+  for (;;) {
+    const NodeId id =
+        detector.find_half_connected_server(members, find_required_member(volume, members));
+    if (id == NodeId::kNone) {
+      return;
+    }
+    count_probe("config.half_connected_member_evicted");
+    detector.evict_server(zone.get_server(id), "it cannot reach its chain neighbors");
+    avoid_member(id);
+  }
+}
+
+void set_first_members(const Zone& zone, proto::Volume& record, const PlannedChain& chain) {
+  record.clear_members();
+  for (const PlannedMember& planned : chain) {
+    proto::Member& member = *record.add_members();
+    member.set_server(std::to_underlying(planned.server));
+    member.set_disk_id(zone.get_server(planned.server).record.disk_id());
+  }
+}
+
+void execute_plan(Zone& zone, VolumeState& volume, ChainPlan plan) {
+  if (!plan.blocker.empty()) {
+    zone.blockers[volume.id] = {std::move(plan.blocker)};
+    volume.retry_time = zone.get_time() + kPlanRetryDelay;
+  } else if (plan.is_unblocked) {
+    zone.blockers.erase(volume.id);
+  }
+  for (const NodeId server : plan.status_requests) {
+    volume.status_request_time = zone.get_time();
+    zone.request_status(server, volume.id);
+  }
+  zone.queue.push_at(volume, plan.wakeup_time);
+  if (!plan.members) {
+    return;
+  }
+  if (plan.is_new_placement) {
+    set_first_members(zone, *volume.record.mutable_volume(), *plan.members);
+    volume.avoided_servers.clear();
+    zone.write_volume(volume);
+  }
+  start_change(zone, volume, *plan.members);
+}
+
+}  // namespace
+
+void start_urgent_change(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  evict_faulty_members(zone, detector, volume);
+  execute_plan(zone, volume, plan_chain_change(zone, detector, volume));
+}
+
+Status place_new_volume(const Zone& zone, proto::Volume& record) {
+  CATENA_ASSIGN_OR_RETURN(const PlannedChain chain, zone.scheduler.place_volume());
+  set_first_members(zone, record, chain);
+  return {};
+}
+
+}  // namespace catena::config

@@ -24,6 +24,11 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   ClusterOptions options{.is_tracing = seed_options.is_tracing};
   options.server_count = random.draw_choice({3, 4, 4, 5, 5, 6});
   options.rack_count = options.server_count == 6 ? 3 : options.server_count;
+  if (random.draw_chance(0.3)) {
+    options.rack_count = random.draw_choice({1U, 2U, options.rack_count});
+    options.row_count = random.draw_choice({1, 2, 3});
+    options.servers_per_host = random.draw_choice({1, 2});
+  }
   options.config_count = random.draw_choice({1, 2, 3});
   options.capacity_blocks = random.draw_chance(0.1) || seed_options.has_full_disks
                                 ? kSmallCapacityBlocks
@@ -272,8 +277,22 @@ class SeedRun {
     if (const NodeId server = injector_.get_damaged_server(); server != NodeId::kNone) {
       scrub_until_repaired(cluster_, server);
     }
+    if (!is_space_scarce()) {
+      check_spread();
+    }
     workload_.read_volumes();
     check_healed_stores(cluster_);
+  }
+
+  // The timeout covers the limit on the rate of one volume's moves.
+  void check_spread() {
+    const Duration deadline = world_.get_time() + 35min;
+    while (const std::uint64_t count = get_cluster_status(cluster_).volumes().underspread()) {
+      count_probe("sim.spread_awaited");
+      require(world_.get_time() < deadline, "healing: volume_count={} stay underspread", count);
+      world_.run_for(2s);
+    }
+    wait_until_healthy(cluster_);
   }
 
   // The config service must change nothing on a lost or old store until it is rebuilt.

@@ -74,6 +74,10 @@ void Cluster::add_nodes(Role role, std::uint32_t count, std::uint64_t capacity_b
     Node& node = nodes_[id];
     node.id = id;
     node.address = role == Role::kGateway ? "" : fmt::format("{}:1", id);
+    if (role == Role::kStorage && options_.servers_per_host > 1) {
+      node.address =
+          fmt::format("host-{}:{}", get_number(id) / options_.servers_per_host, get_number(id));
+    }
     node.geometry = make_geometry(capacity_blocks, options_.log_blocks);
     node.image = DiskImage(node.geometry.get_disk_size());
     node.disk_faults.max_latency = options_.maximum_disk_latency;
@@ -172,11 +176,13 @@ void Cluster::start_server(Node& node, Result<std::unique_ptr<Store>> store) {
     require(node.may_be_damaged, "crash recovery: {} cannot open an undamaged store: {}", node.id,
             store.error().message);
   }
+  const std::uint32_t rack = get_number(node.id) / options_.servers_per_host % options_.rack_count;
   node.server = std::make_unique<StorageServer>(
       node.process->get_loop(), node.process->get_transport(), node.store.get(),
       StorageOptions{.id = node.id,
                      .address = node.address,
-                     .rack = fmt::format("rack-{}", get_number(node.id) % options_.rack_count),
+                     .row = fmt::format("row-{}", rack % options_.row_count),
+                     .rack = fmt::format("rack-{}", rack),
                      .config_nodes = list_nodes(Role::kConfig),
                      .lease_duration = options_.lease_duration,
                      .forward_after_sync =

@@ -24,6 +24,8 @@ namespace catena::sim {
 struct ClusterOptions {
   std::uint32_t server_count = 4;
   std::uint32_t rack_count = 4;
+  std::uint32_t row_count = 1;
+  std::uint32_t servers_per_host = 1;
   std::uint32_t gateway_count = 2;
   std::uint32_t config_count = 3;
   std::uint64_t capacity_blocks = 2048;

@@ -12,7 +12,8 @@ class SpaceReliefTest : public ScenarioTest {
  protected:
   // The first volume is empty, and the others fill 44% of the zone.
   void start_zone(std::uint64_t bandwidth) {
-    write_interval_ = from_seconds(2.0 * kWriteBlocks * kBlockSize / static_cast<double>(bandwidth));
+    write_interval_ =
+        from_seconds(2.0 * kWriteBlocks * kBlockSize / static_cast<double>(bandwidth));
     start_cluster({.server_count = 9,
                    .rack_count = 3,
                    .capacity_blocks = kCapacityBlocks,
@@ -47,7 +48,8 @@ TEST_F(SpaceReliefTest, VolumeGrowsToNearlyTheCapacity) {
 TEST_F(SpaceReliefTest, ReplicasMoveWhileOtherServersAreDownAndTheLeaderChanges) {
   start_zone(512 * kKiB);
   std::vector<NodeId> servers = cluster_->list_nodes(Role::kStorage);
-  std::erase_if(servers, [&](NodeId server) { return std::ranges::count(get_chain(), server) > 0; });
+  std::erase_if(servers,
+                [&](NodeId server) { return std::ranges::count(get_chain(), server) > 0; });
   cluster_->stop_node(servers[0], StopMode::kPowerLoss);
   cluster_->stop_node(servers[1], StopMode::kPowerLoss);
   grow_volume(kCapacityBlocks * 4 / 10);

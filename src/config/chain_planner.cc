@@ -129,8 +129,8 @@ ChainPlan plan_replacement(const Zone& zone, const FailureDetector& detector,
   }
   for (const AvoidedServer& avoided : volume.avoided_servers) {
     if (is_avoidance_current(zone, avoided)) {
- excluded.push_back(avoided.server);
-}
+      excluded.push_back(avoided.server);
+    }
   }
   for (const NodeId survivor : survivors) {
     std::ranges::copy(detector.list_unlinked_servers(survivor), std::back_inserter(excluded));
@@ -141,7 +141,8 @@ ChainPlan plan_replacement(const Zone& zone, const FailureDetector& detector,
 // A partial member that cannot grant the head's whole window is avoided, but may have space for the
 // waiting write. If no server can replace such members, the one with the most free space stays, so
 // that the others no longer withhold credit. Returns nullopt unless that shortens the chain.
-std::optional<PlannedChain> keep_emptiest_partial_member(const Zone& zone, const VolumeState& volume,
+std::optional<PlannedChain> keep_emptiest_partial_member(const Zone& zone,
+                                                         const VolumeState& volume,
                                                          ServerList survivors) {
   const proto::Volume& record = volume.record.volume();
   ServerList candidates;
@@ -161,8 +162,8 @@ std::optional<PlannedChain> keep_emptiest_partial_member(const Zone& zone, const
 }
 
 // The servers of one fault return within a connection attempt of each other. Serving the first of
-// them at once would take a temporary member, and leave the volume with one copy. Returns the end of
-// the wait for the others.
+// them at once would take a temporary member, and leave the volume with one copy. Returns the end
+// of the wait for the others.
 TimePoint get_return_deadline(const Zone& zone, const ChainSurvey& survey) {
   if (survey.survivors.size() != 1 || survey.unreachable.empty()) {
     return kDistantPast;
@@ -249,7 +250,8 @@ bool needs_handover(const Zone& zone, const VolumeState& volume, ServerList& sur
 
 }  // namespace
 
-MemberState get_member_state(const Zone& zone, const VolumeState& volume, const proto::Member& member) {
+MemberState get_member_state(const Zone& zone, const VolumeState& volume,
+                             const proto::Member& member) {
   const ServerState& server = zone.get_server(NodeId{member.server()});
   if (is_disk_lost(server, member.disk_id())) {
     return MemberState::kLost;

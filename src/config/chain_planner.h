@@ -7,8 +7,8 @@
 #include "config/zone.h"
 
 // Decides when a volume needs a chain change that cannot wait for the recovery scheduler: its
-// first activation, waiting I/O, a member that stops gracefully, or an abandoned change. No function
-// here changes any state; urgent_change.h executes the plans.
+// first activation, waiting I/O, a member that stops gracefully, or an abandoned change. No
+// function here changes any state; urgent_change.h executes the plans.
 
 namespace catena::config {
 
@@ -21,7 +21,8 @@ enum class MemberState : std::uint8_t {
   kActive,
 };
 
-MemberState get_member_state(const Zone& zone, const VolumeState& volume, const proto::Member& member);
+MemberState get_member_state(const Zone& zone, const VolumeState& volume,
+                             const proto::Member& member);
 
 struct ChainPlan {
   std::optional<PlannedChain> members;  // Of the change to start now.

@@ -73,10 +73,15 @@ void ChangeQueue::retry_blocked_volumes() {
   }
   headroom = std::min(headroom, hold_down_.get_copy_allowance());
   for (const auto& [id, bytes] : blocked_volumes_) {
-    const Volume* volume = zone_.find_volume(id);
+    Volume* volume = zone_.find_volume(id);
+    if (volume == nullptr) {
+      continue;
+    }
     // A volume with fewer than two copies may also fit where one of its replicas lies.
-    if (volume != nullptr &&
-        ((bytes <= headroom && headroom > 0) || volume->copy_count < kMinMemberCount)) {
+    const bool is_endangered = volume->copy_count < kMinMemberCount;
+    if (is_endangered && plan_volume(zone_, *volume).change) {
+      zone_.refresh_volume(*volume);
+    } else if (is_endangered || (bytes <= headroom && headroom > 0)) {
       new_copies_.insert(
           id, make_priority(zone_, get_urgency(*volume, plan_volume(zone_, *volume)), bytes));
     }

@@ -21,7 +21,16 @@ void MoveTable::update() {
   });
   projections_.assign(zone_.get_servers().size(), {});
   for (const VolumeId id : volume_ids_) {
-    const Volume& volume = *zone_.find_volume(id);
+    Volume& volume = *zone_.find_volume(id);
+    const auto is_void = [&](const Replica& replica) {
+      return replica.move && replica.is_discarded() &&
+             (zone_.now >= replica.move->due_time || volume.copy_count < kMinMemberCount);
+    };
+    if (auto* replica = std::ranges::find_if(volume.replicas, is_void);
+        replica != volume.replicas.end()) {
+      replica->move.reset();
+      zone_.refresh_volume(volume);
+    }
     for (const Replica& replica : volume.replicas) {
       project_move(volume, replica, 1);
     }

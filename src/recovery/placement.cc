@@ -87,7 +87,9 @@ std::vector<ServerIndex> Placement::sample_candidates(const PlacementRequest& re
         static_cast<std::uint64_t>(zone_.now.time_since_epoch().count()), peers.size()}) {
     state = hash_volume_id(state ^ input);
   }
-  const auto draw_server = [&] { return (hash_volume_id(++state) >> 32U) % zone_.get_servers().size(); };
+  const auto draw_server = [&] {
+    return (hash_volume_id(++state) >> 32U) % zone_.get_servers().size();
+  };
   std::vector<ServerIndex> candidates;
   candidates.reserve(4 * kSampleCount);
   for (std::size_t count = 0; count < kSampleCount; ++count) {

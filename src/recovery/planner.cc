@@ -105,6 +105,14 @@ void add_holders_to_merge(const Zone& zone, const Volume& volume, ReplicaList& m
   }
 }
 
+// Returns how many other full members the leaving `replica` waits for. A server that is filling up
+// cannot keep its replica until the awaited ones have returned.
+std::size_t count_required_copies(const Replica& replica, const VolumePlan& plan) {
+  return replica.is_discarded() || (replica.is_moving_for_space() && !plan.awaited.empty())
+             ? kMinMemberCount
+             : kCopyCount;
+}
+
 ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
   if (volume.copy_count == 0) {
     ReplicaList members = select_replicas(volume, [&](const Replica& replica) {
@@ -128,9 +136,7 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumeP
     return std::tuple(successor != nullptr && volume.is_full(*successor), replica);
   });
   for (const Replica* replica : leaving) {
-    // A server that is filling up cannot keep its replica until the awaited ones have returned.
-    const std::size_t awaited_count = replica->is_moving_for_space() ? plan.awaited.size() : 0;
-    if (full_count < kMinMemberCount || full_count + awaited_count < kCopyCount) {
+    if (full_count < count_required_copies(*replica, plan)) {
       members.push_back(replica);
       ++full_count;
     }
@@ -202,6 +208,9 @@ std::size_t count_new_copies(const Zone& zone, const Volume& volume, const Volum
   if (volume.copy_count == 0) {
     return is_merge_stuck(zone, volume, plan) ? 1 : 0;
   }
+  if (std::ranges::any_of(volume.replicas, &Replica::is_discarded)) {
+    return 0;
+  }
   const std::size_t deficit =
       subtract_saturating(kCopyCount, plan.targets.size() + plan.awaited.size());
   const bool is_single_copy_overdue =
@@ -239,7 +248,7 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
       return false;
     }
     if (replica.is_temporary || replica.role == ReplicaRole::kUnrecorded ||
-        (replica.is_moving_for_space() && confirmed_count + plan.awaited.size() >= kCopyCount)) {
+        count_required_copies(replica, plan) == kMinMemberCount) {
       return true;
     }
     if (contains(plan.awaited, replica) && plan.targets.size() < kCopyCount) {
@@ -358,8 +367,8 @@ PlannedChain make_chain(const Zone& zone, const Volume& volume, ReplicaList memb
   return chain;
 }
 
-Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placement, const Volume& volume,
-                                       std::span<const NodeId> survivors,
+Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placement,
+                                       const Volume& volume, std::span<const NodeId> survivors,
                                        std::span<const NodeId> excluded) {
   const auto is_listed = [&](std::span<const NodeId> nodes, const Replica& replica) {
     return std::ranges::count(nodes, zone.get_server(replica.server).view.id) > 0;

@@ -41,8 +41,8 @@ PlacementRequest make_new_copy_request(const Volume& volume, const VolumePlan& p
 PlannedChain make_chain(const Zone& zone, const Volume& volume, ReplicaList members);
 
 // See RecoveryScheduler::plan_urgent_chain.
-Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placement, const Volume& volume,
-                                       std::span<const NodeId> survivors,
+Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placement,
+                                       const Volume& volume, std::span<const NodeId> survivors,
                                        std::span<const NodeId> excluded);
 
 }  // namespace catena::recovery

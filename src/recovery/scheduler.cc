@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 
+#include "recovery/catch_up_space.h"
 #include "recovery/change_queue.h"
 #include "recovery/copy_queue.h"
 #include "recovery/damage.h"
@@ -196,6 +197,7 @@ class RecoveryScheduler::Implementation {
     if (hold_down.is_correlated()) {
       return;
     }
+    free_space_for_catch_ups(zone, placement, moves_, changes.get_blocked_volumes());
     rebalancer_.free_space_for_copies(changes.get_blocked_volumes());
     if (!zone.settings.is_rebalance_enabled || !changes.get_blocked_volumes().empty()) {
       return;

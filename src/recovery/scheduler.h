@@ -61,8 +61,9 @@ class RecoveryScheduler {
   // Plans the change of a volume whose I/O waits. Keeps the members in `survivors`, and if they are
   // fewer than two or none is full, adds reachable retained replicas or a temporary member, never
   // on a server in `excluded`. Returns kUnavailable, with the reason, if it finds no two members.
-  [[nodiscard]] Result<PlannedChain> plan_urgent_chain(VolumeId volume_id, std::span<const NodeId> survivors,
-                                         std::span<const NodeId> excluded = {}) const;
+  [[nodiscard]] Result<PlannedChain> plan_urgent_chain(VolumeId volume_id,
+                                                       std::span<const NodeId> survivors,
+                                                       std::span<const NodeId> excluded = {}) const;
 
   // Call it only while the leadership is certain. With `may_change_chains` false, for example while
   // urgent changes are queued, it returns no chain_requests.

@@ -136,7 +136,7 @@ void SpaceRelief::move_replicas(const Server& server, Forecast& forecast, bool m
     moves_.start_move(*candidate.volume, server.index,
                       {.destination = destination,
                        .urgency = kReliefUrgency,
-                       .is_for_space = true,
+                       .kind = MoveKind::kRelief,
                        .due_time = zone_.now + kGrowthHorizon + delay});
     forecast.usage -= (candidate.bytes + candidate.growth_bytes) / capacity_bytes;
   }

@@ -98,7 +98,7 @@ std::uint64_t Volume::get_remaining_bytes(const Replica& replica) const {
 
 std::uint64_t Volume::get_floor_percent(const Replica& replica) const {
   const bool is_new_copy = get_allocation_bytes(replica) > used_bytes / 2;
-  return is_new_copy && copy_count > 0 ? kNewCopyFloorPercent : kSpaceReservePercent;
+  return is_new_copy && copy_count > 1 ? kNewCopyFloorPercent : kSpaceReservePercent;
 }
 
 Zone::Zone(const RecoverySettings& initial_settings, TimePoint start_time)

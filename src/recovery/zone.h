@@ -92,12 +92,18 @@ struct ReplicaDamage {
   std::vector<NodeId> asked_servers;
 };
 
+enum class MoveKind : std::uint8_t {
+  kBalance,
+  kRelief,   // Tenants are about to fill the replica's server.
+  kDiscard,  // The replica is a third copy and leaves before it is replaced, or not at all.
+};
+
 // The replacement of a working replica by a new copy.
 struct Move {
-  ServerIndex destination = kNoServer;    // kNoServer leaves the choice to the placement.
-  std::uint8_t urgency = kCopyCount;      // That of a volume with this many copies.
-  bool is_for_space = false;              // Tenants are about to fill the replica's server.
-  TimePoint due_time = TimePoint::min();  // Until then SpaceRelief relies on the move.
+  ServerIndex destination = kNoServer;  // kNoServer leaves the choice to the placement.
+  std::uint8_t urgency = kCopyCount;    // That of a volume with this many copies.
+  MoveKind kind = MoveKind::kBalance;
+  TimePoint due_time = TimePoint::min();  // Until then its space counts as freed.
 };
 
 struct Replica {
@@ -126,7 +132,8 @@ struct Replica {
   std::shared_ptr<const ReplicaDamage> damage;  // Null if none is known.
 
   [[nodiscard]] bool is_member() const { return role == ReplicaRole::kMember; }
-  [[nodiscard]] bool is_moving_for_space() const { return move && move->is_for_space; }
+  [[nodiscard]] bool is_moving_for_space() const { return move && move->kind == MoveKind::kRelief; }
+  [[nodiscard]] bool is_discarded() const { return move && move->kind == MoveKind::kDiscard; }
 };
 
 // A request to change the order of a chain.

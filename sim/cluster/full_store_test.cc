@@ -12,6 +12,25 @@ constexpr std::size_t kVolumeCount = 48;
 // The parameter is the percentage of the zone that is used before the fault.
 class FullStoreTest : public ScenarioTest, public ::testing::WithParamInterface<std::uint64_t> {
  protected:
+  // Returns the number of blocks that each volume has written.
+  std::uint64_t fill_zone(std::uint64_t percent) {
+    start_cluster({.server_count = kServerCount,
+                   .rack_count = kServerCount,
+                   .capacity_blocks = kCapacityBlocks});
+    for (std::size_t index = 0; index < kVolumeCount; ++index) {
+      workload_->create_volume(kVolumeBlocks, {kFirstGateway}, {}, {IoStatus::kNoSpace});
+      workload_->wait_until_idle("volume creation");
+    }
+    const std::uint64_t block_count =
+        percent * kServerCount * kCapacityBlocks / 100 / kCopyCount / kVolumeCount;
+    for (std::uint64_t block = 0; block < block_count; ++block) {
+      write_volumes(block, block + 1);
+      workload_->wait_until_idle("prefill");
+    }
+    world_.run_for(30s);
+    return block_count;
+  }
+
   void write_volumes(std::uint64_t begin_block, std::uint64_t end_block) {
     for (std::size_t index = 0; index < kVolumeCount; ++index) {
       get_guest(index).write({begin_block * kSectorsPerBlock, end_block * kSectorsPerBlock});
@@ -20,21 +39,7 @@ class FullStoreTest : public ScenarioTest, public ::testing::WithParamInterface<
 };
 
 TEST_P(FullStoreTest, EveryVolumeHasTwoCopiesAfterAllServersHaveReturned) {
-  start_cluster({.server_count = kServerCount,
-                 .rack_count = kServerCount,
-                 .capacity_blocks = kCapacityBlocks});
-  for (std::size_t index = 0; index < kVolumeCount; ++index) {
-    workload_->create_volume(kVolumeBlocks, {kFirstGateway}, {}, {IoStatus::kNoSpace});
-    workload_->wait_until_idle("volume creation");
-  }
-  const std::uint64_t block_count =
-      GetParam() * kServerCount * kCapacityBlocks / 100 / kCopyCount / kVolumeCount;
-  for (std::uint64_t block = 0; block < block_count; ++block) {
-    write_volumes(block, block + 1);
-    workload_->wait_until_idle("prefill");
-  }
-  world_.run_for(30s);
-
+  const std::uint64_t block_count = fill_zone(GetParam());
   const std::vector<NodeId> servers = cluster_->list_nodes(Role::kStorage);
   for (std::size_t round = 0; round < 3; ++round) {
     for (std::size_t index = 0; index < 3; ++index) {
@@ -50,6 +55,22 @@ TEST_P(FullStoreTest, EveryVolumeHasTwoCopiesAfterAllServersHaveReturned) {
         << "round=" << round;
     workload_->wait_until_idle("writes of the fault");
   }
+  workload_->read_volumes();
+}
+
+// The other volumes miss nothing, so none of their replicas is deleted for being behind.
+TEST_F(FullStoreTest, VolumeWithThreeCopiesGivesOneUpForAVolumeWithOne) {
+  const std::uint64_t block_count = fill_zone(97);
+  cluster_->add_servers(1, kVolumeBlocks / 4);  // Has space only for a temporary member.
+  const std::vector<NodeId> chain = get_chain();
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write({block_count * kSectorsPerBlock, (block_count + 1) * kSectorsPerBlock});
+  start_servers();
+  world_.run_for(20s);
+  const admin::ClusterStatus::Volumes volumes = get_cluster_status(*cluster_).volumes();
+  EXPECT_EQ(volumes.by_copy_count(2), 2);
+  EXPECT_EQ(volumes.by_copy_count(3), kVolumeCount - 2);
   workload_->read_volumes();
 }
 

@@ -364,6 +364,9 @@ proto::ReplicaStatus Replica::make_status() {
     }
     status.set_record_revision(log_->get_activation().revision());
     status.set_attachment_sequence(counters.attachment_sequence);
+    for (const NodeId gateway : log_->get_sessions().list_attached_gateways()) {
+      status.add_session_gateways(std::to_underlying(gateway));
+    }
     if (const proto::ChainDecision* decision = log_->find_decision()) {
       *status.mutable_decision() = *decision;
     }

@@ -14,8 +14,26 @@ constexpr Duration kReleaseTimeout = 5s;
 
 }  // namespace
 
+void apply_session_report(VolumeState& volume, const proto::ReplicaStatus& status) {
+  const std::pair position(status.activated_epoch(), status.commit_index());
+  if (position < volume.session_position) {
+    return;
+  }
+  volume.session_position = position;
+  volume.session_gateways.clear();
+  for (const std::uint32_t gateway : status.session_gateways()) {
+    volume.session_gateways.push_back(NodeId{gateway});
+  }
+}
+
 std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume) {
-  return zone.gateways.get_attached_gateways(volume.id);
+  std::vector<NodeId> gateways = zone.gateways.get_attached_gateways(volume.id);
+  for (const NodeId gateway : volume.session_gateways) {
+    if (std::ranges::count(gateways, gateway) == 0) {
+      gateways.push_back(gateway);
+    }
+  }
+  return gateways;
 }
 
 void reserve_name(Zone& zone, VolumeState& volume) {
@@ -26,8 +44,7 @@ void reserve_name(Zone& zone, VolumeState& volume) {
   for (const proto::Member& member : record.members()) {
     // The head may have completed a delegated change, and then the chain works without the others.
     if (!volume.change || !volume.change->is_delegated ||
-        std::ranges::count(volume.change->members, NodeId{member.server()},
-                           &PlannedMember::server) != 0) {
+        std::ranges::count(volume.change->members, NodeId{member.server()}, &PlannedMember::server) != 0) {
       volume.record.add_last_members(member.server());
     }
   }

@@ -8,6 +8,10 @@
 // Where volumes are in use, and when the name of a deleted volume may be used again.
 namespace catena::config {
 
+// Notes the sessions in `status`, unless another replica has reported a later state of the log.
+void apply_session_report(VolumeState& volume, const proto::ReplicaStatus& status);
+// Returns the gateways that have a connection to the volume, or a session that is not fenced. A
+// session outlasts its gateway's process and its connection to the config service.
 std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume);
 
 // Precedes the deletion. A gateway that is cut off from the config service can use the chain under

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "config/attachments.h"
 #include "config/chain_change.h"
 #include "config/delegated_change.h"
 #include "config/volume_prefetch.h"
@@ -85,6 +86,7 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   } else if (status.sequence() < replica->sequence) {
     return volume;
   }
+  apply_session_report(*volume, status);
   const ReplicaState previous = *replica;
   *replica = {.server = server.id,
               .is_full = status.gaps().empty(),

@@ -171,6 +171,9 @@ struct VolumeState {
   TimePoint status_request_time = kDistantPast;
   std::weak_ptr<StatusesByServer> status_collector;  // Gets every status while a salvage runs.
 
+  std::pair<Epoch, LogIndex> session_position;  // Of the replica that reported `session_gateways`.
+  absl::InlinedVector<NodeId, 2> session_gateways;
+
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};
   TimePoint wakeup_time = kNever;

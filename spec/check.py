@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks chain.pml exhaustively with Spin, and checks that Spin finds each seeded mistake."""
+"""Checks the models exhaustively with Spin, and checks that Spin finds each seeded mistake."""
 
 import argparse
 import concurrent.futures
@@ -9,14 +9,16 @@ import re
 import subprocess
 import sys
 import tempfile
+from typing import ClassVar
 
-MODEL_PATH = pathlib.Path(__file__).resolve().with_name("chain.pml")
+MODEL_DIRECTORY = pathlib.Path(__file__).resolve().parent
 
 
 @dataclasses.dataclass(frozen=True)
 class Bounds:
     """The limits of one search. Each field becomes an uppercase macro of the model."""
 
+    model: ClassVar[str] = "chain.pml"
     server_count: int = 3
     initial_members: int = 0b111
     max_index: int = 1
@@ -26,13 +28,29 @@ class Bounds:
     max_delegations: int = 0
 
 
-FAST_BOUNDS = [
+@dataclasses.dataclass(frozen=True)
+class AttachmentBounds:
+    """The same for the model of attachments."""
+
+    model: ClassVar[str] = "attachment.pml"
+    max_version: int = 4
+    max_restarts: int = 1
+    max_deletions: int = 0
+
+
+AnyBounds = Bounds | AttachmentBounds
+NAME_REUSE_BOUNDS = AttachmentBounds(max_version=2, max_deletions=1)
+
+FAST_BOUNDS: list[AnyBounds] = [
+    AttachmentBounds(),
+    NAME_REUSE_BOUNDS,
     Bounds(max_restarts=1),
     Bounds(initial_members=0b11, max_disk_faults=1),
     Bounds(max_index=2, max_epoch=2, max_restarts=1, max_disk_faults=1),
     Bounds(max_restarts=1, max_delegations=1),
 ]
-FULL_BOUNDS = [
+FULL_BOUNDS: list[AnyBounds] = [
+    AttachmentBounds(max_version=5, max_restarts=2, max_deletions=1),
     Bounds(max_index=2, max_restarts=1),
     Bounds(max_restarts=2, max_disk_faults=1),
     Bounds(max_epoch=4, max_restarts=1),
@@ -42,7 +60,14 @@ FULL_BOUNDS = [
     Bounds(max_index=2, max_delegations=1),
     Bounds(initial_members=0b11, max_epoch=4, max_delegations=1),
 ]
-MISTAKES = {
+MISTAKES: dict[str, AnyBounds] = {
+    "CACHED_NAME_IS_NOT_CONFIRMED": NAME_REUSE_BOUNDS,
+    "EVICTED_CLIENT_IS_NEW": AttachmentBounds(),
+    "NAME_IS_REUSED_WHILE_THE_CHAIN_WORKS": NAME_REUSE_BOUNDS,
+    "READ_BEFORE_RECORD_IS_SAVED": NAME_REUSE_BOUNDS,
+    "RECONNECT_BY_NAME": NAME_REUSE_BOUNDS,
+    "SESSION_PER_GATEWAY": AttachmentBounds(),
+    "WRITE_BEFORE_GENERATION_IS_SAVED": AttachmentBounds(),
     "LEAVING_MEMBER_FORGETS_DECISION": Bounds(server_count=4, max_delegations=1),
     "LONE_RESTARTED_WITNESS": Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=1),
     "LONGEST_LOG_IGNORES_EPOCH": Bounds(),
@@ -59,14 +84,14 @@ MISTAKES = {
 }
 
 
-def run_spin(bounds: Bounds, mistake: str | None) -> str:
+def run_spin(bounds: AnyBounds, mistake: str | None) -> str:
     """Builds and runs the verifier in a temporary directory, and returns its output."""
     macros = [f"-D{name.upper()}={value}" for name, value in dataclasses.asdict(bounds).items()]
     if mistake:
         macros.append(f"-DMISTAKE_{mistake}")
     optimization = "-O0" if mistake else "-O2"
     commands = [
-        ["spin", *macros, "-a", str(MODEL_PATH)],
+        ["spin", *macros, "-a", str(MODEL_DIRECTORY / bounds.model)],
         ["gcc", optimization, "-w", "-DSAFETY", "-DCOLLAPSE", "-DMEMLIM=12000", "-opan", "pan.c"],
         ["./pan", "-n", "-w24"],
     ]
@@ -78,7 +103,7 @@ def run_spin(bounds: Bounds, mistake: str | None) -> str:
     return result.stdout
 
 
-def check_model(bounds: Bounds, mistake: str | None = None) -> bool:
+def check_model(bounds: AnyBounds, mistake: str | None = None) -> bool:
     """Returns whether the search is complete without an error, or finds `mistake` if given."""
     output = run_spin(bounds, mistake)
     if mistake:

@@ -44,7 +44,8 @@ void reserve_name(Zone& zone, VolumeState& volume) {
   for (const proto::Member& member : record.members()) {
     // The head may have completed a delegated change, and then the chain works without the others.
     if (!volume.change || !volume.change->is_delegated ||
-        std::ranges::count(volume.change->members, NodeId{member.server()}, &PlannedMember::server) != 0) {
+        std::ranges::count(volume.change->members, NodeId{member.server()},
+                           &PlannedMember::server) != 0) {
       volume.record.add_last_members(member.server());
     }
   }

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from cluster import MIB, Cluster, run_program, wait_until
+from raw_nbd import wait_until_listening
 from virtual_machine import DISK_NODE, VirtualMachine
 
 StartVm = Callable[..., VirtualMachine]
@@ -35,9 +36,8 @@ done
 def start_vm(work_directory: Path) -> Iterator[StartVm]:
     machines: list[VirtualMachine] = []
 
-    def start(nbd_uri: str, is_migration_target: bool = False) -> VirtualMachine:
-        machine = VirtualMachine(work_directory / f"vm{len(machines)}", nbd_uri,
-                                 is_migration_target)
+    def start(disk: str | list[str], is_migration_target: bool = False) -> VirtualMachine:
+        machine = VirtualMachine(work_directory / f"vm{len(machines)}", disk, is_migration_target)
         machines.append(machine)
         machine.connect()
         if not is_migration_target:
@@ -114,6 +114,33 @@ def test_guest_migrates_to_another_gateway_and_back_under_write_load(
         wait_for_writes(machine)
 
     verify_file_system(machine, cluster.get_nbd_uri("root"))
+
+
+def test_guest_migrates_to_a_host_where_it_was_killed_and_within_a_host(
+        make_cluster: Callable[..., Cluster], start_vm: StartVm) -> None:
+    cluster = make_cluster(gateways=2, capacity="256M")
+    nbd_uri = cluster.create_volume("root", "256M")
+    first_disk, second_disk = (cluster.run_json("volume", "qemu-args", "root", "--gateway", gateway)
+                               for gateway in ("gateway-1", "gateway-2"))
+    killed_machine = start_vm(first_disk)
+    killed_machine.run("echo marker | dd of=/dev/vda conv=fsync status=none")
+    cluster.kill("gateway-1")
+    killed_machine.process.kill()
+    machine = start_vm(second_disk)
+    start_writer(machine)
+    cluster.start("gateway-1")
+    wait_until_listening(nbd_uri)
+
+    for _ in range(2):
+        target = start_vm(first_disk, is_migration_target=True)
+        wait_for_writes(machine)
+        machine.migrate_to(target)
+        wait_for_writes(target)
+        machine.quit()
+        machine = target
+        wait_for_writes(machine)
+
+    verify_file_system(machine, nbd_uri)
 
 
 def test_running_guest_uses_the_space_of_a_grown_volume(cluster: Cluster,

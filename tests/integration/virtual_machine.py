@@ -26,7 +26,12 @@ def get_blockdev_options(nbd_uri: str) -> str:
 class VirtualMachine:
     """A QEMU process whose sockets and log are in `directory`. Its disk is /dev/vda."""
 
-    def __init__(self, directory: Path, nbd_uri: str, is_migration_target: bool = False) -> None:
+    def __init__(self, directory: Path, disk: str | list[str],
+                 is_migration_target: bool = False) -> None:
+        """`disk` is an NBD URI, or the output of `catena volume qemu-args`."""
+        disk_arguments = disk if isinstance(disk, list) else [
+            "-blockdev", get_blockdev_options(disk),
+            "-device", f"virtio-blk-pci,drive={DISK_NODE},werror=report,rerror=report"]
         directory.mkdir()
         self.directory = directory
         build_initramfs(directory / "initramfs")
@@ -38,8 +43,7 @@ class VirtualMachine:
                  "-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check",
                  "-serial", f"unix:{directory}/console,server=on,wait=on",
                  "-qmp", f"unix:{directory}/qmp,server=on,wait=off",
-                 "-blockdev", get_blockdev_options(nbd_uri),
-                 "-device", f"virtio-blk-pci,drive={DISK_NODE},werror=report,rerror=report",
+                 *disk_arguments,
                  *(["-incoming", f"unix:{directory}/migration"] if is_migration_target else [])],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 

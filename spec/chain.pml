@@ -12,6 +12,8 @@
  * - A change of config leader abandons the proposal, as does a change of its servers.
  * - With MAX_DELEGATIONS 1, the head may run one change, concurrently with any later proposal. The
  *   config service adopts its decision at any time, or never unless a seal report carries it.
+ * - With MAX_ROLLBACKS 1, the operator may confirm a lone witness while the other members are down.
+ *   The writes that it lacks then no longer count as committed or acknowledged.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
  */
@@ -59,6 +61,8 @@ byte active_epoch = 1;
 byte active_members = INITIAL_MEMBERS;
 byte active_last_index;
 byte new_disks;               /* Members whose disk identity changed. */
+byte rollback_epoch;
+byte rollback_last_index;
 
 /* The leader's proposal. */
 mtype = { IDLE, SEALING, PREPARING };
@@ -73,6 +77,7 @@ byte last_index;
 byte source;
 byte prepared_servers;
 bool is_decision_reported;
+bool is_confirmed;
 
 /* The change that the head runs. */
 mtype = { RECORDING, ACTIVATING };
@@ -110,6 +115,13 @@ hidden byte is_readable;
   (servers[server].active_epoch == (epoch) && servers[server].sealed_epoch <= (epoch))
 #define IS_DECISION_PENDING(server) \
   (servers[server].replica.has_decision && delegation.previous_epoch == active_epoch)
+#ifdef MISTAKE_DIVERGENT_REPLICA_TRUSTED
+#define IS_DIVERGENT(server) false
+#else
+#define IS_DIVERGENT(server) \
+  (servers[server].replica.prepared_epoch < rollback_epoch && \
+   servers[server].replica.commit_index > rollback_last_index)
+#endif
 
 inline copy_replica(destination, origin) {
   destination.prepared_epoch = origin.prepared_epoch;
@@ -223,7 +235,7 @@ inline backfill_index() {
   FOR_INDEXES(i) {
     FOR_SERVERS(j) {
       if
-      :: count == 0 && i <= MINE.commit_index && RECORD(MINE, i) == 0 &&
+      :: count == 0 && i <= MINE.commit_index && RECORD(MINE, i) == 0 && !IS_DIVERGENT(j) &&
          i <= servers[j].replica.commit_index && RECORD(servers[j].replica, i) != 0 ->
          RECORD(MINE, i) = RECORD(servers[j].replica, i);
          sync_store();
@@ -257,21 +269,22 @@ inline handle_seal() {
 #endif
   sealed_servers = sealed_servers | BIT(self);
   if
-  :: CONTAINS(active_members & ~new_disks, self) ->
+  :: CONTAINS(active_members & ~new_disks, self) && !IS_DIVERGENT(self) ->
      witnesses = witnesses | BIT(self);
      has_unrestarted_witness = has_unrestarted_witness ||
          (SELF.first_prepared_epoch != 0 && SELF.first_prepared_epoch <= active_epoch &&
           MINE.prepared_epoch >= active_epoch)
   :: else
   fi;
-  base_index = (MINE.commit_index > base_index -> MINE.commit_index : base_index);
+  base_index =
+      (!IS_DIVERGENT(self) && MINE.commit_index > base_index -> MINE.commit_index : base_index);
 #ifdef MISTAKE_LONGEST_LOG_IGNORES_EPOCH
   value = MINE.last_index;
 #else
   value = (MINE.prepared_epoch >= active_epoch -> MINE.last_index : MINE.commit_index);
 #endif
   if
-  :: value > last_index -> last_index = value; source = self
+  :: !IS_DIVERGENT(self) && value > last_index -> last_index = value; source = self
   :: else
   fi
 }
@@ -280,6 +293,10 @@ inline prepare_replica(new_epoch, old_epoch, new_base, new_last, log_source) {
 #if MAX_DISK_FAULTS > 0
   copy_replica(SELF.old_replica, MINE);
 #endif
+  if
+  :: IS_DIVERGENT(self) -> MINE.commit_index = 0; truncate_log(MINE, 0)
+  :: else
+  fi;
   if
 #ifndef MISTAKE_LONGEST_LOG_IGNORES_EPOCH
   :: MINE.prepared_epoch < old_epoch -> truncate_log(MINE, MINE.commit_index)
@@ -471,7 +488,8 @@ inline clear_proposal() {
   last_index = 0;
   source = 0;
   prepared_servers = 0;
-  is_decision_reported = false
+  is_decision_reported = false;
+  is_confirmed = false
 }
 
 inline commit_epoch(new_epoch, new_members, new_base, new_last) {
@@ -533,7 +551,22 @@ inline adopt_decision() {
   fi
 }
 
+inline record_rollback() {
+  rollback_epoch = proposed_epoch;
+  rollback_last_index = last_index;
+  acknowledged_index = (acknowledged_index > last_index -> last_index : acknowledged_index);
+  FOR_INDEXES(i) { committed_records[i - 1] = (i > last_index -> 0 : committed_records[i - 1]) }
+  FOR_SERVERS(i) {
+    servers[i].active_epoch = 0;
+    servers[i].members = 0
+  }
+}
+
 inline activate_proposal() {
+  if
+  :: is_confirmed -> record_rollback()
+  :: else
+  fi;
 #ifndef MISTAKE_NO_LEASE_WAIT
   /* One witness suffices, because a reader needs a lease from every other member. */
   j = 0;
@@ -618,6 +651,12 @@ end:
        !is_decision_reported ->
        phase = PREPARING
      }
+  :: d_step {
+       MAX_ROLLBACKS > 0 && rollback_epoch == 0 && phase == SEALING &&
+       (proposed_members & ~sealed_servers) == 0 && witnesses != 0 && !HAS_WITNESSES ->
+       is_confirmed = true;
+       phase = PREPARING
+     }
   :: d_step { phase == PREPARING && prepared_servers == proposed_members -> activate_proposal() }
   :: d_step { delete_retained_replicas() }
   od
@@ -656,7 +695,11 @@ inline check_readers() {
     }
     value = servers[j].active_epoch == active_epoch ||
             (servers[j].active_epoch == delegation.epoch && delegation.previous_epoch == active_epoch);
-    assert(!is_readable || (value && servers[j].replica.commit_index >= acknowledged_index))
+    assert(!is_readable || (value && servers[j].replica.commit_index >= acknowledged_index));
+    FOR_INDEXES(i) {
+      assert(!is_readable || i > servers[j].replica.commit_index ||
+             RECORD(servers[j].replica, i) == committed_records[i - 1])
+    }
   }
 }
 

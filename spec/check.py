@@ -26,6 +26,7 @@ class Bounds:
     max_restarts: int = 0
     max_disk_faults: int = 0
     max_delegations: int = 0
+    max_rollbacks: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -38,12 +39,25 @@ class AttachmentBounds:
     max_deletions: int = 0
 
 
-AnyBounds = Bounds | AttachmentBounds
+@dataclasses.dataclass(frozen=True)
+class LeaseBounds:
+    """The same for the model of read leases."""
+
+    model: ClassVar[str] = "leases.pml"
+    server_count: int = 3
+    max_epoch: int = 2
+    max_restarts: int = 0
+
+
+AnyBounds = Bounds | AttachmentBounds | LeaseBounds
+ROLLBACK_BOUNDS = Bounds(initial_members=0b11, max_disk_faults=1, max_rollbacks=1)
 NAME_REUSE_BOUNDS = AttachmentBounds(max_version=2, max_deletions=1)
 
 FAST_BOUNDS: list[AnyBounds] = [
     AttachmentBounds(),
     NAME_REUSE_BOUNDS,
+    LeaseBounds(max_restarts=1),
+    ROLLBACK_BOUNDS,
     Bounds(max_restarts=1),
     Bounds(initial_members=0b11, max_disk_faults=1),
     Bounds(max_index=2, max_epoch=2, max_restarts=1, max_disk_faults=1),
@@ -51,6 +65,7 @@ FAST_BOUNDS: list[AnyBounds] = [
 ]
 FULL_BOUNDS: list[AnyBounds] = [
     AttachmentBounds(max_version=5, max_restarts=2, max_deletions=1),
+    LeaseBounds(max_epoch=3),
     Bounds(max_index=2, max_restarts=1),
     Bounds(max_restarts=2, max_disk_faults=1),
     Bounds(max_epoch=4, max_restarts=1),
@@ -68,6 +83,12 @@ MISTAKES: dict[str, AnyBounds] = {
     "RECONNECT_BY_NAME": NAME_REUSE_BOUNDS,
     "SESSION_PER_GATEWAY": AttachmentBounds(),
     "WRITE_BEFORE_GENERATION_IS_SAVED": AttachmentBounds(),
+    "CLIENT_ACCEPTS_REVOKED_REPLY": LeaseBounds(),
+    "LEASE_SHARED_BETWEEN_GATEWAYS": LeaseBounds(),
+    "LEASE_SURVIVES_GATEWAY_RESTART": LeaseBounds(),
+    "ONE_CONFIRMATION_ENDS_ALL_LEASES": LeaseBounds(),
+    "RESTARTED_GRANTOR_FORGETS_LEASES": LeaseBounds(max_restarts=1),
+    "DIVERGENT_REPLICA_TRUSTED": ROLLBACK_BOUNDS,
     "LEAVING_MEMBER_FORGETS_DECISION": Bounds(server_count=4, max_delegations=1),
     "LONE_RESTARTED_WITNESS": Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=1),
     "LONGEST_LOG_IGNORES_EPOCH": Bounds(),

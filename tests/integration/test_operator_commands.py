@@ -86,7 +86,8 @@ def test_key_file_is_private_and_never_overwritten_or_left_behind(cluster, work_
     cluster.run_failing("credential", "create", "alice", "--tenant", "acme", "--psk-file",
                         other_file)
     assert key_file.read_text() == key and not other_file.exists()
-    assert cluster.run_json("credential", "list") == [{"identity": "alice", "tenant": "acme"}]
+    assert cluster.run_json("credential", "list") == [
+        {"identity": "alice", "tenant": "acme", "state": "active"}]
     cluster.run("credential", "revoke", "alice")
     assert cluster.run_json("credential", "list") == []
 

@@ -55,14 +55,16 @@ Replica::Replica(ChainContext& context, VolumeId volume, std::optional<ReplicaLo
   }
 }
 
-void Replica::apply_seal(Epoch epoch, const proto::RetainedReplica& retained) {
+void Replica::apply_seal(const proto::Seal& seal) {
+  const Epoch epoch = seal.epoch();
+  const proto::RetainedReplica& retained = seal.retained();
   if (epoch <= std::max({sealed_epoch_, get_prepared_epoch(), deleted_epoch_})) {
     return;
   }
   stop_service();
   sealed_epoch_ = epoch;
-  if (coordinator_ && coordinator_->get_epoch() != epoch) {
-    coordinator_.reset();
+  if (change_runner_ && change_runner_->get_epoch() != epoch) {
+    change_runner_.reset();
   }
   if (log_ && retained.dropped_from_epoch() != 0 &&
       get_prepared_epoch() >= retained.dropped_from_epoch()) {
@@ -71,10 +73,14 @@ void Replica::apply_seal(Epoch epoch, const proto::RetainedReplica& retained) {
 }
 
 void Replica::handle_seal(const proto::Seal& seal) {
+  apply_seal(seal);
+  *context_.host.get_reports().add_seals() = make_seal_report(seal.epoch());
+}
+
+proto::SealReport Replica::make_seal_report(Epoch epoch) {
   const TimePoint now = context_.loop.get_time();
-  apply_seal(seal.epoch(), seal.retained());
-  proto::SealReport& report = *context_.host.get_reports().add_seals();
-  report.set_epoch(seal.epoch());
+  proto::SealReport report;
+  report.set_epoch(epoch);
   *report.mutable_status() = make_status();
   report.set_first_prepared_epoch(first_prepared_epoch_);
   std::erase_if(lease_expiries_, [now](const auto& entry) { return entry.second <= now; });
@@ -85,6 +91,7 @@ void Replica::handle_seal(const proto::Seal& seal) {
   }
   report.set_inherited_lease_ns(
       std::max(0ns, context_.start_time + context_.lease_duration - now).count());
+  return report;
 }
 
 void Replica::handle_prepare(const proto::Prepare& prepare) {
@@ -191,21 +198,21 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
 }
 
 void Replica::handle_delegated_change(const proto::DelegatedChange& change) {
-  const bool is_running = coordinator_ && !coordinator_->is_finished() &&
-                          coordinator_->get_previous_epoch() == change.previous_epoch();
+  const bool is_running = change_runner_ && !change_runner_->is_finished() &&
+                          change_runner_->get_previous_epoch() == change.previous_epoch();
   const ChainMember* member = find_member(change.previous_epoch());
   if (is_running && change.is_cancelled()) {
-    coordinator_->reject_joining_servers();
+    change_runner_->reject_joining_servers();
   } else if (is_running || change.is_cancelled() || member == nullptr ||
              !member->get_position().is_head()) {
     context_.host.report_status(volume_);
   } else {
-    coordinator_ =
-        std::make_unique<ChangeCoordinator>(context_, *log_, change, member->get_last_writer(),
-                                            [this](const proto::ChangeRequest& request) {
-                                              handle_change_request(context_.self, request);
-                                            });
-    coordinator_->start();
+    change_runner_ =
+        std::make_unique<ChangeRunner>(context_, *log_, change, member->get_last_writer(),
+                                       [this](const proto::ChangeRequest& request) {
+                                         handle_change_request(context_.self, request);
+                                       });
+    change_runner_->start();
   }
 }
 
@@ -217,7 +224,7 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
       answer_probe(sender, request, kMaxConnectionPollCount);
       return;
     case proto::ChangeRequest::SEAL:
-      apply_seal(request.epoch(), request.retained());
+      apply_seal(request.seal());
       break;
     case proto::ChangeRequest::PREPARE:
       apply_prepare(request.prepare(), [this, send_reply](const Status& status) {
@@ -241,10 +248,10 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
 }
 
 void Replica::handle_change_reply(NodeId sender, const proto::ChangeReply& reply) {
-  if (coordinator_) {
-    coordinator_->handle_reply(sender, reply);
-    if (coordinator_->is_finished()) {
-      coordinator_.reset();
+  if (change_runner_) {
+    change_runner_->handle_reply(sender, reply);
+    if (change_runner_->is_finished()) {
+      change_runner_.reset();
     }
   }
 }
@@ -252,7 +259,7 @@ void Replica::handle_change_reply(NodeId sender, const proto::ChangeReply& reply
 void Replica::handle_delete_order(const proto::DeleteOrder& order) {
   if (order.epoch() >= sealed_epoch_ && order.record_epoch() >= get_prepared_epoch()) {
     stop_service();
-    coordinator_.reset();
+    change_runner_.reset();
     remove_log();
     deleted_epoch_ = std::max(deleted_epoch_, order.epoch());
     sealed_epoch_ = 0;
@@ -469,8 +476,9 @@ void Replica::send_change_reply(NodeId head, Epoch epoch, proto::ChangeRequest::
   } else if (step == proto::ChangeRequest::PREPARE && epoch != get_prepared_epoch()) {
     reply.set_result(has_error(status, ErrorCode::kNoSpace) ? proto::ChangeReply::OUT_OF_SPACE
                                                             : proto::ChangeReply::FAILED);
+  } else if (step == proto::ChangeRequest::SEAL) {
+    *reply.mutable_seal() = make_seal_report(epoch);
   } else if (log_) {
-    reply.set_commit_index(log_->get_commit_index());
     reply.set_is_full(log_->is_full());
   }
   context_.store.sync(seal_lifetime_.guard([this, head, reply = std::move(reply)] {

@@ -6,7 +6,7 @@
 
 #include "chain/block_repairer.h"
 #include "chain/chain_member.h"
-#include "chain/change_coordinator.h"
+#include "chain/change_runner.h"
 #include "chain/granted_task.h"
 #include "chain/log_transfer.h"
 
@@ -69,7 +69,8 @@ class Replica {
  private:
   void create_log(ReplicaLog log);
   void stop_service();
-  void apply_seal(Epoch epoch, const proto::RetainedReplica& retained);
+  void apply_seal(const proto::Seal& seal);
+  [[nodiscard]] proto::SealReport make_seal_report(Epoch epoch);
   // Does not run `completion` if an earlier call is still fetching records.
   void apply_prepare(const proto::Prepare& prepare, LogFetcher::Completion completion);
   void apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision);
@@ -99,7 +100,7 @@ class Replica {
 
   std::unique_ptr<LogFetcher> log_fetcher_;
   std::unique_ptr<ChainMember> member_;
-  std::unique_ptr<ChangeCoordinator> coordinator_;
+  std::unique_ptr<ChangeRunner> change_runner_;
   std::unique_ptr<GrantedTask> task_;
   std::unique_ptr<GrantedTask> repair_task_;  // Does not wait for a scrub, which may take hours.
   std::vector<Callback> held_requests_;

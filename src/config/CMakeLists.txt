@@ -1,4 +1,4 @@
-catena_add_component(config DEPENDS catena_recovery catena_wire spdlog::spdlog absl::btree
+catena_add_component(config DEPENDS catena_change catena_recovery catena_wire spdlog::spdlog absl::btree
                                     absl::flat_hash_map absl::node_hash_map absl::strings
                      TEST_DEPENDS catena_sim_cluster)
 if(CATENA_BUILD_TESTS)

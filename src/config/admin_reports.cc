@@ -84,7 +84,8 @@ Blocker explain_state(Zone& zone, const VolumeState& volume) {
     return {std::move(advice->reason), std::move(advice->command)};
   }
   if (volume.change) {
-    return {fmt::format("the chain is changing to epoch {}", volume.change->epoch)};
+    return {
+        fmt::format("the chain is changing to epoch {}", volume.change->coordinator.get_epoch())};
   }
   return {zone.scheduler.explain_volume(volume.id, zone.get_time())};
 }

@@ -8,7 +8,6 @@
 #include "config/retry_policy.h"
 #include "config/rollback_policy.h"
 #include "config/salvage.h"
-#include "wire/rollback.h"
 #include "wire/volume_record.h"
 
 namespace catena::config {
@@ -20,25 +19,24 @@ constexpr int kAbandonFactor = 20;
 
 constexpr Duration kWitnessRetryDelay = 2s;
 
-std::optional<std::size_t> find_participant(const ChainChange& change, NodeId server) {
-  const auto outcome = std::ranges::find(change.outcomes, server, &SealOutcome::server);
-  if (outcome == change.outcomes.end()) {
-    return std::nullopt;
+// Returns `server` if a report of its current process for `epoch` is expected.
+Participant* find_reporter(VolumeState& volume, const ServerState& server, Epoch epoch) {
+  if (!volume.change || volume.change->coordinator.get_epoch() != epoch) {
+    return nullptr;
   }
-  return outcome - change.outcomes.begin();
+  Participant* participant = volume.change->coordinator.find_participant(server.id);
+  return participant != nullptr && participant->incarnation == server.heartbeat.incarnation()
+             ? participant
+             : nullptr;
 }
 
-// Returns the index of `server` if a report of its current process for `epoch` is expected.
-std::optional<std::size_t> find_reporter(const VolumeState& volume, const ServerState& server,
-                                         Epoch epoch) {
-  if (!volume.change || volume.change->epoch != epoch) {
-    return std::nullopt;
-  }
-  const std::optional<std::size_t> index = find_participant(*volume.change, server.id);
-  if (index && volume.change->participants[*index].incarnation != server.heartbeat.incarnation()) {
-    return std::nullopt;
-  }
-  return index;
+proto::Member make_member(const ServerState& server, bool is_temporary) {
+  proto::Member member;
+  member.set_server(server.record.id());
+  member.set_address(server.record.address());
+  member.set_disk_id(server.record.disk_id());
+  member.set_is_temporary(is_temporary);
+  return member;
 }
 
 void abandon_change_with_backoff(Zone& zone, VolumeState& volume) {
@@ -48,79 +46,35 @@ void abandon_change_with_backoff(Zone& zone, VolumeState& volume) {
 // Returns false if a server that the change depends on has failed or restarted. Members that leave
 // the chain may come and go.
 bool bind_participants(Zone& zone, VolumeState& volume) {
-  ChainChange& change = *volume.change;
-  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
-    SealOutcome& outcome = change.outcomes[index];
-    const ServerState& server = zone.get_server(outcome.server);
+  ChangeCoordinator& coordinator = volume.change->coordinator;
+  for (Participant& participant : coordinator.get_participants()) {
+    const ServerState& server = zone.get_server(participant.server);
     const std::uint64_t incarnation = is_commandable(server) ? server.heartbeat.incarnation() : 0;
-    std::uint64_t& bound_incarnation = change.participants[index].incarnation;
-    const bool is_source = change.reconciliation && change.reconciliation->source == server.id;
-    if (incarnation != bound_incarnation && (index < change.members.size() || is_source)) {
+    const bool is_source = coordinator.get_log() && coordinator.get_log()->source == server.id;
+    if (incarnation != participant.incarnation &&
+        (coordinator.is_member(participant) || is_source)) {
       return false;
     }
-    if (outcome.report) {
+    if (participant.report) {
       continue;
     }
-    if (outcome.was_member) {
-      outcome.is_disk_lost =
+    if (participant.was_member) {
+      participant.is_disk_lost =
           is_disk_lost(server, find_member(volume.record.volume(), server.id)->disk_id());
     }
-    if (std::exchange(bound_incarnation, incarnation) != incarnation && incarnation != 0) {
+    if (std::exchange(participant.incarnation, incarnation) != incarnation && incarnation != 0) {
       volume.resend_time = kDistantPast;
     }
   }
   return true;
 }
 
-proto::Seal make_seal(const VolumeState& volume, const ServerState& server) {
-  proto::Seal seal;
-  seal.set_volume_id(volume.id);
-  seal.set_epoch(volume.change->epoch);
-  if (const proto::RetainedReplica* retained =
-          find_intact_retained(volume.record.volume(), server)) {
-    *seal.mutable_retained() = *retained;
-  }
-  return seal;
-}
-
-proto::Prepare make_prepare(Zone& zone, const VolumeState& volume,
-                            const Reconciliation& reconciliation) {
-  proto::Prepare prepare;
-  prepare.set_volume_id(volume.id);
-  prepare.set_epoch(volume.change->epoch);
-  prepare.set_previous_epoch(volume.record.volume().epoch());
-  prepare.set_base_index(reconciliation.base_index);
-  prepare.set_last_index(reconciliation.last_index);
-  prepare.set_source(std::to_underlying(reconciliation.source));
-  prepare.set_source_address(zone.get_server(reconciliation.source).record.address());
-  const ChainChange& change = *volume.change;
-  *prepare.mutable_rollbacks() = volume.record.volume().rollbacks();
-  if (change.rollback) {
-    *prepare.add_rollbacks() = *change.rollback;
-  }
-  prepare.set_may_discard(may_discard_divergent_replicas(change));
-  return prepare;
-}
-
-// Returns whether the current phase still needs a report from the participant at `index`.
-bool is_awaited(const ChainChange& change, std::size_t index) {
-  if (change.reconciliation) {
-    return index < change.members.size() && !change.participants[index].is_prepared;
-  }
-  return change.participants[index].incarnation != 0 && !change.outcomes[index].report;
-}
-
-bool is_any_awaited(const ChainChange& change, std::size_t participant_count) {
-  for (std::size_t index = 0; index < participant_count; ++index) {
-    if (is_awaited(change, index)) {
-      return true;
-    }
-  }
-  return false;
+bool awaits_member(const ChangeCoordinator& coordinator) {
+  return coordinator.is_any_awaited(coordinator.get_members());
 }
 
 void handle_progress(Zone& zone, VolumeState& volume) {
-  if (!is_any_awaited(*volume.change, volume.change->members.size())) {
+  if (!awaits_member(volume.change->coordinator)) {
     zone.queue.push(volume);
   }
 }
@@ -129,46 +83,32 @@ void send_phase_commands(Zone& zone, VolumeState& volume) {
   if (!check_resend_timer(zone, volume)) {
     return;
   }
-  const ChainChange& change = *volume.change;
-  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
-    if (!is_awaited(change, index)) {
+  const ChangeCoordinator& coordinator = volume.change->coordinator;
+  const std::optional<proto::Prepare> prepare =
+      coordinator.get_log() ? std::optional(coordinator.make_prepare()) : std::nullopt;
+  for (const Participant& participant : coordinator.get_participants()) {
+    if (!coordinator.is_awaited(participant)) {
       continue;
     }
-    ServerState& server = zone.get_server(change.outcomes[index].server);
-    if (change.reconciliation) {
-      zone.queue_command(server, proto::ServerCommands::kPreparesFieldNumber,
-                         make_prepare(zone, volume, *change.reconciliation));
+    ServerState& server = zone.get_server(participant.server);
+    if (prepare) {
+      zone.queue_command(server, proto::ServerCommands::kPreparesFieldNumber, *prepare);
     } else {
       zone.queue_command(server, proto::ServerCommands::kSealsFieldNumber,
-                         make_seal(volume, server));
+                         coordinator.make_seal(participant));
     }
   }
-}
-
-// A member that leaves the chain may be unreachable for the others, so it is the source only if
-// the remaining members do not suffice.
-std::optional<Reconciliation> reconcile_change(const ChainChange& change, Epoch last_epoch) {
-  const std::optional<Reconciliation> of_all = reconcile_logs(change.outcomes, last_epoch);
-  if (!of_all || find_participant(change, of_all->source) < change.members.size()) {
-    return of_all;
-  }
-  std::vector<SealOutcome> outcomes = change.outcomes;
-  for (std::size_t index = change.members.size(); index < outcomes.size(); ++index) {
-    outcomes[index].report.reset();
-  }
-  const std::optional<Reconciliation> of_members = reconcile_logs(outcomes, last_epoch);
-  return of_members && of_members->last_index >= of_all->base_index ? of_members : of_all;
 }
 
 Blocker describe_missing_witness(const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   std::vector<NodeId> missing;
   NodeId witness = NodeId::kNone;
-  for (const SealOutcome& outcome : volume.change->outcomes) {
-    if (is_witness(outcome, record.epoch())) {
-      witness = outcome.server;
-    } else if (outcome.was_member && !outcome.is_disk_lost && !outcome.report) {
-      missing.push_back(outcome.server);
+  for (const Participant& participant : volume.change->coordinator.get_participants()) {
+    if (is_witness(participant, record.epoch())) {
+      witness = participant.server;
+    } else if (participant.was_member && !participant.is_disk_lost && !participant.report) {
+      missing.push_back(participant.server);
     }
   }
   if (witness != NodeId::kNone) {
@@ -187,18 +127,19 @@ Blocker describe_missing_witness(const VolumeState& volume) {
 // Returns false if it abandoned the change.
 bool advance_seal_phase(Zone& zone, VolumeState& volume) {
   ChainChange& change = *volume.change;
-  if (is_any_awaited(change, change.members.size())) {
+  ChangeCoordinator& coordinator = change.coordinator;
+  if (awaits_member(coordinator)) {
     return true;
   }
   if (change.is_salvage) {
     reconcile_salvage(zone, volume);
-  } else if ((change.reconciliation = reconcile_change(change, volume.record.volume().epoch()))) {
-    plan_rollback(zone, volume);
+  } else if (coordinator.reconcile()) {
+    change.data_loss = find_possible_data_loss(zone, volume);
   }
-  if (change.reconciliation) {
+  if (coordinator.get_log()) {
     change.phase_start_time = zone.get_time();
     reset_resend_timer(volume);
-  } else if (!is_any_awaited(change, change.outcomes.size())) {
+  } else if (!coordinator.is_any_awaited(coordinator.get_participants())) {
     count_probe("config.witness_check_failed");
     zone.blockers[volume.id] = describe_missing_witness(volume);
     abandon_change(zone, volume, kWitnessRetryDelay);
@@ -218,9 +159,9 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
     return false;
   }
   ServerList unresponsive;
-  for (std::size_t index = 0; index < change.members.size(); ++index) {
-    const ServerState& server = zone.get_server(change.members[index].server);
-    if (is_awaited(change, index) &&
+  for (const Participant& member : change.coordinator.get_members()) {
+    const ServerState& server = zone.get_server(member.server);
+    if (change.coordinator.is_awaited(member) &&
         (now - server.report_time > timeout + detector.get_congestion_delay(server) ||
          Duration(server.heartbeat.disk_delay_ns()) > timeout)) {
       unresponsive.push_back(server.id);
@@ -236,20 +177,11 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
   return true;
 }
 
-void commit_activation(Zone& zone, VolumeState& volume, const Reconciliation& reconciliation) {
-  const ChainChange& change = *volume.change;
-  const std::optional<proto::Rollback> rollback = change.rollback;
-  const std::optional<proto::DataLoss> data_loss = change.data_loss;
-  proto::ChainDecision decision;
-  decision.set_epoch(change.epoch);
-  decision.set_base_index(reconciliation.base_index);
-  for (std::size_t index = 0; index < change.members.size(); ++index) {
-    const PlannedMember& member = change.members[index];
-    add_decided_member(decision, make_member(zone.get_server(member.server), member.is_temporary),
-                       change.participants[index].is_full);
-  }
+void commit_activation(Zone& zone, VolumeState& volume) {
+  const std::optional<proto::Rollback> rollback = volume.change->coordinator.get_rollback();
+  const std::optional<proto::DataLoss> data_loss = volume.change->data_loss;
   volume.is_sealed = false;
-  finish_change(zone, volume, std::move(decision));
+  finish_change(zone, volume, volume.change->coordinator.make_decision());
   if (rollback) {
     record_rollback(volume, *rollback, data_loss);
   }
@@ -272,26 +204,18 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) 
   const proto::Volume& record = volume.record.volume();
   CATENA_CHECK(members.size() >= kMinMemberCount && members.size() <= kMaxMemberCount,
                "volume={} is planned with member_count={}", volume.id, members.size());
-  volume.change = std::make_unique<ChainChange>();
-  ChainChange& change = *volume.change;
-  change.epoch = allocate_epoch(zone, volume);
-  change.members = members;
-  change.phase_start_time = zone.get_time();
-  change.outcomes.reserve(members.size() + 1);
-  const auto add_participant = [&](NodeId server, std::uint64_t incarnation) {
-    change.outcomes.push_back(
-        {.server = server,
-         .was_member = record.epoch() != 0 && find_member(record, server) != nullptr,
-         .is_confirmed = server == volume.confirmed_witness});
-    change.participants.push_back({.incarnation = incarnation});
-  };
+  volume.change = std::make_unique<ChainChange>(
+      ChangeCoordinator(record, allocate_epoch(zone, volume), volume.record.is_rebuilt()), members,
+      zone.get_time());
+  ChangeCoordinator& coordinator = volume.change->coordinator;
   for (const PlannedMember& member : members) {
-    add_participant(member.server, zone.get_server(member.server).heartbeat.incarnation());
+    const ServerState& server = zone.get_server(member.server);
+    coordinator.add_member(make_member(server, member.is_temporary),
+                           server.heartbeat.incarnation());
   }
-  for (const proto::Member& member : record.members()) {
-    if (record.epoch() != 0 && !find_participant(change, NodeId{member.server()})) {
-      add_participant(NodeId{member.server()}, 0);
-    }
+  coordinator.add_leaving_members();
+  if (Participant* witness = coordinator.find_participant(volume.confirmed_witness)) {
+    witness->is_confirmed = true;
   }
   volume.is_sealed = true;
   ++zone.running_change_count;
@@ -300,21 +224,22 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) 
 }
 
 void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) {
-  ChainChange& change = *volume.change;
+  const ChainChange& change = *volume.change;
+  const ChangeCoordinator& coordinator = change.coordinator;
   const TimePoint now = zone.get_time();
   if (!bind_participants(zone, volume) || zone.unknown_volumes.contains(volume.id)) {
     count_probe("config.change_lost_participant");
     abandon_change(zone, volume, 0ns);
     return;
   }
-  if (!change.reconciliation && !advance_seal_phase(zone, volume)) {
+  if (!coordinator.get_log() && !advance_seal_phase(zone, volume)) {
     return;
   }
-  if (change.reconciliation && !is_any_awaited(change, change.members.size())) {
+  if (coordinator.get_log() && !awaits_member(coordinator)) {
     const TimePoint lease_expiry =
-        get_lease_expiry(change.outcomes, volume.record.volume().epoch());
+        get_lease_expiry(coordinator.get_participants(), volume.record.volume().epoch());
     if (now >= lease_expiry) {
-      commit_activation(zone, volume, *change.reconciliation);
+      commit_activation(zone, volume);
     } else {
       count_probe("config.lease_wait");
       zone.queue.push_at(volume, lease_expiry);
@@ -390,56 +315,39 @@ Epoch allocate_epoch(Zone& zone, VolumeState& volume) {
   return volume.proposed_epoch;
 }
 
-proto::Member make_member(const ServerState& server, bool is_temporary) {
-  proto::Member member;
-  member.set_server(server.record.id());
-  member.set_address(server.record.address());
-  member.set_disk_id(server.record.disk_id());
-  member.set_is_temporary(is_temporary);
-  return member;
-}
-
-const proto::RetainedReplica* find_intact_retained(const proto::Volume& record,
-                                                   const ServerState& server) {
-  const proto::RetainedReplica* retained = find_retained(record, server.id);
-  return retained != nullptr && !is_disk_lost(server, retained->disk_id()) ? retained : nullptr;
-}
-
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
                         const proto::SealReport& report) {
-  const std::optional<std::size_t> index = find_reporter(volume, server, report.epoch());
-  if (!index || volume.change->outcomes[*index].report) {
+  Participant* participant = find_reporter(volume, server, report.epoch());
+  if (participant == nullptr) {
     return;
   }
-  if (report.status().sealed_epoch() != report.epoch()) {
+  if (volume.change->coordinator.handle_seal_report(*participant, report, zone.get_time())) {
+    handle_progress(zone, volume);
+  } else {
     count_probe("config.seal_refused");
     abandon_change_with_backoff(zone, volume);
-    return;
   }
-  SealOutcome& outcome = volume.change->outcomes[*index];
-  outcome.report = report;
-  outcome.is_divergent = is_divergent(report.status(), volume.record.volume());
-  outcome.report_time = zone.get_time();
-  handle_progress(zone, volume);
 }
 
 void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
                            ServerState& server, const proto::PrepareReport& report) {
-  const std::optional<std::size_t> index = find_reporter(volume, server, report.epoch());
-  if (!index || !volume.change->reconciliation || !is_awaited(*volume.change, *index)) {
+  Participant* participant = find_reporter(volume, server, report.epoch());
+  if (participant == nullptr) {
     return;
   }
-  ChainChange& change = *volume.change;
-  if (report.status().prepared_epoch() == change.epoch) {
-    change.participants[*index].is_prepared = true;
-    change.participants[*index].is_full = report.status().gaps().empty();
+  const ChangeCoordinator& coordinator = volume.change->coordinator;
+  const std::optional<Reconciliation>& log = coordinator.get_log();
+  if (!log || !coordinator.is_awaited(*participant)) {
+    return;
+  }
+  if (report.status().prepared_epoch() == coordinator.get_epoch()) {
+    ChangeCoordinator::handle_prepared(*participant, report.status().gaps().empty());
     handle_progress(zone, volume);
-    return;
+  } else {
+    handle_member_failure(zone, detector, volume, server,
+                          report.is_source_unreachable() ? log->source : NodeId::kNone,
+                          report.is_out_of_space());
   }
-  handle_member_failure(
-      zone, detector, volume, server,
-      report.is_source_unreachable() ? change.reconciliation->source : NodeId::kNone,
-      report.is_out_of_space());
 }
 
 bool check_resend_timer(Zone& zone, VolumeState& volume) {

@@ -3,8 +3,8 @@
 #include "config/failure_detector.h"
 #include "config/zone.h"
 
-// The procedure that takes a volume from its last active epoch to a new one: seal, check the
-// witnesses, reconcile, prepare, wait for leases, and commit the activation.
+// The leader as the host of a ChangeCoordinator: it sends the commands, abandons a change whose
+// servers fail, waits for leases, and commits the decision.
 
 namespace catena::config {
 
@@ -29,10 +29,6 @@ void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& v
                            ServerState& server, NodeId unreachable_source, bool is_out_of_space);
 
 Epoch allocate_epoch(Zone& zone, VolumeState& volume);
-proto::Member make_member(const ServerState& server, bool is_temporary);
-// Returns null unless `server` still has the disk of a retained replica.
-const proto::RetainedReplica* find_intact_retained(const proto::Volume& record,
-                                                   const ServerState& server);
 
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
                         const proto::SealReport& report);

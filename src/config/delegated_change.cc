@@ -36,35 +36,26 @@ void send_delegation(Zone& zone, const VolumeState& volume, bool is_cancelled) {
   const proto::Volume& record = volume.record.volume();
   proto::DelegatedChange command;
   command.set_volume_id(volume.id);
-  command.set_epoch(change.epoch);
+  command.set_epoch(change.coordinator.get_epoch());
   command.set_previous_epoch(record.epoch());
   command.set_member_count(change.members.size());
   command.set_is_cancelled(is_cancelled);
   *command.mutable_retained() = record.retained();
-  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
-    const ServerState& server = zone.get_server(change.outcomes[index].server);
-    proto::DelegatedChange::Participant& participant = *command.add_participants();
-    participant.set_incarnation(change.participants[index].incarnation);
-    *participant.mutable_member() = make_member(
-        server, index < change.members.size() ? change.members[index].is_temporary
-                                              : find_member(record, server.id)->is_temporary());
-    if (const proto::RetainedReplica* retained = find_intact_retained(record, server)) {
-      *participant.mutable_retained() = *retained;
-    }
+  for (const Participant& participant : change.coordinator.get_participants()) {
+    proto::DelegatedChange::Participant& identity = *command.add_participants();
+    identity.set_incarnation(participant.incarnation);
+    *identity.mutable_member() = participant.member;
   }
   zone.queue_command(zone.get_server(get_head(volume)),
                      proto::ServerCommands::kDelegatedChangesFieldNumber, command);
 }
 
 bool has_lost_participant(Zone& zone, const ChainChange& change) {
-  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
-    const ServerState& server = zone.get_server(change.outcomes[index].server);
-    if (!is_commandable(server) ||
-        server.heartbeat.incarnation() != change.participants[index].incarnation) {
-      return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(
+      change.coordinator.get_participants(), [&](const Participant& participant) {
+        const ServerState& server = zone.get_server(participant.server);
+        return !is_commandable(server) || server.heartbeat.incarnation() != participant.incarnation;
+      });
 }
 
 // Returns the members of `decision` whose last status predates it.
@@ -92,9 +83,8 @@ void start_background_change(Zone& zone, VolumeState& volume, const PlannedChain
   change.is_delegated = true;
   volume.is_sealed = false;
   allocate_epoch(zone, volume);  // In which the old members continue if a joining server fails.
-  for (std::size_t index = 0; index < change.outcomes.size(); ++index) {
-    change.participants[index].incarnation =
-        zone.get_server(change.outcomes[index].server).heartbeat.incarnation();
+  for (Participant& participant : change.coordinator.get_participants()) {
+    participant.incarnation = zone.get_server(participant.server).heartbeat.incarnation();
   }
 }
 

@@ -3,7 +3,7 @@
 #include "config/failure_detector.h"
 #include "config/zone.h"
 
-// The leader's side of a chain change that the head of a working chain runs (ChangeCoordinator).
+// The leader's side of a chain change that the head of a working chain runs (ChangeRunner).
 // The leader commits the new epoch afterwards, when a participant reports the decision.
 
 namespace catena::config {

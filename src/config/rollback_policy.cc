@@ -10,31 +10,20 @@
 
 namespace catena::config {
 
-void plan_rollback(Zone& zone, VolumeState& volume) {
-  ChainChange& change = *volume.change;
+std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone,
+                                                       const VolumeState& volume) {
+  const auto participants = volume.change->coordinator.get_participants();
   const Epoch last_epoch = volume.record.volume().epoch();
-  const int witness_count = count_unproven_witnesses(change.outcomes, last_epoch);
-  if (!change.reconciliation || (witness_count == 0 && !volume.record.is_rebuilt())) {
-    return;
+  if (count_unproven_witnesses(participants, last_epoch) != 1) {
+    return std::nullopt;
   }
-  set_rollback(volume, change.reconciliation->last_index);
-  if (witness_count == 1) {
-    const auto witness = std::ranges::find_if(change.outcomes, [&](const SealOutcome& outcome) {
-      return is_witness(outcome, last_epoch);
-    });
-    change.data_loss = make_data_loss(
-        zone, witness->is_confirmed ? proto::DataLoss::CONFIRM : proto::DataLoss::LONE_WITNESS,
-        witness->server);
-    change.data_loss->set_may_lack_last_writes(true);
-  }
-}
-
-proto::Rollback& set_rollback(VolumeState& volume, LogIndex last_index) {
-  proto::Rollback& rollback = volume.change->rollback.emplace();
-  rollback.set_epoch(volume.change->epoch);
-  rollback.set_previous_epoch(volume.record.volume().epoch());
-  rollback.set_last_index(last_index);
-  return rollback;
+  const auto witness = std::ranges::find_if(
+      participants, [&](const Participant& other) { return is_witness(other, last_epoch); });
+  proto::DataLoss loss = make_data_loss(
+      zone, witness->is_confirmed ? proto::DataLoss::CONFIRM : proto::DataLoss::LONE_WITNESS,
+      witness->server);
+  loss.set_may_lack_last_writes(true);
+  return loss;
 }
 
 proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, NodeId server) {
@@ -43,16 +32,6 @@ proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, N
   loss.set_server(std::to_underlying(server));
   loss.set_time(static_cast<std::uint64_t>(zone.options.get_unix_time()));
   return loss;
-}
-
-bool may_discard_divergent_replicas(const ChainChange& change) {
-  const auto is_full = [&](const SealOutcome& outcome) {
-    return outcome.report && !outcome.is_divergent && change.reconciliation &&
-           outcome.report->status().gaps().empty() && outcome.was_member &&
-           outcome.report->status().last_index() >= change.reconciliation->base_index;
-  };
-  return (change.rollback && change.rollback->salvaged_server() != 0) ||
-         std::ranges::any_of(change.outcomes, is_full);
 }
 
 void record_rollback(VolumeState& volume, const proto::Rollback& rollback,

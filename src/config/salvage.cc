@@ -28,18 +28,19 @@ struct SalvagePlan {
 };
 
 struct Holder {
-  const SealOutcome* outcome = nullptr;
+  const Participant* participant = nullptr;
   const proto::ReplicaStatus* status = nullptr;
 };
 
 // Divergent replicas share no history with the others, so the newest counts only if there is no
 // other.
-std::vector<Holder> list_holders(std::span<const SealOutcome> outcomes) {
+std::vector<Holder> list_holders(std::span<const Participant> participants) {
   std::vector<Holder> holders;
   std::vector<Holder> divergent;
-  for (const SealOutcome& outcome : outcomes) {
-    if (outcome.report && outcome.report->status().prepared_epoch() != 0) {
-      (outcome.is_divergent ? divergent : holders).push_back({&outcome, &outcome.report->status()});
+  for (const Participant& participant : participants) {
+    if (participant.report && participant.report->status().prepared_epoch() != 0) {
+      (participant.is_divergent ? divergent : holders)
+          .push_back({&participant, &participant.report->status()});
     }
   }
   if (!holders.empty() || divergent.empty()) {
@@ -50,19 +51,19 @@ std::vector<Holder> list_holders(std::span<const SealOutcome> outcomes) {
   })};
 }
 
-Result<SalvagePlan> plan_salvage(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
-  const std::vector<Holder> holders = list_holders(outcomes);
+Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoch last_epoch) {
+  const std::vector<Holder> holders = list_holders(participants);
   if (holders.empty()) {
     return make_error(ErrorCode::kFailedPrecondition, "no reachable server holds a replica");
   }
   const auto is_current = [&](const Holder& holder) {
-    return is_witness(*holder.outcome, last_epoch);
+    return is_witness(*holder.participant, last_epoch);
   };
   const auto get_last_index = [&](const Holder& holder) {
-    return holder.outcome->is_divergent ? holder.status->commit_index()
-                                        : get_usable_index(*holder.status, last_epoch);
+    return holder.participant->is_divergent ? holder.status->commit_index()
+                                            : get_usable_index(*holder.status, last_epoch);
   };
-  SalvagePlan plan{.log = find_longest_log(outcomes, last_epoch),
+  SalvagePlan plan{.log = find_longest_log(participants, last_epoch),
                    .has_witness = std::ranges::any_of(holders, is_current)};
   plan.log.base_index = std::max(plan.log.base_index, holders.front().status->commit_index());
   const auto get_missing_indexes = [&](const Holder& holder) {
@@ -87,7 +88,7 @@ Result<SalvagePlan> plan_salvage(std::span<const SealOutcome> outcomes, Epoch la
     if (get_missing_indexes(holder) == lost && is_current(holder) == plan.has_witness &&
         get_last_index(holder) >= plan.log.base_index) {
       plan.is_merged = true;
-      plan.log = {plan.log.base_index, get_last_index(holder), holder.outcome->server};
+      plan.log = {plan.log.base_index, get_last_index(holder), holder.participant->server};
       plan.max_lost_bytes = holder.status->missing_bytes();
       plan.used_bytes = holder.status->used_bytes();
       break;
@@ -150,7 +151,7 @@ class Salvage {
       return true;
     }
     if (zone_.get_time() >= deadline_ ||
-        (epoch_ != 0 && (!volume.change || volume.change->epoch != epoch_))) {
+        (epoch_ != 0 && (!volume.change || volume.change->coordinator.get_epoch() != epoch_))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "a server has failed or does not answer; see `catena volume explain {}`",
                         request_.name());
@@ -159,8 +160,8 @@ class Salvage {
     if (epoch_ != 0 || !std::ranges::all_of(holders_, has_status) || volume.change) {
       return false;
     }
-    CATENA_ASSIGN_OR_RETURN(const SalvagePlan plan,
-                            plan_salvage(make_outcomes(volume), volume.record.volume().epoch()));
+    CATENA_ASSIGN_OR_RETURN(const SalvagePlan plan, plan_salvage(make_participants(volume),
+                                                                 volume.record.volume().epoch()));
     write_report(volume, plan);
     if (!request_.accept_loss()) {
       return true;
@@ -171,27 +172,28 @@ class Salvage {
       CATENA_ASSIGN_OR_RETURN(const PlannedChain members, choose_members(volume, plan));
       start_change(zone_, volume, members);
       volume.change->is_salvage = true;
-      epoch_ = volume.change->epoch;
+      epoch_ = volume.change->coordinator.get_epoch();
       zone_.queue.push(volume);
     }
     return false;
   }
 
-  std::vector<SealOutcome> make_outcomes(const VolumeState& volume) {
+  std::vector<Participant> make_participants(const VolumeState& volume) {
     const proto::Volume& record = volume.record.volume();
-    std::vector<SealOutcome> outcomes;
+    std::vector<Participant> participants;
     for (const NodeId server : holders_) {
       const proto::Member* member = find_member(record, server);
       proto::SealReport report;
       *report.mutable_status() = statuses_->at(server);
-      outcomes.push_back({.server = server,
-                          .was_member = member != nullptr,
-                          .is_disk_lost = member != nullptr &&
-                                          is_disk_lost(zone_.get_server(server), member->disk_id()),
-                          .is_divergent = is_divergent(report.status(), record),
-                          .report = report});
+      participants.push_back(
+          {.server = server,
+           .was_member = member != nullptr,
+           .is_disk_lost =
+               member != nullptr && is_disk_lost(zone_.get_server(server), member->disk_id()),
+           .is_divergent = is_divergent(report.status(), record),
+           .report = report});
     }
-    return outcomes;
+    return participants;
   }
 
   void write_report(const VolumeState& volume, const SalvagePlan& plan) {
@@ -203,9 +205,9 @@ class Salvage {
     report.set_max_lost_bytes(plan.max_lost_bytes);
     report.set_lacks_last_writes(!plan.has_witness);
     report.set_needs_merge(!plan.is_merged);
-    for (const SealOutcome& outcome : make_outcomes(volume)) {
-      if (outcome.is_divergent && outcome.server != plan.log.source) {
-        report.add_divergent_servers(format_node_id(outcome.server));
+    for (const Participant& participant : make_participants(volume)) {
+      if (participant.is_divergent && participant.server != plan.log.source) {
+        report.add_divergent_servers(format_node_id(participant.server));
       }
     }
     for (const NodeId server : list_unreachable_holders(zone_, volume.record.volume())) {
@@ -240,10 +242,10 @@ class Salvage {
 
   Result<PlannedChain> choose_members(const VolumeState& volume, const SalvagePlan& plan) {
     PlannedChain members{{plan.log.source}};
-    for (const SealOutcome& outcome : make_outcomes(volume)) {
-      if (outcome.server != plan.log.source && (plan.is_merged || !outcome.is_divergent) &&
-          !has_delete_order(volume.record.volume(), outcome.server)) {
-        members.push_back({outcome.server});
+    for (const Participant& participant : make_participants(volume)) {
+      if (participant.server != plan.log.source && (plan.is_merged || !participant.is_divergent) &&
+          !has_delete_order(volume.record.volume(), participant.server)) {
+        members.push_back({participant.server});
       }
     }
     for (const auto& [id, server] : zone_.servers) {
@@ -277,16 +279,14 @@ Result<AdminOperation> start_salvage(Zone& zone, const admin::SalvageVolumeReque
 
 void reconcile_salvage(Zone& zone, VolumeState& volume) {
   ChainChange& change = *volume.change;
-  const Result<SalvagePlan> plan = plan_salvage(change.outcomes, volume.record.volume().epoch());
+  const Result<SalvagePlan> plan =
+      plan_salvage(change.coordinator.get_participants(), volume.record.volume().epoch());
   if (!plan) {
     return;
   }
   count_probe(plan->is_merged ? "config.salvaged" : "config.salvage_merge_started");
-  change.reconciliation = plan->log;
-  proto::Rollback& rollback = set_rollback(volume, plan->is_merged ? 0 : plan->log.last_index);
-  if (plan->is_merged) {
-    rollback.set_salvaged_server(std::to_underlying(plan->log.source));
-  }
+  change.coordinator.impose_log(plan->log, plan->is_merged ? 0 : plan->log.last_index,
+                                plan->is_merged ? plan->log.source : NodeId::kNone);
   const proto::DataLoss& previous = volume.record.volume().data_loss();
   change.data_loss = make_data_loss(zone, proto::DataLoss::SALVAGE, plan->log.source);
   change.data_loss->set_lost_record_count(plan->lost_record_count);

@@ -35,8 +35,7 @@ void prefetch_changes(const StateBatch& volumes) {
   }
   for (const VolumeState* volume : volumes) {
     if (volume->change) {
-      prefetch_elements(volume->change->outcomes);
-      prefetch_elements(volume->change->participants);
+      prefetch_elements(volume->change->coordinator.get_participants());
     }
   }
 }
@@ -48,9 +47,9 @@ void prefetch_servers_and_reports(Zone& zone, const VolumeState& volume) {
   if (!volume.change) {
     return;
   }
-  for (const SealOutcome& outcome : volume.change->outcomes) {
-    if (outcome.report) {
-      prefetch_objects(&outcome.report->status());
+  for (const Participant& participant : volume.change->coordinator.get_participants()) {
+    if (participant.report) {
+      prefetch_objects(&participant.report->status());
     }
   }
 }

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/backoff.h"
-#include "config/reconcile.h"
+#include "change/coordinator.h"
 #include "config/records.pb.h"
 #include "recovery/types.h"
 
@@ -106,24 +106,12 @@ struct ReplicaState {
 
 // A proposed epoch that is not committed yet.
 struct ChainChange {
-  struct Participant {
-    std::uint64_t incarnation = 0;  // The process that is sent the Seal; 0 while there is none.
-    bool is_prepared = false;
-    bool is_full = false;
-  };
-
-  Epoch epoch = 0;
+  ChangeCoordinator coordinator;
   PlannedChain members;
-  // Parallel: first `members`, then the other members of the last active epoch.
-  std::vector<SealOutcome> outcomes;
-  std::vector<Participant> participants;
-  std::optional<Reconciliation> reconciliation;  // Decided once; starts the prepare phase.
   TimePoint phase_start_time;
   bool is_delegated = false;  // The head runs it, so it has no reports and only one phase.
   bool is_salvage = false;
-  // Both are decided with `reconciliation`, and recorded with the activation.
-  std::optional<proto::Rollback> rollback;
-  std::optional<proto::DataLoss> data_loss;
+  std::optional<proto::DataLoss> data_loss;  // Recorded with the activation.
 };
 
 // Guest I/O that waits in the last active epoch.

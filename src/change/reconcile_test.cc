@@ -1,8 +1,8 @@
-#include "config/reconcile.h"
+#include "change/reconcile.h"
 
 #include <gtest/gtest.h>
 
-namespace catena::config {
+namespace catena {
 namespace {
 
 constexpr Epoch kLastEpoch = 7;
@@ -16,50 +16,50 @@ struct Log {
   Epoch prepared_epoch = kLastEpoch;
 };
 
-SealOutcome make_silent_member(std::uint32_t number) {
+Participant make_silent_member(std::uint32_t number) {
   return {.server = make_server(number), .was_member = true};
 }
 
-SealOutcome make_restarted_member(std::uint32_t number, Log log = {}) {
-  SealOutcome outcome = make_silent_member(number);
-  proto::ReplicaStatus& status = *outcome.report.emplace().mutable_status();
+Participant make_restarted_member(std::uint32_t number, Log log = {}) {
+  Participant participant = make_silent_member(number);
+  proto::ReplicaStatus& status = *participant.report.emplace().mutable_status();
   status.set_prepared_epoch(log.prepared_epoch);
   status.set_commit_index(log.commit_index);
   status.set_last_index(log.last_index);
-  outcome.report_time = kReportTime;
-  return outcome;
+  participant.report_time = kReportTime;
+  return participant;
 }
 
-SealOutcome make_running_member(std::uint32_t number, Log log = {}) {
-  SealOutcome outcome = make_restarted_member(number, log);
-  outcome.report->set_first_prepared_epoch(kLastEpoch);
-  return outcome;
+Participant make_running_member(std::uint32_t number, Log log = {}) {
+  Participant participant = make_restarted_member(number, log);
+  participant.report->set_first_prepared_epoch(kLastEpoch);
+  return participant;
 }
 
-SealOutcome make_joining_server(std::uint32_t number, Log log) {
-  SealOutcome outcome = make_running_member(number, log);
-  outcome.was_member = false;
-  return outcome;
+Participant make_joining_server(std::uint32_t number, Log log) {
+  Participant participant = make_running_member(number, log);
+  participant.was_member = false;
+  return participant;
 }
 
-SealOutcome lose_disk(SealOutcome outcome) {
-  outcome.is_disk_lost = true;
-  return outcome;
+Participant lose_disk(Participant participant) {
+  participant.is_disk_lost = true;
+  return participant;
 }
 
-SealOutcome add_lease(SealOutcome outcome, std::uint32_t reader, Duration remaining) {
-  proto::LeaseExpiry& lease = *outcome.report->add_leases();
+Participant add_lease(Participant participant, std::uint32_t reader, Duration remaining) {
+  proto::LeaseExpiry& lease = *participant.report->add_leases();
   lease.set_server(std::to_underlying(make_server(reader)));
   lease.set_remaining_ns(remaining.count());
-  return outcome;
+  return participant;
 }
 
-std::optional<Reconciliation> reconcile(const std::vector<SealOutcome>& outcomes) {
-  return reconcile_logs(outcomes, kLastEpoch);
+std::optional<Reconciliation> reconcile(const std::vector<Participant>& participants) {
+  return reconcile_logs(participants, kLastEpoch);
 }
 
-TimePoint get_expiry(const std::vector<SealOutcome>& outcomes) {
-  return get_lease_expiry(outcomes, kLastEpoch);
+TimePoint get_expiry(const std::vector<Participant>& participants) {
+  return get_lease_expiry(participants, kLastEpoch);
 }
 
 TEST(WitnessCheckTest, OneMemberThatHasNotRestartedSuffices) {
@@ -78,9 +78,9 @@ TEST(WitnessCheckTest, LoneRestartedMemberIsRefusedWhileAnotherIsMissing) {
 }
 
 TEST(WitnessCheckTest, MemberThatFirstPreparedAnAbandonedEpochCountsAsRestarted) {
-  SealOutcome outcome = make_restarted_member(1, {.prepared_epoch = kLastEpoch + 1});
-  outcome.report->set_first_prepared_epoch(kLastEpoch + 1);
-  EXPECT_FALSE(reconcile({outcome, make_silent_member(2)}));
+  Participant participant = make_restarted_member(1, {.prepared_epoch = kLastEpoch + 1});
+  participant.report->set_first_prepared_epoch(kLastEpoch + 1);
+  EXPECT_FALSE(reconcile({participant, make_silent_member(2)}));
 }
 
 TEST(WitnessCheckTest, LoneRestartedMemberIsAcceptedWhenEveryOtherDiskIsLostOrOld) {
@@ -89,13 +89,13 @@ TEST(WitnessCheckTest, LoneRestartedMemberIsAcceptedWhenEveryOtherDiskIsLostOrOl
 }
 
 TEST(WitnessCheckTest, LoneRestartedMemberIsAcceptedWhenTheOperatorConfirmsIt) {
-  SealOutcome outcome = make_restarted_member(1);
-  outcome.is_confirmed = true;
-  EXPECT_TRUE(reconcile({outcome, make_silent_member(2)}));
+  Participant participant = make_restarted_member(1);
+  participant.is_confirmed = true;
+  EXPECT_TRUE(reconcile({participant, make_silent_member(2)}));
 }
 
 TEST(WitnessCheckTest, NewDiskOldDiskAndJoiningServerAreNotWitnesses) {
-  for (const SealOutcome& other : {lose_disk(make_running_member(2)), make_joining_server(2, {}),
+  for (const Participant& other : {lose_disk(make_running_member(2)), make_joining_server(2, {}),
                                    make_running_member(2, {.prepared_epoch = kLastEpoch - 1})}) {
     EXPECT_FALSE(reconcile({make_restarted_member(1), other, make_silent_member(3)}));
     EXPECT_FALSE(reconcile({other}));
@@ -103,8 +103,8 @@ TEST(WitnessCheckTest, NewDiskOldDiskAndJoiningServerAreNotWitnesses) {
 }
 
 TEST(WitnessCheckTest, NewVolumeNeedsNoWitness) {
-  const std::vector outcomes = {make_joining_server(1, {.prepared_epoch = 0})};
-  EXPECT_EQ(reconcile_logs(outcomes, 0)->last_index, 0);
+  const std::vector participants = {make_joining_server(1, {.prepared_epoch = 0})};
+  EXPECT_EQ(reconcile_logs(participants, 0)->last_index, 0);
 }
 
 TEST(ReconcileTest, LongestLogWinsAndHighestCommitIsTheBase) {
@@ -133,16 +133,16 @@ TEST(LeaseExpiryTest, NoWaitWhenEveryMemberIsSealed) {
 }
 
 TEST(LeaseExpiryTest, EachUnsealedMemberStopsAtItsFirstExpiredLease) {
-  const SealOutcome first = add_lease(add_lease(make_running_member(1), 3, 100ms), 4, 350ms);
-  const SealOutcome second = add_lease(add_lease(make_running_member(2), 3, 400ms), 4, 300ms);
+  const Participant first = add_lease(add_lease(make_running_member(1), 3, 100ms), 4, 350ms);
+  const Participant second = add_lease(add_lease(make_running_member(2), 3, 400ms), 4, 300ms);
   EXPECT_EQ(get_expiry({first, second, make_silent_member(3), make_silent_member(4)}),
             kReportTime + 300ms);
 }
 
 TEST(LeaseExpiryTest, RestartedWitnessCountsFromItsStart) {
-  SealOutcome outcome = make_restarted_member(1);
-  outcome.report->set_inherited_lease_ns(Duration(250ms).count());
-  EXPECT_EQ(get_expiry({outcome, make_silent_member(2)}), kReportTime + 250ms);
+  Participant participant = make_restarted_member(1);
+  participant.report->set_inherited_lease_ns(Duration(250ms).count());
+  EXPECT_EQ(get_expiry({participant, make_silent_member(2)}), kReportTime + 250ms);
 }
 
 TEST(LeaseExpiryTest, ReportFromANewDiskDoesNotSealTheFormerMember) {
@@ -152,4 +152,4 @@ TEST(LeaseExpiryTest, ReportFromANewDiskDoesNotSealTheFormerMember) {
 }
 
 }  // namespace
-}  // namespace catena::config
+}  // namespace catena

@@ -1,15 +1,15 @@
-#include "config/reconcile.h"
+#include "change/reconcile.h"
 
 #include <algorithm>
 #include <tuple>
 
 #include "base/probe.h"
 
-namespace catena::config {
+namespace catena {
 namespace {
 
-bool is_sealed_member(const SealOutcome& outcome) {
-  return outcome.was_member && !outcome.is_disk_lost && outcome.report.has_value();
+bool is_sealed_member(const Participant& participant) {
+  return participant.was_member && !participant.is_disk_lost && participant.report.has_value();
 }
 
 bool has_restarted(const proto::SealReport& report, Epoch last_epoch) {
@@ -18,18 +18,18 @@ bool has_restarted(const proto::SealReport& report, Epoch last_epoch) {
 
 // A restarted witness may run on an old copy of its disk, so it does not suffice alone while
 // another member might know more.
-bool has_enough_witnesses(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
+bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_epoch) {
   int witness_count = 0;
   bool is_member_missing = false;
   bool is_confirmed = false;
-  for (const SealOutcome& outcome : outcomes) {
-    if (outcome.report && is_witness(outcome, last_epoch)) {
-      if (!has_restarted(*outcome.report, last_epoch)) {
+  for (const Participant& participant : participants) {
+    if (participant.report && is_witness(participant, last_epoch)) {
+      if (!has_restarted(*participant.report, last_epoch)) {
         return true;
       }
       ++witness_count;
-      is_confirmed |= outcome.is_confirmed;
-    } else if (outcome.was_member && !outcome.is_disk_lost && !outcome.report) {
+      is_confirmed |= participant.is_confirmed;
+    } else if (participant.was_member && !participant.is_disk_lost && !participant.report) {
       is_member_missing = true;
     }
   }
@@ -53,23 +53,24 @@ TimePoint get_grant_expiry(const proto::SealReport& report, TimePoint report_tim
 
 }  // namespace
 
-bool is_witness(const SealOutcome& outcome, Epoch last_epoch) {
-  return outcome.report && is_sealed_member(outcome) && !outcome.is_divergent &&
-         outcome.report->status().prepared_epoch() >= last_epoch;
+bool is_witness(const Participant& participant, Epoch last_epoch) {
+  return participant.report && is_sealed_member(participant) && !participant.is_divergent &&
+         participant.report->status().prepared_epoch() >= last_epoch;
 }
 
-int count_unproven_witnesses(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
+int count_unproven_witnesses(std::span<const Participant> participants, Epoch last_epoch) {
   int witness_count = 0;
-  for (const SealOutcome& outcome : outcomes) {
-    if (outcome.report && is_witness(outcome, last_epoch)) {
-      if (!has_restarted(*outcome.report, last_epoch)) {
+  for (const Participant& participant : participants) {
+    if (participant.report && is_witness(participant, last_epoch)) {
+      if (!has_restarted(*participant.report, last_epoch)) {
         return 0;
       }
       ++witness_count;
     }
   }
-  return witness_count < std::ranges::count_if(outcomes, &SealOutcome::was_member) ? witness_count
-                                                                                   : 0;
+  return witness_count < std::ranges::count_if(participants, &Participant::was_member)
+             ? witness_count
+             : 0;
 }
 
 // Uncommitted records of an older epoch may have been replaced by others with the same index.
@@ -77,27 +78,27 @@ LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch) 
   return status.prepared_epoch() >= last_epoch ? status.last_index() : status.commit_index();
 }
 
-std::optional<Reconciliation> reconcile_logs(std::span<const SealOutcome> outcomes,
+std::optional<Reconciliation> reconcile_logs(std::span<const Participant> participants,
                                              Epoch last_epoch) {
-  if (last_epoch != 0 && !has_enough_witnesses(outcomes, last_epoch)) {
+  if (last_epoch != 0 && !has_enough_witnesses(participants, last_epoch)) {
     return std::nullopt;
   }
-  return find_longest_log(outcomes, last_epoch);
+  return find_longest_log(participants, last_epoch);
 }
 
-Reconciliation find_longest_log(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
+Reconciliation find_longest_log(std::span<const Participant> participants, Epoch last_epoch) {
   Reconciliation result;
   std::tuple<LogIndex, bool, LogIndex> source_rank;
-  for (const SealOutcome& outcome : outcomes) {
-    if (!outcome.report || outcome.is_divergent) {
+  for (const Participant& participant : participants) {
+    if (!participant.report || participant.is_divergent) {
       continue;
     }
-    const proto::ReplicaStatus& status = outcome.report->status();
+    const proto::ReplicaStatus& status = participant.report->status();
     const LogIndex usable_index = get_usable_index(status, last_epoch);
-    const std::tuple rank(usable_index, is_witness(outcome, last_epoch), status.commit_index());
+    const std::tuple rank(usable_index, is_witness(participant, last_epoch), status.commit_index());
     if (result.source == NodeId::kNone || rank > source_rank) {
       source_rank = rank;
-      result.source = outcome.server;
+      result.source = participant.server;
       result.last_index = usable_index;
     }
     result.base_index = std::max(result.base_index, status.commit_index());
@@ -105,15 +106,15 @@ Reconciliation find_longest_log(std::span<const SealOutcome> outcomes, Epoch las
   return result;
 }
 
-TimePoint get_lease_expiry(std::span<const SealOutcome> outcomes, Epoch last_epoch) {
+TimePoint get_lease_expiry(std::span<const Participant> participants, Epoch last_epoch) {
   TimePoint expiry = TimePoint::min();
-  for (const SealOutcome& reader : outcomes) {
+  for (const Participant& reader : participants) {
     if (!reader.was_member || is_sealed_member(reader)) {
       continue;
     }
     // A reader needs a lease from every other member, so the first expiry stops it.
     TimePoint reader_expiry = TimePoint::max();
-    for (const SealOutcome& witness : outcomes) {
+    for (const Participant& witness : participants) {
       if (witness.report && is_witness(witness, last_epoch)) {
         reader_expiry = std::min(
             reader_expiry, get_grant_expiry(*witness.report, witness.report_time, reader.server));
@@ -124,4 +125,4 @@ TimePoint get_lease_expiry(std::span<const SealOutcome> outcomes, Epoch last_epo
   return expiry;
 }
 
-}  // namespace catena::config
+}  // namespace catena

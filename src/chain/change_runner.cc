@@ -1,0 +1,197 @@
+#include "chain/change_runner.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "wire/codec.h"
+#include "wire/volume_record.h"
+
+namespace catena {
+namespace {
+
+using Request = proto::ChangeRequest;
+
+constexpr Duration kResendInterval = 250ms;
+// A joining server that is this many intervals slower than every old member is rejected. Requests
+// to an old member continue after that, once in this many intervals.
+constexpr int kMaxTimeoutCount = 8;
+
+}  // namespace
+
+ChangeRunner::ChangeRunner(ChainContext& context, const ReplicaLog& log,
+                           proto::DelegatedChange change, NodeId writer, LocalHandler local_handler)
+    : context_(context),
+      log_(log),
+      writer_(writer),
+      local_handler_(std::move(local_handler)),
+      record_(log.get_activation()),
+      coordinator_(record_, change.epoch()),
+      timer_(context.loop) {
+  record_.mutable_retained()->Swap(change.mutable_retained());
+  const auto participants = std::span(change.participants().data(), change.participants_size());
+  for (const auto* participant : participants.first(change.member_count())) {
+    coordinator_.add_member(participant->member(), participant->incarnation());
+  }
+  coordinator_.add_leaving_members();
+  for (const auto* participant : participants) {
+    const NodeId server{participant->member().server()};
+    context_.transport.set_address(server, participant->member().address());
+    coordinator_.find_participant(server)->incarnation = participant->incarnation();
+  }
+}
+
+void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) {
+  if (is_finished() || reply.epoch() != get_epoch() || reply.step() != step_ ||
+      !awaited_servers_.contains(sender)) {
+    return;
+  }
+  Participant& participant = *coordinator_.find_participant(sender);
+  const bool is_done =
+      reply.result() == proto::ChangeReply::DONE &&
+      (step_ != Request::SEAL ||
+       coordinator_.handle_seal_report(participant, reply.seal(), context_.loop.get_time()));
+  if (is_done || (step_ == Request::ACTIVATE && !participant.was_member)) {
+    if (step_ == Request::PREPARE) {
+      ChangeCoordinator::handle_prepared(participant, reply.is_full());
+    }
+    awaited_servers_.erase(sender);
+    timeout_count_ = 0;
+    if (awaited_servers_.empty()) {
+      finish_step();
+    }
+  } else if (!participant.was_member) {
+    handle_join_failure(sender, reply.result() == proto::ChangeReply::OUT_OF_SPACE);
+  } else if (reply.result() == proto::ChangeReply::SUPERSEDED) {
+    count_probe("chain.delegated_change_superseded");
+    timer_.cancel();
+  }
+}
+
+void ChangeRunner::reject_joining_servers() {
+  if (is_finished() || step_ > Request::PREPARE) {
+    return;
+  }
+  if (step_ == Request::PROBE) {
+    timer_.cancel();
+  } else if (!std::ranges::all_of(coordinator_.get_participants(), &Participant::was_member)) {
+    count_probe("chain.delegated_change_reverted");
+    ChangeCoordinator reversion(record_, get_epoch() + 1);
+    for (const Participant& participant : coordinator_.get_participants()) {
+      if (participant.was_member) {
+        reversion.add_member(participant.member, participant.incarnation);
+      }
+    }
+    coordinator_ = std::move(reversion);
+    start_step(Request::SEAL);
+  }
+}
+
+bool ChangeRunner::takes_part(const Participant& participant) const {
+  return step_ <= Request::SEAL ||
+         coordinator_.is_member(participant) != (step_ == Request::RECORD);
+}
+
+proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) const {
+  Request request;
+  request.set_volume_id(log_.get_volume());
+  request.set_epoch(get_epoch());
+  request.set_step(step_);
+  request.set_incarnation(participant.incarnation);
+  if (step_ == Request::PROBE && !participant.was_member) {
+    for (const Participant& peer : coordinator_.get_members()) {
+      if (&peer != &participant) {
+        *request.add_peers() = peer.member;
+      }
+    }
+  } else if (step_ == Request::SEAL) {
+    *request.mutable_seal() = coordinator_.make_seal(participant);
+  } else if (step_ == Request::PREPARE) {
+    *request.mutable_prepare() = coordinator_.make_prepare();
+  } else if (step_ >= Request::RECORD) {
+    *request.mutable_decision() = coordinator_.make_decision();
+  }
+  if (step_ == Request::ACTIVATE) {
+    *request.mutable_activation() = activation_;
+  }
+  return request;
+}
+
+void ChangeRunner::start_step(Step step) {
+  step_ = step;
+  timeout_count_ = 0;
+  awaited_servers_.clear();
+  for (const Participant& participant : coordinator_.get_participants()) {
+    if (takes_part(participant)) {
+      awaited_servers_.insert(participant.server);
+    }
+  }
+  if (awaited_servers_.empty()) {
+    finish_step();
+    return;
+  }
+  timer_.start(kResendInterval, [this] { handle_timeout(); });
+  send_requests();
+}
+
+void ChangeRunner::finish_step() {
+  if (step_ == Request::ACTIVATE) {
+    count_probe("chain.delegated_change_finished");
+    timer_.cancel();
+    return;
+  }
+  if (step_ == Request::SEAL) {
+    CATENA_CHECK(coordinator_.reconcile(), "the head of volume={} is no witness",
+                 log_.get_volume());
+  } else if (step_ == Request::RECORD) {
+    activation_ = log_.get_activation();
+    if (activation_.epoch() != get_epoch()) {
+      *activation_.mutable_retained() = record_.retained();
+      apply_decision(activation_, coordinator_.make_decision());
+    }
+    if (writer_ != NodeId::kNone) {
+      send_protobuf(context_.transport, writer_, Lane::kData, MessageType::kChainUpdate,
+                    activation_);
+    }
+  }
+  start_step(static_cast<Step>(step_ + 1));
+}
+
+void ChangeRunner::send_requests() {
+  for (const Participant& participant : coordinator_.get_participants()) {
+    if (!awaited_servers_.contains(participant.server)) {
+      continue;
+    }
+    if (participant.server == context_.self) {
+      local_handler_(make_request(participant));
+    } else {
+      send_protobuf(context_.transport, participant.server, Lane::kData,
+                    MessageType::kChangeRequest, make_request(participant));
+    }
+  }
+}
+
+void ChangeRunner::handle_timeout() {
+  timer_.start(kResendInterval, [this] { handle_timeout(); });
+  const bool awaits_old_member = std::ranges::any_of(awaited_servers_, [this](NodeId server) {
+    return coordinator_.find_participant(server)->was_member;
+  });
+  if (++timeout_count_ >= kMaxTimeoutCount && step_ <= Request::PREPARE && !awaits_old_member) {
+    handle_join_failure(*awaited_servers_.begin(), false);
+  } else if (timeout_count_ >= kMaxTimeoutCount && step_ == Request::PROBE) {
+    timer_.cancel();
+  } else if (timeout_count_ < kMaxTimeoutCount || timeout_count_ % kMaxTimeoutCount == 0) {
+    send_requests();
+  }
+}
+
+void ChangeRunner::handle_join_failure(NodeId server, bool is_out_of_space) {
+  proto::JoinFailure& failure = *context_.host.get_reports().add_join_failures();
+  failure.set_volume_id(log_.get_volume());
+  failure.set_previous_epoch(get_previous_epoch());
+  failure.set_server(std::to_underlying(server));
+  failure.set_is_out_of_space(is_out_of_space);
+  failure.set_is_unreachable(timeout_count_ >= kMaxTimeoutCount);
+  reject_joining_servers();
+}
+
+}  // namespace catena

@@ -1,0 +1,1 @@
+catena_add_component(change DEPENDS catena_wire)

@@ -1,0 +1,156 @@
+#include "change/coordinator.h"
+
+#include <algorithm>
+
+#include "wire/rollback.h"
+#include "wire/volume_record.h"
+
+namespace catena {
+
+ChangeCoordinator::ChangeCoordinator(const proto::Volume& record, Epoch epoch, bool is_rebuilt)
+    : record_(&record), epoch_(epoch), is_rebuilt_(is_rebuilt) {
+  participants_.reserve(record.members_size() + 1);
+}
+
+void ChangeCoordinator::add_member(proto::Member member, std::uint64_t incarnation) {
+  const bool was_member =
+      record_->epoch() != 0 &&
+      std::ranges::count(record_->members(), member.server(), &proto::Member::server) != 0;
+  participants_.push_back({.server = NodeId{member.server()},
+                           .was_member = was_member,
+                           .incarnation = incarnation,
+                           .member = std::move(member)});
+  ++member_count_;
+}
+
+void ChangeCoordinator::add_leaving_members() {
+  for (const proto::Member& member : record_->members()) {
+    if (const NodeId server{member.server()};
+        record_->epoch() != 0 && find_participant(server) == nullptr) {
+      participants_.push_back({.server = server, .was_member = true, .member = member});
+    }
+  }
+}
+
+Participant* ChangeCoordinator::find_participant(NodeId server) {
+  const auto participant = std::ranges::find(participants_, server, &Participant::server);
+  return participant == participants_.end() ? nullptr : &*participant;
+}
+
+bool ChangeCoordinator::is_awaited(const Participant& participant) const {
+  return log_ ? is_member(participant) && !participant.is_prepared
+              : participant.incarnation != 0 && !participant.report;
+}
+
+bool ChangeCoordinator::is_any_awaited(std::span<const Participant> participants) const {
+  return std::ranges::any_of(participants,
+                             [this](const Participant& other) { return is_awaited(other); });
+}
+
+proto::Seal ChangeCoordinator::make_seal(const Participant& participant) const {
+  proto::Seal seal;
+  seal.set_volume_id(record_->spec().id());
+  seal.set_epoch(epoch_);
+  for (const proto::RetainedReplica& retained : record_->retained()) {
+    if (NodeId{retained.server()} == participant.server &&
+        retained.disk_id() == participant.member.disk_id()) {
+      *seal.mutable_retained() = retained;
+    }
+  }
+  return seal;
+}
+
+bool ChangeCoordinator::handle_seal_report(Participant& participant,
+                                           const proto::SealReport& report, TimePoint now) const {
+  if (participant.report) {
+    return true;
+  }
+  if (report.status().sealed_epoch() != epoch_) {
+    return false;
+  }
+  participant.report = report;
+  participant.report_time = now;
+  participant.is_divergent = is_divergent(report.status(), *record_);
+  return true;
+}
+
+bool ChangeCoordinator::reconcile() {
+  log_ = choose_log();
+  if (log_ && (is_rebuilt_ || count_unproven_witnesses(participants_, record_->epoch()) != 0)) {
+    set_rollback(log_->last_index);
+  }
+  return log_.has_value();
+}
+
+// A member that leaves the chain may be unreachable for the others, so it is the source only if
+// the remaining members do not suffice.
+std::optional<Reconciliation> ChangeCoordinator::choose_log() const {
+  const std::optional<Reconciliation> of_all = reconcile_logs(participants_, record_->epoch());
+  if (!of_all || std::ranges::count(get_members(), of_all->source, &Participant::server) != 0) {
+    return of_all;
+  }
+  std::vector<Participant> participants = participants_;
+  for (Participant& leaving : std::span(participants).subspan(member_count_)) {
+    leaving.report.reset();
+  }
+  const std::optional<Reconciliation> of_members = reconcile_logs(participants, record_->epoch());
+  return of_members && of_members->last_index >= of_all->base_index ? of_members : of_all;
+}
+
+void ChangeCoordinator::impose_log(const Reconciliation& log, LogIndex last_valid_index,
+                                   NodeId salvaged_server) {
+  log_ = log;
+  set_rollback(last_valid_index).set_salvaged_server(std::to_underlying(salvaged_server));
+}
+
+proto::Rollback& ChangeCoordinator::set_rollback(LogIndex last_valid_index) {
+  proto::Rollback& rollback = rollback_.emplace();
+  rollback.set_epoch(epoch_);
+  rollback.set_previous_epoch(record_->epoch());
+  rollback.set_last_index(last_valid_index);
+  return rollback;
+}
+
+proto::Prepare ChangeCoordinator::make_prepare() const {
+  const Reconciliation& log = log_.value();
+  proto::Prepare prepare;
+  prepare.set_volume_id(record_->spec().id());
+  prepare.set_epoch(epoch_);
+  prepare.set_previous_epoch(record_->epoch());
+  prepare.set_base_index(log.base_index);
+  prepare.set_last_index(log.last_index);
+  prepare.set_source(std::to_underlying(log.source));
+  prepare.set_source_address(
+      std::ranges::find(participants_, log.source, &Participant::server)->member.address());
+  *prepare.mutable_rollbacks() = record_->rollbacks();
+  if (rollback_) {
+    *prepare.add_rollbacks() = *rollback_;
+  }
+  // A divergent replica is emptied only while a member holds the whole volume, or in a salvage.
+  const auto is_full_member = [&](const Participant& participant) {
+    return participant.was_member && participant.report && !participant.is_divergent &&
+           participant.report->status().gaps().empty() &&
+           participant.report->status().last_index() >= log.base_index;
+  };
+  prepare.set_may_discard((rollback_ && rollback_->salvaged_server() != 0) ||
+                          std::ranges::any_of(participants_, is_full_member));
+  return prepare;
+}
+
+void ChangeCoordinator::handle_prepared(Participant& participant, bool is_full) {
+  participant.is_prepared = true;
+  participant.is_full = is_full;
+}
+
+proto::ChainDecision ChangeCoordinator::make_decision() const {
+  proto::ChainDecision decision;
+  decision.set_previous_epoch(record_->epoch());
+  decision.set_epoch(epoch_);
+  decision.set_base_index(log_.value().base_index);
+  for (const Participant& participant : get_members()) {
+    add_decided_member(decision, participant.member, participant.is_full);
+  }
+  return decision;
+}
+
+}  // namespace catena

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "change/reconcile.h"
+
+namespace catena {
+
+// Takes a volume from its last active epoch to a decision on the next: seals the participants,
+// checks the witnesses, chooses the log, and has every new member prepare it.
+//
+// It performs no I/O and reads no clock. Its host, the config leader or the head of a working
+// chain, sends the commands, passes it the reports, gives up when a participant fails, and makes
+// the decision durable before any member is activated.
+class ChangeCoordinator {
+ public:
+  // `record` is that of the last active epoch, and must outlive the coordinator. `is_rebuilt` says
+  // that it may lack a later epoch.
+  ChangeCoordinator(const proto::Volume& record, Epoch epoch, bool is_rebuilt = false);
+
+  // Adds the next member of the new chain, whose process has `incarnation`.
+  void add_member(proto::Member member, std::uint64_t incarnation);
+  // Adds the other members of the last active epoch, without a process. Follows every add_member.
+  void add_leaving_members();
+
+  [[nodiscard]] Epoch get_epoch() const { return epoch_; }
+  // The members of the new chain come first. The host keeps the facts about their servers current.
+  [[nodiscard]] std::span<Participant> get_participants() { return participants_; }
+  [[nodiscard]] std::span<const Participant> get_participants() const { return participants_; }
+  [[nodiscard]] std::span<const Participant> get_members() const {
+    return get_participants().first(member_count_);
+  }
+  [[nodiscard]] Participant* find_participant(NodeId server);
+  [[nodiscard]] bool is_member(const Participant& participant) const {
+    return &participant < participants_.data() + member_count_;
+  }
+
+  // Returns whether the current phase still needs a report from `participant`.
+  [[nodiscard]] bool is_awaited(const Participant& participant) const;
+  [[nodiscard]] bool is_any_awaited(std::span<const Participant> participants) const;
+
+  [[nodiscard]] proto::Seal make_seal(const Participant& participant) const;
+  // Returns false if the server has refused the seal.
+  [[nodiscard]] bool handle_seal_report(Participant& participant, const proto::SealReport& report,
+                                        TimePoint now) const;
+
+  // Starts the prepare phase, and returns true, if the reports so far contain every acknowledged
+  // write.
+  bool reconcile();
+  // Starts it with a log that the operator has accepted.
+  void impose_log(const Reconciliation& log, LogIndex last_valid_index, NodeId salvaged_server);
+  // Both are decided once, at the start of the prepare phase.
+  [[nodiscard]] const std::optional<Reconciliation>& get_log() const { return log_; }
+  [[nodiscard]] const std::optional<proto::Rollback>& get_rollback() const { return rollback_; }
+
+  [[nodiscard]] proto::Prepare make_prepare() const;
+  static void handle_prepared(Participant& participant, bool is_full);
+
+  // Requires that every member has prepared. No member may be activated before the leases of the
+  // unsealed ones have ended.
+  [[nodiscard]] proto::ChainDecision make_decision() const;
+
+ private:
+  [[nodiscard]] std::optional<Reconciliation> choose_log() const;
+  proto::Rollback& set_rollback(LogIndex last_valid_index);
+
+  const proto::Volume* record_;
+  Epoch epoch_;
+  bool is_rebuilt_;
+  std::vector<Participant> participants_;
+  std::size_t member_count_ = 0;
+  std::optional<Reconciliation> log_;
+  std::optional<proto::Rollback> rollback_;
+};
+
+}  // namespace catena

@@ -64,9 +64,11 @@ void MoveTable::start_move(Volume& volume, ServerIndex source, const Move& move)
   replica.move = move;
   project_move(volume, replica, 1);
   volume_ids_.insert(volume.id);
-  TimePoint& limit_time = rate_limit_times_.try_emplace(volume.id, zone_.now).first->second;
-  limit_time = std::min<TimePoint>(limit_time + kMoveInterval,
-                                   zone_.now + (int{kCopyCount} * kMoveInterval));
+  if (move.kind == MoveKind::kBalance) {
+    TimePoint& limit_time = rate_limit_times_.try_emplace(volume.id, zone_.now).first->second;
+    limit_time = std::min<TimePoint>(limit_time + kMoveInterval,
+                                     zone_.now + (int{kCopyCount} * kMoveInterval));
+  }
   zone_.refresh_volume(volume);
 }
 

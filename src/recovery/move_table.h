@@ -50,7 +50,7 @@ class MoveTable {
 
   Zone& zone_;
   absl::btree_set<VolumeId> volume_ids_;  // Those with a move.
-  // Each move adds kMoveInterval to its volume's time.
+  // Each move of MoveKind::kBalance adds kMoveInterval to its volume's time.
   absl::btree_map<VolumeId, TimePoint> rate_limit_times_;
   std::vector<Projection> projections_;  // By server.
 };

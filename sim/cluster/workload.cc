@@ -30,7 +30,7 @@ void Workload::submit_request(const std::string& text, std::function<void(bool)>
 
 void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
                              const OperationMix& mix, std::set<IoStatus> expected_errors,
-                             std::string reused_name) {
+                             const std::string& reused_name) {
   if (gateways.size() > 1) {
     expected_errors.insert(IoStatus::kFenced);
   }
@@ -38,7 +38,7 @@ void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gate
   const std::uint64_t size = block_count * kBlockSize;
   GuestVolume& volume = volumes_.emplace_back(
       VolumeChecker(fmt::format("v{}", number), size / kSectorSize), std::move(expected_errors));
-  volume.name = reused_name.empty() ? volume.checker.get_name() : std::move(reused_name);
+  volume.name = reused_name.empty() ? volume.checker.get_name() : reused_name;
   submit_request(
       fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}", volume.name, size,
                   number),

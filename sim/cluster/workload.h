@@ -22,7 +22,7 @@ class Workload {
   // Creates a volume, and then connects one guest on each of `gateways`, which may repeat.
   void create_volume(std::uint64_t block_count, std::vector<NodeId> gateways,
                      const OperationMix& mix, std::set<IoStatus> expected_errors = {},
-                     std::string reused_name = {});
+                     const std::string& reused_name = {});
   // `callback` runs if this call has deleted the volume.
   void delete_volume(GuestVolume& volume, std::function<void()> callback = [] {});
   // Gives the guest's volume to its gateway, as `catena volume attach` does.

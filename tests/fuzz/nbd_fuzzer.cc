@@ -150,7 +150,9 @@ class Harness {
  private:
   std::unique_ptr<UringLoop> loop_ = create_test_loop();
   NullDirectory directory_{*loop_};
-  Server server_{*loop_, directory_, [this](const std::string&) -> Server& { return server_; }};
+  MemoryBudget memory_budget_{*loop_};
+  Server server_{*loop_, directory_, memory_budget_,
+                 [this](const std::string&) -> Server& { return server_; }};
 };
 
 }  // namespace

@@ -1,0 +1,91 @@
+// Rollbacks that the random campaign does not reach.
+
+#include <algorithm>
+
+#include "sim/cluster/scenario_fixture.h"
+
+namespace catena::sim {
+namespace {
+
+class RollbackTest : public ScenarioTest {
+ protected:
+  Result<admin::Response> execute_request(const std::string& text) {
+    return execute_admin_request(*cluster_, parse_admin_request(text));
+  }
+
+  void restart_on_disk(NodeId server, DiskImage image) {
+    cluster_->stop_node(server, StopMode::kPowerLoss);
+    cluster_->get_node(server).image = std::move(image);
+    cluster_->start_node(server);
+  }
+
+  // Returns the number of disk blocks that held `content`.
+  int damage_block(NodeId server, const Buffer& content) {
+    DiskImage& image = cluster_->get_node(server).image;
+    Buffer block = Buffer::allocate(kBlockSize);
+    int count = 0;
+    for (const std::uint64_t offset : image.list_written_offsets({0, image.get_size()})) {
+      image.read(offset, block.get_bytes());
+      if (std::ranges::equal(block.get_bytes(), content.get_bytes())) {
+        image.flip_bit(offset);
+        ++count;
+      }
+    }
+    return count;
+  }
+};
+
+TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
+  const std::vector<NodeId> chain = start_with_volume();
+  world_.run_for(3s);
+  DiskImage old_image = cluster_->get_node(chain[0]).image;
+  const VolumeChecker old_checker = get_guest().get_volume().checker;
+  complete_write(kFirstBlock);
+  world_.run_for(3s);
+  cluster_->stop_node(chain[1], StopMode::kPowerLoss);
+  cluster_->stop_node(chain[2], StopMode::kPowerLoss);
+  restart_on_disk(chain[0], std::move(old_image));
+  get_guest().get_volume().checker = old_checker;
+  cluster_->get_monitor().discard_history(1);
+  world_.run_for(5s);
+  ASSERT_TRUE(
+      execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", chain[0])));
+  for (int round = 0; round < 3; ++round) {
+    complete_write({kSectorsPerBlock, 2 * kSectorsPerBlock});
+  }
+  for (const NodeId config : cluster_->list_nodes(Role::kConfig)) {
+    cluster_->get_network().partition(chain[1], config);
+  }
+  cluster_->start_node(chain[1]);
+  world_.run_for(3s);
+
+  const Tick prefill = 1;
+  ASSERT_EQ(damage_block(chain[0], old_checker.make_content(prefill, kFirstBlock)), 1);
+  expect_read_to_wait(3s);
+  complete_write(kFirstBlock);
+  cluster_->get_network().heal();
+  start_servers();
+  check_healing();
+}
+
+TEST_F(RollbackTest, RebuildDeletesTheReplicaOfAVolumeThatTheStoreKnowsToBeDeleted) {
+  const NodeId server = start_with_volume().front();
+  world_.run_for(3s);
+  DiskImage old_image = cluster_->get_node(server).image;
+  workload_->delete_volume(get_guest().get_volume());
+  world_.run_for(10s);
+  const MetadataBatch backup = cluster_->get_metadata_cluster().make_snapshot();
+  fill_volume(4);
+  world_.run_for(10s);
+  cluster_->roll_back_metadata(backup);
+  restart_on_disk(server, std::move(old_image));
+  world_.run_for(5s);
+
+  ASSERT_TRUE(execute_request("rebuild {}"));
+  EXPECT_FALSE(cluster_->get_metadata().get_volume_names().contains("v1"));
+  EXPECT_TRUE(cluster_->get_metadata().get_volume_names().contains("v2"));
+  check_healing();
+}
+
+}  // namespace
+}  // namespace catena::sim

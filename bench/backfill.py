@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from systems import DEFAULT_BINARY, MIB, CatenaCluster, run_program, start_catena
+from systems import DEFAULT_BINARY, MIB, CatenaCluster, get_disk_bytes, run_program, start_catena
 
 COPY_COUNT = 3
 POLL_SECONDS = 0.005
@@ -38,17 +38,12 @@ SHAPES = {
 }
 
 
-def get_read_bytes(pids: Sequence[int]) -> int:
-    return sum(int(Path(f"/proc/{pid}/io").read_text().split("\nread_bytes:")[1].split()[0])
-               for pid in pids)
-
-
 def time_reads(pids: Sequence[int], start: Callable[[], object], byte_count: int) -> float:
     """Returns the seconds from the first read after `start` until `byte_count` bytes are read."""
-    initial_bytes = get_read_bytes(pids)
+    initial_bytes = get_disk_bytes(pids, "read_bytes")
     start()
     start_time = time.monotonic()
-    while (read_bytes := get_read_bytes(pids) - initial_bytes) < byte_count:
+    while (read_bytes := get_disk_bytes(pids, "read_bytes") - initial_bytes) < byte_count:
         if read_bytes == 0:
             start_time = time.monotonic()
         if time.monotonic() > start_time + TIMEOUT_SECONDS:

@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Runs Catena, Ceph, nbdkit and plain files alternately on one disk and prints a table.
 
-Each cell is the median over the rounds, with the worst round in parentheses.
-Needs the Debian packages in bench/packages.txt. See docs/performance.md.
+By default each system holds one aged volume of 10 GiB on three servers that are 85% full, which
+takes 41 GiB of disk and several minutes to prepare. Each cell is the median over the rounds, with
+the worst round in parentheses. Needs the Debian packages in bench/packages.txt.
+See docs/performance.md.
 """
 
 import argparse
@@ -17,15 +19,19 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from systems import (DEFAULT_BINARY, VOLUME_NAMES, Measurement, NbdLoad, NbdSystem, System,
-                     Workload, create_disk_files, start_catena, start_ceph, start_nbdkit)
+from full_copy import measure_beside_copy
+from systems import (DEFAULT_BINARY, VOLUME_NAMES, Condition, Measurement, NbdLoad, NbdSystem,
+                     System, Workload, create_disk_files, make_real_size_condition, start_catena,
+                     start_ceph, start_nbdkit)
 
 ONE_VOLUME = VOLUME_NAMES[:1]
 MIXED = Workload(sizes="512:5,4k:60,8k:10,16k:15,64k:10", read_fraction=0.3, skew=0.99)
 QUIET = Workload(ONE_VOLUME, depth=16, rate=500, warmup_seconds=1)
 BULK_WRITES = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", trim_fraction=0.1)
 BULK_READS = Workload(VOLUME_NAMES[1:], depth=16, sizes="1m", read_fraction=1)
-THROUGHPUT = ("per_second", "p99_us", "server_cpu_us")
+SEQUENTIAL_READS = Workload(sizes="1m", depth=4, is_sequential=True, read_fraction=1)
+STEADY = Workload(depth=16, rate=3000, read_fraction=0.3)
+THROUGHPUT = ("per_second", "p99_us", "server_cpu_us", "disk_read_ratio", "disk_write_ratio")
 LATENCY = ("p50_us", "p99_us")
 TAIL_LATENCY = ("per_second", "p50_us", "p99_us", "p999_us")
 BANDWIDTH = ("mib_per_second",)
@@ -58,8 +64,9 @@ def measure_beside_bulk_load(system: NbdSystem, workload: Workload, seconds: flo
 class Case:
     workload: Workload
     metrics: tuple[str, ...]
-    # Present for the cases that only Catena runs.
+    # Present for the cases that need `catena bench`.
     measure_nbd: Callable[[NbdSystem, Workload, float], Measurement] | None = None
+    is_only_for_catena: bool = True  # If it has measure_nbd.
 
 
 CASES = {
@@ -75,7 +82,10 @@ CASES = {
     "write-16k": Case(Workload(sizes="16k"), BANDWIDTH),
     "write-64k": Case(Workload(sizes="64k", depth=16), BANDWIDTH),
     "write-1m": Case(Workload(sizes="1m", depth=4, is_sequential=True), BANDWIDTH),
-    "read-1m": Case(Workload(sizes="1m", depth=4, is_sequential=True, read_fraction=1), BANDWIDTH),
+    "read-1m": Case(SEQUENTIAL_READS, BANDWIDTH),
+    "open-loop-writes": Case(Workload(depth=16, rate=5000), TAIL_LATENCY, NbdSystem.measure, False),
+    "steady-alone": Case(STEADY, LATENCY, NbdSystem.measure),
+    "steady-beside-copy": Case(STEADY, LATENCY + BANDWIDTH, measure_beside_copy),
     "lone-write": Case(Workload(rate=1000), (*LATENCY, "server_cpu_us"), NbdSystem.measure),
     "open-loop-mixed": Case(MIXED, TAIL_LATENCY, measure_at_half_of_peak),
     "quiet-alone": Case(QUIET, LATENCY, NbdSystem.measure),
@@ -94,6 +104,10 @@ CASES = {
         functools.partial(measure_beside_bulk_load, gateways=slice(1, None),
                           bulk_workload=BULK_READS)),
 }
+REAL_SIZE_CASES = ["write-depth-1", "write-uniform", "write-zipf", "open-loop-writes",
+                   "read-uniform", "read-zipf", "read-1m", "steady-alone", "steady-beside-copy"]
+SMALL_CASES = [name for name in CASES if not name.startswith("steady-")]
+FRESH_CASE = "read-1m-before-ageing"
 
 Results = dict[tuple[str, str], list[Measurement]]  # By case and system.
 
@@ -117,27 +131,44 @@ class WriteLimiter:
         self.start_time, self.start_mib = time.monotonic(), get_written_mib()
 
 
-def run_cases(systems: dict[str, System], case_names: list[str], round_count: int,
-              seconds: float, limiter: WriteLimiter) -> Results:
-    results: Results = {}
-    for _ in range(round_count):
-        for case_name in case_names:
+def measure_case(system: System, case: Case, seconds: float) -> Measurement | None:
+    """Returns None if `system` cannot run `case`."""
+    if case.measure_nbd is None:
+        return system.measure(case.workload, seconds)
+    if isinstance(system, NbdSystem):
+        is_suitable = system.cluster is not None or not case.is_only_for_catena
+        return case.measure_nbd(system, case.workload, seconds) if is_suitable else None
+    if system.export is None or case.is_only_for_catena:
+        return None
+    with system.export() as exported:
+        return case.measure_nbd(exported, case.workload, seconds)
+
+
+def record_result(results: Results, case_name: str, system_name: str, result: Measurement) -> None:
+    results.setdefault((case_name, system_name), []).append(result)
+    print(case_name, system_name,
+          *(f"{name}={format_value(name, value)}" for name, value in vars(result).items()),
+          file=sys.stderr)
+
+
+def run_cases(systems: dict[str, System], arguments: argparse.Namespace, results: Results) -> None:
+    limiter = WriteLimiter(arguments.write_limit)
+    for _ in range(arguments.rounds):
+        for case_name in arguments.cases:
             case = CASES[case_name]
             if case.workload.sizes == "1m":
                 time.sleep(2)  # Large requests yield for that long after small ones.
+            is_write = case.workload.read_fraction == 0 and case.workload.depth > 1
+            seconds = arguments.seconds if is_write and not case.workload.rate else min(
+                arguments.seconds, arguments.other_seconds)
             for system_name, system in systems.items():
                 limiter.wait_for_writeback()
-                if case.measure_nbd is None:
-                    measurement = system.measure(case.workload, seconds)
-                elif isinstance(system, NbdSystem) and system_name != "nbdkit":
-                    measurement = case.measure_nbd(system, case.workload, seconds)
-                else:
-                    continue
-                results.setdefault((case_name, system_name), []).append(measurement)
-                print(case_name, system_name,
-                      *(f"{name}={value:.0f}" for name, value in vars(measurement).items()),
-                      file=sys.stderr)
-    return results
+                if measurement := measure_case(system, case, seconds):
+                    record_result(results, case_name, system_name, measurement)
+
+
+def format_value(metric: str, value: float) -> str:
+    return f"{value:.2f}" if metric.endswith("ratio") else f"{value:,.0f}"
 
 
 def format_cell(measurements: list[Measurement], metric: str) -> str:
@@ -145,59 +176,86 @@ def format_cell(measurements: list[Measurement], metric: str) -> str:
     if not values:
         return ""
     worst = min(values) if metric.endswith("per_second") else max(values)
-    return f"{statistics.median(values):,.0f}" + (f" ({worst:,.0f})" if len(values) > 1 else "")
+    return format_value(metric, statistics.median(values)) + (
+        f" ({format_value(metric, worst)})" if len(values) > 1 else "")
 
 
 def format_table(results: Results, system_names: list[str], case_names: list[str]) -> str:
     rows = [["Case", "Metric", *system_names], ["---"] * (len(system_names) + 2)]
     rows += [[case, metric, *(format_cell(results.get((case, system), []), metric)
                               for system in system_names)]
-             for case in case_names for metric in CASES[case].metrics]
+             for case in case_names
+             for metric in (BANDWIDTH if case == FRESH_CASE else CASES[case].metrics)]
     return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
 
-def start_system(stack: contextlib.ExitStack, specification: str, directory: Path) -> System:
+def start_system(stack: contextlib.ExitStack, specification: str, directory: Path,
+                 condition: Condition) -> System:
     if specification == "ceph":
-        return stack.enter_context(start_ceph(directory))
+        return stack.enter_context(start_ceph(directory, condition))
     if specification == "nbdkit":
-        return stack.enter_context(start_nbdkit(directory))
+        return stack.enter_context(start_nbdkit(directory, condition))
     if specification == "disk":
-        return create_disk_files(directory)
+        return create_disk_files(directory, condition)
     program, *settings = specification.split(",")
     binary = DEFAULT_BINARY if program == "catena" else Path(program).resolve()
-    return stack.enter_context(start_catena(directory, binary, settings)).get_system()
+    return stack.enter_context(start_catena(directory, binary, settings, condition)).get_system()
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("systems", nargs="*", default=["catena", "ceph", "nbdkit", "disk"],
+    parser.add_argument("systems", nargs="*", default=["catena", "ceph"],
                         help="ceph, nbdkit, disk, catena or the path of another catena program; "
                              "the last two take settings, as in catena,force_tls=true,capacity=2G")
+    parser.add_argument("--small", action="store_true",
+                        help="use 8 fresh volumes of 128 MiB on 6 servers that are 25%% full, "
+                             "which takes 15 GiB per system")
+    parser.add_argument("--volume-mib", type=int, default=10240,
+                        help="scales the default condition, which takes four times this per system")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
-                        help="on the file system to measure; needs about 15 GiB per system")
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), metavar="CASE",
-                        help=", ".join(CASES))
+                        help="on the file system to measure")
+    parser.add_argument("--keep", action="store_true",
+                        help="leave the prepared Catena clusters in the directory, and reuse them")
+    parser.add_argument("--cases", nargs="+", choices=CASES, metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--seconds", type=float, default=5, help="length of one measurement")
+    parser.add_argument("--seconds", type=float,
+                        help="of one measurement of saturating writes; default 60, or 5 if small")
+    parser.add_argument("--other-seconds", type=float, default=10, help="of any other, at most")
     parser.add_argument("--prefills", type=int, default=1,
-                        help="use 7 on tmpfs, so that every page of the stores is allocated")
+                        help="use 7 with --small on tmpfs, so that all of the stores is allocated")
     parser.add_argument("--write-limit", type=float, default=math.inf, metavar="MIB_PER_SECOND",
                         help="pause between measurements to keep the average of disk writes below "
                              "this, for a disk that slows down when its cache is full")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    arguments.cases = arguments.cases or (SMALL_CASES if arguments.small else REAL_SIZE_CASES)
+    arguments.seconds = arguments.seconds or (5 if arguments.small else 60)
+    if not arguments.small and any(name.startswith("quiet-beside") for name in arguments.cases):
+        parser.error("the cases quiet-beside-* need the eight volumes of --small")
+    return arguments
 
 
 def main() -> None:
     arguments = parse_arguments()
-    limiter = WriteLimiter(arguments.write_limit)
+    condition = Condition() if arguments.small else make_real_size_condition(arguments.volume_mib)
+    results: Results = {}
+    systems = {}
     with contextlib.ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
-        systems = {name: start_system(stack, name, directory / str(index))
-                   for index, name in enumerate(arguments.systems)}
-        for system in list(systems.values()) * arguments.prefills:
-            system.prefill()
-        results = run_cases(systems, arguments.cases, arguments.rounds, arguments.seconds, limiter)
-    print(format_table(results, list(systems), arguments.cases))
+        directory = arguments.directory if arguments.keep else Path(
+            stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
+        for index, name in enumerate(arguments.systems):
+            system = systems[name] = start_system(stack, name, directory / str(index), condition)
+            if (marker := directory / str(index) / "prepared").exists():
+                continue
+            for _ in range(arguments.prefills):
+                system.prefill()
+            if condition.is_aged:
+                for _ in range(3):
+                    record_result(results, FRESH_CASE, name, system.measure(SEQUENTIAL_READS, 3))
+                system.age()
+            marker.touch()
+        run_cases(systems, arguments, results)
+    has_fresh_case = any(case == FRESH_CASE for case, _ in results)
+    print(format_table(results, list(systems), arguments.cases + [FRESH_CASE] * has_fresh_case))
 
 
 if __name__ == "__main__":

@@ -7,8 +7,8 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -17,8 +17,30 @@ SERVER_COUNT = 6
 VOLUME_COUNT = 8
 VOLUME_SIZE_MIB = 128
 SERVER_CAPACITY_MIB = 2048
+MAP_MEMORY_MIB_PER_TIB = 600
 VOLUME_NAMES = tuple(f"volume{index}" for index in range(VOLUME_COUNT))
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "build" / "catena"
+
+
+@dataclass(frozen=True)
+class Condition:
+    """The data that a system holds while it is measured."""
+    server_count: int = SERVER_COUNT
+    volume_count: int = VOLUME_COUNT
+    volume_size_mib: int = VOLUME_SIZE_MIB
+    capacity_mib: int = SERVER_CAPACITY_MIB
+    is_aged: bool = False  # Every block is overwritten once, in random order.
+    settings: tuple[str, ...] = ()  # Of Catena.
+
+    def list_volumes(self) -> tuple[str, ...]:
+        return VOLUME_NAMES[:self.volume_count]
+
+
+def make_real_size_condition(volume_size_mib: int) -> Condition:
+    """One aged volume that fills three servers to 85%, with a full server's share of map memory."""
+    map_memory_kib = volume_size_mib * MAP_MEMORY_MIB_PER_TIB // 1024
+    return Condition(3, 1, volume_size_mib, round(volume_size_mib / 0.85), True,
+                     (f"storage.map_memory={map_memory_kib}K", "recovery.rebalance=false"))
 
 
 @dataclass(frozen=True)
@@ -35,6 +57,11 @@ class Workload:
     burst: int = 1
     warmup_seconds: float = 0.5
 
+    def restrict_volumes(self, volumes: Sequence[str]) -> "Workload":
+        """Keeps only `volumes`, with the same number of requests in flight in total."""
+        kept = [name for name in self.volumes if name in volumes]
+        return replace(self, volumes=kept, depth=self.depth * len(self.volumes) // len(kept))
+
 
 @dataclass(frozen=True)
 class Measurement:
@@ -45,6 +72,8 @@ class Measurement:
     p999_us: float
     max_us: float
     server_cpu_us: float  # Per request, summed over the storage processes.
+    disk_read_ratio: float  # Bytes that those processes read per byte of the requests.
+    disk_write_ratio: float
 
 
 def run_program(*arguments: object, **options: Any) -> str:
@@ -70,6 +99,33 @@ def enter_private_network() -> None:
 def get_cpu_seconds(pids: Sequence[int]) -> float:
     fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
     return sum(int(field[11]) + int(field[12]) for field in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def get_disk_bytes(pids: Sequence[int], counter: str) -> int:
+    """`counter` is read_bytes or write_bytes."""
+    return sum(int(Path(f"/proc/{pid}/io").read_text().split(f"\n{counter}:")[1].split()[0])
+               for pid in pids)
+
+
+class ResourceMeter:
+    """What processes use between the construction and `stop`."""
+
+    def __init__(self, pids: Sequence[int]) -> None:
+        self.pids = pids
+        self.totals = self.read_counters()
+
+    def read_counters(self) -> list[float]:
+        return [get_cpu_seconds(self.pids), get_disk_bytes(self.pids, "read_bytes"),
+                get_disk_bytes(self.pids, "write_bytes")]
+
+    def stop(self) -> None:
+        self.totals = [end - start for start, end in zip(self.totals, self.read_counters())]
+
+    def divide_totals(self, request_count: int, byte_count: float) -> dict[str, float]:
+        cpu_seconds, read_bytes, written_bytes = self.totals
+        return {"server_cpu_us": cpu_seconds * 1e6 / request_count,
+                "disk_read_ratio": read_bytes / byte_count,
+                "disk_write_ratio": written_bytes / byte_count}
 
 
 class NbdLoad:
@@ -111,21 +167,31 @@ class NbdSystem:
     """Volumes that `catena bench` drives, verifying every read."""
     uris: Sequence[str]
     server_pids: Sequence[int]
+    volumes: Sequence[str] = VOLUME_NAMES
+    cluster: "CatenaCluster | None" = None
+
+    def run_pass(self, option: str) -> None:
+        workload = Workload(self.volumes, read_fraction=1, warmup_seconds=0)
+        NbdLoad(self.uris, workload, 0.1, option, "--skip-read-back").wait_for_report()
 
     def prefill(self) -> None:
-        NbdLoad(self.uris, Workload(), 0.1, "--prefill").wait_for_report()
+        self.run_pass("--prefill")
+
+    def age(self) -> None:
+        self.run_pass("--age")
 
     def measure(self, workload: Workload, seconds: float) -> Measurement:
-        load = NbdLoad(self.uris, workload, seconds)
-        cpu_seconds = -get_cpu_seconds(self.server_pids)
+        load = NbdLoad(self.uris, workload.restrict_volumes(self.volumes), seconds)
+        meter = ResourceMeter(self.server_pids)
         load.wait_for_line("load stopped")
-        cpu_seconds += get_cpu_seconds(self.server_pids)
+        meter.stop()
         report = load.wait_for_report()
         if report["no_space_errors"]:
             raise RuntimeError(f"{report['no_space_errors']} writes failed with ENOSPC")
         total = report["total"]["all"]
         count = total.pop("count")
-        return Measurement(**total, server_cpu_us=cpu_seconds * 1e6 / count)
+        byte_count = count * total["mib_per_second"] * MIB / total["per_second"]
+        return Measurement(**total, **meter.divide_totals(count, byte_count))
 
 
 @dataclass
@@ -136,11 +202,14 @@ class FioSystem:
     server_pids: Sequence[int]
     environment: dict[str, str]
     write_options: Sequence[str] = ()  # What the engine needs for durable writes.
+    volumes: Sequence[str] = VOLUME_NAMES
+    # For open loops, which fio does not time from the scheduled arrival.
+    export: Callable[[], contextlib.AbstractContextManager[NbdSystem]] | None = None
 
     def run_fio(self, volumes: Sequence[str], *options: str) -> dict[str, Any]:
         output = run_program(
             "fio", "--output-format=json", "--group_reporting", "--lat_percentiles=1",
-            "--percentile_list=50:99:99.9", "--norandommap", "--randrepeat=0",
+            "--percentile_list=50:99:99.9", "--randrepeat=0",
             *self.engine_options, *options,
             *(word for name in volumes
               for word in (f"--name={name}", f"--{self.volume_option}={name}")),
@@ -149,22 +218,28 @@ class FioSystem:
         return job
 
     def prefill(self) -> None:
-        self.run_fio(VOLUME_NAMES, "--rw=write", "--bs=1m", "--iodepth=4", *self.write_options)
+        self.run_fio(self.volumes, "--rw=write", "--bs=1m", "--iodepth=4", *self.write_options)
+
+    def age(self) -> None:
+        self.run_fio(self.volumes, "--rw=randwrite", "--iodepth=256", *self.write_options)
 
     def measure(self, workload: Workload, seconds: float) -> Measurement:
+        workload = workload.restrict_volumes(self.volumes)
         direction = "read" if workload.read_fraction else "write"
-        cpu_seconds = -get_cpu_seconds(self.server_pids)
+        meter = ResourceMeter(self.server_pids)
         result = self.run_fio(
             workload.volumes, f"--rw={'' if workload.is_sequential else 'rand'}{direction}",
             f"--bs={workload.sizes}", f"--iodepth={workload.depth}", "--time_based",
+            "--norandommap",
             f"--runtime={round(seconds * 1000)}ms",
             f"--random_distribution={f'zipf:{workload.skew}' if workload.skew else 'random'}",
             *(self.write_options if direction == "write" else ()))[direction]
-        cpu_seconds += get_cpu_seconds(self.server_pids)
+        meter.stop()
         latency = result["lat_ns"]
         p50, p99, p999 = (value / 1000 for value in latency["percentile"].values())
         return Measurement(result["iops"], result["bw_bytes"] / MIB, p50, p99, p999,
-                           latency["max"] / 1000, cpu_seconds * 1e6 / result["total_ios"])
+                           latency["max"] / 1000,
+                           **meter.divide_totals(result["total_ios"], result["io_bytes"]))
 
 
 System = NbdSystem | FioSystem
@@ -173,8 +248,10 @@ System = NbdSystem | FioSystem
 class CatenaCluster:
     """A local cluster with the benchmark's volumes."""
 
-    def __init__(self, binary: Path, directory: Path) -> None:
+    def __init__(self, binary: Path, directory: Path,
+                 condition: Condition = Condition()) -> None:
         self.binary = binary
+        self.condition = condition
         self.directory = directory
 
     def run(self, *arguments: object) -> str:
@@ -190,25 +267,33 @@ class CatenaCluster:
     def get_system(self) -> NbdSystem:
         return NbdSystem([f"nbd+unix://?socket={node['nbd_socket']}"
                           for node in self.list_nodes("gateway")],
-                         [node["pid"] for node in self.list_nodes("storage")])
+                         [node["pid"] for node in self.list_nodes("storage") if node.get("pid")],
+                         self.condition.list_volumes(), self)
 
 
 @contextlib.contextmanager
 def start_catena(directory: Path, binary: Path = DEFAULT_BINARY,
-                 settings: Sequence[str] = ()) -> Iterator[CatenaCluster]:
+                 settings: Sequence[str] = (),
+                 condition: Condition = Condition()) -> Iterator[CatenaCluster]:
     """`settings` are KEY=VALUE pairs; `servers`, `capacity` and `gateways` are options of `dev up`,
-    and keys in upper case are environment variables of the nodes."""
-    values = {"capacity": f"{SERVER_CAPACITY_MIB}M", "gateways": str(VOLUME_COUNT),
-              "servers": str(SERVER_COUNT), **dict(item.split("=", 1) for item in settings)}
-    cluster = CatenaCluster(binary, directory)
-    environment = {key: values.pop(key) for key in list(values) if key.isupper()}
+    and keys in upper case are environment variables of the nodes. A cluster that exists
+    in `directory` is started as it is."""
+    values = {"capacity": f"{condition.capacity_mib}M", "gateways": str(condition.volume_count),
+              "servers": str(condition.server_count),
+              **dict(item.split("=", 1) for item in (*condition.settings, *settings))}
+    cluster = CatenaCluster(binary, directory, condition)
+    environment = {**os.environ, **{key: values.pop(key) for key in list(values) if key.isupper()}}
     try:
-        cluster.run_dev("up", *(f"--{key}={values.pop(key)}"
-                                for key in ("servers", "capacity", "gateways")),
-                        *(f"--set={key}={value}" for key, value in values.items()),
-                        env={**os.environ, **environment})
-        cluster.run("volume", "create", "volume", "--size", f"{VOLUME_SIZE_MIB}M",
-                    "--count", VOLUME_COUNT)
+        if (directory / "cluster.toml").exists():
+            cluster.run_dev("up", env=environment)
+            cluster.run("status", "--wait")
+        else:
+            cluster.run_dev("up", *(f"--{key}={values.pop(key)}"
+                                    for key in ("servers", "capacity", "gateways")),
+                            *(f"--set={key}={value}" for key, value in values.items()),
+                            env=environment)
+            cluster.run("volume", "create", "volume", "--size", f"{condition.volume_size_mib}M",
+                        "--count", condition.volume_count)
         yield cluster
     finally:
         with contextlib.suppress(RuntimeError):
@@ -216,41 +301,52 @@ def start_catena(directory: Path, binary: Path = DEFAULT_BINARY,
 
 
 @contextlib.contextmanager
-def start_nbdkit(directory: Path) -> Iterator[NbdSystem]:
+def start_nbdkit(directory: Path, condition: Condition) -> Iterator[NbdSystem]:
     """One durable copy: `catena bench` sets FUA on every write."""
     images = directory / "images"
     images.mkdir(parents=True)
-    for name in VOLUME_NAMES:
-        (images / name).write_bytes(bytes(VOLUME_SIZE_MIB * MIB))
+    for name in condition.list_volumes():
+        run_program("truncate", f"--size={condition.volume_size_mib}M", images / name)
     socket, pid_file = directory / "socket", directory / "pid"
     with subprocess.Popen(["nbdkit", "--foreground", "--unix", socket, "--pidfile", pid_file,
                            "file", f"dir={images}"]) as server:
         try:
             while not pid_file.exists() and server.poll() is None:
                 time.sleep(0.05)
-            yield NbdSystem([f"nbd+unix://?socket={socket}"], [server.pid])
+            yield NbdSystem([f"nbd+unix://?socket={socket}"], [server.pid],
+                            condition.list_volumes())
         finally:
             server.kill()
 
 
-def create_disk_files(directory: Path) -> FioSystem:
+def create_disk_files(directory: Path, condition: Condition) -> FioSystem:
     """The same workloads on plain files: one durable copy, without a server."""
     directory.mkdir(parents=True)
     return FioSystem(["--ioengine=io_uring", "--direct=1", f"--directory={directory}",
-                      f"--size={VOLUME_SIZE_MIB}m"], "filename", [], {}, ["--sync=dsync"])
+                      f"--size={condition.volume_size_mib}m"], "filename", [], {},
+                     ["--sync=dsync"], condition.list_volumes())
 
 
 @contextlib.contextmanager
-def start_ceph(directory: Path) -> Iterator[FioSystem]:
+def start_ceph(directory: Path, condition: Condition = Condition()) -> Iterator[FioSystem]:
     script = Path(__file__).with_name("ceph-cluster.sh")
-    run_program(script, "up", directory, SERVER_COUNT,
-                env={**os.environ, "IMAGE_COUNT": str(VOLUME_COUNT),
-                     "IMAGE_SIZE_MIB": str(VOLUME_SIZE_MIB),
-                     "OSD_SIZE_MIB": str(SERVER_CAPACITY_MIB)})
+    # About the size of a Catena store. BlueStore aborts if its metadata has less space.
+    osd_size_mib = condition.capacity_mib + (2048 if condition.is_aged else 0)
+    run_program(script, "up", directory, condition.server_count,
+                env={**os.environ, "IMAGE_COUNT": str(condition.volume_count),
+                     "IMAGE_SIZE_MIB": str(condition.volume_size_mib),
+                     "OSD_SIZE_MIB": str(osd_size_mib)})
+    pids = [int(path.read_text()) for path in directory.glob("run/osd.*.pid")]
+
+    @contextlib.contextmanager
+    def export_images() -> Iterator[NbdSystem]:
+        with export_ceph_images(directory, condition.list_volumes()) as uris:
+            yield NbdSystem(list(uris.values()), pids, condition.list_volumes())
+
     try:
-        yield FioSystem(["--ioengine=rbd", "--clientname=admin", "--pool=rbd"], "rbdname",
-                        [int(path.read_text()) for path in directory.glob("run/osd.*.pid")],
-                        {"CEPH_CONF": str(directory / "ceph.conf")})
+        yield FioSystem(["--ioengine=rbd", "--clientname=admin", "--pool=rbd"], "rbdname", pids,
+                        {"CEPH_CONF": str(directory / "ceph.conf")},
+                        volumes=condition.list_volumes(), export=export_images)
     finally:
         run_program(script, "down", directory)
 

@@ -20,6 +20,7 @@ struct BenchArguments {
   Duration duration = 10s;
   Duration warmup_duration = 0s;
   bool prefills = false;
+  bool ages = false;
   bool skips_read_back = false;
   bool shows_timeline = false;
   bool prints_json = false;
@@ -59,6 +60,9 @@ Result<bench::Report> run_load(bench::LoadGenerator& generator, const bench::Wor
 Result<bench::Report> run_phases(const BenchArguments& arguments) {
   CATENA_ASSIGN_OR_RETURN(const auto generator, bench::LoadGenerator::connect(arguments.options));
   bench::Failures failures = arguments.prefills ? generator->prefill() : bench::Failures();
+  if (arguments.ages) {
+    failures.merge(generator->age());
+  }
   if (arguments.warmup_duration > 0s) {
     CATENA_ASSIGN_OR_RETURN(
         const bench::Report warmup,
@@ -145,6 +149,8 @@ void add_bench_commands(CLI::App& program) {
   command.add_option("--threads", arguments->options.thread_count, "Generator threads")
       ->check(CLI::Range(1U, kMaxThreadCount));
   command.add_flag("--prefill", arguments->prefills, "First write the whole working set");
+  command.add_flag("--age", arguments->ages,
+                   "Then overwrite each of its blocks once, in random order");
   command.add_flag("--skip-read-back", arguments->skips_read_back,
                    "Omit the final check of every modified block");
   command.add_flag("--timeline", arguments->shows_timeline, "Print one row per window");

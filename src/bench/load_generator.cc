@@ -89,6 +89,11 @@ Failures LoadGenerator::prefill() {
   return collect_reports().failures;
 }
 
+Failures LoadGenerator::age() {
+  run_step(&Worker::age);
+  return collect_reports().failures;
+}
+
 Status LoadGenerator::start_load(const Workload& workload, TimePoint origin) {
   CATENA_RETURN_IF_ERROR(check_workload(workload));
   double total_weight = 0;

@@ -40,6 +40,8 @@ class LoadGenerator {
 
   // Writes the whole working set once.
   Failures prefill();
+  // Overwrites each block of the working set once, in random order.
+  Failures age();
   // The report counts its times from `origin`, which must not be in the future.
   Status start_load(const Workload& workload, TimePoint origin = std::chrono::steady_clock::now());
   // Stops the arrivals and waits for the outstanding requests.

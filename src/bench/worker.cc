@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "base/units.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxConcurrentOpens = 128;
 constexpr std::size_t kPassDepth = 32;
+constexpr std::size_t kAgeingDepth = 256;
 constexpr std::uint64_t kPrefillSize = 256 * kKiB;
 // Bounds one iteration when the generator is behind its schedule.
 constexpr int kMaxArrivalsPerIteration = 1024;
@@ -85,7 +87,25 @@ void Worker::prefill(Finish finish) {
         }
         return Access{AccessKind::kWrite, volume.cursor, static_cast<std::uint32_t>(length)};
       },
-      std::move(finish));
+      std::move(finish), kPassDepth);
+}
+
+void Worker::age(Finish finish) {
+  for (Volume& volume : volumes_) {
+    volume.unaged_blocks.resize(get_working_set_size(volume) / kBlockSize);
+    std::iota(volume.unaged_blocks.begin(), volume.unaged_blocks.end(), 0);
+    std::ranges::shuffle(volume.unaged_blocks, random_);
+  }
+  start_pass(
+      [](Volume& volume) -> std::optional<Access> {
+        if (volume.unaged_blocks.empty()) {
+          return std::nullopt;
+        }
+        const std::uint64_t block = volume.unaged_blocks.back();
+        volume.unaged_blocks.pop_back();
+        return Access{AccessKind::kWrite, block * kBlockSize, kBlockSize};
+      },
+      std::move(finish), kAgeingDepth);
 }
 
 void Worker::read_back(Finish finish) {
@@ -99,10 +119,11 @@ void Worker::read_back(Finish finish) {
         return Access{AccessKind::kRead, blocks->begin * kBlockSize,
                       static_cast<std::uint32_t>((blocks->end - blocks->begin) * kBlockSize)};
       },
-      std::move(finish));
+      std::move(finish), kPassDepth);
 }
 
-void Worker::start_pass(Pass pass, Finish finish) {
+void Worker::start_pass(Pass pass, Finish finish, std::size_t depth) {
+  pass_depth_ = depth;
   pass_ = std::move(pass);
   for (Volume& volume : volumes_) {
     volume.cursor = 0;
@@ -113,7 +134,7 @@ void Worker::start_pass(Pass pass, Finish finish) {
 }
 
 void Worker::continue_pass() {
-  while (!pass_queue_.empty() && outstanding_count_ < kPassDepth) {
+  while (!pass_queue_.empty() && outstanding_count_ < pass_depth_) {
     Volume& volume = *pass_queue_.front();
     pass_queue_.pop();
     if (std::optional<Access> access = pass_(volume)) {

@@ -29,6 +29,7 @@ class Worker final : private VolumeDriverHandler {
   void open_volumes(Finish finish);
   void close_volumes(Finish finish);
   void prefill(Finish finish);
+  void age(Finish finish);
   void read_back(Finish finish);
   // `total_weight` is the sum of get_volume_weight over the volumes of all workers.
   void start_load(const Workload& workload, double total_weight, TimePoint start_time);
@@ -49,6 +50,7 @@ class Worker final : private VolumeDriverHandler {
     VolumeReport report;
     bool logs_writes = false;
     std::uint64_t cursor = 0;  // The next offset of a pass or of a sequential workload.
+    std::vector<std::uint32_t> unaged_blocks;
     std::queue<TimePoint, std::list<TimePoint>> waiting_arrivals;
   };
   // Returns the next request of a pass over a volume, or nullopt at its end.
@@ -59,7 +61,7 @@ class Worker final : private VolumeDriverHandler {
                          TimePoint arrival_time) override;
 
   [[nodiscard]] std::uint64_t get_working_set_size(const Volume& volume) const;
-  void start_pass(Pass pass, Finish finish);
+  void start_pass(Pass pass, Finish finish, std::size_t depth);
   void continue_pass();
   void generate_arrivals();
   void fill_depth(Volume& volume);
@@ -85,6 +87,7 @@ class Worker final : private VolumeDriverHandler {
   std::size_t next_open_position_ = 0;
 
   Pass pass_;
+  std::size_t pass_depth_ = 0;
   std::queue<Volume*> pass_queue_;  // Volumes whose pass has not ended, in round-robin order.
 
   Workload workload_;

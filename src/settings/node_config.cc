@@ -45,6 +45,7 @@ Schema make_schema(NodeConfig& config) {
                   {"storage.capacity", bind_size(config.storage.capacity_bytes)},
                   {"storage.device", bind_path(config.storage.device)},
                   {"storage.buffered_io", bind_boolean(config.storage.buffered_io)},
+                  {"storage.map_memory", bind_size(config.storage.map_memory_bytes)},
                   {"storage.sparse_file", bind_boolean(config.storage.sparse_file)},
                   {"storage.forward_after_sync", bind_boolean(config.storage.forward_after_sync)},
                   {"gateway.nbd_socket", bind_path(gateway.nbd_socket)},

@@ -48,6 +48,7 @@ struct StorageSettings {
   // fills. Off because the first write of each block is slower, and because the server fails when
   // the file system fills. Turn it on for local clusters only (journal/local-clusters.md).
   bool sparse_file = false;
+  std::uint64_t map_memory_bytes = 0;  // 0 follows the amount of data.
   // Always forwards a record only once it is durable, which saves two of a lone write's six
   // messages. Off because a server does so by itself while its syncs are faster than the network.
   // Turn it on where CPU time limits a cluster with a fast network (journal/lone-write-cost.md).

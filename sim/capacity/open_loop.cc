@@ -175,8 +175,11 @@ void OpenLoop::submit_read(Volume& volume, std::size_t block_index, Duration arr
 void OpenLoop::finish_request(Volume& volume, Duration arrival_time, IoStatus status) {
   require(status == IoStatus::kOk, "availability: a request of volume={} failed with status={}",
           volume.id, std::to_underlying(status));
-  get_second(arrival_time)
-      .latencies.push_back(zone_.get_loop(volume.gateway).get_world_time() - arrival_time);
+  const Duration latency = zone_.get_loop(volume.gateway).get_world_time() - arrival_time;
+  get_second(arrival_time).latencies.push_back(latency);
+  if (observer_) {
+    observer_(volume.id, arrival_time, latency);
+  }
   --pending_count_;
   --volume.queue_depth;
   submit_requests(volume);

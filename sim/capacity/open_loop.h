@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -32,6 +33,9 @@ class OpenLoop {
   OpenLoop(CapacityZone& zone, const LoadOptions& options);
 
   [[nodiscard]] VolumeId get_busiest_volume() const { return volumes_.front().id; }
+  using Observer = std::function<void(VolumeId volume, Duration arrival_time, Duration latency)>;
+  // `observer` is called for each request that finishes.
+  void set_observer(Observer observer) { observer_ = std::move(observer); }
   // Starts the arrivals and second 0.
   void start_arrivals();
   // Multiplies the rate of all arrivals. 0 stops them for good.
@@ -82,6 +86,7 @@ class OpenLoop {
 
   CapacityZone& zone_;
   LoadOptions options_;
+  Observer observer_;
   Random random_;
   std::vector<Volume> volumes_;  // By falling rate.
   std::deque<Source> sources_;

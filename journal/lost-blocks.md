@@ -68,7 +68,8 @@ them covered (w, V], so neither had been able to repair it. Two changes followed
 That version could livelock, in one of 2,000 seeds. Repairs backed off after every grant, to 8 s, so
 asking four holders took longer than the eight failures after which a backfill's destination is
 replaced, and each chain change started the asking again. A repair now waits only after a grant that
-brought nothing, and a backfill that has failed waits for its source's repair.
+brought nothing, and a backfill that has failed waits for its source's repair. Held reads of a lost block
+caused chain changes too, so a chain change now forgets only the answer of a replica that joins.
 
 Since a full member can now lack blocks, two full members no longer prove that a retained replica is
 superfluous. All are kept until two members have no damage or have asked every holder. The simulator

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "sim/campaign/damage_injector.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/convergence.h"
 #include "wire/message_type.h"
@@ -36,12 +37,12 @@ std::vector<FaultInjector::Fault> FaultInjector::list_faults() {
       {"fault.stop_metadata_cluster", &Self::stop_metadata_cluster, Role::kNone, 1},
       {"fault.overload_zone", &Self::overload_zone, Role::kNone, 2},
       {"fault.slow_disk", &Self::slow_disk, Role::kStorage, 2},
-      {"fault.erase_disk", &Self::erase_disk, Role::kNone, 2},
-      {"fault.roll_back_disk", &Self::roll_back_disk, Role::kNone, 3},
-      {"fault.flip_bits", &Self::flip_bits, Role::kNone, 2},
-      {"fault.fail_disk_requests", &Self::fail_disk_requests, Role::kNone, 1},
+      {"fault.erase_disk", &Self::erase_disk, Role::kNone, 2, true},
+      {"fault.roll_back_disk", &Self::roll_back_disk, Role::kNone, 3, true},
+      {"fault.flip_bits", &Self::flip_bits, Role::kNone, 2, true},
+      {"fault.fail_disk_requests", &Self::fail_disk_requests, Role::kNone, 1, true},
       {"fault.remove_server", [](Self& self, NodeId) { self.users_.remove_server(self.victim_); },
-       Role::kNone, 1},
+       Role::kNone, 1, true},
       {"fault.drain_server", [](Self& self, NodeId node) { self.users_.drain_server(node); },
        Role::kStorage, 1},
       {"fault.add_server", [](Self& self, NodeId) { self.users_.add_server(); }, Role::kNone, 1},
@@ -79,7 +80,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Workload& workload)
 
 FaultInjector::~FaultInjector() { cluster_.set_message_observer(nullptr); }
 
-void FaultInjector::start(Duration mean_interval) {
+void FaultInjector::start(Duration mean_interval, bool may_destroy_data) {
+  may_destroy_data_ = may_destroy_data;
   mean_interval_ = mean_interval;
   inject_fault(NodeId::kNone);
 }
@@ -249,9 +251,11 @@ void FaultInjector::inject_fault(NodeId preferred_node) {
   const NodeId node = is_suitable ? preferred_node : draw_node(fault.role);
   const Duration maximum_delay = random_.draw_choice<Duration>({200us, 1ms, 5ms});
   timer_.start(random_.draw_duration(0ns, maximum_delay), [this, fault, node] {
-    count_probe(fault.probe);
-    spdlog::info("fault: {} at {}", fault.probe, node);
-    fault.inject(*this, node);
+    if (may_destroy_data_ || !fault.destroys_data) {
+      count_probe(fault.probe);
+      spdlog::info("fault: {} at {}", fault.probe, node);
+      fault.inject(*this, node);
+    }
     schedule_fault();
   });
 }
@@ -453,6 +457,13 @@ void FaultInjector::flip_bits(NodeId /*node*/) {
   Node& victim = cluster_.get_node(victim_);
   victim.may_be_damaged = true;
   is_victim_damaged_ = true;
+  if (random_.draw_chance(0.5)) {
+    spdlog::info("fault: many map pages of {} are damaged", victim_);
+    damage_area(random_, victim,
+                {victim.geometry.get_page_offset(), victim.geometry.get_data_offset()}, 0.5);
+    stop_node(victim_);  // Empties its cache.
+    return;
+  }
   for (std::uint64_t count = random_.draw_between(1, 8); count > 0; --count) {
     const std::uint64_t offset = victim.image.flip_random_bit(random_.draw_bits());
     spdlog::info("fault: bit flip on {} at offset={}", victim_, offset);

@@ -23,7 +23,7 @@ class FaultInjector {
   ~FaultInjector();
 
   // Injects the first fault at once.
-  void start(Duration mean_interval);
+  void start(Duration mean_interval, bool may_destroy_data = true);
   // Stops, pauses or partitions one server until the call of stop.
   void inject_lasting_fault();
   // Slows hosts, disks, links and connection set-up until the call of stop.
@@ -50,6 +50,7 @@ class FaultInjector {
     std::function<void(FaultInjector&, NodeId)> inject;
     Role role;  // Of the argument; kNone for any node.
     std::uint64_t weight;
+    bool destroys_data = false;
   };
   static std::vector<Fault> list_faults();
 
@@ -91,6 +92,7 @@ class FaultInjector {
   std::vector<Fault> faults_;  // An enabled fault occurs as often as its weight.
   NodeId victim_;
   bool is_victim_damaged_ = false;
+  bool may_destroy_data_ = true;
   Duration mean_interval_{0};
   Duration maximum_duration_;
   NodeId lasting_fault_server_ = NodeId::kNone;

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "chain/session_table.h"
+#include "sim/campaign/damage_injector.h"
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/operator_rollback.h"
 #include "sim/checks/violation.h"
@@ -80,6 +81,9 @@ class SeedRun {
     }
     if (!is_space_scarce() && random_.draw_chance(0.1)) {
       check_lasting_fault();
+    }
+    if (!is_space_scarce() && random_.draw_chance(0.15)) {
+      check_damage();
     }
     const MetadataBatch backup = cluster_.get_metadata_cluster().make_snapshot();
     run_faults();
@@ -204,14 +208,33 @@ class SeedRun {
     wait_for_guests("liveness after an outage of the config service");
   }
 
-  void run_faults() {
+  // Damage on any number of servers costs only the blocks that no copy has, also while other faults
+  // move the copies.
+  void check_damage() {
+    count_probe("sim.damage_checked");
+    for (int round = 0; round < 40; ++round) {
+      queue_burst();
+      workload_.wait_until_idle("liveness before damage");
+    }
+    wait_until_healthy(cluster_);
+    damage_servers(cluster_, workload_);
+    run_faults(false);
+    wait_for_guests("liveness with damaged blocks");
+    wait_until_healthy(cluster_);
+    check_reported_damage(cluster_, workload_);
+    workload_.read_volumes();
+    overwrite_lost_blocks(cluster_, workload_);  // The later phases allow no EIO.
+    check_reported_damage(cluster_, workload_);
+  }
+
+  void run_faults(bool may_destroy_data = true) {
     // A long run builds up many gaps and retained replicas.
     const int length_factor = random_.draw_chance(0.02) ? 8 : 1;
     const Duration duration = random_.draw_choice<Duration>({4s, 8s, 16s});
     const Duration end_time = world_.get_time() + (length_factor * duration);
     cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability =
         random_.draw_choice({0.0, 0.0, 0.03, 0.2});
-    injector_.start(duration / random_.draw_choice({5, 15, 40}));
+    injector_.start(duration / random_.draw_choice({5, 15, 40}), may_destroy_data);
     while (world_.get_time() < end_time) {
       const Duration mean_delay = duration * queue_burst() / kMinOperationCount;
       world_.run_for(random_.draw_duration(0ns, 2 * mean_delay));

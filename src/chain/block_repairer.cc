@@ -18,11 +18,15 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
   if (!is_new) {
     return;
   }
-  // A retained replica serves its uncommitted records only after it has rejoined.
-  repair.may_have_unreachable_copy = !log_.get_activation().retained().empty();
   // The last peer is asked first. A retained replica may hold the only other copy of the block, and
   // the store ignores its version if that is outdated.
   for (const proto::RetainedReplica& retained : log_.get_activation().retained()) {
+    // It counts as a possible copy until a repair under a grant has asked it.
+    if (log_.get_damaged_blocks().contains(block) &&
+        log_.get_repair_sources().contains(NodeId{retained.server()})) {
+      continue;
+    }
+    repair.may_have_unreachable_copy = true;
     if (!retained.address().empty()) {
       context_.transport.set_address(NodeId{retained.server()}, retained.address());
     }

@@ -118,7 +118,6 @@ void ReplicaLog::skip_to(LogIndex index, const SessionTable& sessions) {
 void ReplicaLog::set_prepared_epoch(Epoch epoch, Epoch previous_epoch) {
   metadata_.set_prepared_epoch(epoch);
   metadata_.set_previous_epoch(previous_epoch);
-  repair_sources_.clear();  // A replica that rejoins commits its last records.
   store_metadata();
 }
 
@@ -129,6 +128,12 @@ LogPosition ReplicaLog::get_position() const {
 }
 
 void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision* decision) {
+  for (const proto::Member& member : volume.members()) {
+    if (std::ranges::count(get_activation().members(), member.server(), &proto::Member::server) ==
+        0) {
+      repair_sources_.erase(NodeId{member.server()});  // It has committed its last records since.
+    }
+  }
   volume.clear_delete_orders();
   while (volume.retained_size() > kMaxStoredRetainedCount) {
     volume.mutable_retained()->RemoveLast();

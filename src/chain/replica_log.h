@@ -76,7 +76,7 @@ class ReplicaLog {
   bool add_damaged_blocks(const IntervalSet& blocks);
   void remove_damaged_blocks(const IntervalSet& blocks);
   [[nodiscard]] std::uint64_t get_damage_sequence() const { return damage_sequence_; }
-  // The servers that were asked for all damaged blocks in the current epoch. Not durable.
+  // The servers that were asked for all damaged blocks. Not durable.
   [[nodiscard]] const std::set<NodeId>& get_repair_sources() const { return repair_sources_; }
   void add_repair_source(NodeId server) { repair_sources_.insert(server); }
   void clear_repair_sources() { repair_sources_.clear(); }

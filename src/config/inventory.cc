@@ -90,6 +90,7 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   const ReplicaState previous = *replica;
   *replica = {.server = server.id,
               .is_full = status.gaps().empty(),
+              .has_damage = status.has_damage(),
               .prepared_epoch = status.prepared_epoch(),
               .sealed_epoch = status.sealed_epoch(),
               .active_epoch = status.active_epoch(),
@@ -102,7 +103,7 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
     server.inventory_digest ^= hash_volume_id(volume->id);
   }
   const auto get_chain_state = [](const ReplicaState& state) {
-    return std::tie(state.is_full, state.prepared_epoch, state.sealed_epoch);
+    return std::tie(state.is_full, state.has_damage, state.prepared_epoch, state.sealed_epoch);
   };
   // The confirmations of an activation cause one evaluation, after the last of them.
   const bool has_activity_changed =

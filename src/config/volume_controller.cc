@@ -73,10 +73,13 @@ void update_record(Zone& zone, VolumeState& volume) {
 
 bool needs_activation(Zone& zone, const VolumeState& volume, const proto::Member& member) {
   const MemberState state = get_member_state(zone, volume, member);
-  return state == MemberState::kPrepared ||
-         (state == MemberState::kActive &&
-          find_replica(volume, NodeId{member.server()})->record_revision <
-              volume.record.activation_revision());
+  if (state != MemberState::kActive) {
+    return state == MemberState::kPrepared;
+  }
+  // A member holds the reads of a damaged block for as long as its record has a retained replica.
+  const ReplicaState& replica = *find_replica(volume, NodeId{member.server()});
+  return replica.record_revision < (replica.has_damage ? volume.record.volume().revision()
+                                                       : volume.record.activation_revision());
 }
 
 // Sends what the record still requires of the servers, once it is committed.

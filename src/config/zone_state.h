@@ -94,6 +94,7 @@ struct ServerState {
 struct ReplicaState {
   NodeId server = NodeId::kNone;
   bool is_full = false;
+  bool has_damage = false;
   Epoch prepared_epoch = 0;  // 0 if the replica does not exist.
   Epoch sealed_epoch = 0;
   Epoch active_epoch = 0;

@@ -73,7 +73,8 @@ VolumeDamage describe_damage(const Zone& zone, const Volume& volume) {
     if (!blocks.empty()) {
       damage.members.emplace_back(zone.get_server(replica.server).view.id, blocks);
     }
-    if (const Replica* holder = find_unasked_holder(zone, volume, replica)) {
+    if (const Replica* holder = find_unasked_holder(zone, volume, replica);
+        holder != nullptr && !zone.is_present(*holder)) {
       damage.unasked_server = zone.get_server(holder->server).view.id;
     }
   }

@@ -216,7 +216,7 @@ class OperatorRollback {
   }
 
   void remove_server(NodeId server) {
-    execute_until_accepted(fmt::format("remove_server {{ server: '{}' }}", server));
+    execute_until_accepted(fmt::format("remove_server {{ server: '{}' force: true }}", server));
     removed_servers_.insert(server);
   }
 

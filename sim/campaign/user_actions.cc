@@ -20,7 +20,7 @@ void UserActions::remove_server(NodeId server) {
     if (random_.draw_chance(0.7)) {
       cluster_.stop_node(server, StopMode::kPowerLoss);
     }
-    submit_request(fmt::format("remove_server {{ server: '{}' }}", server));
+    submit_request(fmt::format("remove_server {{ server: '{}' force: true }}", server));
   }
 }
 

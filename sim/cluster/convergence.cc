@@ -107,6 +107,7 @@ void decommission_server(Cluster& cluster, NodeId server) {
   cluster.get_node(server).is_decommissioned = true;
   admin::Request request;
   request.mutable_remove_server()->set_server(format_node_id(server));
+  request.mutable_remove_server()->set_force(true);
   // The config service refuses while it believes that the server holds the only reachable copy.
   const Duration deadline = cluster.get_world().get_time() + kLivenessTimeout;
   while (!execute_admin_request(cluster, request)) {

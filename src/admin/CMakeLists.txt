@@ -3,7 +3,12 @@ catena_add_component(admin DEPENDS catena_command catena_config catena_etcd cate
 
 file(READ dashboard/index.html DASHBOARD_HTML)
 file(READ dashboard/dashboard.css DASHBOARD_CSS)
-file(READ dashboard/dashboard.js DASHBOARD_JS)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS dashboard/index.html
-             dashboard/dashboard.css dashboard/dashboard.js)
+             dashboard/dashboard.css)
+# The scripts are served as one, in this order.
+foreach(name format chart connection status tables main)
+  file(READ dashboard/${name}.js script)
+  string(APPEND DASHBOARD_JS "${script}\n")
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS dashboard/${name}.js)
+endforeach()
 configure_file(dashboard_files.h.in ${PROJECT_BINARY_DIR}/generated/admin/dashboard_files.h @ONLY)

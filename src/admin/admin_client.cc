@@ -1,13 +1,19 @@
 #include "admin/admin_client.h"
 
 #include <absl/random/random.h>
+#include <absl/strings/escaping.h>
+#include <pwd.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <thread>
 #include <utility>
 
 #include "admin/admin_token.h"
 #include "admin/api_routes.h"
+#include "admin/change_log.h"
 #include "admin/hedged_query.h"
 #include "base/assign_or_return.h"
 #include "base/backoff.h"
@@ -24,6 +30,17 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 
 std::uint64_t get_random() { return absl::Uniform<std::uint64_t>(absl::BitGen()); }
+
+// Returns for example "root@admin-1 via sudo by alice".
+std::string describe_caller() {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), HOST_NAME_MAX);
+  const passwd* user = getpwuid(getuid());
+  const char* sudo_user = std::getenv("SUDO_USER");
+  return absl::CHexEscape(fmt::format(
+      "{}@{}{}", user != nullptr ? user->pw_name : std::to_string(getuid()), host.data(),
+      sudo_user != nullptr ? fmt::format(" via sudo by {}", sudo_user) : ""));
+}
 
 Error make_unavailable_error(const Error& cause, bool may_have_taken_effect) {
   return make_error(may_have_taken_effect ? ErrorCode::kTimeout : ErrorCode::kUnavailable,
@@ -52,6 +69,9 @@ AdminClient::AdminClient(HttpClient http, const ClusterConfig& cluster, std::str
 HttpRequest AdminClient::encode_request(const admin::Request& request) const {
   HttpRequest encoded = encode_api_request(request);
   encoded.headers["authorization"] = "Bearer " + token_;
+  if (encoded.method != "GET") {
+    encoded.headers[kCallerHeader] = describe_caller();
+  }
   return encoded;
 }
 

@@ -9,6 +9,7 @@
 
 #include "admin/admin_token.h"
 #include "admin/api_routes.h"
+#include "admin/change_log.h"
 #include "admin/dashboard_files.h"
 #include "admin/openapi.h"
 
@@ -16,17 +17,56 @@ namespace catena {
 namespace {
 
 HttpResponse serve_file(const char* media_type, std::string content) {
-  return {
-      200,
-      {{"content-type", media_type},
-       {"cache-control", "no-store"},
-       {"x-content-type-options", "nosniff"},
-       {"content-security-policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"}},
-      std::move(content)};
+  return {200,
+          {{"content-type", media_type},
+           {"cache-control", "no-store"},
+           {"x-content-type-options", "nosniff"},
+           {"content-security-policy",
+            "default-src 'self'; connect-src https:; img-src data:; "
+            "form-action 'none'; frame-ancestors 'none'"}},
+          std::move(content)};
 }
 
 bool is_dashboard_page(const HttpRequest& request) {
   return request.method == "GET" && request.target == "/";
+}
+
+// Lets the dashboard of one replica read from another. With the origin "*", a browser attaches no
+// stored credential, so a page must know the token.
+HttpResponse allow_other_origins(HttpResponse response) {
+  response.headers["access-control-allow-origin"] = "*";
+  response.headers["access-control-expose-headers"] = "catena-stale";
+  return response;
+}
+
+// These hold nothing about the cluster, and the login form needs them.
+std::optional<HttpResponse> answer_without_token(const HttpRequest& request) {
+  if (request.method == "OPTIONS") {
+    return HttpResponse{200,
+                        {{"access-control-allow-headers", "authorization, catena-stale-after-ms"},
+                         {"access-control-max-age", "600"}}};
+  }
+  if (request.method == "GET" && request.target == "/dashboard.css") {
+    return serve_file("text/css", kDashboardCss);
+  }
+  if (request.method == "GET" && request.target == "/dashboard.js") {
+    return serve_file("text/javascript", kDashboardJs);
+  }
+  return std::nullopt;
+}
+
+// A browser answers a Basic challenge with a dialog of its own, which cannot show an error.
+HttpResponse refuse_token(const HttpRequest& request) {
+  HttpResponse response =
+      is_dashboard_page(request)
+          ? serve_file("text/html; charset=utf-8", kDashboardHtml)
+          : encode_api_error({ErrorCode::kPermissionDenied, "the admin token is missing or wrong"});
+  response.status = 401;
+  const bool is_bearer = is_dashboard_page(request) ||
+                         get_header(request.headers, "authorization").starts_with("Bearer");
+  response.headers["www-authenticate"] =
+      is_bearer ? "Bearer" : R"(Basic realm="Catena: the password is the admin token")";
+  return response;
 }
 
 HttpResponse encode_outcome(const AdminOutcome& outcome, const HttpRequest& request) {
@@ -52,22 +92,26 @@ HttpResponse encode_outcome(const AdminOutcome& outcome, const HttpRequest& requ
 
 void ApiHandler::operator()(const HttpRequest& request, HttpServer::Responder respond) const {
   if (std::optional<HttpResponse> response = answer_locally(request)) {
-    respond([response = std::move(*response)] { return response; });
+    respond([response = std::move(*response)] { return allow_other_origins(response); });
     return;
   }
   // The status request finds the leader, to which the dashboard is redirected.
   Result<admin::Request> decoded =
       decode_api_request(is_dashboard_page(request) ? HttpRequest{"GET", "/v1/status"} : request);
   if (!decoded) {
-    respond([error = decoded.error()] { return encode_api_error(error); });
+    respond([error = decoded.error()] { return allow_other_origins(encode_api_error(error)); });
     return;
   }
   const std::optional<Duration> stale_timeout =
       request.method == "GET" ? decode_stale_timeout(request.headers) : std::nullopt;
+  const std::uint64_t change_number = request.method == "GET" ? 0 : log_change(request, *decoded);
   backend_(std::move(*decoded), stale_timeout,
-           [request, respond = std::move(respond)](AdminOutcome outcome) mutable {
-             respond([request, outcome = std::move(outcome)] {
-               return encode_outcome(outcome, request);
+           [request, change_number, respond = std::move(respond)](AdminOutcome outcome) mutable {
+             respond([request, change_number, outcome = std::move(outcome)] {
+               if (change_number != 0) {
+                 log_change_result(change_number, outcome.result);
+               }
+               return allow_other_origins(encode_outcome(outcome, request));
              });
            });
 }
@@ -90,25 +134,14 @@ bool ApiHandler::is_authorized(const HttpRequest& request) const {
 }
 
 std::optional<HttpResponse> ApiHandler::answer_locally(const HttpRequest& request) const {
-  if (!is_authorized(request)) {
-    HttpResponse response =
-        encode_api_error({ErrorCode::kPermissionDenied, "the admin token is missing or wrong"});
-    response.status = 401;
-    response.headers["www-authenticate"] =
-        R"(Basic realm="Catena: the password is the admin token")";
+  if (std::optional<HttpResponse> response = answer_without_token(request)) {
     return response;
   }
-  if (request.method != "GET") {
-    return std::nullopt;
+  if (!is_authorized(request)) {
+    return refuse_token(request);
   }
-  if (request.target == "/v1/openapi.json") {
+  if (request.method == "GET" && request.target == "/v1/openapi.json") {
     return serve_file(kJsonMediaType, format_openapi_description());
-  }
-  if (request.target == "/dashboard.css") {
-    return serve_file("text/css", kDashboardCss);
-  }
-  if (request.target == "/dashboard.js") {
-    return serve_file("text/javascript", kDashboardJs);
   }
   return std::nullopt;
 }

@@ -19,6 +19,9 @@ namespace {
 
 constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"GET", "/v1/status", "get_status", "status", "Get the state of the cluster"},
+    {"GET", "/v1/top", "list_top", "top_list",
+     "List the volumes, tenants or servers with the highest load"},
+    {"GET", "/v1/usage", "list_usage", "usage_list", "List each tenant's usage"},
     {"GET", "/v1/volumes", "list_volumes", "volume_list", "List one page of volumes"},
     {"POST", "/v1/volumes", "create_volume", "created", "Create volumes"},
     {"GET", "/v1/volumes/{name}", "show_volume", "volume", "Get a volume"},
@@ -29,7 +32,7 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"POST", "/v1/volumes/{name}/attach", "attach_volume", "volume",
      "Give a volume to a gateway and fence every other writer"},
     {"GET", "/v1/volumes/{name}/explanation", "explain_volume", "explanation",
-     "Explain why a volume is stalled or waiting"},
+     "Explain why a volume is slow, stalled or waiting"},
     {"POST", "/v1/volumes/{name}/confirm", "confirm_witness", "empty",
      "Accept one restarted server as the only witness of a volume"},
     {"POST", "/v1/volumes/{name}/salvage", "salvage_volume", "salvage",
@@ -42,6 +45,7 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
      "Declare a server permanently lost"},
     {"PUT", "/v1/servers/{server}/maintenance", "set_maintenance", "server",
      "Suppress or allow the replacement of a server"},
+    {"DELETE", "/v1/gateways/{gateway}", "remove_gateway", "empty", "Forget a retired gateway"},
     {"GET", "/v1/tenants", "list_tenants", "tenant_list", "List the tenants"},
     {"PUT", "/v1/tenants/{name}", "set_tenant", "tenant", "Create a tenant or set its quota"},
     {"DELETE", "/v1/tenants/{name}", "delete_tenant", "empty", "Delete a tenant"},

@@ -1,5 +1,6 @@
 #include "admin/cluster_metrics.h"
 
+#include <map>
 #include <string>
 #include <utility>
 
@@ -48,6 +49,7 @@ void write_survival_metrics(const ClusterStatus::Survives& survives, MetricsWrit
 void write_server_metrics(const ClusterStatus& status, MetricsWriter& writer) {
   for (const auto& [state, count] : {std::pair{"up", status.servers().up()},
                                      {"unreachable", status.servers().unreachable()},
+                                     {"disk_failed", status.servers().disk_failed()},
                                      {"draining", status.servers().draining()},
                                      {"maintenance", status.servers().maintenance()}}) {
     writer.add_gauge("servers", "Storage servers by state. The states overlap.", count,
@@ -72,6 +74,7 @@ void write_server_metrics(const ClusterStatus& status, MetricsWriter& writer) {
 void write_space_metrics(const ClusterStatus::Space& space, MetricsWriter& writer) {
   writer.add_gauge("space_capacity_bytes", "Capacity of the zone.", space.capacity_bytes());
   writer.add_gauge("space_used_bytes", "Live data on all replicas.", space.used_bytes());
+  writer.add_gauge("space_free_bytes", "Free space of the reachable servers.", space.free_bytes());
   writer.add_gauge("space_reserved_bytes", "Space reserved for copies.", space.reserved_bytes());
   writer.add_gauge("space_lowest_free_ratio", "Free share of the fullest reachable server.",
                    space.lowest_free_fraction());
@@ -128,10 +131,23 @@ void write_leader_metrics(const ClusterStatus::Config& config, MetricsWriter& wr
   }
 }
 
+void write_problem_metrics(const ClusterStatus& status, MetricsWriter& writer) {
+  std::map<std::string, int> counts{{"certificate_expiry", 0}, {"guest_latency", 0}};
+  for (const admin::Problem& problem : status.problems()) {
+    ++counts[problem.kind()];
+  }
+  for (const auto& [kind, count] : counts) {
+    writer.add_gauge("problems", "The problems that status lists.", count, {{"kind", kind}});
+  }
+  writer.add_gauge("status_level", "Names the level of the status's headline.", 1,
+                   {{"level", status.summary().level()}});
+}
+
 }  // namespace
 
 void write_cluster_metrics(const ClusterStatus& status, MetricsWriter& writer) {
   write_volume_metrics(status.volumes(), writer);
+  write_problem_metrics(status, writer);
   write_survival_metrics(status.survives(), writer);
   write_server_metrics(status, writer);
   write_space_metrics(status.space(), writer);

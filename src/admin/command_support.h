@@ -67,6 +67,13 @@ std::string format_count(std::uint64_t count, std::string_view noun);
 // Returns "-" for an empty list.
 std::string join_names(const google::protobuf::RepeatedPtrField<std::string>& names);
 
+// Returns for example "120 writes/s, 480 KiB/s, p99 1.2 ms".
+std::string describe_io(const admin::IoStatistics& io);
+// Adds an unlabeled row for each text that is not empty.
+void add_advice_rows(const std::string& action, const std::string& command,
+                     const std::string& warning, std::vector<TableRow>& rows);
+
+void add_activity_commands(CLI::App& program);  // top, tenant usage, gateway remove
 void add_volume_commands(CLI::App& program);
 void add_server_commands(CLI::App& program);
 void add_tenant_commands(CLI::App& program);

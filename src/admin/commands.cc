@@ -11,6 +11,7 @@ void add_admin_commands(CLI::App& program) {
   add_server_commands(program);
   add_tenant_commands(program);
   add_recovery_commands(program);
+  add_activity_commands(program);
   set_action(*program.add_subcommand("openapi", "Print the OpenAPI description of the admin API"),
              [] {
                fmt::print("{}", format_openapi_description());

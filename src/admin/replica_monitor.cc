@@ -60,9 +60,11 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
     for (auto& [replica, admin_api, etcd] : targets_) {
       admin::ClusterStatus::Replica& state = states.emplace_back();
       state.set_id(format_node_id(replica.id));
+      state.set_admin_address(replica.admin_address);
       // The refusal of a request without a token shows that the process runs.
       state.set_reachable(
-          admin_api.send(replica.admin_address, {"GET", "/"}, kRequestTimeout).has_value());
+          admin_api.send(replica.admin_address, {"GET", "/v1/status"}, kRequestTimeout)
+              .has_value());
       state.set_etcd_state(poll_etcd_member(etcd, replica));
       if (state.etcd_state() == "voter") {
         if (Status status = check_replica_not_moved(config_, etcd); !status) {
@@ -80,13 +82,27 @@ void ReplicaMonitor::extend_status(admin::ClusterStatus& status) const {
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const admin::ClusterStatus::Replica& state = states_[index];
     *status.mutable_config()->add_replicas() = state;
+    const NodeId id = targets_[index].replica.id;
+    const auto add_problem = [&](const std::string& node, const std::string& reason,
+                                 bool is_stopped) {
+      admin::Problem& problem = *status.add_problems();
+      problem.set_kind("config_replica");
+      problem.set_severity("warning");
+      problem.set_reason(fmt::format("{} {}", node, reason));
+      problem.add_nodes(node);
+      problem.set_action("Restart no other config host until this ends");
+      if (is_stopped) {
+        problem.set_command(fmt::format("systemctl start catena-{}@{}",
+                                        node.substr(0, node.find('-')), get_number(id)));
+      }
+    };
     if (!state.reachable()) {
-      status.add_problems()->set_reason(fmt::format("{} is unreachable", state.id()));
+      add_problem(state.id(), "is unreachable", true);
     }
     if (state.etcd_state() != "voter") {
-      status.add_problems()->set_reason(
-          fmt::format("{} is in the state \"{}\"", get_etcd_member_name(targets_[index].replica.id),
-                      state.etcd_state()));
+      add_problem(get_etcd_member_name(id),
+                  fmt::format("is in the state \"{}\"", state.etcd_state()),
+                  state.etcd_state() == "unavailable");
     }
   }
 }

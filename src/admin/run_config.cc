@@ -10,6 +10,7 @@
 #include "admin/api_handler.h"
 #include "admin/cluster_metrics.h"
 #include "admin/replica_monitor.h"
+#include "admin/status_summary.h"
 #include "base/assign_or_return.h"
 #include "config/config_service.h"
 #include "etcd/etcd_client.h"
@@ -35,6 +36,7 @@ Result<ConfigOptions> make_service_options(const NodeConfig& config) {
                         .settings = config.recovery_settings,
                         .failure_timeout = config.failure_timeout,
                         .lease_duration = config.lease_duration,
+                        .certificate_expiry_time = find_certificate_expiry(config.credentials),
                         .get_unix_time = [] {
                           return to_seconds(std::chrono::system_clock::now().time_since_epoch());
                         }};
@@ -69,6 +71,7 @@ struct AdminBackend {
         request, [this, callback = std::move(callback)](Result<admin::Response> result) mutable {
           if (result && result->has_status()) {
             monitor.extend_status(*result->mutable_status());
+            summarize_status(*result->mutable_status());
           } else if (!result && service.get_leader() == NodeId::kNone) {
             // They are the usual cause.
             result.error().message += monitor.describe_problems();
@@ -95,9 +98,14 @@ struct AdminBackend {
     outcome.staleness = {cluster.term(), is_leader, cluster.revision(),
                          reason + monitor.describe_problems()};
     if (outcome.result && outcome.result->has_status()) {
-      outcome.result->mutable_status()->set_stale_reason(reason);
-      outcome.result->mutable_status()->add_problems()->set_reason(reason);
-      monitor.extend_status(*outcome.result->mutable_status());
+      admin::ClusterStatus& status = *outcome.result->mutable_status();
+      status.set_stale_reason(reason);
+      admin::Problem& problem = *status.add_problems();
+      problem.set_kind("config_stale");
+      problem.set_severity("warning");
+      problem.set_reason(reason);
+      monitor.extend_status(status);
+      summarize_status(status);
     }
     return outcome;
   }

@@ -67,6 +67,9 @@ void add_remove_command(CLI::App& group) {
   const AdminCommand command(group, "remove", "Declare a server permanently lost");
   command.add_argument("server", command.request->mutable_remove_server()->mutable_server(),
                        kServerHelp);
+  command.app.add_flag_callback(
+      "--force", [request = command.request] { request->mutable_remove_server()->set_force(true); },
+      "Also if it holds the last copy of a volume");
   command.set_printer([](const auto&, const admin::Response& response) {
     fmt::print("Removed {}\n", response.server().id());
   });

@@ -12,17 +12,19 @@ namespace {
 constexpr Duration kTimeoutPerVolume = 5ms;
 constexpr const char* kNameHelp = "Name of the volume";
 
-std::string format_member(const admin::ChainMemberInfo& member, bool is_health_known) {
+std::string format_member(const admin::ChainMemberInfo& member) {
   std::string text = member.server();
   if (member.state() != "full") {
     text += member.temporary() ? "(temporary)" : "(partial)";
   }
-  return member.reachable() || !is_health_known ? text : text + "(unreachable)";
+  return member.condition().empty() || member.condition() == "ok"
+             ? text
+             : fmt::format("{}({})", text, member.condition());
 }
 
 std::string format_chain(const admin::VolumeInfo& volume) {
-  return absl::StrJoin(volume.chain(), " > ", [&](std::string* text, const auto& member) {
-    *text += format_member(member, volume.health() != kUnknownState);
+  return absl::StrJoin(volume.chain(), " > ", [](std::string* text, const auto& member) {
+    *text += format_member(member);
   });
 }
 
@@ -162,6 +164,7 @@ void add_list_command(CLI::App& group) {
   const AdminCommand command(group, "list", "List volumes");
   auto* list = command.request->mutable_list_volumes();
   command.app.add_option("--tenant", *list->mutable_tenant(), "Only this tenant's volumes");
+  command.app.add_option("--search", *list->mutable_search(), "A part of the name or the tenant");
   command.app.add_flag_callback(
       "--unhealthy", [=] { list->set_unhealthy_only(true); }, "Only volumes that are not healthy");
   command.set_action(list_volumes);
@@ -225,17 +228,32 @@ void add_attach_command(CLI::App& group) {
   });
 }
 
+void print_explanation(const admin::Request& /*request*/, const admin::Response& response) {
+  const admin::VolumeExplanation& explanation = response.explanation();
+  const bool is_failing =
+      std::ranges::count(explanation.causes(), "critical", &admin::Problem::severity) != 0;
+  const std::string& health = explanation.volume().health();
+  std::vector<TableRow> rows{
+      {"Health:",
+       is_failing && health == "healthy" ? "three copies, but its I/O waits or fails" : health},
+      {"Chain:", format_chain(explanation.volume())},
+      {"Reason:", explanation.reason()}};
+  add_advice_rows(explanation.action(), explanation.command(), explanation.warning(), rows);
+  if (health != kUnknownState) {
+    rows.push_back({"I/O:", describe_io(explanation.io())});
+  }
+  for (const admin::Problem& cause : explanation.causes()) {
+    rows.push_back({"Cause:", cause.reason()});
+    add_advice_rows(cause.action(), cause.command(), cause.warning(), rows);
+  }
+  print_table(rows);
+}
+
 void add_explain_command(CLI::App& group) {
-  const AdminCommand command(group, "explain", "Say why a volume is stalled or waiting");
+  const AdminCommand command(group, "explain", "Say why a volume is slow, stalled or waiting");
   command.add_argument("name", command.request->mutable_explain_volume()->mutable_name(),
                        kNameHelp);
-  command.set_printer([](const auto&, const admin::Response& response) {
-    const admin::VolumeExplanation& explanation = response.explanation();
-    print_table({{"Health:", explanation.volume().health()},
-                 {"Chain:", format_chain(explanation.volume())},
-                 {"Reason:", explanation.reason()},
-                 {"Action:", explanation.command().empty() ? "none" : explanation.command()}});
-  });
+  command.set_printer(print_explanation);
 }
 
 void add_confirm_command(CLI::App& group) {

@@ -4,6 +4,7 @@
 #include "config/admin_reports.h"
 #include "config/admin_servers.h"
 #include "config/admin_tenants.h"
+#include "config/guest_accounting.h"
 
 namespace catena::config {
 namespace {
@@ -88,6 +89,10 @@ AdminResult answer_from_committed_state(const ReplicaContext& replica,
       return list_committed_servers(replica.committed);
     case admin::Request::kListTenants:
       return list_committed_tenants(replica.committed);
+    case admin::Request::kListUsage:
+      return list_usage(replica);
+    case admin::Request::kListTop:
+      return make_error(ErrorCode::kUnavailable, "only the config leader knows the load");
     case admin::Request::kGetSettings:
       return list_settings(merge_settings(replica.options, replica.committed.get_cluster()));
     case admin::Request::kGetStatus:

@@ -4,7 +4,9 @@
 #include "config/admin_reports.h"
 #include "config/admin_servers.h"
 #include "config/admin_tenants.h"
+#include "config/admin_top.h"
 #include "config/admin_volumes.h"
+#include "config/guest_accounting.h"
 #include "config/incomplete_volumes.h"
 #include "config/salvage.h"
 
@@ -56,6 +58,9 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
       return explain_volume(zone_, request.explain_volume());
     case admin::Request::kListServers:
       return list_servers(zone_);
+    case admin::Request::kListTop:
+      return list_top(zone_, request.list_top());
+    case admin::Request::kListUsage:
     case admin::Request::kListTenants:
     case admin::Request::kGetSettings:
       return answer_from_committed_state(zone_, request);
@@ -112,6 +117,8 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return drain_server(zone_, request.drain_server());
     case admin::Request::kRemoveServer:
       return remove_server(zone_, request.remove_server());
+    case admin::Request::kRemoveGateway:
+      return remove_gateway(zone_, request.remove_gateway());
     case admin::Request::kSetMaintenance:
       return set_maintenance(zone_, request.set_maintenance());
     case admin::Request::kSetTenant:

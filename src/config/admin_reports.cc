@@ -5,24 +5,21 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/arithmetic.h"
 #include "base/assign_or_return.h"
-#include "base/units.h"
-#include "config/admin_tenants.h"
 #include "config/attachments.h"
-#include "config/automatic_drain.h"
 #include "config/chain_planner.h"
 #include "config/damage_report.h"
 #include "config/incomplete_volumes.h"
 #include "config/rollback_policy.h"
+#include "config/server_problems.h"
+#include "config/status_problems.h"
 
 namespace catena::config {
 namespace {
 
 constexpr std::uint64_t kMaxPageSize = 2000;
 constexpr std::size_t kMaxScannedPerPage = 20'000;
-constexpr int kMaxProblemCount = 20;
-constexpr int kMaxServerProblemCount = 12;
-constexpr std::size_t kMaxSpaceProblemCount = 6;
 
 std::string_view get_health(Zone& zone, const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
@@ -39,11 +36,11 @@ std::string_view get_health(Zone& zone, const VolumeState& volume) {
 }
 
 std::string_view get_server_state(const ServerState& server) {
-  if (server.liveness != Liveness::kReachable) {
-    return "unreachable";
-  }
   if (server.heartbeat.is_disk_failed()) {
     return "disk_failed";
+  }
+  if (server.liveness != Liveness::kReachable) {
+    return "unreachable";
   }
   if (server.heartbeat.is_stopping()) {
     return "stopping";
@@ -59,35 +56,6 @@ const proto::ServerRecord* find_reported_record(const Zone& zone, const ServerSt
     return &entry->second;
   }
   return server.heartbeat.incarnation() != 0 ? &server.record : nullptr;
-}
-
-std::optional<Blocker> find_cluster_blocker(const Zone& zone) {
-  if (zone.phase == LeaderPhase::kRolledBack) {
-    return Blocker{"the config store was lost or rolled back, so no chain changes",
-                   "catena config rebuild"};
-  }
-  if (zone.phase == LeaderPhase::kVerifying) {
-    return Blocker{"the config service has restarted and waits for a majority of the servers",
-                   "catena config rebuild --force"};
-  }
-  return std::nullopt;
-}
-
-Blocker explain_state(Zone& zone, const VolumeState& volume) {
-  if (const std::optional<Blocker> blocker = find_cluster_blocker(zone)) {
-    return *blocker;
-  }
-  if (const auto blocker = zone.blockers.find(volume.id); blocker != zone.blockers.end()) {
-    return blocker->second;
-  }
-  if (std::optional<Advice> advice = zone.scheduler.find_space_problem(volume.id)) {
-    return {std::move(advice->reason), std::move(advice->command)};
-  }
-  if (volume.change) {
-    return {
-        fmt::format("the chain is changing to epoch {}", volume.change->coordinator.get_epoch())};
-  }
-  return {zone.scheduler.explain_volume(volume.id, zone.get_time())};
 }
 
 void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
@@ -107,8 +75,14 @@ void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
     const bool is_up = is_commandable(server);
     count_server_record(*record, status);
     counts.set_up(counts.up() + (is_up ? 1 : 0));
+    counts.set_disk_failed(counts.disk_failed() + (server.heartbeat.is_disk_failed() ? 1 : 0));
     add_space(space, server);
     if (is_up && server.record.capacity_bytes() != 0) {
+      const std::uint64_t capacity_bytes = server.record.capacity_bytes();
+      space.set_reachable_capacity_bytes(space.reachable_capacity_bytes() + capacity_bytes);
+      space.set_free_bytes(
+          space.free_bytes() +
+          subtract_saturating(capacity_bytes, server.heartbeat.space().used_bytes()));
       const double used = static_cast<double>(server.heartbeat.space().used_bytes()) /
                           static_cast<double>(server.record.capacity_bytes());
       space.set_lowest_free_fraction(std::clamp(1 - used, 0.0, space.lowest_free_fraction()));
@@ -127,7 +101,7 @@ void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
     rack.set_received_recovery_bytes(rack.received_recovery_bytes() +
                                      server.heartbeat.received_recovery_bytes());
   }
-  counts.set_unreachable(counts.total() - counts.up());
+  counts.set_unreachable(counts.total() - counts.up() - counts.disk_failed());
   for (auto& [name, rack] : racks) {
     *status.add_racks() = std::move(rack);
   }
@@ -180,6 +154,8 @@ void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus
   }
   recovery.set_correlated_fault(source.is_correlated_fault);
   recovery.set_remaining_bytes(source.remaining_bytes);
+  recovery.set_volumes_without_source(source.sourceless_volume_count);
+  recovery.set_awaited_servers(source.awaited_server_count);
   recovery.set_active_grants(source.running_grant_count);
   recovery.set_granted_bandwidth(source.granted_bytes_per_second);
   recovery.set_volumes_blocked_on_space(source.blocked_volume_count);
@@ -196,66 +172,6 @@ void add_config(const Zone& zone, admin::ClusterStatus::Config& config) {
   config.set_completed_chain_changes(zone.counters.completed_chain_change_count);
   config.set_requests(zone.counters.request_count);
   config.set_shed_requests(zone.counters.shed_request_count);
-}
-
-void add_problems(Zone& zone, admin::ClusterStatus& status) {
-  const auto add_problem = [&](VolumeId id, const Blocker& blocker) {
-    if (status.problems_size() == kMaxProblemCount) {
-      return;
-    }
-    admin::ClusterStatus::Problem& problem = *status.add_problems();
-    if (const VolumeState* volume = zone.find_volume(id)) {
-      problem.set_volume(volume->record.volume().spec().name());
-    }
-    problem.set_reason(blocker.reason);
-    problem.set_command(blocker.command);
-  };
-  if (const std::optional<Blocker> blocker = find_cluster_blocker(zone)) {
-    add_problem(0, *blocker);
-  } else if (!zone.unknown_volumes.empty()) {
-    add_problem(0, {fmt::format("servers hold {} volumes that the last rebuild missed",
-                                zone.unknown_volumes.size()),
-                    "catena config rebuild"});
-  }
-  if (const std::size_t count = count_suspended_credentials(zone.tenants); count != 0) {
-    add_problem(
-        0,
-        {fmt::format("the last rebuild has suspended {} credentials; revoke or resume them", count),
-         "catena credential resume"});
-  }
-  if (zone.committer.is_stalled()) {
-    add_problem(0, {"a commit to etcd is overdue, and every change waits for it"});
-  }
-  const RecoverySettings settings = merge_settings(zone.options, zone.committed.get_cluster());
-  for (const std::string& key : list_disabled_guards(settings)) {
-    add_problem(
-        0, {fmt::format("{}={} switches a guard off", key, *get_recovery_setting(settings, key)),
-            fmt::format("catena recovery set {} {}", key, *get_recovery_setting({}, key))});
-  }
-  for (const Advice& advice : zone.scheduler.list_space_problems(kMaxSpaceProblemCount)) {
-    add_problem(advice.volume_id, {advice.reason, advice.command});
-  }
-  for (const auto& [id, server] : zone.servers) {
-    // The rest of the list is left for the volumes.
-    if (const std::optional<Blocker> problem = describe_drain_problem(server);
-        problem && status.problems_size() < kMaxServerProblemCount) {
-      add_problem(0, *problem);
-    }
-  }
-  for (const auto& [id, blocker] : zone.blockers) {
-    add_problem(id, blocker);
-  }
-  for (const VolumeId id : zone.scheduler.list_damaged_volumes()) {
-    const VolumeState* volume = zone.find_volume(id);
-    if (const auto problem = volume != nullptr ? explain_damage(zone, *volume) : std::nullopt) {
-      add_problem(id, *problem);
-    }
-  }
-  for (const BlockedVolume& blocked : zone.scheduler.list_blocked_volumes(kMaxProblemCount)) {
-    add_problem(blocked.volume_id, {fmt::format("no server can take another copy of {}",
-                                                format_size(blocked.needed_bytes)),
-                                    "catena server add"});
-  }
 }
 
 admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
@@ -305,6 +221,8 @@ admin::VolumeInfo describe_live_volume(Zone& zone, const proto::VolumeSpec& spec
     admin::ChainMemberInfo& entry = *info.mutable_chain(index);
     entry.set_rack(server.record.rack());
     entry.set_reachable(is_commandable(server));
+    entry.set_condition(
+        std::string(get_replica_condition(server, record.members(index).disk_id())));
     if (const auto time = zone.scheduler.find_rejoin_time(volume.id, server.id)) {
       entry.set_rejoin_time(zone.options.get_unix_time() - to_seconds(zone.get_time() - *time));
     }
@@ -427,18 +345,14 @@ AdminResult show_volume(Zone& zone, const admin::VolumeName& request) {
 AdminResult explain_volume(Zone& zone, const admin::VolumeName& request) {
   CATENA_ASSIGN_OR_RETURN(const VolumeId id,
                           find_volume_id(zone.committed.get_volume_names(), request.name()));
-  const VolumeState* volume = find_live_volume(zone, id);
-  Blocker blocker = volume != nullptr ? explain_state(zone, *volume)
-                                      : Blocker{"the volume's deletion is being committed"};
-  if (const auto damage = volume != nullptr ? explain_damage(zone, *volume) : std::nullopt) {
-    blocker.reason += ". Also, " + damage->reason;
-    blocker.command = blocker.command.empty() ? damage->command : blocker.command;
-  }
   admin::Response response;
   admin::VolumeExplanation& explanation = *response.mutable_explanation();
   *explanation.mutable_volume() = report_volume(zone, id);
-  explanation.set_reason(std::move(blocker.reason));
-  explanation.set_command(std::move(blocker.command));
+  if (const VolumeState* volume = find_live_volume(zone, id)) {
+    explain_volume_state(zone, *volume, explanation);
+  } else {
+    explanation.set_reason("the volume's deletion is being committed");
+  }
   return response;
 }
 
@@ -457,7 +371,8 @@ admin::Response list_volume_page(
       break;
     }
     const proto::VolumeSpec* spec = select_spec(named->second);
-    if (spec != nullptr && (request.tenant().empty() || request.tenant() == spec->tenant())) {
+    if (spec != nullptr && (request.tenant().empty() || request.tenant() == spec->tenant()) &&
+        (named->first.contains(request.search()) || spec->tenant().contains(request.search()))) {
       *list.add_volumes() = describe_entry(named->second);
     }
   }
@@ -497,6 +412,11 @@ admin::Response get_status(Zone& zone, const admin::StatusRequest& request) {
   add_recovery(zone, recovery, status);
   add_config(zone, *status.mutable_config());
   add_problems(zone, status);
+  *status.mutable_guests() = zone.guests.zone.describe();
+  const std::deque<admin::ActivitySample>& history = zone.guests.history;
+  const auto sample_count = static_cast<std::ptrdiff_t>(
+      std::min<std::uint64_t>(history.size(), request.history_seconds()));
+  status.mutable_history()->Add(history.end() - sample_count, history.end());
   if (request.include_servers()) {
     status.mutable_server_list()->Swap(list_servers(zone).mutable_server_list()->mutable_servers());
   }

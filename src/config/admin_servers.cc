@@ -5,6 +5,7 @@
 #include "base/assign_or_return.h"
 #include "config/admin_reports.h"
 #include "config/inventory.h"
+#include "config/server_problems.h"
 
 namespace catena::config {
 namespace {
@@ -97,7 +98,7 @@ AdminResult drain_server(Zone& zone, const admin::ServerName& request) {
   return set_mode(zone, *server, proto::ServerRecord::DRAINING);
 }
 
-AdminResult remove_server(Zone& zone, const admin::ServerName& request) {
+AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request) {
   CATENA_ASSIGN_OR_RETURN(ServerState * server, find_server(zone, request.server()));
   if (const VolumeState* volume =
           is_commandable(*server) ? find_dependent_volume(zone, *server) : nullptr) {
@@ -105,6 +106,15 @@ AdminResult remove_server(Zone& zone, const admin::ServerName& request) {
                       "{0} runs and holds the only reachable copy of volume {1}; use `catena "
                       "server drain {0}`",
                       server->id, quote_text(volume->record.volume().spec().name()));
+  }
+  if (const std::vector<VolumeId> ids = list_last_copies(zone, *server);
+      !ids.empty() && !request.force()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} holds the last full copy of volume {}{}, so removing it gives up data; "
+                      "start it with its disk, or use --force if that disk is lost",
+                      server->id,
+                      quote_text(zone.get_volume(ids.front()).record.volume().spec().name()),
+                      ids.size() > 1 ? fmt::format(" and {} more", ids.size() - 1) : "");
   }
   discard_registration(zone, *server);
   return set_mode(zone, *server, proto::ServerRecord::REMOVED);

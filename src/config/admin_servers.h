@@ -9,7 +9,7 @@ namespace catena::config {
 
 AdminResult add_server(Zone& zone, const admin::AddServerRequest& request);
 AdminResult drain_server(Zone& zone, const admin::ServerName& request);
-AdminResult remove_server(Zone& zone, const admin::ServerName& request);
+AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request);
 AdminResult set_maintenance(Zone& zone, const admin::SetMaintenanceRequest& request);
 
 admin::Response list_settings(const RecoverySettings& values);

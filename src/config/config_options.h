@@ -18,7 +18,8 @@ struct ConfigOptions {
   std::map<std::string, std::string> settings;
   // Silence after which a server is unreachable. It grows while the leader is overloaded.
   Duration failure_timeout = 1s;
-  Duration lease_duration = 400ms;  // Of the storage servers.
+  Duration lease_duration = 400ms;     // Of the storage servers.
+  double certificate_expiry_time = 0;  // Unix time, of its certificate or CA; 0 if it has none.
   // Returns the Unix time in seconds. It is only displayed, never used for a decision.
   std::function<double()> get_unix_time = [] { return 0.0; };
 };

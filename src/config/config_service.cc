@@ -239,11 +239,25 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       *status.mutable_stalled_volumes() = request->stalled_volumes();
       send_peer_status(status);
     }
+    const std::size_t byte_count = body.size() - take_guest_report(sender, *request);
     const std::uint64_t request_id = request->request_id();
-    if (!enqueue(gateway_requests_, sender, std::move(*request), body.size())) {
+    if (!enqueue(gateway_requests_, sender, std::move(*request), byte_count)) {
       retry_times_[sender] = loop_.get_time() + kMinRetryAfter;
       gateways_.reject_request(sender, request_id, shed_request());
     }
+  }
+
+  // Returns the size of the report. The leader bounds the rate of reports, so they need no lane.
+  std::size_t take_guest_report(NodeId sender, proto::GatewayRequest& request) {
+    proto::GuestReport report;
+    if (request.has_guest_report()) {
+      report.Swap(request.mutable_guest_report());
+    }
+    const std::size_t byte_count = report.ByteSizeLong();
+    if (leader_ && get_role(sender) == Role::kGateway) {
+      gateways_.set_activity_interval(leader_->handle_guest_report(sender, std::move(report)));
+    }
+    return byte_count;
   }
 
   // Even dropping a request here costs this thread too much at ten times its capacity.

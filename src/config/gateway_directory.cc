@@ -203,16 +203,29 @@ void GatewayDirectory::add_credentials(Gateway& gateway, proto::GatewayUpdate& u
   if (revision <= gateway.credentials_revision) {
     return;
   }
-  gateway.credentials_revision = revision;
-  update.mutable_credentials()->set_revision(revision);
-  for (const auto& [name, tenant] : state_.get_tenants()) {
-    update.mutable_credentials()->mutable_credentials()->MergeFrom(tenant.credentials());
+  const std::uint64_t base_revision = std::exchange(gateway.credentials_revision, revision);
+  proto::GatewayUpdate::Credentials& message = *update.mutable_credentials();
+  message.set_revision(revision);
+  const auto changed_tenants = state_.list_changed_tenants(base_revision);
+  if (!changed_tenants) {
+    for (const auto& [name, tenant] : state_.get_tenants()) {
+      message.mutable_credentials()->MergeFrom(tenant.credentials());
+    }
+    return;
+  }
+  message.set_base_revision(base_revision);
+  for (const std::string& name : *changed_tenants) {
+    message.add_changed_tenants(name);
+    if (const auto tenant = state_.get_tenants().find(name); tenant != state_.get_tenants().end()) {
+      message.mutable_credentials()->MergeFrom(tenant->second.credentials());
+    }
   }
 }
 
 void GatewayDirectory::send_update(NodeId gateway, Update& update) {
   update.message.set_leader(std::to_underlying(leader_));
   update.message.set_is_backlogged(is_backlogged_);
+  update.message.set_activity_interval_ns(activity_interval_.count());
   if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) {
     update.message.set_subscription_id(entry->second.subscription_id);
   }

@@ -34,6 +34,7 @@ class GatewayDirectory {
   void publish_leader(NodeId leader);
   // Each gateway learns of it with its next update.
   void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
+  void set_activity_interval(Duration interval) { activity_interval_ = interval; }
 
   // Returns whether `gateway` has ever sent this replica a request.
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
@@ -72,6 +73,7 @@ class GatewayDirectory {
   const MetadataState& state_;
   NodeId leader_ = NodeId::kNone;
   bool is_backlogged_ = false;
+  Duration activity_interval_{};
   std::uint64_t published_credentials_revision_ = 0;
   std::map<NodeId, Gateway> gateways_;
   absl::btree_set<NodeId> known_gateways_;

@@ -59,6 +59,7 @@ AdminResult complete_volume(Zone& zone, const admin::VolumeName& request) {
                         "the members of the deleted volume {} have not confirmed its deletion",
                         quote_text(final_name));
     }
+    zone.incomplete_volumes.erase((*volume)->id);
     zone.volume_names.erase(request.name());
     zone.volume_names[final_name] = (*volume)->id;
     (*volume)->record.mutable_volume()->mutable_spec()->set_name(final_name);

@@ -5,6 +5,7 @@
 #include "config/admin_dispatcher.h"
 #include "config/automatic_drain.h"
 #include "config/failure_detector.h"
+#include "config/guest_accounting.h"
 #include "config/rebuild.h"
 #include "config/recovery_executor.h"
 #include "config/zone.h"
@@ -37,6 +38,11 @@ class Leader {
   std::size_t handle_reports(NodeId sender, const proto::ServerReports& reports);
   void handle_gateway_stalls(
       const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
+  // Returns the interval at which gateways should report each volume.
+  Duration handle_guest_report(NodeId gateway, proto::GuestReport report) {
+    accounting_.handle_report(gateway, std::move(report));
+    return zone_.guests.get_report_interval();
+  }
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
@@ -61,6 +67,7 @@ class Leader {
   FailureDetector detector_;
   AutomaticDrain automatic_drain_;
   RecoveryExecutor recovery_;
+  GuestAccounting accounting_{zone_};
   const std::uint64_t start_revision_;
   std::uint64_t highest_peer_revision_ = 0;
   bool has_heard_all_servers_ = false;  // Or has waited long enough for them.

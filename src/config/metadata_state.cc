@@ -12,6 +12,9 @@ namespace {
 constexpr std::string_view kServerPrefix = "server/";
 constexpr std::string_view kVolumePrefix = "volume/";
 constexpr std::string_view kRevocationPrefix = "revoked/";
+constexpr std::string_view kGatewayPrefix = "gateway/";
+constexpr std::string_view kUsagePrefix = "usage/";
+constexpr std::size_t kMaxTenantChangeCount = 1024;
 
 // A replica must not act on part of the state, so an unreadable record is fatal.
 void parse_record(const MetadataChange& change, google::protobuf::MessageLite& record) {
@@ -69,6 +72,14 @@ std::string make_revocation_key(std::string_view identity) {
   return fmt::format("{}{}", kRevocationPrefix, identity);
 }
 
+std::string make_gateway_key(NodeId gateway) {
+  return fmt::format("{}{}", kGatewayPrefix, std::to_underlying(gateway));
+}
+
+std::string make_usage_key(std::string_view tenant) {
+  return fmt::format("{}{}", kUsagePrefix, tenant);
+}
+
 std::vector<VolumeId> MetadataState::load_snapshot(const MetadataBatch& entries) {
   const MetadataState previous = std::exchange(*this, {});
   std::vector<VolumeId> changed = apply_changes(entries);
@@ -88,13 +99,33 @@ std::vector<VolumeId> MetadataState::load_snapshot(const MetadataBatch& entries)
 
 std::vector<VolumeId> MetadataState::apply_changes(const MetadataBatch& changes) {
   std::vector<VolumeId> changed;
+  base_credentials_revision_ = cluster_.credentials_revision();
   const auto get_volume_id = [](const MetadataChange& change) {
     return change.key.starts_with(kVolumePrefix) ? parse_key_number(change.key, kVolumePrefix) : 0;
   };
   config::for_each_prefetched(changes, get_volume_id,
                               std::bind_front(&MetadataState::prefetch_volumes, this),
                               [&](const MetadataChange& change) { apply_change(change, changed); });
+  // The changes of one revision are dropped together, so that what remains is complete.
+  while (tenant_changes_.size() > kMaxTenantChangeCount) {
+    const std::uint64_t revision = tenant_changes_.front().first;
+    std::erase_if(tenant_changes_,
+                  [revision](const auto& entry) { return entry.first == revision; });
+  }
   return changed;
+}
+
+std::optional<std::set<std::string>> MetadataState::list_changed_tenants(
+    std::uint64_t credentials_revision) const {
+  const auto first = std::ranges::find_if(
+      tenant_changes_, [=](const auto& entry) { return entry.first == credentials_revision; });
+  if (credentials_revision == 0 || first == tenant_changes_.end()) {
+    return std::nullopt;
+  }
+  std::set<std::string> tenants;
+  std::for_each(first, tenant_changes_.end(),
+                [&](const auto& entry) { tenants.insert(entry.second); });
+  return tenants;
 }
 
 void MetadataState::apply_change(const MetadataChange& change, std::vector<VolumeId>& changed) {
@@ -106,6 +137,13 @@ void MetadataState::apply_change(const MetadataChange& change, std::vector<Volum
                      change);
   } else if (change.key.starts_with(kTenantPrefix)) {
     apply_map_change(tenants_, change.key.substr(kTenantPrefix.size()), change);
+    tenant_changes_.emplace_back(base_credentials_revision_,
+                                 change.key.substr(kTenantPrefix.size()));
+  } else if (change.key.starts_with(kUsagePrefix)) {
+    apply_map_change(usage_records_, change.key.substr(kUsagePrefix.size()), change);
+  } else if (change.key.starts_with(kGatewayPrefix)) {
+    apply_map_change(gateways_, static_cast<NodeId>(parse_key_number(change.key, kGatewayPrefix)),
+                     change);
   } else if (change.key.starts_with(kRevocationPrefix)) {
     apply_map_change(revocations_, change.key.substr(kRevocationPrefix.size()), change);
   } else if (change.key == kClusterKey) {

@@ -3,13 +3,17 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <deque>
 #include <map>
+#include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/ids.h"
+#include "config/activity.pb.h"
 #include "config/metadata_store.h"
 #include "config/records.pb.h"
 
@@ -23,6 +27,8 @@ std::string make_server_key(NodeId server);
 std::string make_volume_key(VolumeId volume);
 std::string make_tenant_key(std::string_view name);
 std::string make_revocation_key(std::string_view identity);
+std::string make_gateway_key(NodeId gateway);
+std::string make_usage_key(std::string_view tenant);
 
 // Returns whether the store of `cluster` has deleted `volume`, given that it has no record of it.
 bool is_purged_id(const proto::ClusterRecord& cluster, VolumeId volume);
@@ -43,6 +49,12 @@ class MetadataState {
   [[nodiscard]] const auto& get_servers() const { return servers_; }
   [[nodiscard]] const auto& get_tenants() const { return tenants_; }
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
+  [[nodiscard]] const auto& get_gateways() const { return gateways_; }
+  [[nodiscard]] const auto& get_usage_records() const { return usage_records_; }
+  // Returns the tenants that have changed since the cluster record had `credentials_revision`, or
+  // nullopt if that is too long ago or was never its value.
+  [[nodiscard]] std::optional<std::set<std::string>> list_changed_tenants(
+      std::uint64_t credentials_revision) const;
   // In no particular order.
   [[nodiscard]] const auto& get_volumes() const { return volumes_; }
   // Excludes deleted volumes.
@@ -62,6 +74,11 @@ class MetadataState {
   std::map<NodeId, proto::ServerRecord> servers_;
   std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
   std::map<std::string, proto::RevocationRecord> revocations_;
+  std::map<NodeId, proto::GatewayRecord> gateways_;
+  std::map<std::string, admin::TenantUsage> usage_records_;
+  // The latest changes of tenants, oldest first, each with the credentials_revision before it.
+  std::deque<std::pair<std::uint64_t, std::string>> tenant_changes_;
+  std::uint64_t base_credentials_revision_ = 0;  // Before the batch that is being applied.
   absl::node_hash_map<VolumeId, proto::VolumeRecord> volumes_;
   absl::btree_map<std::string, VolumeId> volume_names_;
   std::map<std::string, TenantUsage> tenant_usages_;

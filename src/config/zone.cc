@@ -6,6 +6,7 @@
 
 #include "base/host_and_port.h"
 #include "base/probe.h"
+#include "config/incomplete_volumes.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
 
@@ -135,6 +136,9 @@ void Zone::list_volume(const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
     creating_volumes.insert(volume.id);
   }
+  if (is_incomplete_name(spec.name())) {
+    incomplete_volumes.insert(volume.id);
+  }
 }
 
 void Zone::unlist_volume(const VolumeState& volume) {
@@ -144,6 +148,7 @@ void Zone::unlist_volume(const VolumeState& volume) {
   tenant.provisioned_bytes -= spec.size_bytes();
   --tenant.volume_count;
   creating_volumes.erase(volume.id);
+  incomplete_volumes.erase(volume.id);
   blockers.erase(volume.id);
 }
 

@@ -10,6 +10,7 @@
 #include "config/committer.h"
 #include "config/config_options.h"
 #include "config/gateway_directory.h"
+#include "config/guest_monitor.h"
 #include "config/metadata_state.h"
 #include "config/volume_queue.h"
 #include "config/zone_state.h"
@@ -115,9 +116,11 @@ struct Zone : ReplicaContext {
   TenantStates tenants;
   std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();
   VolumeQueue queue;
+  GuestMonitor guests;
 
   std::map<VolumeId, Blocker> blockers;
   absl::btree_set<VolumeId> creating_volumes;
+  absl::btree_set<VolumeId> incomplete_volumes;
   absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
   absl::flat_hash_set<VolumeId> activating_volumes;  // Their new epoch awaits its commit.
   std::uint64_t running_change_count = 0;

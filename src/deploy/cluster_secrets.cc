@@ -7,6 +7,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
+#include "io/certificate_expiry.h"
 #include "settings/schema.h"
 
 namespace catena {
@@ -54,13 +55,14 @@ Schema make_schema(ClusterSecrets& secrets) {
       }};
 }
 
-Result<CertificateAuthority> create_authority(std::string_view purpose, std::uint64_t cluster_id) {
-  CertificateAuthority authority{.private_key = generate_private_key()};
+Result<CertificateAuthority> create_authority(std::string_view purpose, std::uint64_t cluster_id,
+                                              std::string private_key = generate_private_key()) {
   CATENA_ASSIGN_OR_RETURN(
-      authority.certificate,
+      std::string certificate,
       create_authority_certificate(fmt::format("Catena {:016x} {} CA", cluster_id, purpose),
-                                   authority.private_key));
-  return authority;
+                                   private_key));
+  return CertificateAuthority{.certificate = std::move(certificate),
+                              .private_key = std::move(private_key)};
 }
 
 Result<ClusterSecrets> save_secrets(ClusterSecrets& secrets,
@@ -124,6 +126,23 @@ Result<ClusterSecrets> create_cluster_secrets(const std::filesystem::path& direc
                           create_authority("control", secrets.cluster_id));
   CATENA_ASSIGN_OR_RETURN(secrets.nbd_authority, create_authority("NBD", secrets.cluster_id));
   return save_secrets(secrets, directory);
+}
+
+Result<ClusterSecrets> renew_authorities(ClusterSecrets secrets,
+                                         const std::filesystem::path& directory) {
+  const double renewal_time =
+      to_seconds((std::chrono::system_clock::now() + std::chrono::years(1)).time_since_epoch());
+  bool is_renewed = false;
+  for (const auto& [purpose, authority] :
+       {std::pair{"control", &secrets.control_authority}, {"NBD", &secrets.nbd_authority}}) {
+    if (const double expiry_time = find_certificate_expiry(authority->certificate);
+        expiry_time != 0 && expiry_time < renewal_time) {
+      CATENA_ASSIGN_OR_RETURN(
+          *authority, create_authority(purpose, secrets.cluster_id, authority->private_key));
+      is_renewed = true;
+    }
+  }
+  return is_renewed ? save_secrets(secrets, directory) : secrets;
 }
 
 Result<ClusterSecrets> rotate_cluster_secrets(const std::filesystem::path& directory,

@@ -45,6 +45,10 @@ Result<RotationStep> parse_rotation_step(std::string_view name);
 // if there is none.
 Result<ClusterSecrets> load_cluster_secrets(const std::filesystem::path& directory);
 Result<ClusterSecrets> create_cluster_secrets(const std::filesystem::path& directory);
+// Extends each CA that expires within a year. It keeps its name and key, so the certificates that
+// it has issued stay valid.
+Result<ClusterSecrets> renew_authorities(ClusterSecrets secrets,
+                                         const std::filesystem::path& directory);
 // Repeating the current step changes nothing, and skipping one fails.
 Result<ClusterSecrets> rotate_cluster_secrets(const std::filesystem::path& directory,
                                               const Rotation& rotation);

@@ -134,7 +134,10 @@ Result<ClusterSecrets> prepare_secrets(const std::filesystem::path& directory,
     return rotate_cluster_secrets(directory, rotation);
   }
   Result<ClusterSecrets> secrets = load_cluster_secrets(directory);
-  if (secrets || secrets.error().code != ErrorCode::kNotFound) {
+  if (secrets) {
+    return renew_authorities(*std::move(secrets), directory);
+  }
+  if (secrets.error().code != ErrorCode::kNotFound) {
     return secrets;
   }
   if (std::filesystem::exists(directory / kClusterFileName)) {

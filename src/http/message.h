@@ -13,6 +13,7 @@ struct HttpRequest {
   std::string target;  // The percent-encoded path and query.
   HttpHeaders headers;
   std::string body;
+  std::string client_address;  // Set by the server, as "host:port".
 };
 
 struct HttpResponse {

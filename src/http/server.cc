@@ -112,8 +112,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return;
     }
     ++server_.pending_count;
+    const tcp::endpoint client = stream_.socket().remote_endpoint(error);
     server_.handler({message.method_string(), message.target(), convert_headers(message),
-                     std::move(message.body())},
+                     std::move(message.body()), fmt::to_string(fmt::streamed(client))},
                     make_responder());
   }
 

@@ -71,11 +71,22 @@ Status Authenticator::initialize_tls(const CertificateFiles& files) {
 
 void Authenticator::set_credentials(const proto::GatewayUpdate::Credentials& credentials) {
   revision_ = credentials.revision();
-  credentials_.clear();
+  if (credentials.base_revision() == 0) {
+    credentials_.clear();
+    identities_.clear();
+  }
+  for (const std::string& tenant : credentials.changed_tenants()) {
+    if (const auto entry = identities_.extract(tenant)) {
+      for (const std::string& identity : entry.mapped()) {
+        credentials_.erase(identity);
+      }
+    }
+  }
   for (const proto::TenantCredential& credential : credentials.credentials()) {
     // An empty tenant would list the volumes of all tenants.
     if (!credential.tenant().empty()) {
       credentials_[credential.identity()] = credential;
+      identities_[credential.tenant()].push_back(credential.identity());
     }
   }
 }

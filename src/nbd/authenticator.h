@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "io/tls_session.h"
@@ -53,6 +54,7 @@ class Authenticator {
 
   SslContextPointer context_;
   absl::flat_hash_map<std::string, proto::TenantCredential> credentials_;  // By identity.
+  absl::flat_hash_map<std::string, std::vector<std::string>> identities_;  // By tenant.
   std::uint64_t revision_ = 0;
 };
 

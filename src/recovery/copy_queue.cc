@@ -120,7 +120,7 @@ void CopyQueue::add_or_update_copy(const Key& key, const Volume& volume, const R
         std::min(volume.used_bytes, destination.damage->blocks.count_values() * kBlockSize);
   } else {
     const std::uint64_t bytes = volume.get_remaining_bytes(destination);
-    remaining_bytes_ += bytes - std::exchange(copy.remaining_bytes, bytes);
+    copy.remaining_bytes = bytes;
     copy.expected_bytes =
         std::max(volume.get_allocation_bytes(destination), estimator_.estimate_bytes(bytes));
   }
@@ -145,7 +145,6 @@ void CopyQueue::remove_copy(const Key& key) {
   } else {
     dequeue(key, copy);
   }
-  remaining_bytes_ -= copy.remaining_bytes;
   scrub_count_ -= is_scrub(key.kind) ? 1 : 0;
   copies_.erase(entry);
 }
@@ -624,7 +623,6 @@ std::optional<std::pair<ServerIndex, std::uint64_t>> CopyQueue::find_grant(
 void CopyQueue::add_to_status(RecoveryStatus& status) const {
   status.running_grant_count = copies_.size() - waiting_.size();
   status.granted_bytes_per_second = ledger_.get_zone_account().get_granted_rate();
-  status.remaining_bytes += remaining_bytes_;
   status.copied_bytes = copied_bytes_;
 }
 

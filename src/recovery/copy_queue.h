@@ -139,7 +139,6 @@ class CopyQueue {
   std::array<std::uint64_t, kScrubUrgency + 1> waiting_window_bytes_{};
   std::size_t scrub_count_ = 0;
   std::uint64_t scrub_rate_ = 0;
-  std::uint64_t remaining_bytes_ = 0;
   std::uint64_t copied_bytes_ = 0;
 };
 

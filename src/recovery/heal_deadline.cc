@@ -27,7 +27,9 @@ bool HealDeadline::has_work() const {
 }
 
 std::optional<TimePoint> HealDeadline::get_deadline() const {
-  return has_work() && !zone_.settings.is_paused ? deadline_ : std::nullopt;
+  const bool has_source = zone_.get_unsettled_volumes().size() >
+                          blocked_volumes_.size() + zone_.get_volumes_without_copy().size();
+  return has_source && !zone_.settings.is_paused ? deadline_ : std::nullopt;
 }
 
 double HealDeadline::get_required_share() const {

@@ -344,6 +344,11 @@ RecoveryStatus RecoveryScheduler::get_status() const {
   implementation_->copies.add_to_status(status);
   implementation_->changes.add_to_status(status);
   status.spread = implementation_->zone.get_topology().get_status();
+  status.sourceless_volume_count = implementation_->zone.get_volumes_without_copy().size();
+  status.awaited_server_count = std::ranges::count_if(
+      implementation_->zone.get_servers(), [](const recovery::Server& server) {
+        return !server.view.is_reachable && !server.view.is_lost && !server.is_overdue;
+      });
   status.is_correlated_fault = implementation_->hold_down.is_correlated();
   status.heal_deadline = implementation_->deadline.get_deadline();
   return status;
@@ -365,6 +370,24 @@ std::optional<TimePoint> RecoveryScheduler::find_rejoin_time(VolumeId volume_id,
   const Replica* replica =
       volume != nullptr ? volume->find_replica(zone.find_server(server)) : nullptr;
   return replica != nullptr ? replica->rejoin_time : std::nullopt;
+}
+
+TimePoint RecoveryScheduler::get_replacement_time(NodeId server) const {
+  const recovery::ServerIndex index = implementation_->zone.find_server(server);
+  return index == recovery::kNoServer ? TimePoint::min()
+                                      : implementation_->hold_down.get_replacement_time(
+                                            implementation_->zone.get_server(index));
+}
+
+std::vector<VolumeId> RecoveryScheduler::list_volumes_without_copy(std::size_t max_count) const {
+  const auto& ids = implementation_->zone.get_volumes_without_copy();
+  return {ids.begin(), std::next(ids.begin(), std::min<std::ptrdiff_t>(ids.size(), max_count))};
+}
+
+bool RecoveryScheduler::is_merging(VolumeId volume_id) const {
+  const Volume* volume = implementation_->zone.find_volume(volume_id);
+  return volume != nullptr && volume->copy_count == 0 &&
+         !recovery::plan_volume(implementation_->zone, *volume).backfills.empty();
 }
 
 std::vector<BlockedVolume> RecoveryScheduler::list_blocked_volumes(std::size_t max_count) const {

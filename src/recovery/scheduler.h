@@ -78,6 +78,11 @@ class RecoveryScheduler {
   [[nodiscard]] bool is_healthy(VolumeId volume_id) const;
   // Returns when the replica on `server` last changed from retained to a member.
   [[nodiscard]] std::optional<TimePoint> find_rejoin_time(VolumeId volume_id, NodeId server) const;
+  // Returns when the replicas of the unreachable `server` are replaced if nothing changes.
+  [[nodiscard]] TimePoint get_replacement_time(NodeId server) const;
+  [[nodiscard]] std::vector<VolumeId> list_volumes_without_copy(std::size_t max_count) const;
+  // Returns whether the reachable replicas of a volume without a full one can form one.
+  [[nodiscard]] bool is_merging(VolumeId volume_id) const;
   [[nodiscard]] std::vector<BlockedVolume> list_blocked_volumes(std::size_t max_count) const;
   // Returns whether the server is reachable and has less than the reserve free.
   [[nodiscard]] bool is_server_full(NodeId server) const;

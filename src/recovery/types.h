@@ -117,7 +117,9 @@ struct RecoveryStatus {
   std::uint64_t running_grant_count = 0;
   std::uint64_t granted_bytes_per_second = 0;
 
-  std::uint64_t remaining_bytes = 0;  // Upper bound for the running and waiting copies.
+  std::uint64_t remaining_bytes = 0;  // Upper bound, including the copies that have not started.
+  std::uint64_t sourceless_volume_count = 0;  // No full copy is reachable.
+  std::uint64_t awaited_server_count = 0;     // Unreachable, and not being replaced yet.
   // When every volume that is not blocked will be healthy. It is recomputed only when servers or
   // settings change, so it can be missed. Empty if there is nothing to heal or recovery is paused.
   std::optional<TimePoint> heal_deadline;

@@ -1,6 +1,7 @@
 #include "recovery/zone.h"
 
 #include <algorithm>
+#include <numeric>
 #include <span>
 #include <tuple>
 #include <utility>
@@ -298,6 +299,7 @@ void Zone::refresh_volume(Volume& volume) {
     }
   }
   derive_volume_state(volume);
+  volume.uncopied_bytes = sum_uncopied_bytes(volume);
   count_volume(volume, 1);
 
   const bool is_draining = std::ranges::any_of(volume.replicas, [&](const Replica& replica) {
@@ -353,6 +355,20 @@ void Zone::derive_volume_state(Volume& volume) const {
     replica.inbound_bytes =
         is_filling && volume.copy_count > 0 ? volume.get_allocation_bytes(replica) : 0;
   }
+}
+
+// Assumes that the reachable replicas that lack the least are kept, and that the others are new.
+std::uint64_t Zone::sum_uncopied_bytes(const Volume& volume) const {
+  absl::InlinedVector<std::uint64_t, kMaxMemberCount> sizes(kCopyCount, volume.used_bytes);
+  bool has_source = false;
+  for (const Replica& replica : volume.replicas) {
+    has_source |= is_present(replica);
+    if (is_present(replica) && replica.role != ReplicaRole::kDeleting && !is_leaving(replica)) {
+      sizes.push_back(volume.get_remaining_bytes(replica));
+    }
+  }
+  std::ranges::sort(sizes);
+  return has_source ? std::reduce(sizes.begin(), sizes.begin() + kCopyCount) : 0;
 }
 
 void Zone::refresh_volumes_of(const Server& server) {
@@ -416,6 +432,12 @@ void Zone::count_volume(const Volume& volume, int sign) {
   if (volume.epoch != 0) {
     topology_.count_volume(volume.spread, volume.copy_count, sign);
   }
+  if (volume.copy_count == 0 && sign < 0) {
+    volumes_without_copy_.erase(volume.id);
+  } else if (volume.copy_count == 0 && volume.epoch != 0) {
+    volumes_without_copy_.insert(volume.id);
+  }
+  counts_.remaining_bytes += factor * volume.uncopied_bytes;
   counts_.temporary_member_count += factor * volume.temporary_count;
   for (const Replica& replica : volume.replicas) {
     servers_[replica.server].inbound_bytes += factor * replica.inbound_bytes;

@@ -168,6 +168,7 @@ struct Volume {
   std::uint8_t copy_count = 0;  // Full members on reachable servers.
   Spread spread{};              // Of those copies.
   std::uint8_t temporary_count = 0;
+  std::uint64_t uncopied_bytes = 0;  // Upper bound, until it has three copies that stay.
   std::uint64_t used_bytes = 0;
   std::uint64_t written_bytes = 0;
 
@@ -260,6 +261,9 @@ class Zone {
   [[nodiscard]] const absl::btree_set<VolumeId>& get_unsettled_volumes() const {
     return unsettled_volumes_;
   }
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_volumes_without_copy() const {
+    return volumes_without_copy_;
+  }
   // Rises when a server is added or its state, other than its space, changes.
   [[nodiscard]] std::uint64_t get_topology_version() const { return topology_version_; }
   // Only the volume and temporary member counts are set.
@@ -273,6 +277,7 @@ class Zone {
   void count_chain(const Volume& volume, int sign);
   void count_volume(const Volume& volume, int sign);
   void derive_volume_state(Volume& volume) const;
+  [[nodiscard]] std::uint64_t sum_uncopied_bytes(const Volume& volume) const;
   void mark_dirty(Volume& volume);
 
   std::deque<Server> servers_;
@@ -281,6 +286,7 @@ class Zone {
   absl::flat_hash_map<VolumeId, std::unique_ptr<Volume>> volumes_;
   absl::btree_set<VolumeId> volume_ids_;
   absl::btree_set<VolumeId> unsettled_volumes_;
+  absl::btree_set<VolumeId> volumes_without_copy_;
   std::deque<VolumeId> dirty_volumes_;
   RecoveryStatus counts_;
   std::uint64_t member_count_ = 0;

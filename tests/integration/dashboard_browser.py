@@ -9,12 +9,16 @@ from typing import Any
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from admin_api import AdminApi
+
+def enter_token(browser: Any, token: str) -> None:
+    field = browser.find_element("id", "token")
+    field.clear()
+    field.send_keys(token + "\n")
 
 
 @contextlib.contextmanager
-def open_dashboard(api: AdminApi, address: str) -> Iterator[Any]:
-    """Yields a WebDriver that has logged in at `address` as a user would, with the token."""
+def open_dashboard(address: str, token: str) -> Iterator[Any]:
+    """Yields a WebDriver that has opened `address` and entered `token`, as a user would."""
     options = webdriver.ChromeOptions()
     options.accept_insecure_certs = True  # The cluster's CA is not in the browser's store.
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
@@ -27,7 +31,8 @@ def open_dashboard(api: AdminApi, address: str) -> Iterator[Any]:
         options.add_argument("--no-sandbox")
     browser = webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
     try:
-        browser.get(f"https://operator:{api.token}@{address}/")
+        browser.get(f"https://{address}/")
+        enter_token(browser, token)
         yield browser
     finally:
         browser.quit()

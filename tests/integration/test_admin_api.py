@@ -3,6 +3,8 @@
 import base64
 import contextlib
 import json
+import os
+import pwd
 import socket
 import ssl
 import tomllib
@@ -57,10 +59,13 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("explain_volume", name="d0")
     call("confirm_witness", 422, name="d0", server="storage-1")
     call("salvage_volume", 422, name="d0", accept_loss=True)
-    assert len(call("get_status", include_servers=True)["server_list"]) == 4
+    assert len(call("get_status", include_servers=True, history_seconds=9)["server_list"]) == 4
     assert call("list_tenants")["tenants"]
     call("delete_volume", name="d", count=2)
     call("resume_credentials", identity="alice")
+    call("list_top")
+    call("list_usage")
+    call("remove_gateway", 404, gateway="gateway-9")
     call("revoke_credential", identity="alice")
     call("delete_tenant", name="acme")
     call("set_maintenance", server="storage-1", enabled=True)
@@ -83,11 +88,28 @@ def test_only_the_admin_token_is_accepted(cluster):
     gateway_key = next(cluster.directory.glob("hosts/*/gateway-1/node.key")).read_text().strip()
     basic = "Basic " + base64.b64encode(f"anyone:{api.token}".encode()).decode()
     for authorization in ("", "Bearer", f"Bearer {gateway_key}", f"Bearer {api.token}0", api.token):
-        for target in ("/", "/dashboard.js", "/v1/status", "/v1/openapi.json"):
+        for target in ("/", "/v1/top", "/v1/status", "/v1/openapi.json"):
             assert api.send("GET", target, authorization=authorization).status == 401
     assert api.send("GET", "/v1/status", authorization=basic).status == 200
     assert api.send("POST", "/v1/recovery/pause", authorization=basic).status == 401
     assert not cluster.get_status()["recovery"]["paused"]
+
+
+def test_every_change_is_logged_with_its_caller_and_without_secrets(cluster, work_directory):
+    key_file = work_directory / "keys.psk"
+    cluster.run("credential", "create", "alice", "--tenant", "default", "--psk-file", key_file)
+    AdminApi(cluster).send("DELETE", "/v1/volumes/a%0Ab", headers={"Catena-Caller": "portal"})
+    text = (cluster.directory / f"logs/{cluster.get_status()['config']['leader']}.log").read_text()
+    creation, result, deletion, refusal = [
+        json.loads(line.split("api_change ")[1]) for line in text.splitlines()
+        if "api_change " in line][-4:]
+    assert (creation["operation"], creation["request"]["identity"]) == ("add_credential", "alice")
+    assert creation["caller"].startswith(pwd.getpwuid(os.getuid()).pw_name + "@")
+    assert creation["address"].startswith("127.")
+    assert result == {"number": creation["number"], "result": "ok"}
+    assert (deletion["caller"], deletion["request"]["name"]) == ("portal", "a\nb")
+    assert "does not exist" in refusal["result"]
+    assert key_file.read_text().split(":")[1].strip() not in text
 
 
 def test_etcd_accepts_only_the_certificate_of_a_config_replica(cluster):

@@ -30,7 +30,7 @@ def wait_until_accepted(cluster, *arguments):
 
 def remove_servers(cluster, servers):
     for server in servers:
-        wait_until_accepted(cluster, "server", "remove", server)
+        wait_until_accepted(cluster, "server", "remove", server, "--force")
 
 
 def readmit_servers(cluster, servers):

@@ -1,0 +1,66 @@
+// The table of the highest load, and the searchable list of volumes.
+"use strict";
+
+const TOP_ROW_COUNT = 10;
+const VOLUME_ROW_COUNT = 15;
+
+let volumeQueryCount = 0;  // Only the latest query is drawn.
+
+async function updateTop() {
+  const group = getElement("top-group").value;
+  const query = new URLSearchParams({ group, sort: getElement("top-sort").value, limit: TOP_ROW_COUNT });
+  const { entries } = await fetchFromLeader(`/v1/top?${query}`);
+  const formatQuantile = (seconds) => (seconds > 0 ? formatLatency(seconds) : "\u2013");
+  setText("top-owner", { volumes: "Tenant", tenants: "", servers: "Rack" }[group]);
+  replaceIfChanged(getElement("top-rows"), entries, () => entries.length === 0 ? [createRow(["No requests"])] :
+    entries.map(({ name, owner, io }) => createRow([
+      name, owner, formatNumber(Math.round(io.read_iops)), formatNumber(Math.round(io.write_iops)),
+      `${formatSize(io.read_bandwidth + io.write_bandwidth)}/s`, formatQuantile(io.read_p99_seconds),
+      formatQuantile(io.write_p99_seconds),
+      createElement("span", io.errors_per_second > 0 ? "loss critical" : "", formatNumber(Math.ceil(io.errors_per_second))),
+      `${Math.round(100 * io.throttled_seconds_per_second)}%`])));
+}
+
+// Returns one more volume than the list shows, if that many match.
+async function findVolumes() {
+  const volumes = [];
+  let afterName = "";
+  do {
+    const page = await fetchFromLeader(`/v1/volumes?${new URLSearchParams({
+      search: getElement("search").value.trim(), unhealthy_only: getElement("unhealthy").checked,
+      limit: VOLUME_ROW_COUNT + 1, after_name: afterName }).toString().replaceAll("+", "%20")}`);
+    volumes.push(...page.volumes);
+    afterName = page.next_after_name;
+  } while (afterName && volumes.length <= VOLUME_ROW_COUNT);
+  return volumes;
+}
+
+function createVolumeRow(explanation) {
+  const { volume, causes } = explanation;
+  const level = { healthy: "", degraded: "notice", unavailable: "critical" }[volume.health] ?? "notice";
+  const text = createElement("div", "explanation");
+  causes.forEach((cause) => appendAdvice(text.appendChild(createElement("div", `cause ${cause.severity}`)), cause));
+  appendAdvice(text, explanation);
+  const chain = volume.chain.map(({ server, state, condition }) => {
+    const notes = [state === "full" ? "" : state, condition === "ok" ? "" : condition].filter(Boolean);
+    return notes.length > 0 ? `${server} (${notes.join(", ")})` : server;
+  });
+  return createRow([volume.name, volume.tenant, `${formatSize(volume.used_bytes)} of ${formatSize(volume.size_bytes)}`,
+                    createElement("span", level && `loss ${level}`, `${volume.copy_count}, ${volume.health}`),
+                    chain.join(" \u203a "), text]);
+}
+
+async function updateVolumes() {
+  const queryNumber = ++volumeQueryCount;
+  const volumes = await findVolumes();
+  // A volume that was just deleted has no explanation.
+  const results = await Promise.allSettled(volumes.slice(0, VOLUME_ROW_COUNT).map(
+    ({ name }) => fetchFromLeader(`/v1/volumes/${encodeURIComponent(name)}/explanation`)));
+  if (queryNumber !== volumeQueryCount) {
+    return;
+  }
+  const explanations = results.filter(({ value }) => value).map(({ value }) => ({ ...value, io: null }));
+  setText("volume-note", volumes.length > VOLUME_ROW_COUNT ? `The first ${VOLUME_ROW_COUNT} that match` : "");
+  replaceIfChanged(getElement("volume-rows"), explanations,
+                   () => explanations.length === 0 ? [createRow(["No volume matches"])] : explanations.map(createVolumeRow));
+}

@@ -1,0 +1,314 @@
+#include "config/guest_problems.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "base/units.h"
+#include "config/attachments.h"
+#include "config/guest_accounting.h"
+
+namespace catena::config {
+namespace {
+
+using Incidents = GuestMonitor::Incidents;
+
+constexpr Duration kCertificateWarningTime = 90 * 24h;
+// Latency is only ever compared with other latencies of the same zone.
+constexpr double kSlowFactor = 3;
+constexpr std::size_t kElevatedSampleCount = 5;
+constexpr std::size_t kMinBaselineSampleCount = 20;
+constexpr double kMinSampleIops = 100;  // With fewer requests, one of them decides the p99.
+constexpr double kFastQuantile = 0.1;
+constexpr double kMinThrottledFraction = 0.05;
+constexpr double kDeepQueueDepth = 8;
+constexpr double kBytesPerRequestCost = 16 * 1024;
+
+struct IncidentKind {
+  Incidents GuestMonitor::* incidents;
+  const char* name;
+  Severity severity;
+  const char* reason;  // Takes the count, the gateways, and "s" unless the count is 1.
+  const char* action;
+};
+
+constexpr auto kIncidentKinds = std::to_array<IncidentKind>({
+    {&GuestMonitor::stalls, "guest_stall", Severity::kCritical,
+     "guest I/O has waited for {} s on {}",
+     "If no other problem explains it, check the network between the gateway and the servers"},
+    {&GuestMonitor::no_space_errors, "guest_no_space", Severity::kCritical,
+     "{0} write{2} just failed with ENOSPC on {1}", "Add servers, or trim or delete volumes"},
+    {&GuestMonitor::io_errors, "guest_io_error", Severity::kCritical,
+     "{0} request{2} just failed with EIO on {1}",
+     "The blocks are damaged on every copy, or the volume was deleted; restore them from a backup"},
+    {&GuestMonitor::fenced_errors, "guest_fenced", Severity::kWarning,
+     "{0} write{2} just failed with EPERM on {1}, because the writer is fenced",
+     "Stop the virtual machine that should not run"},
+});
+
+// Covers all incidents of `kind`, or with `only_volume` that volume's.
+void add_incident_problem(const Zone& zone, const IncidentKind& kind, VolumeId only_volume,
+                          std::vector<Problem>& problems) {
+  const Incidents& incidents = zone.guests.*kind.incidents;
+  const auto [begin, end] = only_volume != 0 ? incidents.equal_range(only_volume)
+                                             : std::pair(incidents.begin(), incidents.end());
+  if (begin == end) {
+    return;
+  }
+  Problem problem{.kind = kind.name, .severity = kind.severity, .action = kind.action};
+  absl::btree_set<NodeId> gateways;
+  std::uint64_t count = 0;
+  for (const auto& [id, incident] : std::ranges::subrange(begin, end)) {
+    count = kind.incidents == &GuestMonitor::stalls ? std::max(count, incident.count)
+                                                    : count + incident.count;
+    gateways.insert(incident.gateway);
+    problem.volumes.push_back(id);
+  }
+  problem.nodes.assign(gateways.begin(), gateways.end());
+  problem.reason = fmt::format(fmt::runtime(kind.reason), count, format_nodes(problem.nodes),
+                               count == 1 ? "" : "s");
+  problems.push_back(std::move(problem));
+}
+
+Problem describe_gateway_outage(const Zone& zone, std::vector<NodeId> gateways, TimePoint since) {
+  Problem problem{
+      .kind = "gateway_unreachable",
+      .severity = Severity::kCritical,
+      .reason = fmt::format(
+          "{} {} been unreachable for {}, so the I/O of {} guests waits", format_nodes(gateways),
+          gateways.size() == 1 ? "has" : "have",
+          format_duration(std::chrono::floor<std::chrono::seconds>(zone.get_time() - since)),
+          gateways.size() == 1 ? "its" : "their"),
+      .action =
+          fmt::format("Start it on its host. If it was retired, run `catena gateway remove {}`",
+                      gateways.front()),
+      .command = make_start_command(gateways.front()),
+      .nodes = std::move(gateways)};
+  for (const NodeId id : problem.nodes) {
+    if (const auto entry = zone.guests.gateways.find(id); entry != zone.guests.gateways.end()) {
+      std::ranges::copy(entry->second.interrupted_volumes, std::back_inserter(problem.volumes));
+    }
+  }
+  return problem;
+}
+
+// With `only_volume`, considers the gateways that have a client of it or had an active one.
+void add_gateway_problem(const Zone& zone, VolumeId only_volume, std::vector<Problem>& problems) {
+  const std::vector<NodeId> attached =
+      only_volume == 0 ? std::vector<NodeId>()
+                       : list_attached_gateways(zone, *zone.volumes.at(only_volume));
+  std::vector<NodeId> gateways;
+  TimePoint latest_time = kDistantPast;
+  for (const auto& [id, record] : zone.committed.get_gateways()) {
+    const auto entry = zone.guests.gateways.find(id);
+    const bool is_relevant = only_volume == 0 || std::ranges::count(attached, id) != 0 ||
+                             (entry != zone.guests.gateways.end() &&
+                              entry->second.interrupted_volumes.contains(only_volume));
+    if (const auto since = is_relevant ? find_gateway_outage(zone, id) : std::nullopt) {
+      gateways.push_back(id);
+      latest_time = std::max(latest_time, *since);
+    }
+  }
+  if (!gateways.empty()) {
+    problems.push_back(describe_gateway_outage(zone, std::move(gateways), latest_time));
+  }
+}
+
+void add_certificate_problem(const Zone& zone, std::vector<Problem>& problems) {
+  std::vector<NodeId> nodes;
+  double earliest_time = std::numeric_limits<double>::max();
+  const double now = zone.options.get_unix_time();
+  const auto check_certificate = [&](NodeId node, double expiry_time) {
+    if (expiry_time != 0 && expiry_time - now < to_seconds(kCertificateWarningTime)) {
+      nodes.push_back(node);
+      earliest_time = std::min(earliest_time, expiry_time);
+    }
+  };
+  check_certificate(zone.options.self, zone.options.certificate_expiry_time);
+  for (const auto& [id, gateway] : zone.guests.gateways) {
+    check_certificate(id, gateway.certificate_expiry_time);
+  }
+  if (!nodes.empty()) {
+    const double day_count = (earliest_time - now) / to_seconds(24h);
+    problems.push_back(
+        {.kind = "certificate_expiry",
+         .severity = day_count > 0 ? Severity::kWarning : Severity::kCritical,
+         .reason = fmt::format(
+             "the certificate of {}, or its CA, {}", format_nodes(nodes),
+             day_count > 0 ? fmt::format("expires in {:.0f} days", day_count) : "has expired"),
+         .action = "Run `catena init` again, copy the files, and restart the nodes",
+         .nodes = nodes});
+  }
+}
+
+double get_median(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) / 2);
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+// Compares the last seconds with the median of the last hour, unless the load has multiplied too.
+std::optional<Problem> find_latency_problem(const GuestMonitor& guests) {
+  std::vector<double> latencies;
+  std::vector<double> rates;
+  for (const admin::ActivitySample& sample : guests.history) {
+    if (sample.iops() >= kMinSampleIops && sample.write_p99_seconds() > 0) {
+      latencies.push_back(sample.write_p99_seconds());
+      rates.push_back(sample.iops());
+    }
+  }
+  if (latencies.size() < kMinBaselineSampleCount) {
+    return std::nullopt;
+  }
+  const double usual_latency = get_median(std::move(latencies));
+  const double usual_rate = get_median(std::move(rates));
+  if (!std::all_of(guests.history.end() - kElevatedSampleCount, guests.history.end(),
+                   [&](const admin::ActivitySample& sample) {
+                     return sample.write_p99_seconds() >= kSlowFactor * usual_latency &&
+                            sample.iops() >= kMinSampleIops &&
+                            sample.iops() < kSlowFactor * usual_rate;
+                   })) {
+    return std::nullopt;
+  }
+  return Problem{.kind = "guest_latency",
+                 .reason = fmt::format("guests' writes take {} at the 99th percentile, against the "
+                                       "usual {}",
+                                       format_latency(guests.history.back().write_p99_seconds()),
+                                       format_latency(usual_latency)),
+                 .command = "catena top servers --sort latency"};
+}
+
+// Every write through a slow server is slow, while the other members also have fast chains.
+std::optional<Problem> find_slow_member(const GuestMonitor& guests, const proto::Volume& volume) {
+  std::vector<std::pair<Duration, NodeId>> members;
+  for (const proto::Member& member : volume.members()) {
+    if (const auto load = guests.servers.find(NodeId{member.server()});
+        load != guests.servers.end()) {
+      members.emplace_back(load->second.get_write_latency(kFastQuantile), load->first);
+    }
+  }
+  std::ranges::sort(members, std::greater());
+  if (members.size() < 2 || members[1].first == 0ns ||
+      members[0].first < kSlowFactor * members[1].first) {
+    return std::nullopt;
+  }
+  const NodeId server = members[0].second;
+  return Problem{
+      .kind = "slow_member",
+      .reason = fmt::format("its member {} is slow: the fastest writes through it take "
+                            "{}, and those through {} take {}",
+                            server, format_latency(to_seconds(members[0].first)), members[1].second,
+                            format_latency(to_seconds(members[1].first))),
+      .action = fmt::format("Check the disk, processor and network of {}", server),
+      .command = fmt::format("catena server drain {}", server),
+      .nodes = {server}};
+}
+
+double get_cost(const LoadMetrics& metrics) {
+  return metrics[std::to_underlying(LoadMetric::kIops)] +
+         (metrics[std::to_underlying(LoadMetric::kBandwidth)] / kBytesPerRequestCost);
+}
+
+// Finds a volume that causes most of the load of one member, and always has a request in progress.
+std::optional<Problem> find_busy_neighbor(Zone& zone, const proto::Volume& volume) {
+  for (const proto::Member& member : volume.members()) {
+    const ServerState& server = zone.get_server(NodeId{member.server()});
+    const double total_cost = get_cost(get_load_metrics(zone.guests.servers[server.id].describe()));
+    for (const VolumeId id : server.volumes) {
+      const auto entry = zone.guests.volumes.find(id);
+      if (id == volume.spec().id() || entry == zone.guests.volumes.end() ||
+          std::ranges::count(entry->second.reports.front().servers, server.id) == 0 ||
+          kSlowFactor * get_cost(entry->second.metrics) <= (kSlowFactor - 1) * total_cost) {
+        continue;
+      }
+      const admin::IoStatistics io = zone.guests.get_volume_load(id).describe();
+      const proto::VolumeSpec& spec = zone.get_volume(id).record.volume().spec();
+      if (io.queue_depth() >= 1 && io.throttled_seconds_per_second() < kMinThrottledFraction) {
+        return Problem{
+            .kind = "busy_neighbor",
+            .severity = Severity::kNotice,
+            .reason = fmt::format(
+                "it shares {} with volume {} of tenant {}, which causes {:.0f}% of that server's "
+                "load: {:.0f} IOPS and {}/s",
+                server.id, spec.name(), spec.tenant(),
+                100 * get_cost(entry->second.metrics) / total_cost,
+                io.read_iops() + io.write_iops(),
+                format_size(
+                    static_cast<std::uint64_t>(io.read_bandwidth() + io.write_bandwidth()))),
+            .action = fmt::format("Limit the neighbor with `catena volume update {} --iops-limit N "
+                                  "--bandwidth-limit SIZE`",
+                                  spec.name()),
+            .nodes = {server.id}};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// Names the limit that the volume comes closer to.
+Problem describe_throttling(const proto::VolumeSpec& spec, const admin::IoStatistics& io) {
+  const auto get_utilization = [](double rate, std::uint64_t limit) {
+    return limit == 0 ? 0 : rate / static_cast<double>(limit);
+  };
+  const bool is_iops =
+      spec.iops_limit() != 0 &&
+      get_utilization(io.read_iops() + io.write_iops(), spec.iops_limit()) >=
+          get_utilization(io.read_bandwidth() + io.write_bandwidth(), spec.bandwidth_limit());
+  return {.kind = "limit",
+          .severity = Severity::kNotice,
+          .reason = fmt::format("its requests wait {:.0f}% of the time for its limit of {}",
+                                100 * std::min(io.throttled_seconds_per_second(), 1.0),
+                                is_iops ? fmt::format("{} IOPS", spec.iops_limit())
+                                        : format_size(spec.bandwidth_limit()) + "/s"),
+          .action = fmt::format("Raise the limit with `catena volume update {} {}`", spec.name(),
+                                is_iops ? "--iops-limit N" : "--bandwidth-limit SIZE")};
+}
+
+}  // namespace
+
+std::vector<Problem> list_guest_problems(Zone& zone) {
+  std::vector<Problem> problems;
+  add_gateway_problem(zone, 0, problems);
+  for (const IncidentKind& kind : kIncidentKinds) {
+    add_incident_problem(zone, kind, 0, problems);
+  }
+  add_certificate_problem(zone, problems);
+  if (std::optional<Problem> problem = find_latency_problem(zone.guests)) {
+    problems.push_back(*std::move(problem));
+  }
+  return problems;
+}
+
+std::vector<Problem> explain_guest_io(Zone& zone, const VolumeState& volume) {
+  std::vector<Problem> problems;
+  add_gateway_problem(zone, volume.id, problems);
+  for (const IncidentKind& kind : kIncidentKinds) {
+    add_incident_problem(zone, kind, volume.id, problems);
+  }
+  if (!zone.guests.volumes.contains(volume.id)) {
+    return problems;
+  }
+  const proto::Volume& record = volume.record.volume();
+  const admin::IoStatistics io = zone.guests.get_volume_load(volume.id).describe();
+  if (io.throttled_seconds_per_second() >= kMinThrottledFraction) {
+    problems.push_back(describe_throttling(record.spec(), io));
+    return problems;
+  }
+  for (std::optional<Problem> problem :
+       {find_slow_member(zone.guests, record), find_busy_neighbor(zone, record)}) {
+    if (problem) {
+      problems.push_back(*std::move(problem));
+    }
+  }
+  if (io.queue_depth() >= kDeepQueueDepth && problems.empty()) {
+    problems.push_back(
+        {.kind = "own_load",
+         .severity = Severity::kNotice,
+         .reason = fmt::format("its requests wait behind each other: the guest keeps "
+                               "{:.0f} in progress",
+                               io.queue_depth())});
+  }
+  return problems;
+}
+
+}  // namespace catena::config

@@ -167,7 +167,8 @@ void add_config(const Zone& zone, admin::ClusterStatus::Config& config) {
   config.set_term(zone.term);
   config.set_revision(zone.committed.get_cluster().revision());
   config.set_rolled_back(zone.phase == LeaderPhase::kRolledBack);
-  config.set_running_chain_changes(zone.running_change_count + zone.activating_volumes.size());
+  config.set_running_chain_changes(zone.count_volumes(VolumePhase::kChanging) +
+                                   zone.count_volumes(VolumePhase::kCommitting));
   config.set_queued_chain_changes(zone.queue.get_stalled_count());
   config.set_completed_chain_changes(zone.counters.completed_chain_change_count);
   config.set_requests(zone.counters.request_count);

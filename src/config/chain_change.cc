@@ -190,14 +190,10 @@ void commit_activation(Zone& zone, VolumeState& volume) {
 
 }  // namespace
 
-bool is_activation_committed(const VolumeState& volume) {
-  return volume.committed_revision != 0 && volume.committed_epoch == volume.record.volume().epoch();
-}
-
 bool can_start_change(const Zone& zone, const VolumeState& volume) {
-  return !volume.change && !volume.decision && is_activation_committed(volume) &&
-         !volume.record.volume().is_deleted() && zone.get_time() >= volume.retry_time &&
-         !zone.needs_new_term && !zone.unknown_volumes.contains(volume.id);
+  return is_between_changes(volume.phase) && !volume.decision &&
+         zone.get_time() >= volume.retry_time && !zone.needs_new_term &&
+         !zone.unknown_volumes.contains(volume.id);
 }
 
 void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
@@ -218,7 +214,7 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) 
     witness->is_confirmed = true;
   }
   volume.is_sealed = true;
-  ++zone.running_change_count;
+  zone.set_phase(volume, VolumePhase::kChanging);
   reset_resend_timer(volume);
   zone.index_volume(volume);
 }
@@ -256,7 +252,7 @@ void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) 
 void cancel_change(Zone& zone, VolumeState& volume) {
   if (volume.change) {
     volume.change.reset();
-    --zone.running_change_count;
+    zone.set_phase(volume, VolumePhase::kRetrying);
     zone.index_volume(volume);
   }
 }
@@ -273,14 +269,15 @@ void finish_change(Zone& zone, VolumeState& volume, proto::ChainDecision decisio
   if (!has_two_full_members(record)) {
     withdraw_delete_orders(record);
   }
-  cancel_change(zone, volume);
+  volume.change.reset();
+  zone.set_phase(volume, VolumePhase::kCommitting);
+  zone.index_volume(volume);
   volume.activation_time = zone.get_time();
   volume.confirmed_witness = NodeId::kNone;
   volume.stall = {};
   volume.retry_backoff.reset();
   zone.blockers.erase(volume.id);
   zone.creating_volumes.erase(volume.id);
-  zone.activating_volumes.insert(volume.id);
   ++zone.counters.completed_chain_change_count;
 }
 

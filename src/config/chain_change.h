@@ -8,8 +8,6 @@
 
 namespace catena::config {
 
-// Also false until the record of a new volume is committed.
-bool is_activation_committed(const VolumeState& volume);
 // Returns whether the last activation is committed and no change runs or has just failed.
 bool can_start_change(const Zone& zone, const VolumeState& volume);
 // Requires can_start_change, and at least two `members`, all commandable.

@@ -50,7 +50,7 @@ VolumeState* find_or_restore_volume(Zone& zone, ServerState& server,
     return nullptr;
   }
   count_probe("config.replica_of_deleted_volume");
-  volume = &zone.add_volume(status.volume_id());
+  volume = &zone.add_volume(status.volume_id(), VolumePhase::kDeleting);
   volume->record.mutable_volume()->set_is_deleted(true);
   return volume;
 }

@@ -222,14 +222,14 @@ void Leader::handle_volume_commit(VolumeId id) {
   const proto::VolumeRecord* record = zone_.committed.find_volume(id);
   if (volume != nullptr && record != nullptr) {
     volume->committed_revision = record->volume().revision();
-    volume->committed_epoch = record->volume().epoch();
+    if (volume->phase == VolumePhase::kCommitting &&
+        record->volume().epoch() == volume->record.volume().epoch()) {
+      zone_.set_phase(*volume, VolumePhase::kActivating);
+    }
     if (!volume->change) {
       reset_resend_timer(*volume);
     }
     zone_.queue.push(*volume);
-  }
-  if (volume == nullptr || is_activation_committed(*volume)) {
-    zone_.activating_volumes.erase(id);
   }
 }
 

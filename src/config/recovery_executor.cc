@@ -58,9 +58,10 @@ void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {
     start_background_change(zone_, *volume, request.members);
   } else {
     count_probe("config.chain_request_refused");
+    if (volume->phase == VolumePhase::kSettled) {
+      zone_.set_phase(*volume, VolumePhase::kRetrying);
+    }
   }
-  // The request has set the scheduler's flag; the evaluation clears it.
-  volume->is_changing_for_scheduler = true;
   zone_.queue.push(*volume);
 }
 

@@ -154,8 +154,19 @@ void count_inactive_members(Zone& zone, VolumeState& volume) {
   }
 }
 
-// Returns whether the volume is changing, from the start of a change until its members are active.
-bool evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+VolumePhase get_phase_between_changes(const Zone& zone, const VolumeState& volume) {
+  if (volume.is_sealed) {
+    return zone.get_time() < volume.retry_time ? VolumePhase::kRetrying : VolumePhase::kSettled;
+  }
+  const auto is_prepared = [&](const proto::Member& member) {
+    return get_member_state(zone, volume, member) == MemberState::kPrepared;
+  };
+  return std::ranges::any_of(volume.record.volume().members(), is_prepared)
+             ? VolumePhase::kActivating
+             : VolumePhase::kSettled;
+}
+
+void evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) {
   if (volume.decision) {
     adopt_decision(zone, volume);
   }
@@ -170,20 +181,14 @@ bool evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) 
   } else if (volume.change) {
     advance_change(zone, detector, volume);
   }
-  if (volume.change || !is_activation_committed(volume)) {
-    return true;
+  if (!is_between_changes(volume.phase)) {
+    return;
   }
   deliver_record(zone, volume);
-  const bool is_postponed = zone.get_time() < volume.retry_time;
-  if (is_postponed) {
+  if (zone.get_time() < volume.retry_time) {
     zone.queue.push_at(volume, volume.retry_time);
   }
-  if (volume.is_sealed) {
-    return is_postponed;
-  }
-  return std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
-    return get_member_state(zone, volume, member) == MemberState::kPrepared;
-  });
+  zone.set_phase(volume, get_phase_between_changes(zone, volume));
 }
 
 }  // namespace
@@ -198,13 +203,10 @@ void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
 
 void evaluate_volume(Zone& zone, FailureDetector& detector, VolumeState& volume) {
   count_inactive_members(zone, volume);
-  if (volume.record.volume().is_deleted()) {
+  if (volume.phase == VolumePhase::kDeleting) {
     evaluate_deleted_volume(zone, volume);
-    return;
-  }
-  const bool is_changing = evaluate_chain(zone, detector, volume);
-  if (std::exchange(volume.is_changing_for_scheduler, is_changing) != is_changing) {
-    zone.scheduler.set_changing(volume.id, is_changing);
+  } else {
+    evaluate_chain(zone, detector, volume);
   }
 }
 
@@ -242,6 +244,7 @@ void delete_volume(Zone& zone, VolumeState& volume) {
   record.clear_members();
   record.clear_retained();
   cancel_change(zone, volume);
+  zone.set_phase(volume, VolumePhase::kDeleting);
   zone.unlist_volume(volume);
   zone.write_volume(volume);
 }

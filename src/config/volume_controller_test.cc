@@ -26,7 +26,7 @@ class VolumeControllerTest : public ZoneFixture {
       server.liveness = Liveness::kReachable;
       server.heartbeat.set_incarnation(1);
       zone_.publish_server(server);
-      *record.add_members() = make_member(server, false);
+      record.add_members()->set_server(server.record.id());
       volume_.replicas.push_back({.server = server.id,
                                   .is_full = true,
                                   .prepared_epoch = kOldEpoch,
@@ -39,7 +39,7 @@ class VolumeControllerTest : public ZoneFixture {
 
   void confirm_commit() {
     volume_.committed_revision = volume_.record.volume().revision();
-    volume_.committed_epoch = volume_.record.volume().epoch();
+    zone_.set_phase(volume_, VolumePhase::kActivating);
   }
 
   // The statuses of all members still describe kOldEpoch afterwards.

@@ -39,7 +39,7 @@ void VolumeQueue::start() {
 
 void VolumeQueue::push(VolumeState& volume) {
   VolumePriority priority = VolumePriority::kBackground;
-  if (volume.change || volume.is_changing_for_scheduler) {
+  if (volume.phase != VolumePhase::kSettled && volume.phase != VolumePhase::kDeleting) {
     priority = VolumePriority::kChanging;
   } else if (is_stalled(volume, loop_.get_time())) {
     priority = VolumePriority::kStalled;

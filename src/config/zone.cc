@@ -58,11 +58,12 @@ void load_volumes(Zone& zone) {
   std::ranges::sort(ids);
   zone.volumes.reserve(ids.size());
   for (const VolumeId id : ids) {
-    VolumeState& volume = zone.add_volume(id);
-    volume.record = *zone.committed.find_volume(id);
+    const proto::VolumeRecord& committed = *zone.committed.find_volume(id);
+    VolumeState& volume = zone.add_volume(
+        id, committed.volume().is_deleted() ? VolumePhase::kDeleting : VolumePhase::kSettled);
+    volume.record = committed;
     const proto::Volume& record = volume.record.volume();
     volume.committed_revision = record.revision();
-    volume.committed_epoch = record.epoch();
     zone.index_volume(volume);
     zone.scheduler.update_volume(record);
     if (!record.is_deleted()) {
@@ -120,11 +121,26 @@ VolumeState* Zone::find_volume(VolumeId id) {
   return entry == volumes.end() ? nullptr : entry->second.get();
 }
 
-VolumeState& Zone::add_volume(VolumeId id) {
+VolumeState& Zone::add_volume(VolumeId id, VolumePhase initial_phase) {
   VolumeState& volume = *(volumes[id] = std::make_unique<VolumeState>());
   volume.id = id;
+  volume.phase = initial_phase;
+  ++phase_counts_[std::to_underlying(initial_phase)];
   volume.record.mutable_volume()->mutable_spec()->set_id(id);
   return volume;
+}
+
+void Zone::set_phase(VolumeState& volume, VolumePhase next_phase) {
+  const VolumePhase previous_phase = std::exchange(volume.phase, next_phase);
+  if (previous_phase == next_phase) {
+    return;
+  }
+  CATENA_CHECK(is_valid_transition(previous_phase, next_phase),
+               "volume={} cannot go from phase={} to phase={}", volume.id,
+               std::to_underlying(previous_phase), std::to_underlying(next_phase));
+  --phase_counts_[std::to_underlying(previous_phase)];
+  ++phase_counts_[std::to_underlying(next_phase)];
+  scheduler.set_changing(volume.id, next_phase != VolumePhase::kSettled);
 }
 
 void Zone::list_volume(const VolumeState& volume) {
@@ -199,6 +215,7 @@ void Zone::erase_volume(VolumeState& volume) {
   volume.record.Clear();
   index_volume(volume);
   committer.erase_volume(id);
+  --phase_counts_[std::to_underlying(volume.phase)];
   volumes.erase(id);
 }
 

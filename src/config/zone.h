@@ -2,8 +2,8 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <map>
 #include <string>
 
@@ -71,7 +71,12 @@ struct Zone : ReplicaContext {
   VolumeState* find_volume(VolumeId id);
   VolumeState& get_volume(VolumeId id) { return *volumes.at(id); }
   [[nodiscard]] const VolumeState& get_volume(VolumeId id) const { return *volumes.at(id); }
-  VolumeState& add_volume(VolumeId id);
+  VolumeState& add_volume(VolumeId id, VolumePhase initial_phase = VolumePhase::kCommitting);
+  // Aborts on an invalid transition. Tells the scheduler whether it may decide about the volume.
+  void set_phase(VolumeState& volume, VolumePhase next_phase);
+  [[nodiscard]] std::uint64_t count_volumes(VolumePhase volume_phase) const {
+    return phase_counts_[std::to_underlying(volume_phase)];
+  }
   // Adds the volume to the names and to its tenant's totals, or removes it from them.
   void list_volume(const VolumeState& volume);
   void unlist_volume(const VolumeState& volume);
@@ -122,8 +127,6 @@ struct Zone : ReplicaContext {
   absl::btree_set<VolumeId> creating_volumes;
   absl::btree_set<VolumeId> incomplete_volumes;
   absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
-  absl::flat_hash_set<VolumeId> activating_volumes;  // Their new epoch awaits its commit.
-  std::uint64_t running_change_count = 0;
   std::uint64_t retained_replica_count = 0;
   std::uint64_t delete_order_count = 0;
   bool needs_new_term = false;  // A volume has used up the epochs of this term.
@@ -133,6 +136,7 @@ struct Zone : ReplicaContext {
   void send_commands();
 
   absl::flat_hash_map<NodeId, ServerState*> server_index_;
+  std::array<std::uint64_t, kVolumePhaseCount> phase_counts_{};
   std::vector<NodeId> commanded_servers_;
   Task send_task_;
 };

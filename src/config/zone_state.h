@@ -12,6 +12,7 @@
 #include "base/backoff.h"
 #include "change/coordinator.h"
 #include "config/records.pb.h"
+#include "config/volume_phase.h"
 #include "recovery/types.h"
 
 // What the leader knows about servers, volumes and tenants. Only the `record` fields are
@@ -136,8 +137,8 @@ using StatusesByServer = std::map<NodeId, proto::ReplicaStatus>;
 
 struct VolumeState {
   VolumeId id = 0;
-  Epoch committed_epoch = 0;
-  std::unique_ptr<ChainChange> change;
+  VolumePhase phase = VolumePhase::kCommitting;
+  std::unique_ptr<ChainChange> change;  // Exactly in kChanging.
   VolumePriority queued_priority = VolumePriority::kNotQueued;
   Stall stall;
 
@@ -166,7 +167,6 @@ struct VolumeState {
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};
   TimePoint wakeup_time = kNever;
-  bool is_changing_for_scheduler = false;
 };
 
 struct TenantState {

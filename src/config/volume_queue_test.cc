@@ -16,6 +16,7 @@ class VolumeQueueTest : public ::testing::Test {
     const TimePoint now = world_.get_loop().get_time();
     VolumeState& volume = volumes_[id];
     volume.id = id;
+    volume.phase = VolumePhase::kSettled;
     volume.stall = {.start_time = now - age,
                     .report_time = now,
                     .waiting_request_count = waiting_request_count};

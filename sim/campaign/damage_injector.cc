@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "chain/metadata.pb.h"
 #include "chain/range_map.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
@@ -20,7 +21,7 @@ bool is_deleted(Guest& guest) {
   return guest.get_volume().expected_errors.contains(IoStatus::kDeleted);
 }
 
-// Returns the unreadable blocks of each replica on `snapshot`.
+// Returns the unreadable blocks of each full replica on `snapshot`.
 BlocksByVolume find_unreadable_blocks(Cluster& cluster, NodeId server, DiskImage snapshot) {
   World& world = cluster.get_world();
   SimulatedLoop loop(world);
@@ -37,6 +38,10 @@ BlocksByVolume find_unreadable_blocks(Cluster& cluster, NodeId server, DiskImage
       "damage: {} cannot open a store with damaged blocks and pages", server);
   BlocksByVolume blocks;
   for (const RecoveredReplica& replica : store->value()->take_recovered_replicas()) {
+    if (proto::ReplicaMetadata metadata;
+        !metadata.ParseFromString(replica.metadata) || !metadata.gaps().empty()) {
+      continue;  // A move may have started.
+    }
     load_range_map(
         *store->value(), replica.volume, {0, kMaxVolumeBlockCount},
         [&](const Result<RangeMap>& map) {

@@ -145,6 +145,19 @@ groups:
         annotations:
           summary: "I/O of {{ $value }} volumes waits at {{ $labels.instance }}."
           runbook: docs/runbook.md#catenaguestiostalled
+      - alert: CatenaGuestLatencyHigh
+        expr: max(catena_problems{kind="guest_latency"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of guests' writes is three times its usual value."
+          runbook: docs/runbook.md#catenaguestlatencyhigh
+      - alert: CatenaCertificateExpiring
+        expr: max(catena_problems{kind="certificate_expiry"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate expires within 90 days."
+          runbook: docs/runbook.md#catenacertificateexpiring
       - alert: CatenaGuestErrors
         expr: sum by (instance, error) (increase(catena_gateway_errors_total{error=~"EIO|ENOSPC"}[5m])) > 0
         labels: {severity: critical}

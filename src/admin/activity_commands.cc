@@ -32,7 +32,7 @@ TableRow make_row(const std::string& name, const std::string& owner,
           format_latencies(io.read_p50_seconds(), io.read_p99_seconds()),
           format_latencies(io.write_p50_seconds(), io.write_p99_seconds()),
           fmt::format("{:.0f}", std::ceil(io.errors_per_second())),
-          fmt::format("{:.0f}%", 100 * io.throttled_seconds_per_second())};
+          fmt::format("{:.2f} s/s", io.throttled_seconds_per_second())};
 }
 
 void print_top(const admin::TopRequest& request, const admin::TopList& list) {
@@ -114,8 +114,8 @@ std::string describe_io(const admin::IoStatistics& io) {
   std::vector<std::string> parts;
   const auto add_requests = [&](const char* noun, double iops, double bandwidth, double p99) {
     if (iops > 0) {
-      parts.push_back(fmt::format("{:.0f} {}/s, {}, p99 {}", iops, noun,
-                                  format_bandwidth(bandwidth), format_latency(p99)));
+      parts.push_back(fmt::format("{:.0f} {}/s, {}{}", iops, noun, format_bandwidth(bandwidth),
+                                  p99 > 0 ? ", p99 " + format_latency(p99) : ""));
     }
   };
   add_requests("writes", io.write_iops(), io.write_bandwidth(), io.write_p99_seconds());

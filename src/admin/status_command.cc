@@ -1,5 +1,6 @@
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "admin/command_support.h"
@@ -44,16 +45,20 @@ std::vector<TableRow> describe_live_state(const ClusterStatus& status) {
   const ClusterStatus::Volumes& volumes = status.volumes();
   const ClusterStatus::Servers& servers = status.servers();
   const ClusterStatus::Summary& summary = status.summary();
+  const bool are_guests_affected =
+      std::ranges::any_of(status.problems(), [](const admin::Problem& problem) {
+        return problem.kind().starts_with("guest_") || problem.kind().starts_with("gateway_");
+      });
   std::vector<TableRow> rows{
       {"Status:", summary.headline()},
       {"Guests:", summary.guests()},
       {"Data:", summary.data()},
       {"Survives:", summary.survives()},
-      {"Volumes:", format_counts({{volumes.healthy(),
-                                   summary.level() == "ok" ? "healthy" : "with three copies"},
-                                  {volumes.degraded(), "degraded"},
-                                  {volumes.unavailable(), "unavailable"},
-                                  {volumes.creating(), "being created"}})},
+      {"Volumes:",
+       format_counts({{volumes.healthy(), are_guests_affected ? "with three copies" : "healthy"},
+                      {volumes.degraded(), "degraded"},
+                      {volumes.unavailable(), "unavailable"},
+                      {volumes.creating(), "being created"}})},
       {"Servers:", format_counts({{servers.up(), "up"},
                                   {servers.unreachable(), "unreachable"},
                                   {servers.disk_failed(), "with a failed disk"},

@@ -70,7 +70,7 @@ void add_tenants(const Zone& zone, Ranking<std::string_view> ranking, admin::Top
     }
   }
   for (const std::string_view name : ranking.take_highest()) {
-    add_entry(list, name, "", zone.guests.tenants.find(name)->second.load);
+    add_entry(list, name, "", zone.guests.tenants.find(std::string(name))->second.load);
   }
 }
 

@@ -15,7 +15,8 @@ std::uint64_t count_requests(const proto::RequestCounts& counts) {
                      std::uint64_t{0});
 }
 
-void GuestLoad::add_activity(const proto::VolumeActivity& activity, int sign) {
+void GuestLoad::add_activity(const proto::VolumeActivity& activity, int sign,
+                             ThrottledLatency throttled_latency) {
   const double factor = kRateScale * 1e9 / static_cast<double>(activity.period_ns());
   const auto get_rate = [=](std::uint64_t count) {
     return sign *
@@ -24,6 +25,9 @@ void GuestLoad::add_activity(const proto::VolumeActivity& activity, int sign) {
   const auto add_requests = [&](const proto::RequestCounts& counts, Requests& requests) {
     requests.request_rate += get_rate(count_requests(counts));
     requests.byte_rate += get_rate(counts.byte_count());
+    if (activity.throttled_ns() != 0 && throttled_latency == ThrottledLatency::kOmitted) {
+      return;
+    }
     requests.latency_microsecond_rate += get_rate(counts.total_latency_ns() / 1000);
     std::size_t bucket = counts.first_bucket();
     for (const std::uint32_t count : counts.latency_counts()) {

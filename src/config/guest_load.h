@@ -15,8 +15,13 @@ std::uint64_t count_requests(const proto::RequestCounts& counts);
 // restores the previous sum exactly.
 class GuestLoad {
  public:
+  // The wait for a limit is part of a guest's latency, but says nothing about servers or the zone,
+  // whose p99 it would dominate.
+  enum class ThrottledLatency : std::uint8_t { kIncluded, kOmitted };
+
   // `sign` is 1 to add the report, and -1 to remove it.
-  void add_activity(const proto::VolumeActivity& activity, int sign);
+  void add_activity(const proto::VolumeActivity& activity, int sign,
+                    ThrottledLatency throttled_latency = ThrottledLatency::kIncluded);
 
   [[nodiscard]] bool is_empty() const { return report_count_ == 0; }
   [[nodiscard]] admin::IoStatistics describe() const;

@@ -5,11 +5,10 @@
 namespace catena::config {
 namespace {
 
-constexpr std::size_t kMaxReportsPerSecond = 10'000;
+constexpr std::size_t kMaxReportsPerSecond = 4000;
 constexpr std::size_t kHistoryLength = 3600;
 // A gateway reports with its keep-alive, once a second, and retries after up to another second.
 constexpr Duration kReportLateness = 2s;
-constexpr Duration kMinStall = 2s;
 
 void add_incident(GuestMonitor::Incidents& incidents, VolumeId volume, NodeId gateway,
                   std::uint64_t count, TimePoint now) {
@@ -44,7 +43,7 @@ void GuestMonitor::add_activity(NodeId gateway, const proto::Volume& volume,
   add_incident(no_space_errors, id, gateway, activity.errors().no_space(), now);
   add_incident(io_errors, id, gateway, activity.errors().io(), now);
   add_incident(fenced_errors, id, gateway, activity.errors().fenced(), now);
-  if (const Duration wait(activity.waiting_ns()); wait >= kMinStall) {
+  if (const Duration wait(activity.waiting_ns()); wait > 0ns) {
     stalls[id] = {gateway, now, static_cast<std::uint64_t>(wait / 1s)};
   } else if (const auto stall = stalls.find(id);
              stall != stalls.end() && stall->second.gateway == gateway) {
@@ -74,10 +73,10 @@ void GuestMonitor::add_activity(NodeId gateway, const proto::Volume& volume,
 }
 
 void GuestMonitor::apply_report(const Report& report, int sign) {
-  zone.add_activity(report.activity, sign);
+  zone.add_activity(report.activity, sign, GuestLoad::ThrottledLatency::kOmitted);
   report.tenant->load.add_activity(report.activity, sign);
   for (const NodeId server : report.servers) {
-    servers[server].add_activity(report.activity, sign);
+    servers[server].add_activity(report.activity, sign, GuestLoad::ThrottledLatency::kOmitted);
   }
 }
 
@@ -110,10 +109,10 @@ void GuestMonitor::expire_reports(TimePoint now) {
       update_volume(id, volume);
     }
   }
+  const Duration lifetime = std::max(kIncidentLifetime, 2 * get_report_interval());
   for (Incidents* incidents : {&no_space_errors, &io_errors, &fenced_errors}) {
-    absl::erase_if(*incidents, [now](const auto& entry) {
-      return now - entry.second.time > kIncidentLifetime;
-    });
+    absl::erase_if(*incidents,
+                   [=](const auto& entry) { return now - entry.second.time > lifetime; });
   }
 }
 

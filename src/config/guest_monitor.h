@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <map>
@@ -24,7 +25,7 @@ LoadMetrics get_load_metrics(const admin::IoStatistics& io);
 // its tenant, its servers and the zone, so that no query has to add up all volumes.
 class GuestMonitor {
  public:
-  // Errors and stalls are shown for this long after their last report.
+  // Errors are shown for at least this long after their last report.
   static constexpr Duration kIncidentLifetime = 30s;
 
   struct RequestTotals {
@@ -72,10 +73,10 @@ class GuestMonitor {
   [[nodiscard]] Duration get_report_interval() const;
   [[nodiscard]] GuestLoad get_volume_load(VolumeId id) const;
 
-  // Never iterated in a way that depends on its order.
+  // No result depends on the order of the hash maps.
   absl::flat_hash_map<VolumeId, Volume> volumes;
-  std::map<std::string, Tenant, std::less<>> tenants;
-  std::map<NodeId, GuestLoad> servers;
+  absl::node_hash_map<std::string, Tenant> tenants;
+  absl::node_hash_map<NodeId, GuestLoad> servers;
   std::map<NodeId, Gateway> gateways;  // Without their shards.
   GuestLoad zone;
   Incidents no_space_errors;

@@ -110,7 +110,8 @@ std::vector<Problem> list_server_problems(Zone& zone) {
     } else if (condition == "unreachable" && server.liveness == Liveness::kUnreachable) {
       (record.mode() == proto::ServerRecord::MAINTENANCE ? in_maintenance : unreachable)
           .push_back(id);
-    } else if (condition == "ok" && has_blank_disk(zone, server)) {
+    } else if (condition == "ok" && server.inactive_chain_count != 0 &&
+               has_blank_disk(zone, server)) {
       blank.push_back(id);
     }
   }

@@ -6,7 +6,7 @@
 namespace catena {
 namespace {
 
-constexpr Duration kUrgentWaitingTime = 1s;
+constexpr Duration kMinStall = 2s;
 
 }  // namespace
 
@@ -36,16 +36,21 @@ void ActivityMeter::add_throttling(TimePoint now, Duration delay) {
 
 void ActivityMeter::finish_period(VolumeId volume, TimePoint now, Duration interval,
                                   Duration waiting_time, proto::GuestReport& report) {
-  if (!has_request_ && waiting_time == 0ns) {
+  const bool has_error = errors_.ByteSizeLong() != 0;
+  const bool is_stalled = waiting_time >= kMinStall;
+  const bool has_changed =
+      std::exchange(is_stalled_, is_stalled) != is_stalled || (has_error && !has_reported_error_);
+  if (!has_request_ && !is_stalled && !has_changed) {
     period_start_ = now;
+    has_reported_error_ = false;
     throttled_time_ = 0ns;
     throttling_end_ = now;
     return;
   }
-  const bool has_error = errors_.ByteSizeLong() != 0;
-  if (now - period_start_ < interval && !has_error && waiting_time < kUrgentWaitingTime) {
+  if (now - period_start_ < interval && !has_changed) {
     return;
   }
+  has_reported_error_ = has_error;
   proto::VolumeActivity& activity = *report.add_volumes();
   activity.set_volume_id(volume);
   activity.set_period_ns((now - std::exchange(period_start_, now)).count());
@@ -56,7 +61,7 @@ void ActivityMeter::finish_period(VolumeId volume, TimePoint now, Duration inter
   }
   const Duration future_time = std::max<Duration>(throttling_end_ - now, 0ns);
   activity.set_throttled_ns((std::exchange(throttled_time_, future_time) - future_time).count());
-  activity.set_waiting_ns(waiting_time.count());
+  activity.set_waiting_ns(is_stalled ? waiting_time.count() : 0);
   requests_ = {};
   has_request_ = false;
 }

@@ -19,8 +19,9 @@ class ActivityMeter {
   // A request waits for the volume's limits from `now` for `delay`.
   void add_throttling(TimePoint now, Duration delay);
 
-  // Adds the period to `report` and starts the next, if it has lasted for `interval` or has an
-  // error or a stall. `waiting_time` is the age of the oldest unanswered request.
+  // Adds the period to `report` and starts the next, if it has lasted for `interval`, errors have
+  // begun, or a stall has begun or ended. `waiting_time` is the age of the oldest unanswered
+  // request.
   void finish_period(VolumeId volume, TimePoint now, Duration interval, Duration waiting_time,
                      proto::GuestReport& report);
 
@@ -34,6 +35,8 @@ class ActivityMeter {
 
   TimePoint period_start_;
   bool has_request_ = false;
+  bool has_reported_error_ = false;  // In the previous period.
+  bool is_stalled_ = false;
   std::array<Requests, 2> requests_;  // Reads, and writes.
   proto::ErrorCounts errors_;
   Duration throttled_time_{};  // Until throttling_end_, which may lie in the future.

@@ -227,7 +227,7 @@ void ConfigClient::add_listing(proto::GatewayRequest& request) {
 
 // Reports travel with the keep-alives, so a volume is due at the one that is nearest to its time.
 void ConfigClient::add_guest_report(proto::GatewayRequest& request) {
-  if (leader_ == replica_ && request_time_ >= next_guest_report_time_) {
+  if (leader_ == replica_ && request_time_ >= next_guest_report_time_ && !is_leader_backlogged()) {
     next_guest_report_time_ = request_time_ + kKeepAliveInterval;
     handler_.collect_activity(activity_interval_ - (kKeepAliveInterval / 2),
                               *request.mutable_guest_report());

@@ -364,7 +364,10 @@ std::uint64_t Zone::sum_uncopied_bytes(const Volume& volume) const {
   for (const Replica& replica : volume.replicas) {
     has_source |= is_present(replica);
     if (is_present(replica) && replica.role != ReplicaRole::kDeleting && !is_leaving(replica)) {
-      sizes.push_back(volume.get_remaining_bytes(replica));
+      // A new copy holds nothing outdated, whereas its missing_bytes count every overwrite.
+      const bool is_new_copy = volume.is_active(replica) && replica.gaps.contains(1);
+      sizes.push_back(is_new_copy && volume.copy_count > 0 ? volume.get_allocation_bytes(replica)
+                                                           : volume.get_remaining_bytes(replica));
     }
   }
   std::ranges::sort(sizes);

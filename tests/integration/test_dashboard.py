@@ -56,7 +56,9 @@ def test_dashboard_shows_guests_and_explains_each_volume(cluster):
     cluster.create_volume("limited", "1G", "--iops-limit", 50)
     cluster.create_volume("idle", "1M", "--count", 20)
     api = AdminApi(cluster)
-    with run_writer(cluster, "limited"), open_dashboard(api.get_address(), api.token) as browser:
+    cluster.create_volume("steady")
+    with run_writer(cluster, "limited"), run_writer(cluster, "steady", 1, "4k", "--rate_iops=20"), \
+            open_dashboard(api.get_address(), api.token) as browser:
         wait_for_text(browser, "#top-rows", "limited")
         wait_for_text(browser, "#latency", "write p99")
         wait_until(lambda: "L" in browser.execute_script(

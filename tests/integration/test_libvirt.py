@@ -58,7 +58,8 @@ def hosts(work_directory):
 
 
 @pytest.mark.parametrize("element", ["disk", "commandline"])
-def test_domain_with_tls_starts_resizes_and_migrates(cluster, hosts, work_directory, element):
+def test_domain_with_tls_is_resized_migrated_and_backed_up(cluster, hosts, work_directory,
+                                                           element):
     cluster.create_volume("data", "1G")
     cluster.run("credential", "create", "vm", "--tenant", "default")
     cluster.run("tenant", "certificate", "vm", "--dir", work_directory / "tls")
@@ -96,6 +97,16 @@ def test_domain_with_tls_starts_resizes_and_migrates(cluster, hosts, work_direct
     source.run("migrate", "--live", "vm", target.uri, f"unix://{work_directory}/migration")
     assert target.run("domstate", "vm").stdout.strip() == "running"
     target.write_block(GIB + 4096, 3)
-    with cluster.connect("data") as handle:
-        assert handle.pread(4096, 0) == b"\1" * 4096
-        assert handle.pread(8192, GIB) == b"\2" * 4096 + b"\3" * 4096
+
+    image = work_directory / "backup.qcow2"
+    target.call_monitor("drive-backup", device=target.get_disk()["inserted"]["node-name"],
+                        sync="full", format="qcow2", target=str(image),
+                        **{"job-id": "backup", "auto-dismiss": False})
+    wait_until(lambda: target.call_monitor("query-jobs")[0]["status"] == "concluded",
+               "the backup has ended")
+    target.call_monitor("job-dismiss", id="backup")
+    cluster.run("volume", "import", "restored", image)
+    for volume in ("data", "restored"):
+        with cluster.connect(volume) as handle:
+            assert handle.pread(4096, 0) == b"\1" * 4096
+            assert handle.pread(8192, GIB) == b"\2" * 4096 + b"\3" * 4096

@@ -162,3 +162,17 @@ def test_gateway_refuses_to_serve_remote_clients_without_tls(cluster: Cluster) -
                                   config_file.read_text()))
     error = cluster.run_failing("gateway", "--config", config_file)
     assert "192.0.2.1:10809" in error and "loopback" in error
+
+
+def test_credential_changes_leave_other_tenants_alone(cluster: Cluster) -> None:
+    other = TlsClient(cluster, "psk", "other", "beta")
+    handle = other.connect("beta0")
+    cluster.run("tenant", "create", "gamma")
+    deleted = TlsClient(cluster, "psk", "deleted", "gamma")
+    assert deleted.list_volumes() == []
+    cluster.run("tenant", "delete", "gamma")
+    TlsClient(cluster, "psk", "later", "alpha").connect("alpha0").pread(512, 0)
+    with pytest.raises(nbd.Error):
+        deleted.connect("", is_listing=True).opt_list(lambda name, description: None)
+    handle.pread(512, 0)
+    other.connect("beta1").pread(512, 0)

@@ -54,17 +54,24 @@ function createRow(cells) {
   return row;
 }
 
+// Sets the parts of `text` between backticks as code.
+function createSentence(text, tag = "span", className = "") {
+  const element = createElement(tag, className);
+  element.append(...text.split("`").map((part, index) => (index % 2 === 0 ? part : createElement("code", "", part))));
+  return element;
+}
+
 // Takes a problem, or the explanation of a volume.
 function appendAdvice(parent, { reason, action, command, warning }) {
-  parent.append(reason);
-  if (action || command) {
-    const advice = parent.appendChild(createElement("div", "muted", action));
-    if (command) {
-      advice.append(createElement("code", "", command));
-    }
+  parent.append(createSentence(reason));
+  if (action) {
+    parent.append(createSentence(action, "div", "muted"));
+  }
+  if (command) {
+    parent.appendChild(createElement("div", "muted", "Run: ")).append(createElement("code", "", command));
   }
   if (warning) {
-    parent.append(createElement("div", "loss critical", `Can lose data: ${warning}`));
+    parent.append(createSentence(`Can lose data: ${warning}`, "div", "loss critical"));
   }
   return parent;
 }

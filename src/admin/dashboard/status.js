@@ -30,7 +30,7 @@ function renderCharts({ history, time, guests, summary, recovery }) {
   drawChart(getElement("copy-chart"), history, time, {
     series: { copy_bandwidth: "accent" }, format: formatRate, minimum: 4096, isBinary: true,
     limit: recovery.zone_bandwidth });
-  setText("latency", guests.write_iops > 0 ? `${formatLatency(guests.write_p99_seconds)} write p99` : "No writes");
+  setText("latency", guests.write_p99_seconds > 0 ? `${formatLatency(guests.write_p99_seconds)} write p99` : "No unthrottled writes");
   setText("iops", formatNumber(Math.round(guests.read_iops + guests.write_iops)));
   setText("guests", summary.guests);
   setText("copy-rate", recovery.paused ? "Paused" : formatRate(history.at(-1)?.copy_bandwidth ?? 0),
@@ -86,7 +86,7 @@ function renderProblems(problems) {
       }
       return [content];
     });
-    item.firstChild.firstChild.data = problem.reason;
+    replaceIfChanged(item.firstChild.firstChild, problem.reason, () => [createSentence(problem.reason)]);
   });
 }
 

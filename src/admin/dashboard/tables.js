@@ -18,7 +18,7 @@ async function updateTop() {
       `${formatSize(io.read_bandwidth + io.write_bandwidth)}/s`, formatQuantile(io.read_p99_seconds),
       formatQuantile(io.write_p99_seconds),
       createElement("span", io.errors_per_second > 0 ? "loss critical" : "", formatNumber(Math.ceil(io.errors_per_second))),
-      `${Math.round(100 * io.throttled_seconds_per_second)}%`])));
+      `${io.throttled_seconds_per_second.toFixed(2)} s/s`])));
 }
 
 // Returns one more volume than the list shows, if that many match.
@@ -37,7 +37,9 @@ async function findVolumes() {
 
 function createVolumeRow(explanation) {
   const { volume, causes } = explanation;
-  const level = { healthy: "", degraded: "notice", unavailable: "critical" }[volume.health] ?? "notice";
+  const isFailing = volume.health !== "unavailable" && causes.some(({ severity }) => severity === "critical");
+  const health = isFailing ? "I/O waits or fails" : volume.health;
+  const level = isFailing ? "critical" : { healthy: "", unavailable: "critical" }[health] ?? "notice";
   const text = createElement("div", "explanation");
   causes.forEach((cause) => appendAdvice(text.appendChild(createElement("div", `cause ${cause.severity}`)), cause));
   appendAdvice(text, explanation);
@@ -46,7 +48,7 @@ function createVolumeRow(explanation) {
     return notes.length > 0 ? `${server} (${notes.join(", ")})` : server;
   });
   return createRow([volume.name, volume.tenant, `${formatSize(volume.used_bytes)} of ${formatSize(volume.size_bytes)}`,
-                    createElement("span", level && `loss ${level}`, `${volume.copy_count}, ${volume.health}`),
+                    createElement("span", level && `loss ${level}`, `${volume.copy_count}, ${health}`),
                     chain.join(" \u203a "), text]);
 }
 

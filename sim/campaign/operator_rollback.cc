@@ -243,6 +243,8 @@ class OperatorRollback {
 
   void check_healed_volume() {
     workload_.wait_until_idle("liveness after a rollback");
+    // A power loss ends only when its connections have timed out. Later checks assume no fault.
+    world_.run_for(2 * cluster_.get_options().network.connection_timeout);
     wait_until_healthy(cluster_);
     workload_.read_volumes();
     check_healed_stores(cluster_);

@@ -1,6 +1,8 @@
 #include "config/benchmark/model_zone.h"
 
 #include <algorithm>
+#include <cmath>
+#include <random>
 
 #include "wire/codec.h"
 
@@ -13,6 +15,8 @@ constexpr Duration kReplyDelay = 10ms;
 constexpr Duration kTickInterval = 10ms;
 constexpr std::uint32_t kTicksPerHeartbeat = 25;
 constexpr std::uint32_t kTicksPerStallReport = 30;
+constexpr Duration kArrivalWindow = 5s;
+constexpr double kZipfExponent = 0.8;
 constexpr std::uint64_t kIncarnation = 1;
 constexpr std::uint64_t kCapacityBytes = 1024 * kGiB;
 
@@ -34,18 +38,28 @@ void ModelZone::subscribe_gateways(std::uint64_t volume_count) {
   }
 }
 
-void ModelZone::cut_off_servers(std::uint32_t server_count, ResumeCallback callback) {
+void ModelZone::cut_off_servers(std::uint32_t server_count, double request_rate,
+                                ResumeCallback callback) {
   cut_off_count_ = server_count;
-  cut_time_ = loop_.get_time();
+  const TimePoint now = loop_.get_time();
+  double total_weight = 0;
+  for (std::size_t rank = 1; rank <= volumes_.size(); ++rank) {
+    total_weight += std::pow(rank, -kZipfExponent);
+  }
   resume_callback_ = std::move(callback);
   for (const auto& [id, volume] : volumes_) {
     const auto lost_count = std::ranges::count_if(
         volume.members(), [&](const proto::Member& member) { return is_cut_off(member.server()); });
-    if (lost_count != 0) {
-      stalled_volumes_[id % kGatewayCount][id] = volume.epoch();
+    std::minstd_rand random(hash_volume_id(id));
+    const double rate = request_rate * std::pow(id, -kZipfExponent) / total_weight;
+    const Duration delay =
+        rate == 0 ? 0s : from_seconds(std::exponential_distribution(rate)(random));
+    if (lost_count != 0 && delay < kArrivalWindow) {
+      arrivals_.emplace_back(now + delay, id);
       resumable_count_ += lost_count < volume.members_size() ? 1 : 0;
     }
   }
+  std::ranges::sort(arrivals_, std::greater());
   CATENA_CHECK(resumable_count_ != 0, "a cut of server_count={} stalls no volume that can resume",
                server_count);
 }
@@ -66,8 +80,25 @@ void ModelZone::send(NodeId peer, Lane /*lane*/, MessageType type, ByteSpan head
   });
 }
 
+// A gateway reports a new stall at once, and the others in turns.
+void ModelZone::start_stalls() {
+  absl::flat_hash_map<std::uint32_t, proto::GatewayRequest> requests;
+  for (; !arrivals_.empty() && arrivals_.back().first <= loop_.get_time(); arrivals_.pop_back()) {
+    const auto [time, id] = arrivals_.back();
+    const Epoch epoch = volumes_.at(id).epoch();
+    stalled_volumes_[id % kGatewayCount][id] = {epoch, time};
+    proto::StalledVolume& stall = *requests[id % kGatewayCount].add_stalled_volumes();
+    stall.set_volume_id(id);
+    stall.set_epoch(epoch);
+  }
+  for (const auto& [gateway, request] : requests) {
+    deliver(make_node_id(Role::kGateway, gateway), MessageType::kGatewayRequest, request);
+  }
+}
+
 void ModelZone::handle_tick() {
   ++tick_count_;
+  start_stalls();
   for (std::uint32_t number = tick_count_ % kTicksPerHeartbeat; number < servers_.size();
        number += kTicksPerHeartbeat) {
     if (number >= cut_off_count_) {
@@ -91,11 +122,11 @@ void ModelZone::send_heartbeat(std::uint32_t number) {
 void ModelZone::report_stalls(std::uint32_t gateway) {
   proto::GatewayRequest request;
   if (!is_leader_backlogged_) {
-    for (const auto& [volume, epoch] : stalled_volumes_[gateway]) {
+    for (const auto& [volume, known] : stalled_volumes_[gateway]) {
       proto::StalledVolume& stall = *request.add_stalled_volumes();
       stall.set_volume_id(volume);
-      stall.set_epoch(epoch);
-      stall.set_stalled_ns((loop_.get_time() - cut_time_).count());
+      stall.set_epoch(known.epoch);
+      stall.set_stalled_ns((loop_.get_time() - known.start_time).count());
     }
   }
   deliver(make_node_id(Role::kGateway, gateway), MessageType::kGatewayRequest, request);
@@ -105,7 +136,7 @@ void ModelZone::register_server(std::uint32_t number) {
   proto::Registration registration;
   registration.set_incarnation(kIncarnation);
   registration.set_disk_id(number + 1);
-  registration.set_address(fmt::format("192.0.2.{}:{}", number % 256, 7000 + number));
+  registration.set_address(fmt::format("198.18.{}.{}:7500", number / 256, number % 256));
   registration.set_rack(fmt::format("rack-{}", number / kServersPerRack));
   registration.mutable_space()->set_capacity_bytes(kCapacityBytes);
   for (const auto& [volume, status] : servers_[number].replicas) {
@@ -170,9 +201,9 @@ void ModelZone::apply_update(const proto::GatewayUpdate& update) {
     if (cut_off_count_ == 0) {
       volumes_[id] = volume;
     } else if (const auto entry = stalled.find(id);
-               entry != stalled.end() && entry->second < volume.epoch()) {
+               entry != stalled.end() && entry->second.epoch < volume.epoch()) {
+      stalls_.push_back(loop_.get_time() - entry->second.start_time);
       stalled.erase(entry);
-      stalls_.push_back(loop_.get_time() - cut_time_);
       if (stalls_.size() == resumable_count_) {
         resume_callback_(stalls_);
       }

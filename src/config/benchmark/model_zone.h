@@ -21,8 +21,9 @@ class ModelZone final : public Transport {
   ModelZone(EventLoop& loop, std::uint32_t server_count);
 
   void subscribe_gateways(std::uint64_t volume_count);
-  // Silences the first `server_count` servers. Each of their volumes has waiting I/O at once.
-  void cut_off_servers(std::uint32_t server_count, ResumeCallback callback);
+  // Silences the first `server_count` servers. Each of their volumes stalls with its first request
+  // within kArrivalWindow. With a `request_rate` of 0 for the zone, all stall at once.
+  void cut_off_servers(std::uint32_t server_count, double request_rate, ResumeCallback callback);
 
   void set_handler(TransportHandler* handler) override { handler_ = handler; }
   void set_address(NodeId /*peer*/, std::string_view /*address*/) override {}
@@ -41,7 +42,13 @@ class ModelZone final : public Transport {
     std::uint64_t sequence = 0;
   };
 
+  struct Stall {
+    Epoch epoch = 0;
+    TimePoint start_time;
+  };
+
   void handle_tick();
+  void start_stalls();
   void send_heartbeat(std::uint32_t number);
   void report_stalls(std::uint32_t gateway);
   void register_server(std::uint32_t number);
@@ -54,9 +61,9 @@ class ModelZone final : public Transport {
   TransportHandler* handler_ = nullptr;
   std::vector<Server> servers_;
   absl::flat_hash_map<VolumeId, proto::Volume> volumes_;
-  std::vector<absl::flat_hash_map<VolumeId, Epoch>> stalled_volumes_;  // By gateway.
+  std::vector<absl::flat_hash_map<VolumeId, Stall>> stalled_volumes_;  // By gateway.
+  std::vector<std::pair<TimePoint, VolumeId>> arrivals_;               // The latest first.
   std::uint32_t cut_off_count_ = 0;
-  TimePoint cut_time_;
   std::size_t resumable_count_ = 0;
   std::vector<Duration> stalls_;
   ResumeCallback resume_callback_;

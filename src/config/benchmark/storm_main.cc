@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <ctime>
+#include <map>
 
 #include "config/benchmark/model_zone.h"
 #include "config/config_service.h"
@@ -15,32 +17,59 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kCommitDuration = 30ms;
+constexpr std::uint64_t kMaxCreateCount = 100'000;
 constexpr Duration kSettleDuration = 3s;
+constexpr Duration kElectionDuration = 800ms;
 
 class ModelStore final : public MetadataStore {
  public:
   explicit ModelStore(EventLoop& loop) : loop_(loop) {}
 
   void start(MetadataObserver* observer) override {
+    observer_ = observer;
     loop_.defer([observer] {
       observer->handle_snapshot({});
       observer->handle_elected();
     });
   }
-  void commit(const MetadataBatch& /*changes*/, CommitCallback callback) override {
+  void commit(const MetadataBatch& changes, CommitCallback callback) override {
+    for (const MetadataChange& change : changes) {
+      if (is_recording_) {
+        entries_[change.key] = change;
+      }
+    }
     loop_.start_timer(kCommitDuration,
                       [callback = std::move(callback)]() mutable { callback({}); });
   }
-  void resign(Duration /*campaign_delay*/) override { CATENA_CHECK(false, "the leader resigned"); }
+  void resign(Duration /*campaign_delay*/) override {
+    CATENA_CHECK(is_recording_, "the leader resigned");
+  }
+
+  // Leaves the service as a follower. Must precede stop_recording.
+  void end_leadership() {
+    observer_->handle_leader_changed(NodeId::kNone);
+    MetadataBatch snapshot;
+    for (const auto& [key, change] : entries_) {
+      snapshot.push_back(change);
+    }
+    observer_->handle_snapshot(std::move(snapshot));
+  }
+  void start_leadership() { observer_->handle_elected(); }
+  void stop_recording() { is_recording_ = false; }
 
  private:
   EventLoop& loop_;
+  MetadataObserver* observer_ = nullptr;
+  bool is_recording_ = true;
+  std::map<std::string, MetadataChange> entries_;
 };
 
 struct Options {
   std::uint32_t server_count = 900;
   std::uint32_t cut_off_count = 270;
   std::uint64_t volume_count = 60000;
+  double request_rate = 0;
+  bool replaces_leader = false;
 };
 
 double get_thread_cpu_seconds() {
@@ -54,9 +83,10 @@ void wait_until_settled(UringLoop& loop) {
   loop.run();
 }
 
-void create_volumes(UringLoop& loop, ConfigService& service, std::uint64_t count) {
+void create_volumes(UringLoop& loop, ConfigService& service, std::uint64_t first_index,
+                    std::uint64_t count) {
   admin::Request request;
-  request.mutable_create_volume()->set_name("volume-");
+  request.mutable_create_volume()->set_name(fmt::format("v{}-", first_index));
   request.mutable_create_volume()->set_size_bytes(kGiB);
   request.mutable_create_volume()->set_count(count);
   service.handle_admin_request(request, [&loop](Result<admin::Response> result) {
@@ -79,24 +109,34 @@ void run_benchmark(const Options& options) {
   ModelStore store(*loop);
   ConfigService service(*loop, *transport, store, {.self = make_node_id(Role::kConfig, 1)});
   wait_until_settled(*loop);
-  create_volumes(*loop, service, options.volume_count);
+  for (std::uint64_t index = 0; index < options.volume_count; index += kMaxCreateCount) {
+    create_volumes(*loop, service, index, std::min(kMaxCreateCount, options.volume_count - index));
+  }
   zone_loop->post([&] { zone->subscribe_gateways(options.volume_count); });
   wait_until_settled(*loop);
 
+  if (options.replaces_leader) {
+    store.end_leadership();
+    loop->defer(
+        [&] { loop->start_timer(kElectionDuration, [&store] { store.start_leadership(); }); });
+  }
+  store.stop_recording();
   std::vector<Duration> stalls;
   const double start_cpu_seconds = get_thread_cpu_seconds();
   zone_loop->post([&] {
-    zone->cut_off_servers(options.cut_off_count, [&](std::vector<Duration> result) {
-      stalls = std::move(result);
-      loop->stop();
-    });
+    zone->cut_off_servers(options.cut_off_count, options.request_rate,
+                          [&](std::vector<Duration> result) {
+                            stalls = std::move(result);
+                            loop->stop();
+                          });
   });
   loop->run();
+  std::ranges::sort(stalls);
   const auto get_stall = [&](std::size_t percent) {
     return to_seconds(stalls[(stalls.size() - 1) * percent / 100]);
   };
-  fmt::print("{} volumes resumed: first {:.2f} s, p50 {:.2f} s, p99 {:.2f} s; {:.2f} s of CPU\n",
-             stalls.size(), get_stall(0), get_stall(50), get_stall(99),
+  fmt::print("{} volumes resumed: p50 {:.2f} s, p99 {:.2f} s, longest {:.2f} s; {:.2f} s of CPU\n",
+             stalls.size(), get_stall(50), get_stall(99), get_stall(100),
              get_thread_cpu_seconds() - start_cpu_seconds);
 }
 
@@ -110,6 +150,11 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--servers", options.server_count)->check(CLI::PositiveNumber);
   app.add_option("--cut-off", options.cut_off_count)->check(CLI::PositiveNumber);
   app.add_option("--volumes", options.volume_count)->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.request_rate,
+                 "Requests per second; 0 stalls all volumes at once")
+      ->check(CLI::NonNegativeNumber);
+  app.add_flag("--new-leader", options.replaces_leader,
+               "The leader is elected 0.8 s after the cut");
   CLI11_PARSE(app, argc, argv);
   if (options.cut_off_count + catena::kMinMemberCount > options.server_count) {
     fmt::print(stderr, "--cut-off={} must leave at least {} of --servers={}\n",

@@ -80,3 +80,23 @@ def test_replicas_move_off_filling_servers_during_a_correlated_fault(zone):
     zone.start(*victims)
     zone.wait_until_healthy()
     zone.check_stores()
+
+
+def test_brief_fault_on_full_stores_leaves_two_copies(make_cluster):
+    cluster = make_cluster(servers=3, capacity="32M")
+    cluster.run("volume", "create", "v", "--size", "16M", "--count", 4)
+    data = os.urandom(31 * MIB // 4)
+    for index in range(4):
+        with cluster.connect(f"v{index}") as handle:
+            handle.pwrite(data, 0)
+    # It has space for a temporary member, but for no copy.
+    cluster.run("server", "add", "--capacity", "8M")
+    victims = cluster.get_chain("v0")[1:]
+    cluster.kill(*victims)
+    with cluster.connect("v0") as handle:
+        handle.pwrite(data[:64 * KIB], len(data))
+    cluster.start(*victims)
+    wait_until(lambda: cluster.get_status()["volumes"]["by_copy_count"] == [0, 0, 2, 2],
+               "one volume has given up a copy for the second copy of v0")
+    with cluster.connect("v0") as handle:
+        assert handle.pread(len(data) + 64 * KIB, 0) == data + data[:64 * KIB]

@@ -17,7 +17,7 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kCommitDuration = 30ms;
-constexpr std::uint64_t kMaxCreateCount = 100'000;
+constexpr std::uint64_t kMaxCreateCount = 20'000;
 constexpr Duration kSettleDuration = 3s;
 constexpr Duration kElectionDuration = 800ms;
 

@@ -34,9 +34,11 @@ stall are reported early, and nothing is reported while the leader is backlogged
 
 ## Verdicts without absolute latencies
 
-The zone is slow relative to its own median of the last hour. A member is slow relative to the other members, by the
-tenth percentile: with few servers, most of a healthy server's chains include the slow one, so its median is slow
-too, but it still has some fast writes and the slow server has none. A neighbor is named only if it always has a request
+The zone is slow relative to its own median of the last hour. A server is slow relative to the others. With few
+servers, most of a healthy server's chains include the slow one, so medians do not separate them: with one of eight
+servers stopped for 12 ms of every 13 ms, its p50 was 11.3 ms and its neighbors' 8.0 and 7.6 ms. I first compared
+tenth percentiles, on the theory that a slow server has no fast writes. That named nobody in this run, since some writes
+arrive while the server runs. The rule now compares each server's share of fast writes. A neighbor is named only if it always has a request
 in progress, so that 10 IOPS beside 2 IOPS is not called a cause.
 
 The baseline is lost with the leader. A slowdown that lasts for more than half of the history becomes the baseline.

@@ -230,14 +230,16 @@ void add_attach_command(CLI::App& group) {
 
 void print_explanation(const admin::Request& /*request*/, const admin::Response& response) {
   const admin::VolumeExplanation& explanation = response.explanation();
-  const bool is_failing =
-      std::ranges::count(explanation.causes(), "critical", &admin::Problem::severity) != 0;
-  const std::string& health = explanation.volume().health();
-  std::vector<TableRow> rows{
-      {"Health:",
-       is_failing && health == "healthy" ? "three copies, but its I/O waits or fails" : health},
-      {"Chain:", format_chain(explanation.volume())},
-      {"Reason:", explanation.reason()}};
+  const auto has_cause = [&](const char* severity) {
+    return std::ranges::count(explanation.causes(), severity, &admin::Problem::severity) != 0;
+  };
+  std::string health = explanation.volume().health();
+  if (health == "healthy" && (has_cause("critical") || has_cause("warning"))) {
+    health = "three copies, but its I/O is impaired";
+  }
+  std::vector<TableRow> rows{{"Health:", health},
+                             {"Chain:", format_chain(explanation.volume())},
+                             {"Reason:", explanation.reason()}};
   add_advice_rows(explanation.action(), explanation.command(), explanation.warning(), rows);
   if (health != kUnknownState) {
     rows.push_back({"I/O:", describe_io(explanation.io())});

@@ -17,4 +17,11 @@ Duration LatencyHistogram::get_quantile(double quantile) const {
   return 0ns;
 }
 
+std::optional<double> LatencyHistogram::get_fraction_below(Duration latency) const {
+  const auto count = static_cast<double>(std::reduce(counts.begin(), counts.end()));
+  const auto count_below =
+      static_cast<double>(std::reduce(counts.begin(), counts.begin() + get_bucket(latency)));
+  return count > 0 ? std::optional(count_below / count) : std::nullopt;
+}
+
 }  // namespace catena

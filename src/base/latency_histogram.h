@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 
@@ -28,6 +29,9 @@ struct LatencyHistogram {
   }
   // Interpolates within the bucket. Returns 0 if the histogram is empty.
   [[nodiscard]] Duration get_quantile(double quantile) const;
+  // Returns the share of the latencies in the buckets below that of `latency`, or nullopt if the
+  // histogram is empty.
+  [[nodiscard]] std::optional<double> get_fraction_below(Duration latency) const;
 
   std::array<std::int64_t, kBucketCount> counts{};
   Duration total{};

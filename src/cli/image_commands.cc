@@ -171,6 +171,8 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_RETURN_IF_ERROR(copy_image(
       {"-f", "raw", "-O", get_image_format(options.file, options.format), source, temporary_path},
       volume.size_bytes(), options));
+  // A client may have attached during the copy.
+  CATENA_RETURN_IF_ERROR(get_exportable_volume(client, options));
   CATENA_RETURN_IF_ERROR(rename_file_durably(temporary_path, path));
   fmt::print("Exported volume {} to {}\n", options.volume, options.file);
   return {};

@@ -24,9 +24,10 @@ class GuestLoad {
                     ThrottledLatency throttled_latency = ThrottledLatency::kIncluded);
 
   [[nodiscard]] bool is_empty() const { return report_count_ == 0; }
+  [[nodiscard]] std::int64_t get_report_count() const { return report_count_; }
   [[nodiscard]] admin::IoStatistics describe() const;
-  [[nodiscard]] Duration get_write_latency(double quantile) const {
-    return requests_[1].latency_rates.get_quantile(quantile);
+  [[nodiscard]] const LatencyHistogram& get_write_latencies() const {
+    return requests_[1].latency_rates;
   }
 
  private:

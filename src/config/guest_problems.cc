@@ -19,7 +19,8 @@ constexpr double kSlowFactor = 3;
 constexpr std::size_t kElevatedSampleCount = 5;
 constexpr std::size_t kMinBaselineSampleCount = 20;
 constexpr double kMinSampleIops = 100;  // With fewer requests, one of them decides the p99.
-constexpr double kFastQuantile = 0.1;
+// The share of fast writes by which a slow server must fall below every other.
+constexpr double kMinFastFractionGap = 0.1;
 constexpr double kMinThrottledFraction = 0.05;
 constexpr double kDeepQueueDepth = 8;
 constexpr double kBytesPerRequestCost = 16 * 1024;
@@ -147,8 +148,45 @@ double get_median(std::vector<double> values) {
   return *middle;
 }
 
+struct SlowServer {
+  NodeId id;
+  std::string evidence;
+};
+
+// Returns the one of `servers` that is to blame for writes that take `slow_seconds`, if one stands
+// out. Nearly all writes through a slow server are slow, while its neighbors have other chains too.
+std::optional<SlowServer> find_slow_server(const GuestMonitor& guests,
+                                           const std::vector<NodeId>& servers,
+                                           double slow_seconds) {
+  const double threshold_seconds = slow_seconds / kSlowFactor;
+  std::vector<std::pair<double, NodeId>> fast_fractions;
+  for (const NodeId id : servers) {
+    const auto load = guests.servers.find(id);
+    if (const auto fraction = load == guests.servers.end()
+                                  ? std::nullopt
+                                  : load->second.get_write_latencies().get_fraction_below(
+                                        from_seconds(threshold_seconds))) {
+      fast_fractions.emplace_back(*fraction, id);
+    }
+  }
+  std::ranges::sort(fast_fractions);
+  // A server with one active volume may only reflect that volume's large or queued requests.
+  if (fast_fractions.size() < 2 ||
+      guests.servers.at(fast_fractions[0].second).get_report_count() < 2 ||
+      fast_fractions[0].first + kMinFastFractionGap > fast_fractions[1].first) {
+    return std::nullopt;
+  }
+  return SlowServer{
+      fast_fractions[0].second,
+      fmt::format("{:.0f}% of the writes through {} take over {}, against at most "
+                  "{:.0f}% through the others",
+                  100 * (1 - fast_fractions[0].first), fast_fractions[0].second,
+                  format_latency(threshold_seconds), 100 * (1 - fast_fractions[1].first))};
+}
+
 // Compares the last seconds with the median of the last hour, unless the load has multiplied too.
-std::optional<Problem> find_latency_problem(const GuestMonitor& guests) {
+std::optional<Problem> find_latency_problem(Zone& zone) {
+  const GuestMonitor& guests = zone.guests;
   std::vector<double> latencies;
   std::vector<double> rates;
   for (const admin::ActivitySample& sample : guests.history) {
@@ -170,38 +208,37 @@ std::optional<Problem> find_latency_problem(const GuestMonitor& guests) {
                    })) {
     return std::nullopt;
   }
-  return Problem{.kind = "guest_latency",
-                 .reason = fmt::format("guests' writes take {} at the 99th percentile, against the "
-                                       "usual {}",
-                                       format_latency(guests.history.back().write_p99_seconds()),
-                                       format_latency(usual_latency)),
-                 .command = "catena top servers --sort latency"};
+  const double latency = guests.history.back().write_p99_seconds();
+  Problem problem{.kind = "guest_latency",
+                  .reason = fmt::format("guests' writes take {} at the 99th percentile, against "
+                                        "the usual {}",
+                                        format_latency(latency), format_latency(usual_latency)),
+                  .command = "catena top servers --sort latency"};
+  const auto ids = std::views::keys(zone.servers);
+  if (const auto server = find_slow_server(guests, {ids.begin(), ids.end()}, latency)) {
+    problem.reason += "; " + server->evidence;
+    problem.action = fmt::format("Check the disk, processor and network of {}", server->id);
+    problem.nodes = {server->id};
+    std::ranges::copy_if(zone.get_server(server->id).volumes, std::back_inserter(problem.volumes),
+                         [&](VolumeId id) { return guests.volumes.contains(id); });
+  }
+  return problem;
 }
 
-// Every write through a slow server is slow, while the other members also have fast chains.
-std::optional<Problem> find_slow_member(const GuestMonitor& guests, const proto::Volume& volume) {
-  std::vector<std::pair<Duration, NodeId>> members;
+std::optional<Problem> find_slow_member(const GuestMonitor& guests, const proto::Volume& volume,
+                                        double write_seconds) {
+  std::vector<NodeId> members;
   for (const proto::Member& member : volume.members()) {
-    if (const auto load = guests.servers.find(NodeId{member.server()});
-        load != guests.servers.end()) {
-      members.emplace_back(load->second.get_write_latency(kFastQuantile), load->first);
-    }
+    members.push_back(NodeId{member.server()});
   }
-  std::ranges::sort(members, std::greater());
-  if (members.size() < 2 || members[1].first == 0ns ||
-      members[0].first < kSlowFactor * members[1].first) {
+  const std::optional<SlowServer> server = find_slow_server(guests, members, write_seconds);
+  if (!server) {
     return std::nullopt;
   }
-  const NodeId server = members[0].second;
-  return Problem{
-      .kind = "slow_member",
-      .reason = fmt::format("its member {} is slow: the fastest writes through it take "
-                            "{}, and those through {} take {}",
-                            server, format_latency(to_seconds(members[0].first)), members[1].second,
-                            format_latency(to_seconds(members[1].first))),
-      .action = fmt::format("Check the disk, processor and network of {}", server),
-      .command = fmt::format("catena server drain {}", server),
-      .nodes = {server}};
+  return Problem{.kind = "slow_member",
+                 .reason = "a member is slow: " + server->evidence,
+                 .action = fmt::format("Check the disk, processor and network of {}", server->id),
+                 .nodes = {server->id}};
 }
 
 double get_cost(const LoadMetrics& metrics) {
@@ -273,7 +310,7 @@ std::vector<Problem> list_guest_problems(Zone& zone) {
     add_incident_problem(zone, kind, 0, problems);
   }
   add_certificate_problem(zone, problems);
-  if (std::optional<Problem> problem = find_latency_problem(zone.guests)) {
+  if (std::optional<Problem> problem = find_latency_problem(zone)) {
     problems.push_back(*std::move(problem));
   }
   return problems;
@@ -295,7 +332,8 @@ std::vector<Problem> explain_guest_io(Zone& zone, const VolumeState& volume) {
     return problems;
   }
   for (std::optional<Problem> problem :
-       {find_slow_member(zone.guests, record), find_busy_neighbor(zone, record)}) {
+       {find_slow_member(zone.guests, record, io.write_p50_seconds()),
+        find_busy_neighbor(zone, record)}) {
     if (problem) {
       problems.push_back(*std::move(problem));
     }

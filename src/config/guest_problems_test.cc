@@ -18,11 +18,14 @@ class GuestProblemsTest : public GuestFixture {
   GuestProblemsTest() {
     add_volume(1, "a", {1, 2, 3});
     add_volume(2, "b", {2, 3, 4});
+    add_volume(3, "b", {1, 2, 4});
   }
 
   void run_load(int second_count, std::uint32_t iops, Duration latency) {
     for (int second = 0; second < second_count; ++second) {
       send_report(make_activity(1, iops, latency));
+      send_report(make_activity(2, iops, 1ms));
+      send_report(make_activity(3, iops, latency));
       world_.run_for(1s);
     }
   }
@@ -47,7 +50,10 @@ TEST_F(GuestProblemsTest, QuadrupledLatencyIsAProblemWhileItLasts) {
   run_load(2, 1000, 4ms);
   EXPECT_THAT(list_guest_problems(zone_), IsEmpty());
   run_load(4, 1000, 4ms);
-  EXPECT_THAT(list_guest_problems(zone_), has_kind("guest_latency"));
+  const std::vector<Problem> problems = list_guest_problems(zone_);
+  ASSERT_THAT(problems, has_kind("guest_latency"));
+  EXPECT_THAT(problems[0].nodes, ElementsAre(make_node_id(Role::kStorage, 1)));
+  EXPECT_THAT(problems[0].volumes, ElementsAre(1, 3));
   run_load(2, 1000, 1ms);
   EXPECT_THAT(list_guest_problems(zone_), IsEmpty());
 }
@@ -64,8 +70,9 @@ TEST_F(GuestProblemsTest, ThrottledVolumeDoesNotSetTheLatencyOfItsServers) {
 
 TEST_F(GuestProblemsTest, NamesTheMemberThatHasNoFastChain) {
   send_report(make_activity(1, 100, 8ms));
-  EXPECT_THAT(explain_guest_io(zone_, zone_.get_volume(1)), IsEmpty());
   send_report(make_activity(2, 100, 1ms));
+  EXPECT_THAT(explain_guest_io(zone_, zone_.get_volume(1)), IsEmpty());  // It may be slow itself.
+  send_report(make_activity(3, 100, 8ms));
   const std::vector<Problem> causes = explain_guest_io(zone_, zone_.get_volume(1));
   ASSERT_THAT(causes, has_kind("slow_member"));
   EXPECT_THAT(causes[0].nodes, ElementsAre(make_node_id(Role::kStorage, 1)));

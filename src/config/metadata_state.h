@@ -19,7 +19,7 @@
 
 namespace catena {
 
-inline constexpr std::uint32_t kMetadataFormatVersion = 1;
+inline constexpr std::uint32_t kMetadataFormatVersion = 2;  // Format 1 is a subset of it.
 inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr std::string_view kTenantPrefix = "tenant/";
 

@@ -1,4 +1,4 @@
-"""Opens the dashboard of a local cluster in headless Chromium."""
+"""Opens the dashboard of a local cluster, or another page, in headless Chromium."""
 
 import contextlib
 import os
@@ -17,8 +17,8 @@ def enter_token(browser: Any, token: str) -> None:
 
 
 @contextlib.contextmanager
-def open_dashboard(address: str, token: str) -> Iterator[Any]:
-    """Yields a WebDriver that has opened `address` and entered `token`, as a user would."""
+def open_page(url: str) -> Iterator[Any]:
+    """Yields a WebDriver that shows `url`."""
     options = webdriver.ChromeOptions()
     options.accept_insecure_certs = True  # The cluster's CA is not in the browser's store.
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
@@ -31,8 +31,15 @@ def open_dashboard(address: str, token: str) -> Iterator[Any]:
         options.add_argument("--no-sandbox")
     browser = webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
     try:
-        browser.get(f"https://{address}/")
-        enter_token(browser, token)
+        browser.get(url)
         yield browser
     finally:
         browser.quit()
+
+
+@contextlib.contextmanager
+def open_dashboard(address: str, token: str) -> Iterator[Any]:
+    """Yields a WebDriver that has opened `address` and entered `token`, as a user would."""
+    with open_page(f"https://{address}/") as browser:
+        enter_token(browser, token)
+        yield browser

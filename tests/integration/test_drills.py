@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 from cluster import CATENA, get_error_line, run_program, wait_until
+from dashboard_browser import open_page
 
 LOAD_OPTIONS = ("--rate", "500", "--baseline", "1s", "--tail", "1s", "--heal-timeout", "2m")
 CLUSTER_OPTIONS = ("--servers", "20", "--capacity", "16M", "--volumes", "400")
@@ -73,6 +74,10 @@ def test_reflex_policy_fails_the_drill(work_directory: Path) -> None:
     assert not report["checks"]["new_copies"]["passed"]
     assert not report["checks"]["copied_bytes"]["passed"]
     assert report["checks"]["correctness"]["passed"]
+    with open_page((work_directory / "report.html").as_uri()) as browser:
+        text = browser.find_element("tag name", "body").text
+    assert text.startswith("FAILED")
+    assert report["checks"]["new_copies"]["promise"] in text.split("Drill: partition")[0]
 
 
 def test_rejects_bad_input(work_directory: Path) -> None:

@@ -137,7 +137,7 @@ Status start_local_cluster(const std::string& directory, const LocalClusterOptio
       fmt::print("  {}: nbd://{}/VOLUME\n", node.id, node.config.gateway.nbd_address);
     }
   }
-  fmt::print("  Dashboard: https://{}/ (any user name; the password is in {})\n",
+  fmt::print("  Dashboard: https://{}/ (the admin token is in {})\n",
              cluster_config.admin_addresses.front(), cluster_config.admin_token_file.string());
   return {};
 }

@@ -26,8 +26,7 @@ constexpr double kLowMemberRatio = 0.85;
 
 bool Rebalancer::is_movable(const Volume& volume, const Server& source) const {
   return volume.is_healthy && !volume.is_changing && !volume.has_move() &&
-         volume.replicas.size() == kCopyCount && volume.find_replica(source.index)->is_member() &&
-         !moves_.is_rate_limited(volume.id);
+         volume.find_replica(source.index)->is_member() && !moves_.is_rate_limited(volume.id);
 }
 
 void Rebalancer::balance_servers() {

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "sim/capacity/experiment.h"
 
 namespace catena::sim {
@@ -38,6 +40,33 @@ TEST(CapacityTest, DiskServesOneRequestPerChannel) {
   world.run_for(50ms);
   EXPECT_NEAR(completed_count, 50, 5);
 }
+
+ExperimentResult run_small_zone(std::string_view name, Duration failure_timeout) {
+  const ExperimentOptions options{.zone = {.server_count = 8,
+                                           .servers_per_host = 1,
+                                           .servers_per_gateway = 4,
+                                           .failure_timeout = failure_timeout},
+                                  .load = {.volumes_per_server = 4, .requests_per_server = 300},
+                                  .fault_seconds = 3,
+                                  .heal_seconds = 4};
+  return run_experiment(*std::ranges::find(list_scenarios(), name, &Scenario::name), options);
+}
+
+class FailureTimeoutTest : public ::testing::TestWithParam<Duration> {};
+
+TEST_P(FailureTimeoutTest, HealthyZoneChangesNoChain) {
+  EXPECT_EQ(run_small_zone("no-fault", GetParam()).redundancy.change_count, 0);
+}
+
+TEST_P(FailureTimeoutTest, ZoneHealsAfterACrash) {
+  const ExperimentResult result = run_small_zone("crash", GetParam());
+  EXPECT_LT(result.longest_request, 1s);
+  EXPECT_EQ(result.healthy_dropped_count, 0);
+  EXPECT_EQ(result.final_degraded_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(DocumentedRange, FailureTimeoutTest,
+                         ::testing::Values(100ms, 200ms, 10min));
 
 }  // namespace
 }  // namespace catena::sim

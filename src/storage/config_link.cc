@@ -10,10 +10,12 @@
 namespace catena {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 250ms;
+constexpr int kHeartbeatsPerTimeout = 4;
+// Heartbeats also carry stall reports and free space, which a long failure timeout must not delay.
+constexpr Duration kMaxHeartbeatInterval = 250ms;
 constexpr Duration kEarlyHeartbeatInterval = 1s;
-// After this much silence from the leader, heartbeats go to every config replica.
-constexpr Duration kLeaderTimeout = 600ms;
+// After this many intervals of silence from the leader, heartbeats go to every config replica.
+constexpr double kLeaderTimeoutIntervals = 2.4;
 constexpr Duration kMaxRetryAfter = 30s;
 
 Duration to_retry_delay(std::uint64_t nanoseconds) {
@@ -29,6 +31,8 @@ ConfigLink::ConfigLink(EventLoop& loop, Transport& transport, const StorageOptio
       options_(options),
       listener_(listener),
       incarnation_(loop.get_random() | 1U),
+      heartbeat_interval_(
+          std::min(options.failure_timeout / kHeartbeatsPerTimeout, kMaxHeartbeatInterval)),
       heartbeat_timer_(loop),
       registration_timer_(loop) {
   schedule_heartbeat(0ns);
@@ -89,7 +93,8 @@ void ConfigLink::observe_leader(NodeId sender, std::uint64_t term) {
   }
   leader_ = sender;
   leader_term_ = term;
-  leader_deadline_ = loop_.get_time() + kLeaderTimeout;
+  leader_deadline_ =
+      loop_.get_time() + from_seconds(kLeaderTimeoutIntervals * to_seconds(heartbeat_interval_));
 }
 
 void ConfigLink::send_heartbeat() {
@@ -125,7 +130,7 @@ void ConfigLink::schedule_heartbeat(Duration delay) {
     scheduling_delay_ = std::max(scheduling_delay_ * 3 / 4, lateness);
     response_delay_ = std::max(response_delay_, lateness);
     send_heartbeat();
-    schedule_heartbeat(kHeartbeatInterval);
+    schedule_heartbeat(heartbeat_interval_);
   });
 }
 

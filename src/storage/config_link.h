@@ -54,6 +54,7 @@ class ConfigLink {
   const StorageOptions& options_;
   Listener& listener_;
   std::uint64_t incarnation_;
+  Duration heartbeat_interval_;
 
   NodeId leader_ = NodeId::kNone;
   std::uint64_t leader_term_ = 0;

@@ -27,21 +27,38 @@ struct Phases {
   Period fault_free;
   Period outage;
   Period heal;  // Until every volume has three copies again.
+  double normal_p99 = 0;
 
   [[nodiscard]] double get_latency(const Period& period, double quantile) const {
     return get_latency_seconds(record, period, std::nullopt, quantile);
   }
-  [[nodiscard]] double get_normal_p99() const { return get_latency(fault_free, 0.99); }
   [[nodiscard]] double get_worst_ratio(const Period& period) const {
-    return divide(find_worst_p99_seconds(record, period, std::nullopt), get_normal_p99());
+    return divide(find_worst_p99_seconds(record, period, std::nullopt), normal_p99);
   }
 };
 
+Period get_fault_free_period(const ServerFault& fault) {
+  const double end_seconds = std::floor(fault.period.begin_seconds);
+  return {end_seconds - kFaultFreeSeconds, end_seconds};
+}
+
+// The backlog of an earlier fault can last into a fault-free period, so the median of all of them
+// limits the result.
+double get_normal_p99(const DrillRecord& record, const ServerFault& fault) {
+  const auto get_p99 = [&](const ServerFault& other) {
+    return get_latency_seconds(record, get_fault_free_period(other), std::nullopt, 0.99);
+  };
+  std::vector<double> values;
+  std::ranges::transform(record.server_faults, std::back_inserter(values), get_p99);
+  std::ranges::sort(values);
+  return std::min(get_p99(fault), values[(values.size() - 1) / 2]);
+}
+
 // `limit_seconds` is the start of the next fault's fault-free period, or the end of the load.
 Phases find_phases(const DrillRecord& record, const ServerFault& fault, double limit_seconds) {
-  const double begin_seconds = std::floor(fault.period.begin_seconds);
-  const double end_seconds = std::floor(fault.period.end_seconds);
-  double healed_seconds = fault.period.end_seconds;
+  const Period fault_free = get_fault_free_period(fault);
+  const double end_seconds = std::round(fault.period.end_seconds);
+  double healed_seconds = end_seconds;
   for (const StatusSample& sample : record.observations.statuses) {
     if (sample.seconds < limit_seconds && !(sample.is_healed() && sample.is_idle())) {
       healed_seconds = std::max(healed_seconds, sample.seconds);
@@ -50,9 +67,9 @@ Phases find_phases(const DrillRecord& record, const ServerFault& fault, double l
   return {record,
           fault,
           find_server_fault_type(fault.name).value(),
-          {begin_seconds - kFaultFreeSeconds, begin_seconds},
-          {begin_seconds, end_seconds},
-          {end_seconds, std::floor(healed_seconds) + 1}};
+          fault_free,
+          {fault_free.end_seconds, end_seconds},
+          {end_seconds, std::floor(healed_seconds) + 1}, get_normal_p99(record, fault)};
 }
 
 // A request that is held until the fault ends may have arrived in its last, incomplete second.
@@ -62,7 +79,7 @@ double get_longest_request(const Phases& phases) {
 }
 
 Check check_stall(const Phases& phases) {
-  const double normal = phases.get_normal_p99();
+  const double normal = phases.normal_p99;
   const double longest = get_longest_request(phases);
   const bool is_config = phases.type.fault_class == ServerFaultClass::kConfig;
   const bool is_relative = phases.record.has_separate_machines && !is_config;
@@ -81,7 +98,7 @@ Check check_stall(const Phases& phases) {
 Check check_partial_fault(const Phases& phases) {
   const Period period{std::ceil(phases.fault.period.begin_seconds + kOnsetSeconds),
                       phases.outage.end_seconds};
-  const double normal = phases.get_normal_p99();
+  const double normal = phases.normal_p99;
   const double p99 = phases.get_latency(period, 0.99);
   const double longest = get_longest_request(phases);
   return {phases.fault.name,
@@ -142,7 +159,7 @@ void check_server_faults(const DrillRecord& record, std::vector<Check>& checks) 
     const Phases phases =
         find_phases(record, faults[index],
                     index + 1 < faults.size()
-                        ? std::floor(faults[index + 1].period.begin_seconds) - kFaultFreeSeconds
+                        ? get_fault_free_period(faults[index + 1]).begin_seconds
                         : to_seconds(record.load.duration));
     const bool is_partial = phases.type.fault_class == ServerFaultClass::kPartial;
     checks.push_back(is_partial ? check_partial_fault(phases) : check_stall(phases));

@@ -72,6 +72,17 @@ TEST_F(ServerFaultJudgeTest, JudgesEachSecondOfTheReturn) {
   EXPECT_THAT(list_failed_keys("crash", 24, 16ms), IsEmpty());
 }
 
+TEST_F(ServerFaultJudgeTest, BacklogOfAnEarlierFaultDoesNotRaiseTheFaultFreeP99) {
+  record.server_faults = {{"crash", {"storage-1"}, {5.9, 8.9}},
+                          {"delay", {"storage-2"}, {19.9, 25.9}}};
+  for (int second = 9; second < 26; ++second) {
+    record.load.timelines[0][second].read_latency.record(100ms);
+  }
+  std::vector<Check> checks;
+  check_server_faults(record, checks);
+  EXPECT_TRUE(std::ranges::find(checks, "delay", &Check::key)->has_failed());
+}
+
 TEST_F(ServerFaultJudgeTest, FailsIfAHealthyServerLeftAChain) {
   record.rejoins = {{"storage-1", 21}, {"storage-2", 3}};
   EXPECT_THAT(list_failed_keys("cut", 0, 10ms), IsEmpty());

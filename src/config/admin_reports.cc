@@ -224,8 +224,12 @@ admin::VolumeInfo describe_live_volume(Zone& zone, const proto::VolumeSpec& spec
     entry.set_reachable(is_commandable(server));
     entry.set_condition(
         std::string(get_replica_condition(server, record.members(index).disk_id())));
-    if (const auto time = zone.scheduler.find_rejoin_time(volume.id, server.id)) {
-      entry.set_rejoin_time(zone.options.get_unix_time() - to_seconds(zone.get_time() - *time));
+    if (const auto times = zone.scheduler.find_rejoin_times(volume.id, server.id)) {
+      const auto to_unix_time = [&](TimePoint time) {
+        return zone.options.get_unix_time() - to_seconds(zone.get_time() - time);
+      };
+      entry.set_rejoin_time(to_unix_time(times->rejoin_time));
+      entry.set_catch_up_time(times->catch_up_time.transform(to_unix_time).value_or(0));
     }
     if (const ReplicaState* replica = find_replica(volume, server.id)) {
       entry.set_used_bytes(replica->used_bytes);

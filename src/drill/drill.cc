@@ -90,11 +90,10 @@ Status Drill::finish_load() {
 Status Drill::count_missed_bytes() {
   if (record_.outage) {
     CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
-    const Duration window = std::max<Duration>(options_.fault_duration / 200, 50ms);
-    add_missed_bytes(record_,
-                     take_missed_blocks(record_.load, origin_unix_seconds_, window, volumes,
-                                        record_.outage->victims),
-                     0s);
+    add_missed_bytes(
+        record_,
+        take_missed_blocks(record_.load, origin_unix_seconds_, volumes, record_.outage->victims),
+        0s);
   }
   return {};
 }

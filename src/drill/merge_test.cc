@@ -41,8 +41,9 @@ LoadRecord make_load(std::uint32_t shard, int first_second) {
   load.report.timelines.resize(1);
   for (int second = first_second; second < 60; ++second) {
     load.report.timelines[0].emplace_back().write_latency.record(second * 1ms);
-    std::uint32_t last_window = 0;
-    load.missed_blocks.record(load.report.duration, second < 44 ? 1 : 0, last_window);
+    if (second < 44) {
+      load.missed_blocks.record(load.report.duration);
+    }
     load.report.duration += 1s;
   }
   return load;

@@ -115,10 +115,7 @@ void record_missed_blocks(LoadRecord& record, const ClusterConfig& cluster) {
   if (!volumes) {
     print_progress("cannot count the missed blocks: " + volumes.error().message);
   }
-  // The judge omits the window in which the fault begins. The size grows with the square of the
-  // count.
-  const Duration window = std::max<Duration>(record.report.duration / 300, 50ms);
-  record.missed_blocks = take_missed_blocks(record.report, record.origin, window,
+  record.missed_blocks = take_missed_blocks(record.report, record.origin,
                                             volumes ? *volumes : VolumeInfos(), record.victims);
 }
 

@@ -69,7 +69,8 @@ Phases find_phases(const DrillRecord& record, const ServerFault& fault, double l
           find_server_fault_type(fault.name).value(),
           fault_free,
           {fault_free.end_seconds, end_seconds},
-          {end_seconds, std::floor(healed_seconds) + 1}, get_normal_p99(record, fault)};
+          {end_seconds, std::floor(healed_seconds) + 1},
+          get_normal_p99(record, fault)};
 }
 
 // A request that is held until the fault ends may have arrived in its last, incomplete second.
@@ -156,11 +157,10 @@ Check check_return(const Phases& phases) {
 void check_server_faults(const DrillRecord& record, std::vector<Check>& checks) {
   const std::vector<ServerFault>& faults = record.server_faults;
   for (std::size_t index = 0; index < faults.size(); ++index) {
-    const Phases phases =
-        find_phases(record, faults[index],
-                    index + 1 < faults.size()
-                        ? get_fault_free_period(faults[index + 1]).begin_seconds
-                        : to_seconds(record.load.duration));
+    const Phases phases = find_phases(record, faults[index],
+                                      index + 1 < faults.size()
+                                          ? get_fault_free_period(faults[index + 1]).begin_seconds
+                                          : to_seconds(record.load.duration));
     const bool is_partial = phases.type.fault_class == ServerFaultClass::kPartial;
     checks.push_back(is_partial ? check_partial_fault(phases) : check_stall(phases));
     // A leader that cannot reach a healthy server may have to drop it.

@@ -146,7 +146,7 @@ void add_missed_bytes(DrillRecord& record, const WrittenBlocks& blocks, Duration
   if (record.outage) {
     Outage& outage = *record.outage;
     outage.missed_bytes +=
-        kBlockSize * blocks.count_distinct(from_seconds(outage.period.begin_seconds) - offset);
+        kBlockSize * blocks.count_since(from_seconds(outage.period.begin_seconds) - offset);
   }
 }
 

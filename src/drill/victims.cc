@@ -31,6 +31,22 @@ bool loses_all_copies(const admin::VolumeInfo& volume, const std::set<std::strin
   });
 }
 
+// A block that is overwritten between the rejoin and the end of the catch-up needs no copy.
+void record_missed_blocks(const std::vector<bench::BlockWrite>& write_log, Duration rejoin_time,
+                          Duration catch_up_time, WrittenBlocks& missed_blocks) {
+  absl::flat_hash_map<std::uint32_t, Duration> last_write_times;
+  for (const bench::BlockWrite write : write_log) {
+    if (const Duration time = write.time_ms * 1ms; time < catch_up_time) {
+      last_write_times[write.block] = time;
+    }
+  }
+  for (const auto& [block, time] : last_write_times) {
+    if (time < rejoin_time) {
+      missed_blocks.record(time);
+    }
+  }
+}
+
 }  // namespace
 
 NodeNames shuffle_servers(const admin::ClusterStatus& status, const NodeNames& allowed_servers,
@@ -90,28 +106,23 @@ void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames
   }
 }
 
-WrittenBlocks take_missed_blocks(bench::Report& load, std::int64_t origin, Duration window,
-                                 VolumeInfos volumes, const NodeNames& victims) {
+WrittenBlocks take_missed_blocks(bench::Report& load, std::int64_t origin, VolumeInfos volumes,
+                                 const NodeNames& victims) {
   const std::set<std::string> names(victims.begin(), victims.end());
-  absl::flat_hash_map<std::string, std::vector<Duration>> rejoin_times;
+  absl::flat_hash_map<std::string, std::vector<bench::BlockWrite>> write_logs;
+  for (bench::VolumeReport& volume : load.volumes) {
+    write_logs[volume.name] = std::exchange(volume.write_log, {});
+  }
+  const auto to_relative = [&](double time) {
+    return from_seconds(time - static_cast<double>(origin));
+  };
+  WrittenBlocks missed_blocks;
   for (const admin::VolumeInfo& volume : volumes) {
     for (const admin::ChainMemberInfo& member : volume.chain()) {
-      if (is_victim(member, names)) {
-        rejoin_times[volume.name()].push_back(
-            from_seconds(member.rejoin_time() - static_cast<double>(origin)));
-      }
-    }
-  }
-  WrittenBlocks missed_blocks{.window = window};
-  for (bench::VolumeReport& volume : load.volumes) {
-    const std::vector<Duration>& times = rejoin_times[volume.name];
-    absl::flat_hash_map<std::uint32_t, std::uint32_t> last_windows;
-    for (const bench::BlockWrite write : std::exchange(volume.write_log, {})) {
-      const Duration time = write.time_ms * 1ms;
-      if (const auto replica_count = std::ranges::count_if(
-              times, [&](Duration rejoin_time) { return time < rejoin_time; });
-          replica_count > 0) {
-        missed_blocks.record(time, replica_count, last_windows[write.block]);
+      if (is_victim(member, names) && member.rejoin_time() > 0) {
+        record_missed_blocks(write_logs[volume.name()], to_relative(member.rejoin_time()),
+                             to_relative(std::max(member.rejoin_time(), member.catch_up_time())),
+                             missed_blocks);
       }
     }
   }

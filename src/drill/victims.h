@@ -32,9 +32,9 @@ Result<NodeNames> select_victims(const NodeNames& candidates, VolumeInfos volume
 // rises, and the writes of a volume with a failing member are logged.
 void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames& victims,
                    std::vector<bench::VolumeLabel>& labels);
-// Returns the writes in the logs of `load`, each counted once for every replica on `victims` that
-// rejoined its chain after it, and clears the logs. `load` started at Unix time `origin`.
-WrittenBlocks take_missed_blocks(bench::Report& load, std::int64_t origin, Duration window,
-                                 VolumeInfos volumes, const NodeNames& victims);
+// Returns the blocks in the logs of `load` that needed a copy, once for every replica on `victims`,
+// and clears the logs. `load` started at Unix time `origin`.
+WrittenBlocks take_missed_blocks(bench::Report& load, std::int64_t origin, VolumeInfos volumes,
+                                 const NodeNames& victims);
 
 }  // namespace catena::drill

@@ -48,10 +48,20 @@ TEST(VictimsTest, EachReplicaMissesTheDistinctBlocksUntilItsOwnRejoin) {
                   {.name = "v1", .write_log = {{3000, 0}}}};  // Its replica was never dropped.
 
   const WrittenBlocks missed_blocks =
-      take_missed_blocks(load, kOrigin, 1s, volumes, {"storage-1", "rack-2"});
+      take_missed_blocks(load, kOrigin, volumes, {"storage-1", "rack-2"});
 
-  EXPECT_EQ(missed_blocks.count_distinct(1s), 3);  // Block 1 twice, and block 2 once.
+  EXPECT_EQ(missed_blocks.count_since(1s), 3);  // Block 1 twice, and block 2 once.
   EXPECT_TRUE(load.volumes[0].write_log.empty());
+}
+
+TEST(VictimsTest, BlockThatIsOverwrittenBeforeTheCatchUpEndsNeedsNoCopy) {
+  std::vector volumes = {make_volume("v0", {1, 2, 4})};
+  volumes[0].mutable_chain(0)->set_rejoin_time(5);
+  volumes[0].mutable_chain(0)->set_catch_up_time(8);
+  bench::Report load;
+  load.volumes = {{.name = "v0", .write_log = {{2000, 0}, {3000, 1}, {7000, 0}, {9000, 1}}}};
+
+  EXPECT_EQ(take_missed_blocks(load, 0, volumes, {"storage-1"}).count_since(1s), 1);
 }
 
 }  // namespace

@@ -7,17 +7,15 @@
 
 namespace catena::drill {
 
-// Counts the distinct blocks that were written since a time which is known only afterwards. A write
-// is the first to its block since then if the block's previous write precedes that time.
+// Counts the blocks that were written since a time which is known only afterwards.
 struct WrittenBlocks {
-  // `last_window` is the state of the written block, which is 0 before its first write.
-  void record(Duration time, std::uint32_t weight, std::uint32_t& last_window);
+  // Call it once for each block, with the time of its last write.
+  void record(Duration time);
   // Counts from the first window that starts at or after `begin`.
-  [[nodiscard]] std::uint64_t count_distinct(Duration begin) const;
+  [[nodiscard]] std::uint64_t count_since(Duration begin) const;
 
-  Duration window = 1s;
-  // Indexed by the window of a write, then by 1 + the window of the block's previous write.
-  std::vector<std::vector<std::uint32_t>> counts;
+  Duration window = 50ms;
+  std::vector<std::uint32_t> counts;  // By window.
 };
 
 }  // namespace catena::drill

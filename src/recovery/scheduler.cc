@@ -363,13 +363,13 @@ bool RecoveryScheduler::is_healthy(VolumeId volume_id) const {
   return volume != nullptr && volume->is_healthy;
 }
 
-std::optional<TimePoint> RecoveryScheduler::find_rejoin_time(VolumeId volume_id,
-                                                             NodeId server) const {
+std::optional<RejoinTimes> RecoveryScheduler::find_rejoin_times(VolumeId volume_id,
+                                                                NodeId server) const {
   const recovery::Zone& zone = implementation_->zone;
   const Volume* volume = zone.find_volume(volume_id);
   const Replica* replica =
       volume != nullptr ? volume->find_replica(zone.find_server(server)) : nullptr;
-  return replica != nullptr ? replica->rejoin_time : std::nullopt;
+  return replica != nullptr ? replica->rejoin_times : std::nullopt;
 }
 
 TimePoint RecoveryScheduler::get_replacement_time(NodeId server) const {

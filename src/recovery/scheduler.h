@@ -77,7 +77,8 @@ class RecoveryScheduler {
   void prefetch_volumes(std::span<const VolumeId> ids) const;
   [[nodiscard]] bool is_healthy(VolumeId volume_id) const;
   // Returns when the replica on `server` last changed from retained to a member.
-  [[nodiscard]] std::optional<TimePoint> find_rejoin_time(VolumeId volume_id, NodeId server) const;
+  [[nodiscard]] std::optional<RejoinTimes> find_rejoin_times(VolumeId volume_id,
+                                                             NodeId server) const;
   // Returns when the replicas of the unreachable `server` are replaced if nothing changes.
   [[nodiscard]] TimePoint get_replacement_time(NodeId server) const;
   [[nodiscard]] std::vector<VolumeId> list_volumes_without_copy(std::size_t max_count) const;

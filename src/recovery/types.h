@@ -147,4 +147,10 @@ struct BlockedVolume {
   std::uint64_t needed_bytes = 0;
 };
 
+// The last return of a replica to its chain.
+struct RejoinTimes {
+  TimePoint rejoin_time;
+  std::optional<TimePoint> catch_up_time;  // When it was full again.
+};
+
 }  // namespace catena

@@ -184,7 +184,7 @@ void Zone::replace_replicas(Volume& volume, const proto::Volume& record) {
     Replica& replica = volume.replicas.emplace_back(known != nullptr ? *known : Replica{server});
     if (std::exchange(replica.role, role) == ReplicaRole::kRetained &&
         role == ReplicaRole::kMember) {
-      replica.rejoin_time = now;
+      replica.rejoin_times = RejoinTimes{now};
     }
     replica.disk_id = disk_id;
     replica.is_recorded_full = is_full;
@@ -251,6 +251,9 @@ void Zone::update_replica(NodeId node, const proto::ReplicaStatus& status) {
       servers_[replica.server].growth.add_bytes(std::max(bytes, 0.0), now);
     }
     apply_status(replica, status);
+    if (replica.rejoin_times && !replica.rejoin_times->catch_up_time && volume->is_full(replica)) {
+      replica.rejoin_times->catch_up_time = now;
+    }
     refresh_volume(*volume);
   }
 }

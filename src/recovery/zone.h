@@ -115,7 +115,7 @@ struct Replica {
   bool has_status = false;
   std::uint64_t disk_id = 0;
   TimePoint exclusion_end;  // Until then its deletion is pending, or its copy has kept failing.
-  std::optional<TimePoint> rejoin_time;
+  std::optional<RejoinTimes> rejoin_times;
   std::uint64_t inbound_bytes = 0;  // Its share of Server::inbound_bytes.
   std::optional<Move> move;
   GrowthRate growth;

@@ -40,6 +40,10 @@ miss the changes that a head runs, and a member that restarts on an old disk.
   lowered to the rollback's, or the replica would later commit new records that were never acknowledged.
 - A server that a forced rebuild missed often returns before the volume has changed. Discarding its epoch then
   would lose writes for nothing. The leader instead blocks the volume and asks for a second rebuild.
+- The head's decision carries no rollback, so at first the leader ran each volume's first change after a rebuild
+  itself. That exception had no end: in an audit, a config outage during a later rebalance stalled three healthy
+  volumes for its whole length. The change is now delegated, and the leader records the rollback when it adopts
+  the decision, at the decision's base index.
 
 ## Salvage
 

@@ -68,6 +68,26 @@ TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
   check_healing();
 }
 
+TEST_F(RollbackTest, FirstChangeAfterARebuildNeedsNoConfigService) {
+  start_cluster({});
+  const MetadataBatch backup = cluster_->get_metadata_cluster().make_snapshot();
+  fill_volume(kVolumeBlocks);
+  world_.run_for(10s);
+  cluster_->roll_back_metadata(backup);
+  world_.run_for(5s);
+  ASSERT_TRUE(execute_request("rebuild {}"));
+  world_.run_for(10s);
+
+  start_drain(get_chain().front());
+  wait_for_message([](const Message& message) { return message.type == MessageType::kLogRequest; });
+  stop_config_service();
+  get_guest().queue_operations(20);
+  workload_->wait_until_idle("I7", 2s);
+  start_config_service();
+  check_healing();
+  EXPECT_EQ(cluster_->get_metadata().find_volume(1)->volume().rollbacks_size(), 1);
+}
+
 TEST_F(RollbackTest, RebuildDeletesTheReplicaOfAVolumeThatTheStoreKnowsToBeDeleted) {
   const NodeId server = start_with_volume().front();
   world_.run_for(3s);

@@ -6,6 +6,7 @@
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
 #include "config/retry_policy.h"
+#include "config/rollback_policy.h"
 
 namespace catena::config {
 namespace {
@@ -26,8 +27,7 @@ bool can_delegate(Zone& zone, const VolumeState& volume, const PlannedChain& mem
   const auto is_old_member = [&](const PlannedMember& member) {
     return find_member(record, member.server) != nullptr;
   };
-  return !volume.is_sealed && !volume.record.is_rebuilt() &&
-         std::ranges::all_of(record.members(), is_active) &&
+  return !volume.is_sealed && std::ranges::all_of(record.members(), is_active) &&
          std::ranges::any_of(members, is_old_member);
 }
 
@@ -136,7 +136,21 @@ void adopt_decision(Zone& zone, VolumeState& volume) {
                    return std::ranges::count(decision->members(), order.server(),
                                              &proto::Member::server) != 0;
                  });
-  finish_change(zone, volume, std::move(*decision));
+  // A decision that this leader did not ask for may predate the rebuild.
+  const bool is_first_after_rebuild = volume.record.is_rebuilt() && volume.change &&
+                                      volume.change->is_delegated &&
+                                      decision->epoch() >= volume.change->coordinator.get_epoch();
+  finish_change(zone, volume, *decision);
+  if (is_first_after_rebuild) {
+    // No replica has committed more of the previous epoch than its members had at their seals.
+    proto::Rollback rollback;
+    rollback.set_epoch(decision->epoch());
+    rollback.set_previous_epoch(decision->previous_epoch());
+    rollback.set_last_index(decision->base_index());
+    record_rollback(volume, rollback, std::nullopt);
+    zone.write_volume_for_members(volume);
+    return;
+  }
   // The members have this epoch's record from the head, and already serve it.
   zone.write_volume(volume, CommitPriority::kBackground);
 }

@@ -23,7 +23,7 @@ ZONE_OPTIONS = [
     "--servers", "30", "--capacity", "16M", "--slowdown", "20",
     "--set", "recovery.replace_delay", "10s", "--set", "recovery.correlated_replace_delay", "15s",
     "--set", "recovery.single_copy_delay", "8s", "--heal-timeout", str(HEAL_TIMEOUT_SECONDS)]
-POLICIES = {"Default": [], "Reflex": ["--set", "recovery.reflex", "true"]}
+POLICIES: dict[str, list[str]] = {"Default": [], "Reflex": ["--set", "recovery.reflex", "true"]}
 LOAD_SHARES = [0.3, 0.6, 0.9]
 FAULTS = {
     "30% cut, 0.2 s": ["--fault", "0.2"],

@@ -43,6 +43,19 @@ and two full members always remain. A volume with one reachable copy gets two ne
 
 These moves are also exempt from the correlated fault's limit on new copies, since they return what they take.
 
+## Moves that caused ENOSPC
+
+The first version passed its own tests and then failed the drills' prefill, which fills 400 volumes on 20 servers evenly
+to 85%. In 2 of 4 runs it started about 100 moves and filled a server, and about 50 writes failed. The other two started
+26 and 35 moves. Every forecast passes 95% in such a fill, but not at the same moment. The first servers moved their
+replicas, empty ones included, to those that had not reported their growth yet. By the time that this showed, no server
+qualified as a destination.
+
+Two conditions were added together, and 8 of 8 runs then had no move and no error. Pressure must last a tenth of the
+forecast's horizon, which covers the lag between reports. And the destination must differ from the source in a measured
+quantity: 10% less usage, or half the growth. Ignoring forecasts while the zone's median server grows was considered and
+rejected, because it would also stop the moves to an idle 40% of the zone.
+
 ## Not built
 
 - A new leader drops the partial copies of moves in progress. Recording moves would keep them, at the price of a commit

@@ -15,6 +15,9 @@ constexpr double kCopyShare = 0.8;
 constexpr double kCoveredGrowthShare = 0.5;
 // A move that takes this many times its transfer time is no longer relied on.
 constexpr double kOverdueFactor = 4;
+// Servers report at different times. When all of them start to grow, those that have not reported
+// it yet would look like destinations.
+constexpr Duration kConfirmationDelay = kGrowthHorizon / 10;
 // As urgent as a volume with one copy.
 constexpr std::uint8_t kReliefUrgency = 1;
 constexpr std::size_t kMaxServerMoveCount = 64;
@@ -38,13 +41,16 @@ void SpaceRelief::relieve_servers() {
   for (std::size_t count = 0; count < server_count && work_count_ < kMaxWorkCount; ++count) {
     server_cursor_ = (server_cursor_ + 1) % server_count;
     const Server& server = zone_.get_server(server_cursor_);
-    if (!may_be_under_pressure(server)) {
+    Forecast forecast = may_be_under_pressure(server) ? make_forecast(server) : Forecast();
+    if (forecast.usage <= kPressureUsage) {
+      pressure_times_.erase(server.index);
       continue;
     }
-    Forecast forecast = make_forecast(server);
-    if (forecast.usage > kPressureUsage) {
-      move_replicas(server, forecast, false);
+    if (zone_.now <
+        pressure_times_.try_emplace(server.index, zone_.now).first->second + kConfirmationDelay) {
+      continue;
     }
+    move_replicas(server, forecast, false);
     if (forecast.usage >= 1) {
       move_replicas(server, forecast, true);
     }
@@ -155,7 +161,12 @@ ServerIndex SpaceRelief::choose_destination(const Server& server, const Forecast
     const bool has_space = usage <= kHighUsage ||
                            (usage + kMinUsageGap <= forecast.usage &&
                             moves_.get_forecast_usage(destination, candidate.bytes) <= kHighUsage);
-    if (!has_space || moves_.get_move_count(destination.index) >= kMaxServerMoveCount) {
+    // Forecasts that differ only by the order in which tenants write are no reason to move.
+    const bool is_better =
+        destination.get_usage(0) + kMinUsageGap <= server.get_usage(0) ||
+        2 * destination.growth.get_rate(zone_.now) <= server.growth.get_rate(zone_.now);
+    if (!has_space || !is_better ||
+        moves_.get_move_count(destination.index) >= kMaxServerMoveCount) {
       return false;
     }
     const Conflicts new_conflicts = placement_.count_conflicts(destination, request.peers);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <vector>
 
@@ -42,6 +44,8 @@ class SpaceRelief {
   Placement& placement_;
   MoveTable& moves_;
   std::size_t server_cursor_ = 0;
+  // For each server under pressure, the time at which that began.
+  absl::flat_hash_map<ServerIndex, TimePoint> pressure_times_;
   std::size_t work_count_ = 0;  // The volumes and servers that this call has examined.
 };
 

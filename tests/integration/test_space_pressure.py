@@ -100,3 +100,15 @@ def test_brief_fault_on_full_stores_leaves_two_copies(make_cluster):
                "one volume has given up a copy for the second copy of v0")
     with cluster.connect("v0") as handle:
         assert handle.pread(len(data) + 64 * KIB, 0) == data + data[:64 * KIB]
+
+
+@pytest.mark.parametrize("volume_bandwidth", ["0", "32K"])
+def test_zone_that_fills_evenly_has_no_write_error(make_cluster, volume_bandwidth):
+    """Every server's forecast passes its capacity, and a move would only unbalance the zone."""
+    cluster = make_cluster(servers=20, racks=10, capacity="16M")
+    cluster.run("volume", "create", "v", "--size", "1G", "--count", 400,
+                "--bandwidth-limit", volume_bandwidth, "--burst-seconds", 1)
+    report = cluster.run_json("bench", "v", "--count", 400, "--working-set", "232K", "--prefill",
+                              "--uri", cluster.get_node("gateway-1")["nbd_uri"],
+                              "--duration", "10ms", "--rate", 10)
+    assert report["no_space_errors"] == 0

@@ -30,8 +30,8 @@ class AuditRun:
         self.outage_seconds: float = options.outage_seconds
         self.lone_member_seconds: float = options.lone_member_seconds
         self.writer_gateway, self.reader_gateway = cluster.list_nodes("gateway")
-        # The clients of a volume that only `write_scenarios` uses, and that is otherwise idle.
-        self.idle_clients: VolumeClients | None = None
+        # The clients of the recorded volumes that are idle outside their own scenarios.
+        self.idle_clients: dict[str, VolumeClients] = {}
 
     @contextlib.contextmanager
     def record_event(self, name: str, **details: Any) -> Iterator[dict[str, Any]]:

@@ -20,6 +20,7 @@ PRINTED_VIOLATION_COUNT = 5
 PROCESS_COUNT = 3
 # Message headers, checksums and chain changes share the connections with the copied blocks.
 NETWORK_BUDGET_LIMIT = 1.02
+LATENCY_RATIO_LIMIT = 1.2
 
 
 class Verdict(NamedTuple):
@@ -27,21 +28,42 @@ class Verdict(NamedTuple):
     violations: list[str]
     measurement: str = ""
     is_timing: bool = False
+    is_applicable: bool = True
 
 
 def check_volume_file(events: list[Event], path: Path) -> VolumeResult:
     return check_volume(path.stem, read_operations(path), events)
 
 
-def describe_latencies(results: dict[str, VolumeResult]) -> str:
+def collect_latencies(results: dict[str, VolumeResult]) -> dict[str, list[float]]:
     latencies = collections.defaultdict(list)
     for result in results.values():
         for name, values in result.untouched_latencies.items():
             latencies[name] += values
-    return "; ".join(
-        f"{name}: {len(values)} writes, p99 {statistics.quantiles(values, n=100)[-1] * 1000:.1f} ms"
-        f", longest {max(values) * 1000:.0f} ms" for name, values in latencies.items()
-        if len(values) > 1)
+    return {name: values for name, values in latencies.items() if len(values) > 1}
+
+
+def compute_p99(values: list[float]) -> float:
+    return statistics.quantiles(values, n=100)[-1]
+
+
+def describe_latencies(latencies: dict[str, list[float]]) -> str:
+    return "; ".join(f"{name}: {len(values)} writes, p99 {compute_p99(values) * 1000:.1f} ms, "
+                     f"longest {max(values) * 1000:.0f} ms" for name, values in latencies.items())
+
+
+def judge_untouched_latency(latencies: dict[str, list[float]]) -> Verdict:
+    """Judge each phase, unless the two periods without a fault already differ by the limit."""
+    check = "3: untouched volumes' p99 is at most 1.2x its baseline"
+    if "latency baseline" not in latencies:
+        return Verdict(check, [], "needs measure_untouched_latency", is_applicable=False)
+    ratios = {name: compute_p99(values) / compute_p99(latencies["latency baseline"])
+              for name, values in latencies.items() if name.startswith("latency")}
+    control_ratio = ratios["latency control"]
+    return Verdict(check, [name for name, ratio in ratios.items() if ratio > LATENCY_RATIO_LIMIT],
+                   ", ".join(f"{name} {ratio:.2f}x" for name, ratio in ratios.items()),
+                   is_timing=True,
+                   is_applicable=max(control_ratio, 1 / control_ratio) <= LATENCY_RATIO_LIMIT)
 
 
 def judge_histories(results: dict[str, VolumeResult]) -> Iterator[Verdict]:
@@ -61,8 +83,10 @@ def judge_histories(results: dict[str, VolumeResult]) -> Iterator[Verdict]:
     longest_seconds = max((result.longest_seconds for result in results.values()), default=0)
     yield Verdict("3: no fault fails a request", collect_violations("unexpected_errors"),
                   f"longest request {longest_seconds:.1f} s")
+    latencies = collect_latencies(results)
     yield Verdict("3: untouched volumes do not stall", collect_violations("untouched_stalls"),
-                  describe_latencies(results), is_timing=True)
+                  describe_latencies(latencies), is_timing=True)
+    yield judge_untouched_latency(latencies)
 
 
 def judge_budget(check: str, transfers: list[cluster_checks.Transfer], final: Any,
@@ -163,6 +187,8 @@ def report_verdicts(directory: Path, skip_timing: bool) -> int:
     for verdict in judge_record(directory):
         is_skipped = skip_timing and verdict.is_timing
         label = "SKIP" if is_skipped else "FAIL" if verdict.violations else "PASS"
+        if not verdict.is_applicable:
+            label = "NOT APPLICABLE"
         has_failed |= label == "FAIL"
         print(label, verdict.check, f"({verdict.measurement})" if verdict.measurement else "",
               flush=True)

@@ -6,7 +6,8 @@ import math
 from typing import Iterator
 
 import linearizability
-from record import ABANDONED, BLOCK_SECTORS, DISCONNECTED, SUCCESS, WRITE_COMMANDS, Event, Operation
+from record import (ABANDONED, BLOCK_SECTORS, DISCONNECTED, FENCING_COMMANDS, SUCCESS,
+                    WRITE_COMMANDS, Event, Operation)
 
 # The default failure timeout. A request that waits for a failure detection takes longer.
 UNTOUCHED_LATENCY_LIMIT_SECONDS = 1.0
@@ -50,6 +51,19 @@ def find_unexpected_errors(history: list[Operation], events: list[Event]) -> Ite
         if operation.outcome not in (SUCCESS, ABANDONED) and not any(
                 permits_error(event, operation, has_trims) for event in events):
             yield str(operation)
+
+
+def remove_fenced_writes(history: list[Operation]) -> list[Operation]:
+    """Omit the writes that got EPERM after a later connection had begun to take the volume."""
+    takeover_times: dict[int, float] = {}
+    for operation in history:
+        if operation.command in FENCING_COMMANDS:
+            takeover_times[operation.connection] = min(
+                operation.start_time, takeover_times.get(operation.connection, math.inf))
+    return [operation for operation in history if not (
+        operation.outcome == "EPERM" and operation.command in WRITE_COMMANDS
+        and any(connection > operation.connection and start_time < operation.end_time
+                for connection, start_time in takeover_times.items()))]
 
 
 def find_forbidden_replies(history: list[Operation], events: list[Event]) -> Iterator[str]:
@@ -97,12 +111,14 @@ def count_allocated_blocks(history: list[Operation]) -> int | None:
 
 def check_volume(name: str, history: list[Operation], events: list[Event]) -> VolumeResult:
     stalls, latencies = measure_untouched(history, select_events(events, "untouched_volumes", name))
+    is_contested = select_events(events, "contested_volumes", name)
     return VolumeResult(
         outcome_counts=collections.Counter(
             f"{operation.command} {operation.outcome}" for operation in history),
         longest_seconds=max(operation.end_time - operation.start_time for operation in history),
         wrong_reads=list(linearizability.find_violations(history)),
-        unexpected_errors=list(find_unexpected_errors(history, events)),
+        unexpected_errors=list(find_unexpected_errors(
+            remove_fenced_writes(history) if is_contested else history, events)),
         forbidden_replies=list(
             find_forbidden_replies(history, select_events(events, "stalled_volumes", name))),
         untouched_stalls=stalls,

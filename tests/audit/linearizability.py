@@ -11,7 +11,8 @@ import collections
 import math
 from typing import Iterator
 
-from record import ABANDONED, DISCONNECTED, INVALID_VERSION, SUCCESS, WRITE_COMMANDS, Operation
+from record import (ABANDONED, DISCONNECTED, FENCING_COMMANDS, INVALID_VERSION, SUCCESS,
+                    WRITE_COMMANDS, Operation)
 
 # At equal times, starts sort first, which treats the operations as concurrent.
 START_WRITE, START_READ, END_READ, SETTLE_WRITE = range(4)
@@ -21,10 +22,10 @@ def get_sectors(operation: Operation) -> range:
     return range(operation.first_sector, operation.first_sector + operation.sector_count)
 
 
-def compute_settle_times(writes: list[Operation]) -> list[float]:
-    """Return for each write the time after which it may no longer take effect."""
+def compute_fence_times(history: list[Operation]) -> dict[int, float]:
+    """Return for each writing connection the first acknowledgement of a later one."""
     first_acknowledgements: dict[int, float] = collections.defaultdict(lambda: math.inf)
-    for write in writes:
+    for write in (operation for operation in history if operation.command in FENCING_COMMANDS):
         end_time = write.end_time if write.outcome == SUCCESS else math.inf
         first_acknowledgements[write.connection] = min(first_acknowledgements[write.connection],
                                                        end_time)
@@ -32,9 +33,7 @@ def compute_settle_times(writes: list[Operation]) -> list[float]:
     for connection in sorted(first_acknowledgements, reverse=True):
         fence_times[connection] = fence_time
         fence_time = min(fence_time, first_acknowledgements[connection])
-    return [min(fence_times[write.connection],
-                math.inf if write.outcome in (ABANDONED, DISCONNECTED) else write.end_time)
-            for write in writes]
+    return fence_times
 
 
 class SectorRegisters:
@@ -108,12 +107,21 @@ class SectorRegisters:
 
 
 def find_violations(history: list[Operation]) -> Iterator[str]:
-    """Yield one message for each sector of each read in `history` that no order explains."""
+    """Yield a message for each fenced write that succeeded, and each unexplained sector read."""
     writes = [operation for operation in history if operation.command in WRITE_COMMANDS]
     reads = [operation for operation in history
              if operation.command == "read" and operation.outcome == SUCCESS]
     steps = []
-    for index, (write, settle_time) in enumerate(zip(writes, compute_settle_times(writes))):
+    fence_times = compute_fence_times(history)
+    for index, write in enumerate(writes):
+        # The time after which the write may no longer take effect.
+        settle_time = min(fence_times[write.connection], math.inf
+                          if write.outcome in (ABANDONED, DISCONNECTED) else write.end_time)
+        if settle_time < write.start_time:
+            # The write is not registered, so a read that returns it is a violation too.
+            if write.outcome == SUCCESS:
+                yield f"a write succeeded after its fence at {settle_time:.4f}: {write}"
+            continue
         steps += [(write.start_time, START_WRITE, index), (settle_time, SETTLE_WRITE, index)]
     for index, read in enumerate(reads):
         steps += [(read.start_time, START_READ, index), (read.end_time, END_READ, index)]

@@ -20,6 +20,7 @@ BLOCK_SECTORS = 8
 BLOCK_BYTES = SECTOR_BYTES * BLOCK_SECTORS
 INVALID_VERSION = -1
 WRITE_COMMANDS = ("write", "trim", "zero")
+FENCING_COMMANDS = (*WRITE_COMMANDS, "attach")
 SUCCESS = "ok"
 # The gateway, or the client, closed the connection before the reply. Any other outcome is the name
 # of an NBD error.
@@ -35,10 +36,11 @@ def get_time() -> float:
 
 
 class Operation(NamedTuple):
-    """One NBD request, or one connection attempt if `command` is "connect".
+    """One NBD request, a connection attempt ("connect") or a `catena volume attach` ("attach").
 
-    A write command has one entry in `versions`, which rises with `start_time`. A successful read
-    has one per sector, where 0 stands for zeroes. `connection` rises with each new connection.
+    A write command has one entry in `versions`, which rises in the order in which writes must take
+    effect. A successful read has one per sector, where 0 stands for zeroes. `connection` rises with
+    each new connection, or for a guest process with each start and "attach".
     """
 
     command: str

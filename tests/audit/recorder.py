@@ -16,6 +16,7 @@ import itertools
 import json
 import random
 import signal
+import threading
 from pathlib import Path
 from typing import Any, Callable, Coroutine
 
@@ -47,6 +48,7 @@ class VolumeClients:
         self.random = random.Random(f"{seed} {name}")
         self.codec = SectorCodec(name)
         self.file = (record_directory / "volumes" / f"{name}.jsonl").open("x")
+        self.file_lock = threading.Lock()
         self.connection_indexes = itertools.count()
         self.versions = itertools.count(1)
         self.writer_gateway = 0
@@ -59,7 +61,8 @@ class VolumeClients:
         self.success_times = dict.fromkeys(["writer", *self.uris], 0.0)
 
     def record_operation(self, *fields: Any) -> None:
-        self.file.write(json.dumps(Operation(*fields), separators=(",", ":")) + "\n")
+        with self.file_lock:
+            self.file.write(json.dumps(Operation(*fields), separators=(",", ":")) + "\n")
 
     async def connect_gateway(self, uri: str) -> NbdConnection:
         while True:

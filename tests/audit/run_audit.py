@@ -11,13 +11,16 @@ import traceback
 from pathlib import Path
 from typing import Any, Iterator
 
+import attachment_scenarios
 import checker
+import loss_scenarios
 import metadata_scenarios
 import move_scenarios
 import pacing_scenarios
 import scenarios
 import space_scenarios
 import staleness_scenarios
+import tenant_scenarios
 import volume_scenarios
 import write_scenarios
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
@@ -69,6 +72,17 @@ SCENARIO_WEIGHTS = {
     pacing_scenarios.drain_slow_servers: 1,
     pacing_scenarios.pace_rejoins: 1,
     pacing_scenarios.resume_volumes: 1,
+    attachment_scenarios.migrate_guests_during_faults: 2,
+    attachment_scenarios.migrate_guests_during_gateway_faults: 2,
+    attachment_scenarios.reuse_volume_name: 1,
+    loss_scenarios.lose_blocks: 1,
+    loss_scenarios.confirm_old_disk: 1,
+    loss_scenarios.salvage_volume: 1,
+    loss_scenarios.lose_racks: 1,
+    tenant_scenarios.grow_thin_volume: 1,
+    tenant_scenarios.stop_reading_replies: 1,
+    tenant_scenarios.interrupt_imports: 1,
+    scenarios.measure_untouched_latency: 0,
     scenarios.roll_back_cluster: 0,
 }
 SCENARIOS = {scenario.__name__: scenario for scenario in SCENARIO_WEIGHTS}
@@ -108,7 +122,9 @@ def stop_script(run: AuditRun, process: "subprocess.Popen[bytes]") -> None:
 
 
 def record_run(options: argparse.Namespace, record_directory: Path) -> None:
-    cluster = LocalCluster(options.binary, options.directory / "cluster")
+    binary_link = options.directory / "catena"
+    binary_link.symlink_to(options.upgrade_from or options.binary)
+    cluster = LocalCluster(binary_link, options.directory / "cluster")
     cluster.create_nodes("--servers", options.servers, "--racks", 4, "--gateways", 2,
                          "--capacity", options.capacity,
                          *(f"--set={setting}" for setting in SETTINGS + options.set))
@@ -121,16 +137,19 @@ def record_run(options: argparse.Namespace, record_directory: Path) -> None:
     servers = cluster.list_nodes("storage")
     monitor = start_script("monitor.py", record_directory,
                            *(cluster.nodes[server]["metrics_address"] for server in servers),
-                           "--binary", options.binary, "--cluster", cluster.cluster_file)
+                           "--binary", binary_link, "--cluster", cluster.cluster_file)
     run = AuditRun(cluster, record_directory, volumes, recorder, options)
     try:
         run.wait_for_healing()
+        if options.upgrade_from:
+            tenant_scenarios.upgrade_cluster(run, options.binary)
+            run.wait_for_healing()
         for scenario in generate_scenarios(options):
             with run.record_event("scenario", function=scenario.__name__):
                 scenario(run)
             run.wait_for_healing()
             run.verify_drained_servers([])
-        write_scenarios.read_idle_volume(run)
+        write_scenarios.read_idle_volumes(run)
         # A move that began after the last status would leave a fourth replica in the stores.
         cluster.run_command("recovery", "set", "recovery.rebalance", "false")
         run.wait_for_healing()
@@ -152,6 +171,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("directory", type=lambda path: Path(path).resolve(),
                         help="a new directory for the cluster and the record")
     parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="repeatable")
+    parser.add_argument("--upgrade-from", type=lambda path: Path(path).resolve(), metavar="BINARY",
+                        help="start with this earlier release, and upgrade under load")
     parser.add_argument("--seconds", type=float, help="repeat the scenarios in random order")
     parser.add_argument("--seed", type=int, default=1, help="of the faults and requests")
     parser.add_argument("--servers", type=int, default=8,

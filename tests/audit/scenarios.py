@@ -46,6 +46,25 @@ def fail_one_server(run: AuditRun) -> None:
             time.sleep(run.random.choice([3, 3, 12]))
 
 
+def measure_untouched_latency(run: AuditRun) -> None:
+    """Compare each phase of a fault with the time before it. This needs an idle machine."""
+    def record_phase(name: str, seconds: float) -> None:
+        with run.record_event(f"latency {name}", untouched_volumes=untouched):
+            time.sleep(seconds)
+
+    for inject_fault in [stop_nodes, pause_nodes, partition_nodes] * 2:
+        server = run.choose_chain()[0]
+        untouched = [name for name, chain in run.cluster.get_chains().items()
+                     if server not in chain]
+        record_phase("control", 2)
+        record_phase("baseline", 2)
+        with inject_fault(run, [server]):
+            record_phase("onset", 1.5)
+            record_phase("outage", 2)
+        record_phase("heal", 2)
+        run.wait_for_healing()
+
+
 def isolate_tail_with_reader(run: AuditRun) -> None:
     """Cut off the servers from which one gateway reads, while the other gateway writes."""
     chain = run.cluster.get_chains()[run.random.choice(run.volumes)]

@@ -72,8 +72,11 @@ def has_space(run: AuditRun, volume: Any) -> bool:
 def lose_servers_without_space(run: AuditRun) -> None:
     """Heal a nearly full zone, then lose more data than fits, so that recovery must stop."""
     def is_blocked() -> bool:
-        recovery = run.cluster.get_json("status")["recovery"]
-        return bool(recovery["volumes_blocked_on_space"] and not recovery["active_grants"])
+        status = run.cluster.get_json("status")
+        recovery = status["recovery"]
+        # Only the scrub still runs, which reserves no space and has a tenth of the budget.
+        return bool(recovery["volumes_blocked_on_space"] and not status["space"]["reserved_bytes"]
+                    and recovery["granted_bandwidth"] <= recovery["zone_bandwidth"] / 10)
 
     with create_fillers(run) as create_filler:
         while has_space(run, volume := create_filler(1 / 16)):

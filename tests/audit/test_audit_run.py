@@ -1,5 +1,6 @@
 """Short runs of the whole audit on real processes."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 
 AUDIT_DIRECTORY = Path(__file__).parent
-BINARY = AUDIT_DIRECTORY.parent.parent / "build" / "catena"
+BINARY = os.environ.get("CATENA_BINARY", AUDIT_DIRECTORY.parent.parent / "build" / "catena")
 
 
 def run_audit(directory, scenarios):
@@ -27,7 +28,8 @@ def run_audit(directory, scenarios):
     ["overlap_faults", "isolate_tail_with_reader", "fence_gateway", "kill_cluster"],
     ["wipe_survivor", "run_lone_old_disk", "run_lone_empty_disk"],
     ["fail_members_after_write", "fail_members_after_uncommitted_change"],
-], ids=["transient", "disks", "moves"])
+    ["migrate_guests_during_gateway_faults", "lose_blocks", "confirm_old_disk"],
+], ids=["transient", "disks", "moves", "attachments"])
 def test_cluster_keeps_its_promises(tmp_path, scenarios):
     result = run_audit(tmp_path / "audit", scenarios)
     assert result.returncode == 0, result.stdout

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+import checker
 import cluster_checks
 import config_checks
 import history_checks
@@ -54,6 +55,11 @@ ILLEGAL_HISTORIES = {
         [ABANDONED_WRITE, make_write(3, 4, 5, connection=1), make_read(2, 6, 7)], "stale"),
     "abandoned write takes effect after the next connection": (
         [ABANDONED_WRITE, NEXT_CONNECTION_WRITE, make_read(1, 8, 9), make_read(2, 10, 11)], "late"),
+    "fenced write succeeds": ([NEXT_CONNECTION_WRITE, make_write(2, 8, 9)], "after its fence"),
+    "write succeeds after volume attach": (
+        [Operation("attach", 1, 0, 0, [], 2, 3, SUCCESS), make_write(2, 4, 5)], "after its fence"),
+    "refused write takes effect": (
+        [NEXT_CONNECTION_WRITE, make_write(2, 8, 9, "EPERM"), make_read(2, 10, 11)], "not written"),
     "fenced write is acknowledged late": (
         [make_write(2, 2, 20), NEXT_CONNECTION_WRITE, make_read(1, 8, 9)], "stale"),
 }
@@ -236,3 +242,21 @@ def test_missing_different_or_surplus_replica_fails(stores, expected_count):
 def test_leaked_block_or_reservation_fails(final, fields, expected_count):
     stores = [make_store("a"), make_store("b"), make_store("c", **fields)]
     assert len(list(cluster_checks.find_leaks(final, stores, 1))) == expected_count
+
+
+def test_only_a_later_writer_explains_eperm():
+    refused_write = make_write(2, 4, 5, "EPERM", connection=1)
+    for other_write, is_explained in [(make_write(3, 4.5, 9, connection=2), True),
+                                      (make_write(3, 6, 7, connection=2), False),
+                                      (FIRST_WRITE, False)]:
+        remaining = history_checks.remove_fenced_writes([refused_write, other_write])
+        assert (refused_write not in remaining) == is_explained
+
+
+@pytest.mark.parametrize("control, onset, expected", [
+    (1.1, 1.19, (True, [])), (1.1, 1.21, (True, ["latency onset"])), (0.8, 1, (False, []))])
+def test_untouched_latency_is_judged_by_phase_on_a_steady_machine(control, onset, expected):
+    verdict = checker.judge_untouched_latency(
+        {"latency baseline": [1, 1], "latency control": [control] * 2,
+         "latency onset": [onset] * 2, "latency heal": [1] * 1000})
+    assert (verdict.is_applicable, verdict.violations) == expected

@@ -21,22 +21,22 @@ def run_requests(requests: Request) -> None:
     try:
         asyncio.run(asyncio.wait_for(requests, HEAL_TIMEOUT_SECONDS))
     except TimeoutError as error:
-        raise AuditError(f"timeout waiting for requests to volume={VOLUME_NAME}") from error
+        raise AuditError("timeout waiting for requests to an idle volume") from error
 
 
-def get_clients(run: AuditRun) -> VolumeClients:
-    if not run.idle_clients:
-        run.cluster.run_command("volume", "create", VOLUME_NAME, "--size", "1M")
-        run.idle_clients = VolumeClients(VOLUME_NAME, True, run.cluster.list_uris(), 0, 0,
-                                         run.record_directory)
-        run_requests(run.idle_clients.fill_volume())
-    return run.idle_clients
+def get_clients(run: AuditRun, name: str) -> VolumeClients:
+    if name not in run.idle_clients:
+        run.cluster.run_command("volume", "create", name, "--size", "1M")
+        run.idle_clients[name] = VolumeClients(name, True, run.cluster.list_uris(), 0, 0,
+                                               run.record_directory)
+        run_requests(run.idle_clients[name].fill_volume())
+    return run.idle_clients[name]
 
 
-def read_idle_volume(run: AuditRun) -> None:
-    if run.idle_clients:
-        run_requests(run.idle_clients.read_volume())
-        run.idle_clients.file.flush()
+def read_idle_volumes(run: AuditRun) -> None:
+    for clients in run.idle_clients.values():
+        run_requests(clients.read_volume())
+        clients.file.flush()
 
 
 async def write_and_fail(run: AuditRun, clients: VolumeClients, chain: list[str]) -> None:
@@ -72,7 +72,7 @@ async def write_and_fail(run: AuditRun, clients: VolumeClients, chain: list[str]
 
 
 def fail_members_after_write(run: AuditRun) -> None:
-    clients = get_clients(run)
+    clients = get_clients(run, VOLUME_NAME)
     reader_gateway = run.cluster.list_nodes("gateway")[1]
     for _ in range(ROUND_COUNT):
         run.wait_for_healing()
@@ -83,4 +83,4 @@ def fail_members_after_write(run: AuditRun) -> None:
                 faults.enter_context(filter_links(run, "partial partition", hidden_members,
                                                   [reader_gateway], "drop"))
             run_requests(write_and_fail(run, clients, chain))
-        read_idle_volume(run)
+        read_idle_volumes(run)

@@ -1,0 +1,254 @@
+"""Client processes that take volumes from each other, and names that are reused, during faults."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import os
+import random
+import threading
+import time
+from typing import Any, Callable
+
+from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
+from guest_process import GuestProcess
+from operator_client import wait_until
+from record import BLOCK_BYTES, BLOCK_SECTORS, SECTOR_BYTES, SUCCESS, get_time
+from recorder import VolumeClients
+from scenarios import overlap_faults, restart_on_disk, wipe_nodes
+from transient_faults import (TRANSIENT_FAULTS, filter_links, partition_nodes, pause_nodes,
+                              stop_nodes, terminate_nodes)
+from write_scenarios import get_clients
+
+CONTESTED_VOLUMES = ["contested0", "contested1", "contested2"]
+CONTESTED_BLOCK_COUNT = 16
+# A version is the writer's connection index and then a counter, which orders it as fences do.
+COUNTER_BITS = 18
+MAXIMUM_FENCED_COUNT = 2
+REUSED_NAME = "reused"
+REFUSAL_SECONDS = 2
+
+
+def format_uri(run: AuditRun, gateway: str, volume: Any, generator: random.Random) -> str:
+    export = generator.choice([volume["name"], f"{volume['name']}:{volume['id']}"])
+    node = run.cluster.nodes[gateway]
+    if node.get("nbd_socket") and generator.random() < 0.5:
+        return f"nbd+unix:///{export}?socket={node['nbd_socket']}"
+    return f"{node['nbd_uri']}/{export}"
+
+
+class RecordedGuest:
+    """A process that reads, and after `start_writing` also writes, even when it is fenced."""
+
+    def __init__(self, clients: VolumeClients, gateway: str, uri: str, seed: float) -> None:
+        self.clients = clients
+        self.gateway = gateway
+        self.process = GuestProcess(uri)
+        self.random = random.Random(seed)
+        self.connection = next(clients.connection_indexes)
+        self.counters = itertools.count(1)
+        self.is_writer = False
+        self.answered_requests: set[tuple[str, int]] = set()
+        self.request_lock = threading.Lock()
+        self.stop_event = threading.Event()
+        self.thread = threading.Thread(target=self.send_requests, daemon=True)
+        self.thread.start()
+
+    def send_request(self) -> None:
+        first_sector = self.random.randrange(CONTESTED_BLOCK_COUNT) * BLOCK_SECTORS
+        sectors = range(first_sector, first_sector + BLOCK_SECTORS)
+        offset, codec, start_time = first_sector * SECTOR_BYTES, self.clients.codec, get_time()
+        if self.is_writer and self.random.random() < 0.6:
+            command, versions = "write", [self.connection << COUNTER_BITS | next(self.counters)]
+            outcome = self.process.write_bytes(offset, codec.encode_range(sectors, versions[0]))
+        else:
+            command = "read"
+            outcome, payload = self.process.read_bytes(offset, BLOCK_BYTES)
+            versions = codec.decode_range(sectors, payload) if outcome == SUCCESS else []
+        self.clients.record_operation(command, self.connection, first_sector, BLOCK_SECTORS,
+                                      versions, start_time, get_time(), outcome)
+        self.answered_requests.add((command, self.connection))
+
+    def send_requests(self) -> None:
+        while not self.stop_event.wait(self.random.expovariate(60)):
+            with self.request_lock:
+                self.send_request()
+
+    def wait_for_reply(self, command: str) -> None:
+        wait_until(lambda: (command, self.connection) in self.answered_requests,
+                   HEAL_TIMEOUT_SECONDS, f"a {command} of connection={self.connection}")
+
+    def start_writing(self) -> None:
+        self.is_writer = True
+        self.wait_for_reply("write")
+
+    def stop(self, is_killed: bool) -> None:
+        self.stop_event.set()
+        if is_killed:
+            self.process.kill()
+        self.thread.join()
+        if not is_killed:
+            self.process.disconnect()
+
+
+class ContestedVolume:
+    def __init__(self, run: AuditRun, name: str) -> None:
+        self.run = run
+        self.clients = get_clients(run, name)
+        self.volume = run.cluster.get_json("volume", "show", name)
+        self.random = random.Random(run.random.random())
+        # In the order of their start.
+        self.guests: list[RecordedGuest] = []
+        self.writer: RecordedGuest | None = None
+
+    def choose_gateway(self) -> str:
+        return self.random.choice(self.run.cluster.list_nodes("gateway"))
+
+    def start_guest(self, gateway: str) -> RecordedGuest:
+        guest = RecordedGuest(self.clients, gateway,
+                              format_uri(self.run, gateway, self.volume, self.random),
+                              self.random.random())
+        self.guests.append(guest)
+        guest.wait_for_reply("read")
+        time.sleep(self.random.uniform(0, 0.5))
+        return guest
+
+    def stop_guest(self, guest: RecordedGuest) -> None:
+        self.guests.remove(guest)
+        guest.stop(is_killed=self.random.random() < 0.6)
+
+    def migrate_guest(self, gateway: str | None = None) -> None:
+        """Leave the source running, as if the virtual machine had been started twice."""
+        self.writer = self.start_guest(gateway or self.choose_gateway())
+        self.writer.start_writing()
+        if len(self.guests) > MAXIMUM_FENCED_COUNT + 1:
+            self.stop_guest(self.random.choice(self.guests[:-1]))
+
+    def cancel_migration(self) -> None:
+        self.stop_guest(self.start_guest(self.choose_gateway()))
+
+    def restart_guest(self) -> None:
+        if self.writer:
+            self.stop_guest(self.writer)
+        time.sleep(self.random.uniform(0, 1))
+        self.migrate_guest()
+
+    def export_volume(self) -> None:
+        name = self.volume["name"]
+        self.run.cluster.run_once("volume", "export", name, "--force",
+                                  self.run.cluster.directory / f"{name}.raw")
+
+    def attach_gateway(self, gateway: str) -> int:
+        """Record `catena volume attach`, and return the connection index that it stands for."""
+        connection, start_time = next(self.clients.connection_indexes), get_time()
+        wait_until(lambda: not self.run.cluster.run_once("volume", "attach", self.volume["name"],
+                                                         gateway).returncode,
+                   HEAL_TIMEOUT_SECONDS, "catena volume attach")
+        self.clients.record_operation("attach", connection, 0, 0, [], start_time, get_time(),
+                                      SUCCESS)
+        return connection
+
+    def replace_host(self) -> None:
+        """Follow the runbook: attach a gateway that has no guest, and then start one there."""
+        gateway = self.choose_gateway()
+        for guest in [guest for guest in self.guests if guest.gateway == gateway]:
+            self.stop_guest(guest)
+        self.attach_gateway(gateway)
+        self.migrate_guest(gateway)
+
+    def attach_guest(self) -> None:
+        """Give the volume to the newest guest of a gateway, which may be a fenced one."""
+        guest = self.random.choice(list({guest.gateway: guest for guest in self.guests}.values()))
+        with guest.request_lock:
+            guest.connection = self.attach_gateway(guest.gateway)
+        self.writer = guest
+        guest.wait_for_reply("write")
+
+    def change_writers(self, stop_event: threading.Event) -> None:
+        try:
+            self.migrate_guest()
+            while not stop_event.wait(self.random.uniform(0, 2)):
+                self.random.choice([self.migrate_guest, self.migrate_guest, self.cancel_migration,
+                                    self.restart_guest, self.export_volume, self.attach_guest,
+                                    self.replace_host])()
+        finally:
+            for guest in self.guests:
+                guest.stop(is_killed=True)
+
+
+def contest_volumes(run: AuditRun, inject_faults: Callable[[], None]) -> None:
+    volumes = [ContestedVolume(run, name) for name in CONTESTED_VOLUMES]
+    stop_event = threading.Event()
+    with (run.record_event("contest", contested_volumes=CONTESTED_VOLUMES),
+          concurrent.futures.ThreadPoolExecutor(len(volumes)) as executor):
+        tasks = [executor.submit(volume.change_writers, stop_event) for volume in volumes]
+        try:
+            inject_faults()
+        finally:
+            stop_event.set()
+        for task in tasks:
+            task.result()
+
+
+def migrate_guests_during_faults(run: AuditRun) -> None:
+    """Overlap transient faults with the loss of one disk, whose copy must get the sessions."""
+    contest_volumes(run, lambda: overlap_faults(
+        run, lambda: restart_on_disk(run, run.choose_nodes(1, "storage"), wipe_nodes)))
+
+
+def migrate_guests_during_gateway_faults(run: AuditRun) -> None:
+    def fail_gateways() -> None:
+        for inject_fault in [stop_nodes, terminate_nodes, *run.random.sample(TRANSIENT_FAULTS, 2)]:
+            run.sleep_randomly(1, 3)
+            with inject_fault(run, run.choose_nodes(run.random.randint(1, 2), "gateway")):
+                run.sleep_randomly(0, 2)
+
+    contest_volumes(run, fail_gateways)
+
+
+def create_reused_volume(run: AuditRun, gateway: str,
+                         guests: contextlib.ExitStack) -> tuple[GuestProcess, bytes]:
+    """Create the volume as soon as its name is free, and write a block through `gateway`."""
+    wait_until(lambda: not run.cluster.run_once("volume", "create", REUSED_NAME, "--size",
+                                                "1M").returncode,
+               HEAL_TIMEOUT_SECONDS, f"the creation of {REUSED_NAME}")
+    volume = run.cluster.get_json("volume", "show", REUSED_NAME)
+    guest = GuestProcess(format_uri(run, gateway, volume, run.random))
+    guests.callback(guest.kill)
+    payload = os.urandom(BLOCK_BYTES)
+    if (outcome := guest.write_bytes(0, payload)) != SUCCESS:
+        run.record_failure(f"the first write to {volume} got {outcome}")
+    return guest, payload
+
+
+def reuse_volume_name(run: AuditRun) -> None:
+    """Replace a volume while its client's gateway cannot learn of it."""
+    cluster = run.cluster
+
+    def cut_off_from_config(run: AuditRun, node_ids: list[str]) -> Any:
+        return filter_links(run, "partial partition", node_ids, cluster.list_nodes("config"),
+                            "drop")
+
+    for inject_fault in (stop_nodes, pause_nodes, partition_nodes, cut_off_from_config):
+        old_gateway, new_gateway = run.choose_nodes(2, "gateway")
+        with concurrent.futures.ThreadPoolExecutor() as executor, contextlib.ExitStack() as guests:
+            old_guest, _ = create_reused_volume(run, old_gateway, guests)
+            with inject_fault(run, [old_gateway]):
+                cluster.run_command("volume", "delete", REUSED_NAME, "--force")
+                new_guest, payload = create_reused_volume(run, new_gateway, guests)
+                reader = GuestProcess(f"{cluster.nodes[old_gateway]['nbd_uri']}/{REUSED_NAME}")
+                guests.callback(reader.kill)
+                new_read = executor.submit(reader.read_bytes, 0, BLOCK_BYTES)
+                old_write = executor.submit(old_guest.write_bytes, 0, os.urandom(BLOCK_BYTES))
+                time.sleep(REFUSAL_SECONDS)
+            outcomes = [old_write.result(HEAL_TIMEOUT_SECONDS),
+                        executor.submit(old_guest.read_bytes, 0,
+                                        BLOCK_BYTES).result(HEAL_TIMEOUT_SECONDS)[0]]
+            if outcomes != ["EIO", "EIO"]:
+                run.record_failure(f"a deleted volume's client got outcomes={outcomes}")
+            for outcome, data in (new_read.result(HEAL_TIMEOUT_SECONDS),
+                                  new_guest.read_bytes(0, BLOCK_BYTES)):
+                if data != payload:
+                    run.record_failure(f"a new client of {REUSED_NAME} did not read the new "
+                                       f"volume's block: outcome={outcome}")
+        cluster.run_command("volume", "delete", REUSED_NAME, "--force")
+        run.wait_for_healing()

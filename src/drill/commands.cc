@@ -28,9 +28,9 @@ void add_usage_option(CLI::App& command, double& usage) {
       ->capture_default_str();
 }
 
-void add_victims_option(CLI::App& command, drill::NodeNames& victims,
+void add_targets_option(CLI::App& command, drill::NodeNames& targets,
                         const std::string& description) {
-  command.add_option("--victims", victims, description)->delimiter(',')->allow_extra_args(false);
+  command.add_option("--targets,--victims", targets, description)->delimiter(',')->allow_extra_args(false);
 }
 
 void add_workload_options(CLI::App& command, bench::Workload& workload) {
@@ -75,7 +75,7 @@ void add_local_options(CLI::App& command, drill::DrillOptions& options) {
                       "Length of the fault; copying the failed servers takes ten times as long");
   add_duration_option(command, "--tail", options.tail_duration, "Load after the heal");
   add_duration_option(command, "--heal-timeout", options.heal_timeout, "Limit of each wait");
-  add_victims_option(command, options.victims, "Choose the failing servers among these");
+  add_targets_option(command, options.targets, "Choose the failing servers among these");
   command.add_option("--faults", options.server_faults, "The faults of `slow-server`; default all")
       ->delimiter(',')
       ->allow_extra_args(false);
@@ -110,7 +110,7 @@ void add_record_command(CLI::App& parent) {
   command.add_option("--state", options->state_file, "The file of `catena drill prepare`")
       ->required();
   command.add_option("--output", options->output_file, "The record for the judge")->required();
-  add_victims_option(command, options->victims, "The servers or racks that will fail");
+  add_targets_option(command, options->targets, "The servers or racks that will fail");
   add_workload_options(command, options->workload);
   add_duration_option(command, "--duration", options->duration, "SIGINT or SIGTERM ends it early");
   add_duration_option(command, "--timeout", options->timeout,
@@ -129,12 +129,12 @@ void add_observe_command(CLI::App& parent) {
       "observe", "Record the state of the zone, and probe its config service");
   command.add_option("SCENARIO", options->scenario, "Selects the targets")->required();
   command.add_option("--output", options->output_file, "The record for the judge")->required();
-  add_victims_option(command, options->victims, "The servers or racks that will fail");
+  add_targets_option(command, options->targets, "The servers or racks that will fail");
   add_duration_option(command, "--duration", options->duration, "SIGINT or SIGTERM ends it early");
   command.add_flag("--until-healed", options->stops_after_heal,
                    "End 3 s after every volume is healthy again");
   add_duration_option(command, "--scale-budgets", options->fault_duration,
-                      "Set budgets with which copying the victims takes ten times this long");
+                      "Set budgets with which copying the targets takes ten times this long");
   set_cluster_action(command, [options](const ClusterConfig& cluster) {
     return drill::observe_zone(*options, cluster);
   });

@@ -92,7 +92,7 @@ Status Drill::count_missed_bytes() {
     CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
     add_missed_bytes(
         record_,
-        take_missed_blocks(record_.load, origin_unix_seconds_, volumes, record_.outage->victims),
+        take_missed_blocks(record_.load, origin_unix_seconds_, volumes, record_.outage->targets),
         0s);
   }
   return {};
@@ -120,18 +120,18 @@ Result<std::uint64_t> Drill::sum_used_bytes(const NodeNames& servers) {
   return bytes;
 }
 
-Result<NodeNames> Drill::shuffle_servers(VictimChoice choice) {
+Result<NodeNames> Drill::shuffle_servers(TargetChoice choice) {
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, get_status());
-  return drill::shuffle_servers(status, options_.victims, choice, random_);
+  return drill::shuffle_servers(status, options_.targets, choice, random_);
 }
 
-Result<NodeNames> Drill::choose_victims(std::size_t count, VictimChoice choice) {
+Result<NodeNames> Drill::choose_targets(std::size_t count, TargetChoice choice) {
   CATENA_ASSIGN_OR_RETURN(const NodeNames candidates, shuffle_servers(choice));
   CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
-  CATENA_ASSIGN_OR_RETURN(NodeNames victims, select_victims(candidates, volumes, count, choice));
-  CATENA_RETURN_IF_ERROR(load_.mark_victims(victims));
-  monitor_->set_victims(victims);
-  return victims;
+  CATENA_ASSIGN_OR_RETURN(NodeNames targets, select_targets(candidates, volumes, count, choice));
+  CATENA_RETURN_IF_ERROR(load_.mark_targets(targets));
+  monitor_->set_targets(targets);
+  return targets;
 }
 
 Status Drill::start_partition(const NodeNames& nodes) {

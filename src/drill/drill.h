@@ -10,7 +10,7 @@
 #include "drill/monitor.h"
 #include "drill/packet_capture.h"
 #include "drill/record.h"
-#include "drill/victims.h"
+#include "drill/fault_targets.h"
 #include "drill/zone.h"
 
 namespace catena::drill {
@@ -33,9 +33,9 @@ class Drill {
   // Returns `fraction` of the initial number of servers, and at least 1.
   [[nodiscard]] std::size_t count_servers(double fraction) const;
   // Returns the servers that may fail, in random order.
-  Result<NodeNames> shuffle_servers(VictimChoice choice);
+  Result<NodeNames> shuffle_servers(TargetChoice choice);
   // Chooses reachable servers, and marks them.
-  Result<NodeNames> choose_victims(std::size_t count, VictimChoice choice);
+  Result<NodeNames> choose_targets(std::size_t count, TargetChoice choice);
   Result<admin::ClusterStatus> get_status();
   Result<std::uint64_t> sum_used_bytes(const NodeNames& servers);
 

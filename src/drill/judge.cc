@@ -146,7 +146,7 @@ void check_heal_time(const DrillRecord& record, Checks& checks) {
   }
   const Heal& heal = record.heals.back();
   const double seconds = heal.period.get_seconds();
-  const double missed_fraction = divide(record.outage->missed_bytes, record.outage->victim_bytes);
+  const double missed_fraction = divide(record.outage->missed_bytes, record.outage->target_bytes);
   const double budget_seconds =
       divide(record.outage->missed_bytes, record.get_final_status().recovery().zone_bandwidth());
   checks.push_back({"heal_time",

@@ -138,7 +138,7 @@ std::vector<Violation> list_violations() {
          record.is_budget_binding = false;
          record.heals[0].period.end_seconds = kHealSecond + 61;
          record.outage->missed_bytes = 21 * kBudget;
-         record.outage->victim_bytes = 20 * record.outage->missed_bytes;
+         record.outage->target_bytes = 20 * record.outage->missed_bytes;
        }},
       {"fast_heal",
        [](auto& record) {
@@ -215,7 +215,7 @@ TEST(JudgeTest, AppliesOnlyTheDeadlineIfOverFivePercentWasMissed) {
   record.is_budget_binding = false;
   record.heals[0].period.end_seconds = kHealSecond + 61;
   record.outage.value().missed_bytes = 21 * kBudget;
-  record.outage.value().victim_bytes = (20 * 21 * kBudget) - 1;
+  record.outage.value().target_bytes = (20 * 21 * kBudget) - 1;
   EXPECT_THAT(list_failed_keys(record), IsEmpty());
   EXPECT_EQ(get_verdict(record, "heal_time"), "not applicable");
   EXPECT_EQ(get_verdict(record, "fast_heal"), "not applicable");

@@ -5,7 +5,7 @@
 #include "base/assign_or_return.h"
 #include "drill/interruption.h"
 #include "drill/progress.h"
-#include "drill/victims.h"
+#include "drill/fault_targets.h"
 
 namespace catena::drill {
 namespace {
@@ -116,7 +116,7 @@ Status LocalLoad::delete_extra_volumes() {
   return delete_volumes(client_, extra_volumes_.prefix, extra_volumes_.count);
 }
 
-Status LocalLoad::mark_victims(const NodeNames& servers) {
+Status LocalLoad::mark_targets(const NodeNames& servers) {
   CATENA_ASSIGN_OR_RETURN(const auto volumes, list_volumes(client_));
   update_labels(volumes, kLoadPrefix, servers, labels_);
   return pool_->set_labels(labels_);

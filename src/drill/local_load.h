@@ -31,7 +31,7 @@ class LocalLoad {
   Status read_back(DrillRecord& record);
 
   // Moves the volumes of `servers` out of the untouched group.
-  Status mark_victims(const NodeNames& servers);
+  Status mark_targets(const NodeNames& servers);
   // Returns a third of the gateways, and moves their volumes to the isolated group.
   Result<NodeNames> choose_gateways();
   Status delete_extra_volumes();

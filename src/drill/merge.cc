@@ -35,9 +35,9 @@ Status check_files(const RunFiles& files) {
     if (!shards.insert(load.shard).second) {
       return make_error(ErrorCode::kInvalidArgument, "found two files of shard {}", load.shard);
     }
-    if (!std::ranges::is_permutation(load.victims, zone.victims)) {
+    if (!std::ranges::is_permutation(load.targets, zone.targets)) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "shard {} and the observer had different --victims", load.shard);
+                        "shard {} and the observer had different --targets", load.shard);
     }
   }
   return {};
@@ -194,7 +194,7 @@ Result<DrillRecord> merge_run_files(RunFiles files, const FaultTimes& times) {
                   to_relative(times.end));
   CATENA_RETURN_IF_ERROR(add_server_faults(record, scenario.fault_kind, zone, times.server_faults));
   if (record.outage) {
-    record.outage->victim_bytes = zone.victim_bytes;
+    record.outage->target_bytes = zone.target_bytes;
   }
   for (LoadRecord& load : files.loads) {
     const Duration offset = std::chrono::seconds(load.origin - zone.origin);

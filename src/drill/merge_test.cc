@@ -10,15 +10,15 @@ using testing::HasSubstr;
 
 constexpr std::int64_t kOrigin = 1'800'000'000;
 
-// Two victims fail in seconds 20 and 22 and return in seconds 40 and 42. The zone appears healed in
+// Two targets fail in seconds 20 and 22 and return in seconds 40 and 42. The zone appears healed in
 // second 42, and heals in second 50.
 ZoneRecord make_zone(const std::string& scenario) {
-  ZoneRecord zone{.scenario = scenario, .victims = {"rack-1"}, .origin = kOrigin};
+  ZoneRecord zone{.scenario = scenario, .targets = {"rack-1"}, .origin = kOrigin};
   for (int second = 0; second < 60; ++second) {
     StatusSample sample{.seconds = static_cast<double>(second)};
-    sample.unreachable_victim_count =
+    sample.unreachable_target_count =
         (second >= 20 && second < 40 ? 1 : 0) + (second >= 22 && second < 42 ? 1 : 0);
-    sample.down_count = sample.unreachable_victim_count;
+    sample.down_count = sample.unreachable_target_count;
     sample.status.mutable_config()->set_running_chain_changes(second == 43 ? 1 : 0);
     admin::ClusterStatus::Volumes& volumes = *sample.status.mutable_volumes();
     volumes.set_total(1);
@@ -34,7 +34,7 @@ ZoneRecord make_zone(const std::string& scenario) {
 LoadRecord make_load(std::uint32_t shard, int first_second) {
   LoadRecord load{.shard = shard,
                   .shard_count = 2,
-                  .victims = {"rack-1"},
+                  .targets = {"rack-1"},
                   .origin = kOrigin + first_second,
                   .has_history = true,
                   .is_read_back = true};
@@ -99,11 +99,11 @@ TEST(MergeTest, ReportsIncompleteAndMismatchedRuns) {
       {[](auto& files) { files.loads.pop_back(); }, "of 2 recorders, 1 read"},
       {[](auto& files) { files.loads[0].has_history = false; }, "1 knew the writes"},
       {[](auto& files) { files.loads[0].shard = 1; }, "two files of shard 1"},
-      {[](auto& files) { files.loads[0].victims.clear(); }, "different --victims"},
+      {[](auto& files) { files.loads[0].targets.clear(); }, "different --targets"},
       {[](auto& files) { files.loads[0].origin -= 100; }, "did not run together"},
       {[](auto& files) { files.loads[0].report.duration = 45s; }, "the load ended before"},
       {[](auto& files) { files.loads[1] = make_load(1, 16); }, "had a baseline"},
-      {[](auto& files) { files.zones[0].observations.statuses.resize(15); }, "no victim"},
+      {[](auto& files) { files.zones[0].observations.statuses.resize(15); }, "no target"},
       {[](auto& files) { files.zones[0].observations.statuses.resize(48); }, "had healed"},
       {[](auto& files) { files.zones.clear(); }, "0 files of observers"},
       {[](auto& files) { files.stores.emplace_back(1); }, "not output of"},

@@ -63,9 +63,9 @@ Result<std::unique_ptr<Monitor>> Monitor::start(const ClusterConfig& cluster, Ti
   return monitor;
 }
 
-void Monitor::set_victims(const NodeNames& servers) {
+void Monitor::set_targets(const NodeNames& servers) {
   const std::scoped_lock lock(mutex_);
-  victims_ = {servers.begin(), servers.end()};
+  targets_ = {servers.begin(), servers.end()};
 }
 
 double Monitor::get_seconds() const { return to_seconds(get_time() - start_time_); }
@@ -98,8 +98,8 @@ StatusSample Monitor::make_sample(const admin::ClusterStatus& status) const {
     }
     sample.down_count += server.state() == "up" ? 0 : 1;
     sample.inactive_count += server.state() == "up" && server.inactive_chain_count() > 0 ? 1 : 0;
-    if (server.state() == "unreachable" && victims_.contains(server.id())) {
-      ++sample.unreachable_victim_count;
+    if (server.state() == "unreachable" && targets_.contains(server.id())) {
+      ++sample.unreachable_target_count;
     }
   }
   return sample;

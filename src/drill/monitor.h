@@ -21,7 +21,7 @@ struct StatusSample {
   admin::ClusterStatus status;  // Without the lists of servers, racks and problems.
   double lowest_free_fraction = 1;
   // These exclude removed servers.
-  std::uint64_t unreachable_victim_count = 0;
+  std::uint64_t unreachable_target_count = 0;
   std::uint64_t down_count = 0;      // Servers in any state but "up".
   std::uint64_t inactive_count = 0;  // Servers that are up and do not serve all of their chains.
 
@@ -64,7 +64,7 @@ class Monitor {
   static Result<std::unique_ptr<Monitor>> start(const ClusterConfig& cluster, TimePoint start_time,
                                                 const std::string& probed_volume);
 
-  void set_victims(const NodeNames& servers);
+  void set_targets(const NodeNames& servers);
   [[nodiscard]] double get_seconds() const;
   // Returns the first status that satisfies `condition` and was requested after this call.
   Result<admin::ClusterStatus> wait_for_status(const Condition& condition, Duration timeout,
@@ -84,7 +84,7 @@ class Monitor {
 
   TimePoint start_time_;
   std::mutex mutex_;  // Guards the following five.
-  std::set<std::string> victims_;
+  std::set<std::string> targets_;
   admin::ClusterStatus status_;
   TimePoint status_request_time_;
   TrafficRecorder traffic_;

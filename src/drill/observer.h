@@ -12,7 +12,7 @@ namespace catena::drill {
 struct ObserveOptions {
   std::string scenario;
   std::filesystem::path output_file;
-  NodeNames victims;  // Servers or racks.
+  NodeNames targets;  // Servers or racks.
   Duration duration = 24h;
   Duration fault_duration{};  // If nonzero, the budgets are scaled to it.
   bool stops_after_heal = false;

@@ -39,7 +39,7 @@ struct DrillOptions {
   std::uint64_t capacity_bytes = 64 * kMiB;
   bool keeps_directory = false;
 
-  NodeNames victims;                       // The servers that may fail; empty means all.
+  NodeNames targets;                       // The servers that may fail; empty means all.
   std::vector<std::string> server_faults;  // For `slow-server`; empty means all.
 
   std::uint64_t volume_count = 0;  // 0 means 200 replicas for each server.

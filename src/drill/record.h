@@ -37,7 +37,7 @@ inline bool is_outage(FaultKind kind) {
 }
 
 // Returns whether one set of servers fails, which is known before the run.
-inline bool has_victims(FaultKind kind) {
+inline bool has_targets(FaultKind kind) {
   return kind != FaultKind::kNone && kind != FaultKind::kServerFaults;
 }
 
@@ -73,12 +73,12 @@ struct Heal {
 struct Outage {
   FaultKind kind = FaultKind::kPartition;
   Period period;
-  std::uint64_t victim_bytes = 0;
+  std::uint64_t target_bytes = 0;
   std::uint64_t missed_bytes = 0;
-  // From the end of `period` until every victim had registered, and until no chain was changing.
+  // From the end of `period` until every target had registered, and until no chain was changing.
   double registration_seconds = 0;
   double rejoin_seconds = 0;
-  NodeNames victims;  // Only in a local drill.
+  NodeNames targets;  // Only in a local drill.
 };
 
 // The load runs for this long without a fault before each ServerFault.

@@ -28,11 +28,11 @@ namespace catena::drill {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeSet, prefix, count, working_set_size, nbd_uris, request_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientState, cluster_id, shard, shard_count, volumes, models)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WrittenBlocks, window, counts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadRecord, shard, shard_count, volumes, victims, rate,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadRecord, shard, shard_count, volumes, targets, rate,
                                    read_fraction, origin, has_history, is_read_back, report,
                                    missed_blocks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatusSample, seconds, status, lowest_free_fraction,
-                                   unreachable_victim_count, down_count, inactive_count)
+                                   unreachable_target_count, down_count, inactive_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ProbeSample, seconds, latency_seconds, is_answered,
                                                 has_retry_after, is_stale)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rejoin, server, seconds)
@@ -40,7 +40,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Traffic, zone_bytes, zone_peak, rack_peak, se
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Observations, statuses, probes, traffic, lowest_free_fraction,
                                    lowest_free_fraction_after_copy, new_copy_count,
                                    chain_change_count, request_count, shed_request_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ZoneRecord, scenario, victims, victim_bytes, origin,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ZoneRecord, scenario, targets, target_bytes, origin,
                                                 initial_status, initial_chains, observations,
                                                 removed_servers, chains, rejoins)
 

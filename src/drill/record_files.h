@@ -30,7 +30,7 @@ struct LoadRecord {
   std::uint32_t shard = 0;
   std::uint32_t shard_count = 0;
   VolumeSet volumes;
-  NodeNames victims;  // As given by the operator.
+  NodeNames targets;  // As given by the operator.
   double rate = 0;
   double read_fraction = 0;
   std::int64_t origin = 0;   // The Unix time in seconds from which `report` counts.
@@ -43,8 +43,8 @@ struct LoadRecord {
 // What the observer measured.
 struct ZoneRecord {
   std::string scenario;
-  NodeNames victims;  // As given by the operator.
-  std::uint64_t victim_bytes = 0;
+  NodeNames targets;  // As given by the operator.
+  std::uint64_t target_bytes = 0;
   std::int64_t origin = 0;  // The Unix time in seconds from which `observations` count.
   admin::ClusterStatus initial_status;
   ChainMap initial_chains;

@@ -11,7 +11,7 @@
 #include "drill/progress.h"
 #include "drill/record.h"
 #include "drill/record_files.h"
-#include "drill/victims.h"
+#include "drill/fault_targets.h"
 
 namespace catena::drill {
 namespace {
@@ -93,18 +93,18 @@ Result<std::vector<admin::VolumeInfo>> list_own_volumes(const VolumeSet& volumes
 }
 
 Status label_volumes(bench::LoadGenerator& generator, const VolumeSet& volumes,
-                     const NodeNames& victims, const ClusterConfig& cluster) {
-  if (victims.empty()) {
+                     const NodeNames& targets, const ClusterConfig& cluster) {
+  if (targets.empty()) {
     return {};
   }
   CATENA_ASSIGN_OR_RETURN(const auto infos, list_own_volumes(volumes, cluster));
   std::vector<bench::VolumeLabel> labels(volumes.count);
-  update_labels(infos, volumes.prefix, victims, labels);
+  update_labels(infos, volumes.prefix, targets, labels);
   generator.set_labels(labels);
   const auto count = [&](VolumeGroup group) {
     return std::ranges::count(labels, group, &bench::VolumeLabel::group);
   };
-  print_progress(fmt::format("{} volumes untouched, {} touched, {} with every copy on a victim",
+  print_progress(fmt::format("{} volumes untouched, {} touched, {} with every copy on a target",
                              count(kUntouched), count(kTouched), count(kIsolated)));
   return {};
 }
@@ -116,7 +116,7 @@ void record_missed_blocks(LoadRecord& record, const ClusterConfig& cluster) {
     print_progress("cannot count the missed blocks: " + volumes.error().message);
   }
   record.missed_blocks = take_missed_blocks(record.report, record.origin,
-                                            volumes ? *volumes : VolumeInfos(), record.victims);
+                                            volumes ? *volumes : VolumeInfos(), record.targets);
 }
 
 std::string summarize_load(const bench::Report& report) {
@@ -155,7 +155,7 @@ Status record_load(const RecordOptions& options, const ClusterConfig& cluster) {
   LoadRecord record{.shard = state.shard,
                     .shard_count = state.shard_count,
                     .volumes = state.volumes,
-                    .victims = options.victims,
+                    .targets = options.targets,
                     .rate = options.workload.rate,
                     .read_fraction = options.workload.read_fraction,
                     .has_history = !state.models.empty()};
@@ -163,7 +163,7 @@ Status record_load(const RecordOptions& options, const ClusterConfig& cluster) {
   CATENA_RETURN_IF_ERROR(save_file(options.output_file, record));
   CATENA_ASSIGN_OR_RETURN(const auto generator,
                           connect_volumes(state, options.thread_count, options.timeout));
-  CATENA_RETURN_IF_ERROR(label_volumes(*generator, state.volumes, options.victims, cluster));
+  CATENA_RETURN_IF_ERROR(label_volumes(*generator, state.volumes, options.targets, cluster));
   state.models.clear();
   CATENA_RETURN_IF_ERROR(save_file(options.state_file, state));
 
@@ -174,7 +174,7 @@ Status record_load(const RecordOptions& options, const ClusterConfig& cluster) {
   std::ignore = wait_for_duration(options.duration);  // A signal is a regular end.
   record.report = generator->stop_load();
   print_progress(summarize_load(record.report));
-  if (!record.victims.empty()) {
+  if (!record.targets.empty()) {
     record_missed_blocks(record, cluster);
   }
 

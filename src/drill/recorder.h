@@ -21,7 +21,7 @@ struct PrepareOptions {
 struct RecordOptions {
   std::filesystem::path state_file;
   std::filesystem::path output_file;
-  NodeNames victims;  // Servers or racks.
+  NodeNames targets;  // Servers or racks.
   bench::Workload workload = make_default_workload();
   Duration duration = 24h;
   Duration timeout = 60s;

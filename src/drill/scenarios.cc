@@ -18,18 +18,18 @@ Status wait_for_fault_duration(Drill& drill, double fraction = 1) {
   return wait_for_duration(from_seconds(fraction * to_seconds(drill.get_options().fault_duration)));
 }
 
-// Chooses the victims first, so that the baseline covers the same untouched volumes as the fault.
-Result<NodeNames> prepare_outage(Drill& drill, double fraction, VictimChoice choice) {
+// Chooses the targets first, so that the baseline covers the same untouched volumes as the fault.
+Result<NodeNames> prepare_outage(Drill& drill, double fraction, TargetChoice choice) {
   CATENA_RETURN_IF_ERROR(drill.apply_settings(drill.count_servers(fraction), {}));
-  return drill.choose_victims(drill.count_servers(fraction), choice);
+  return drill.choose_targets(drill.count_servers(fraction), choice);
 }
 
 // Call it before the baseline, so that listing the chains does not disturb the measurement.
-Result<Outage> describe_outage(Drill& drill, const NodeNames& victims, FaultKind kind) {
+Result<Outage> describe_outage(Drill& drill, const NodeNames& targets, FaultKind kind) {
   CATENA_ASSIGN_OR_RETURN(drill.get_record().initial_chains, list_chains(drill.get_client()));
   return Outage{.kind = kind,
-                .victim_bytes = victims.size() * drill.get_load().get_server_bytes(),
-                .victims = victims};
+                .target_bytes = targets.size() * drill.get_load().get_server_bytes(),
+                .targets = targets};
 }
 
 Status finish_outage(Drill& drill, Outage outage, double begin_seconds) {
@@ -39,16 +39,16 @@ Status finish_outage(Drill& drill, Outage outage, double begin_seconds) {
   return drill.wait_for_heal(outage.period.end_seconds);
 }
 
-Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
-  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
+Status run_partition(Drill& drill, TargetChoice choice, bool includes_leader) {
+  CATENA_ASSIGN_OR_RETURN(const NodeNames targets,
                           prepare_outage(drill, kPartitionFraction, choice));
   CATENA_ASSIGN_OR_RETURN(
       const Outage outage,
-      describe_outage(drill, victims,
+      describe_outage(drill, targets,
                       includes_leader ? FaultKind::kLeaderPartition : FaultKind::kPartition));
   CATENA_ASSIGN_OR_RETURN(NodeNames nodes,
                           includes_leader ? drill.get_load().choose_gateways() : NodeNames());
-  nodes.insert(nodes.end(), victims.begin(), victims.end());
+  nodes.insert(nodes.end(), targets.begin(), targets.end());
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, drill.get_status());
   if (includes_leader) {
@@ -66,15 +66,15 @@ Status run_partition(Drill& drill, VictimChoice choice, bool includes_leader) {
 }
 
 Status run_restart(Drill& drill) {
-  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
-                          prepare_outage(drill, kRestartFraction, VictimChoice::kRandom));
+  CATENA_ASSIGN_OR_RETURN(const NodeNames targets,
+                          prepare_outage(drill, kRestartFraction, TargetChoice::kRandom));
   CATENA_ASSIGN_OR_RETURN(const Outage outage,
-                          describe_outage(drill, victims, FaultKind::kRestart));
+                          describe_outage(drill, targets, FaultKind::kRestart));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
   const double begin_seconds = drill.get_monitor().get_seconds();
-  CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
+  CATENA_RETURN_IF_ERROR(drill.kill_nodes(targets));
   CATENA_RETURN_IF_ERROR(wait_for_fault_duration(drill));
-  CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
+  CATENA_RETURN_IF_ERROR(drill.restart_nodes(targets));
   return finish_outage(drill, outage, begin_seconds);
 }
 
@@ -99,56 +99,56 @@ Status interrupt_copies(Drill& drill) {
   };
   CATENA_RETURN_IF_ERROR(drill.get_monitor().wait_for_status(
       find_active_servers, drill.get_options().heal_timeout, "copies are running"));
-  CATENA_RETURN_IF_ERROR(drill.get_load().mark_victims(servers));
+  CATENA_RETURN_IF_ERROR(drill.get_load().mark_targets(servers));
   CATENA_RETURN_IF_ERROR(drill.kill_nodes(servers));
   drill.record_event("delete the idle volumes");
   CATENA_RETURN_IF_ERROR(drill.get_load().delete_extra_volumes());
   return drill.restart_nodes(servers);
 }
 
-Status replace_until(Drill& drill, std::size_t victim_count, double fraction,
+Status replace_until(Drill& drill, std::size_t target_count, double fraction,
                      bool interrupts_copies) {
-  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
-                          drill.choose_victims(victim_count, VictimChoice::kKeepOneCopy));
-  CATENA_ASSIGN_OR_RETURN(const std::uint64_t victim_bytes, drill.sum_used_bytes(victims));
+  CATENA_ASSIGN_OR_RETURN(const NodeNames targets,
+                          drill.choose_targets(target_count, TargetChoice::kKeepOneCopy));
+  CATENA_ASSIGN_OR_RETURN(const std::uint64_t target_bytes, drill.sum_used_bytes(targets));
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus before, drill.get_status());
   const auto wait_for_progress = [&](double progress) {
     return drill.get_monitor().wait_for_status(
         [&](const admin::ClusterStatus& status) {
           const std::uint64_t bytes =
               status.recovery().copied_bytes() - before.recovery().copied_bytes();
-          return static_cast<double>(bytes) >= progress * static_cast<double>(victim_bytes) ||
+          return static_cast<double>(bytes) >= progress * static_cast<double>(target_bytes) ||
                  (bytes > 0 && !status.recovery().has_heal_deadline());
         },
         drill.get_options().heal_timeout, "the replacement has progressed");
   };
-  CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
+  CATENA_RETURN_IF_ERROR(drill.kill_nodes(targets));
   if (interrupts_copies) {
     CATENA_RETURN_IF_ERROR(wait_for_progress(fraction / 2));
     CATENA_RETURN_IF_ERROR(interrupt_copies(drill));
   }
   CATENA_RETURN_IF_ERROR(wait_for_progress(fraction));
-  CATENA_RETURN_IF_ERROR(drill.restart_nodes(victims));
+  CATENA_RETURN_IF_ERROR(drill.restart_nodes(targets));
   return drill.wait_for_heal(drill.get_monitor().get_seconds());
 }
 
 Status run_return(Drill& drill) {
-  const std::size_t victim_count = drill.count_servers(0.02);
+  const std::size_t target_count = drill.count_servers(0.02);
   CATENA_RETURN_IF_ERROR(
-      drill.apply_settings(victim_count, {{"recovery.replace_delay", "3s"},
+      drill.apply_settings(target_count, {{"recovery.replace_delay", "3s"},
                                           {"recovery.correlated_replace_delay", "3s"},
                                           {"recovery.rebalance", "false"}}));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
-  CATENA_RETURN_IF_ERROR(replace_until(drill, victim_count, 0.01, false));
-  CATENA_RETURN_IF_ERROR(replace_until(drill, victim_count, 0.5, true));
-  return replace_until(drill, victim_count, 0.99, false);
+  CATENA_RETURN_IF_ERROR(replace_until(drill, target_count, 0.01, false));
+  CATENA_RETURN_IF_ERROR(replace_until(drill, target_count, 0.5, true));
+  return replace_until(drill, target_count, 0.99, false);
 }
 
 Status lose_servers(Drill& drill, std::size_t count) {
-  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
-                          drill.choose_victims(count, VictimChoice::kKeepOneCopy));
-  CATENA_RETURN_IF_ERROR(drill.kill_nodes(victims));
-  CATENA_RETURN_IF_ERROR(drill.remove_servers(victims));
+  CATENA_ASSIGN_OR_RETURN(const NodeNames targets,
+                          drill.choose_targets(count, TargetChoice::kKeepOneCopy));
+  CATENA_RETURN_IF_ERROR(drill.kill_nodes(targets));
+  CATENA_RETURN_IF_ERROR(drill.remove_servers(targets));
   return drill.wait_for_heal(drill.get_monitor().get_seconds());
 }
 
@@ -175,12 +175,12 @@ Status cut_repeatedly(Drill& drill, const NodeNames& servers, int count, double 
 }
 
 Status run_flapping(Drill& drill) {
-  CATENA_ASSIGN_OR_RETURN(const NodeNames victims,
-                          prepare_outage(drill, kPartitionFraction, VictimChoice::kRandom));
+  CATENA_ASSIGN_OR_RETURN(const NodeNames targets,
+                          prepare_outage(drill, kPartitionFraction, TargetChoice::kRandom));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
-  const NodeNames flapping(victims.begin(), victims.begin() + std::ssize(victims) / 6 + 1);
+  const NodeNames flapping(targets.begin(), targets.begin() + std::ssize(targets) / 6 + 1);
   CATENA_RETURN_IF_ERROR(cut_repeatedly(drill, flapping, 4, 0.2));
-  CATENA_RETURN_IF_ERROR(cut_repeatedly(drill, victims, 3, 0.5));
+  CATENA_RETURN_IF_ERROR(cut_repeatedly(drill, targets, 3, 0.5));
 
   const auto is_fully_granted = [](const admin::ClusterStatus& status) {
     return status.recovery().granted_bandwidth() * 10 >= status.recovery().zone_bandwidth() * 8 ||
@@ -200,7 +200,7 @@ Status run_flapping(Drill& drill) {
 }
 
 Status run_steady(Drill& drill) {
-  CATENA_RETURN_IF_ERROR(prepare_outage(drill, kPartitionFraction, VictimChoice::kRandom));
+  CATENA_RETURN_IF_ERROR(prepare_outage(drill, kPartitionFraction, TargetChoice::kRandom));
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
   return wait_for_fault_duration(drill);
 }
@@ -208,13 +208,13 @@ Status run_steady(Drill& drill) {
 constexpr auto kScenarios = std::to_array<Scenario>({
     {"partition", "A", FaultKind::kPartition, "Cuts off a random 30% of the servers", 90s,
      ExtraVolumes::kNone,
-     [](Drill& drill) { return run_partition(drill, VictimChoice::kRandom, false); }},
+     [](Drill& drill) { return run_partition(drill, TargetChoice::kRandom, false); }},
     {"rack-partition", "A-racks", FaultKind::kPartition, "Cuts off 30% of the racks", 90s,
      ExtraVolumes::kNone,
-     [](Drill& drill) { return run_partition(drill, VictimChoice::kWholeRacks, false); }},
+     [](Drill& drill) { return run_partition(drill, TargetChoice::kWholeRacks, false); }},
     {"leader-partition", "A-leader", FaultKind::kLeaderPartition,
      "Cuts off 30% of the servers, the config leader and gateways", 90s, ExtraVolumes::kNone,
-     [](Drill& drill) { return run_partition(drill, VictimChoice::kRandom, true); }},
+     [](Drill& drill) { return run_partition(drill, TargetChoice::kRandom, true); }},
     {"restart", "B", FaultKind::kRestart, "Kills and restarts four of every nine servers", 20s,
      ExtraVolumes::kNone, run_restart},
     {"return", "C", FaultKind::kReturn,

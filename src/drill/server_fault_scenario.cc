@@ -112,9 +112,9 @@ Status run_fault(Drill& drill, const ServerFaultType& type, const std::string& s
 
 Status run_server_faults(Drill& drill) {
   const std::vector<std::string>& names = drill.get_options().server_faults;
-  CATENA_ASSIGN_OR_RETURN(const NodeNames servers, drill.shuffle_servers(VictimChoice::kRandom));
+  CATENA_ASSIGN_OR_RETURN(const NodeNames servers, drill.shuffle_servers(TargetChoice::kRandom));
   if (servers.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "--victims names no active server");
+    return make_error(ErrorCode::kInvalidArgument, "--targets names no active server");
   }
   CATENA_RETURN_IF_ERROR(drill.measure_baseline());
   std::size_t index = 0;

@@ -32,18 +32,18 @@ void add_elections(DrillRecord& record) {
   }
 }
 
-// Returns the last time at which the victims were still at their peak number.
+// Returns the last time at which the targets were still at their peak number.
 double find_first_return(Samples samples) {
   const auto peak = std::ranges::max_element(samples.rbegin(), samples.rend(), {},
-                                             &StatusSample::unreachable_victim_count);
+                                             &StatusSample::unreachable_target_count);
   return peak->seconds;
 }
 
-// Returns the last time at which a victim failed or returned, or a server was added or removed.
+// Returns the last time at which a target failed or returned, or a server was added or removed.
 double find_last_change(Samples samples) {
   const auto change = std::adjacent_find(
       samples.rbegin(), samples.rend(), [](const StatusSample& later, const StatusSample& earlier) {
-        return later.unreachable_victim_count != earlier.unreachable_victim_count ||
+        return later.unreachable_target_count != earlier.unreachable_target_count ||
                later.status.servers().total() != earlier.status.servers().total();
       });
   return change == samples.rend() ? samples.front().seconds : change->seconds;
@@ -72,19 +72,19 @@ void add_fault(DrillRecord& record, FaultKind kind, const Period& load_period,
                std::optional<double> begin_seconds, std::optional<double> end_seconds) {
   const Samples all_samples = record.observations.statuses;
   const auto first = std::ranges::find_if(all_samples, [&](const StatusSample& sample) {
-    return sample.unreachable_victim_count > all_samples.front().unreachable_victim_count;
+    return sample.unreachable_target_count > all_samples.front().unreachable_target_count;
   });
   if (first == all_samples.end()) {
-    set_error(record, "no victim became unreachable while the observer ran");
+    set_error(record, "no target became unreachable while the observer ran");
     return;
   }
   const Samples samples(first, all_samples.end());
   const double last_normal_seconds = std::prev(first)->seconds;
   const double begin = begin_seconds.value_or(last_normal_seconds);
   record.events.push_back(
-      {begin, fmt::format("{} victims fail",
-                          std::ranges::max(samples, {}, &StatusSample::unreachable_victim_count)
-                              .unreachable_victim_count)});
+      {begin, fmt::format("{} targets fail",
+                          std::ranges::max(samples, {}, &StatusSample::unreachable_target_count)
+                              .unreachable_target_count)});
   record.baseline.end_seconds = std::floor(begin - (begin_seconds ? 0 : kDetectionSeconds));
   record.storm = Period{record.baseline.end_seconds, load_period.end_seconds};
   if (record.baseline.get_seconds() < 1) {
@@ -115,7 +115,7 @@ void derive_timeline(DrillRecord& record, FaultKind kind, const Period& load_per
   record.events.push_back({load_period.end_seconds, "end of load"});
   record.is_leader_removed = removes_leader(kind);
   add_elections(record);
-  if (has_victims(kind)) {
+  if (has_targets(kind)) {
     add_fault(record, kind, load_period, begin_seconds, end_seconds);
   }
   std::ranges::stable_sort(record.events, {}, &Event::seconds);
@@ -135,7 +135,7 @@ void add_rejoin(DrillRecord& record) {
     record.events.push_back({sample->seconds, description});
     return sample->seconds - end_seconds;
   };
-  const auto registered = std::ranges::find(samples, 0U, &StatusSample::unreachable_victim_count);
+  const auto registered = std::ranges::find(samples, 0U, &StatusSample::unreachable_target_count);
   const auto rejoined = std::ranges::search_n(registered, samples.end(), kIdleSampleCount, true, {},
                                               &StatusSample::is_idle);
   record.outage->registration_seconds = add_event(registered, "registered");

@@ -114,9 +114,9 @@ std::uint64_t compute_working_set_size(const admin::ClusterStatus& status, doubl
       (bytes / kCopyCount / volume_count + (kBlockSize / 2)) / kBlockSize * kBlockSize, kBlockSize);
 }
 
-SettingMap compute_budgets(const admin::ClusterStatus& status, std::uint64_t victim_bytes,
+SettingMap compute_budgets(const admin::ClusterStatus& status, std::uint64_t target_bytes,
                            Duration fault_duration) {
-  const double zone_rate = static_cast<double>(victim_bytes) / (10 * to_seconds(fault_duration));
+  const double zone_rate = static_cast<double>(target_bytes) / (10 * to_seconds(fault_duration));
   const auto format_share = [&](double share) {
     return std::to_string(
         std::max(static_cast<std::uint64_t>(zone_rate * std::min(share, 1.0)), kMinBandwidth));

@@ -53,8 +53,8 @@ Status set_settings(AdminClient& client, const SettingMap& settings);
 // Returns the bytes to write in each of `volume_count` volumes to fill the fraction `usage`.
 std::uint64_t compute_working_set_size(const admin::ClusterStatus& status, double usage,
                                        std::uint64_t volume_count);
-// Returns budgets with which copying `victim_bytes` takes ten times `fault_duration`.
-SettingMap compute_budgets(const admin::ClusterStatus& status, std::uint64_t victim_bytes,
+// Returns budgets with which copying `target_bytes` takes ten times `fault_duration`.
+SettingMap compute_budgets(const admin::ClusterStatus& status, std::uint64_t target_bytes,
                            Duration fault_duration);
 Status check_prefill(const bench::Failures& failures);
 std::string describe_zone(const admin::ClusterStatus& status, std::size_t gateway_count,

@@ -380,7 +380,7 @@ void CopyQueue::preempt_grants() {
     if (volume == nullptr || waiting.failure_count > 0) {
       continue;
     }
-    const auto victim = std::ranges::find_if(long_grant_ids, [&](std::uint64_t id) {
+    const auto long_grant = std::ranges::find_if(long_grant_ids, [&](std::uint64_t id) {
       const Grant& grant = grants_.at(id);
       const Replica* source = volume->find_replica(grant.route.source);
       const bool is_competing = is_zone_exhausted_ ||
@@ -388,11 +388,11 @@ void CopyQueue::preempt_grants() {
                                 (source != nullptr && volume->is_full(*source));
       return is_competing && is_outranked(copies_.at(grant.key), waiting);
     });
-    if (victim != long_grant_ids.end()) {
+    if (long_grant != long_grant_ids.end()) {
       count_probe("recovery.grant_preempted");
       const WaitingEntry current = *entry;
-      suspend_grant(*victim);
-      long_grant_ids.erase(victim);
+      suspend_grant(*long_grant);
+      long_grant_ids.erase(long_grant);
       entry = waiting_.find(current);
     }
   }

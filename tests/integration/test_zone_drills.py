@@ -42,9 +42,9 @@ class Zone:
                 "--output", self.records[shard + 1], "--rate", 200]
 
     @contextlib.contextmanager
-    def record_run(self, scenario: str, victims: list[str]) -> Iterator[None]:
-        """Yields after the baseline. With victims, the run then lasts until the zone has healed."""
-        options = [f"--victims={victim}" for victim in victims]
+    def record_run(self, scenario: str, targets: list[str]) -> Iterator[None]:
+        """Yields after the baseline. With targets, the run then lasts until the zone has healed."""
+        options = [f"--targets={target}" for target in targets]
         commands = [["drill", "observe", scenario, "--output", self.records[0], "--until-healed"],
                     *map(self.get_record_arguments, range(SHARD_COUNT))]
         processes = [subprocess.Popen([CATENA, *map(str, command), *options], text=True,
@@ -55,7 +55,7 @@ class Zone:
                 assert "load started\n" in (recorder.stdout or ())
             time.sleep(BASELINE_SECONDS)
             yield
-            if victims:
+            if targets:
                 processes[0].wait(TIMEOUT_SECONDS)
         finally:
             for process in processes:
@@ -101,10 +101,10 @@ def test_consecutive_runs_reuse_the_volumes(zone: Zone) -> None:
 
     servers = zone.cluster.run_json("server", "list")
     rack = servers[0]["rack"]
-    victims = [server["id"] for server in servers if server["rack"] == rack]
+    targets = [server["id"] for server in servers if server["rack"] == rack]
     with zone.record_run("restart", [rack]):
-        zone.kill_servers(victims)
-        zone.cluster.start(*victims)
+        zone.kill_servers(targets)
+        zone.cluster.start(*targets)
     picture = zone.directory / "timelines.svg"
     report = zone.judge_run(*zone.records, zone.write_fsck_report(), "--picture", picture)
     assert list_failed_checks(report, OUTAGE_CHECKS) == []
@@ -144,7 +144,7 @@ def test_rejects_bad_input(cluster: Cluster, work_directory: Path) -> None:
             (prepare, "found 'tenant-data'"),
             ([*prepare, "--shard", 1], "invalid --shard 1"),
             (["record", "--state", path, "--output", path], "cannot open"),
-            (["observe", "A", "--output", path], "needs --victims"),
+            (["observe", "A", "--output", path], "needs --targets"),
             (["observe", "A", "--output", path, "--victims", "storage-99"], "storage-99"),
             (["judge", cluster.cluster_file], "is not a file of a drill")]:
         assert cause in cluster.run_failing("drill", *arguments)

@@ -1,4 +1,4 @@
-#include "drill/victims.h"
+#include "drill/fault_targets.h"
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/numbers.h>
@@ -21,13 +21,13 @@ std::optional<std::size_t> parse_index(const std::string& name, std::string_view
   return is_valid ? std::optional(index) : std::nullopt;
 }
 
-bool is_victim(const admin::ChainMemberInfo& member, const std::set<std::string>& victims) {
-  return victims.contains(member.server()) || victims.contains(member.rack());
+bool is_target(const admin::ChainMemberInfo& member, const std::set<std::string>& targets) {
+  return targets.contains(member.server()) || targets.contains(member.rack());
 }
 
-bool loses_all_copies(const admin::VolumeInfo& volume, const std::set<std::string>& victims) {
+bool loses_all_copies(const admin::VolumeInfo& volume, const std::set<std::string>& targets) {
   return std::ranges::all_of(volume.chain(), [&](const admin::ChainMemberInfo& member) {
-    return member.state() != "full" || !member.reachable() || is_victim(member, victims);
+    return member.state() != "full" || !member.reachable() || is_target(member, targets);
   });
 }
 
@@ -50,12 +50,12 @@ void record_missed_blocks(const std::vector<bench::BlockWrite>& write_log, Durat
 }  // namespace
 
 NodeNames shuffle_servers(const admin::ClusterStatus& status, const NodeNames& allowed_servers,
-                          VictimChoice choice, std::mt19937_64& random) {
+                          TargetChoice choice, std::mt19937_64& random) {
   std::map<std::string, NodeNames> units;
   for (const admin::ServerInfo& server : status.server_list()) {
     if (server.state() == "up" && server.mode() == "active" &&
         (allowed_servers.empty() || std::ranges::count(allowed_servers, server.id()) > 0)) {
-      units[choice == VictimChoice::kWholeRacks ? server.rack() : server.id()].push_back(
+      units[choice == TargetChoice::kWholeRacks ? server.rack() : server.id()].push_back(
           server.id());
     }
   }
@@ -68,36 +68,36 @@ NodeNames shuffle_servers(const admin::ClusterStatus& status, const NodeNames& a
   return candidates;
 }
 
-Result<NodeNames> select_victims(const NodeNames& candidates, VolumeInfos volumes,
-                                 std::size_t count, VictimChoice choice) {
-  std::set<std::string> victims;
+Result<NodeNames> select_targets(const NodeNames& candidates, VolumeInfos volumes,
+                                 std::size_t count, TargetChoice choice) {
+  std::set<std::string> targets;
   const auto is_lost = [&](const admin::VolumeInfo& volume) {
-    return loses_all_copies(volume, victims);
+    return loses_all_copies(volume, targets);
   };
-  for (auto server = candidates.begin(); server != candidates.end() && victims.size() < count;
+  for (auto server = candidates.begin(); server != candidates.end() && targets.size() < count;
        ++server) {
-    victims.insert(*server);
-    if (choice == VictimChoice::kKeepOneCopy && std::ranges::any_of(volumes, is_lost)) {
-      victims.erase(*server);
+    targets.insert(*server);
+    if (choice == TargetChoice::kKeepOneCopy && std::ranges::any_of(volumes, is_lost)) {
+      targets.erase(*server);
     }
   }
-  if (victims.empty()) {
+  if (targets.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "none of the {} eligible servers can fail without losing a volume",
                       candidates.size());
   }
-  return NodeNames(victims.begin(), victims.end());
+  return NodeNames(targets.begin(), targets.end());
 }
 
-void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames& victims,
+void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames& targets,
                    std::vector<bench::VolumeLabel>& labels) {
-  const std::set<std::string> names(victims.begin(), victims.end());
+  const std::set<std::string> names(targets.begin(), targets.end());
   for (const admin::VolumeInfo& volume : volumes) {
-    const bool has_victim = std::ranges::any_of(
+    const bool has_target = std::ranges::any_of(
         volume.chain(),
-        [&](const admin::ChainMemberInfo& member) { return is_victim(member, names); });
+        [&](const admin::ChainMemberInfo& member) { return is_target(member, names); });
     if (const auto index = parse_index(volume.name(), prefix);
-        index && *index < labels.size() && has_victim) {
+        index && *index < labels.size() && has_target) {
       bench::VolumeLabel& label = labels[*index];
       label.group = std::max<std::uint32_t>(label.group,
                                             loses_all_copies(volume, names) ? kIsolated : kTouched);
@@ -107,8 +107,8 @@ void update_labels(VolumeInfos volumes, std::string_view prefix, const NodeNames
 }
 
 WrittenBlocks take_missed_blocks(bench::Report& load, std::int64_t origin, VolumeInfos volumes,
-                                 const NodeNames& victims) {
-  const std::set<std::string> names(victims.begin(), victims.end());
+                                 const NodeNames& targets) {
+  const std::set<std::string> names(targets.begin(), targets.end());
   absl::flat_hash_map<std::string, std::vector<bench::BlockWrite>> write_logs;
   for (bench::VolumeReport& volume : load.volumes) {
     write_logs[volume.name] = std::exchange(volume.write_log, {});
@@ -119,7 +119,7 @@ WrittenBlocks take_missed_blocks(bench::Report& load, std::int64_t origin, Volum
   WrittenBlocks missed_blocks;
   for (const admin::VolumeInfo& volume : volumes) {
     for (const admin::ChainMemberInfo& member : volume.chain()) {
-      if (is_victim(member, names) && member.rejoin_time() > 0) {
+      if (is_target(member, names) && member.rejoin_time() > 0) {
         record_missed_blocks(write_logs[volume.name()], to_relative(member.rejoin_time()),
                              to_relative(std::max(member.rejoin_time(), member.catch_up_time())),
                              missed_blocks);

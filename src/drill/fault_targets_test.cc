@@ -1,4 +1,4 @@
-#include "drill/victims.h"
+#include "drill/fault_targets.h"
 
 #include <gtest/gtest.h>
 
@@ -22,7 +22,7 @@ admin::VolumeInfo make_volume(const std::string& name, const std::vector<int>& s
   return volume;
 }
 
-TEST(VictimsTest, LabelsVolumesByTheirMembersOnFailingServersAndRacks) {
+TEST(FaultTargetsTest, LabelsVolumesByTheirMembersOnFailingServersAndRacks) {
   const std::vector volumes = {make_volume("v0", {4, 5, 6}), make_volume("v1", {1, 2, 4}),
                                make_volume("v2", {4, -1}), make_volume("v3", {1, -4}),
                                make_volume("other0", {1, 2})};
@@ -36,12 +36,12 @@ TEST(VictimsTest, LabelsVolumesByTheirMembersOnFailingServersAndRacks) {
   EXPECT_EQ(labels[3].group, kIsolated);
 }
 
-TEST(VictimsTest, EachReplicaMissesTheDistinctBlocksUntilItsOwnRejoin) {
+TEST(FaultTargetsTest, EachReplicaMissesTheDistinctBlocksUntilItsOwnRejoin) {
   constexpr std::int64_t kOrigin = 1'800'000'000;
   std::vector volumes = {make_volume("v0", {1, 2, 4}), make_volume("v1", {1, 4, 5})};
   volumes[0].mutable_chain(0)->set_rejoin_time(kOrigin + 5);
   volumes[0].mutable_chain(1)->set_rejoin_time(kOrigin + 8);
-  volumes[0].mutable_chain(2)->set_rejoin_time(kOrigin + 20);  // Not a victim.
+  volumes[0].mutable_chain(2)->set_rejoin_time(kOrigin + 20);  // Not a target.
   bench::Report load;
   load.volumes = {{.name = "v0",
                    .write_log = {{500, 0}, {2000, 1}, {4000, 1}, {6000, 1}, {7000, 2}, {9000, 3}}},
@@ -54,7 +54,7 @@ TEST(VictimsTest, EachReplicaMissesTheDistinctBlocksUntilItsOwnRejoin) {
   EXPECT_TRUE(load.volumes[0].write_log.empty());
 }
 
-TEST(VictimsTest, BlockThatIsOverwrittenBeforeTheCatchUpEndsNeedsNoCopy) {
+TEST(FaultTargetsTest, BlockThatIsOverwrittenBeforeTheCatchUpEndsNeedsNoCopy) {
   std::vector volumes = {make_volume("v0", {1, 2, 4})};
   volumes[0].mutable_chain(0)->set_rejoin_time(5);
   volumes[0].mutable_chain(0)->set_catch_up_time(8);

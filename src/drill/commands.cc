@@ -30,7 +30,9 @@ void add_usage_option(CLI::App& command, double& usage) {
 
 void add_targets_option(CLI::App& command, drill::NodeNames& targets,
                         const std::string& description) {
-  command.add_option("--targets,--victims", targets, description)->delimiter(',')->allow_extra_args(false);
+  command.add_option("--targets,--victims", targets, description)
+      ->delimiter(',')
+      ->allow_extra_args(false);
 }
 
 void add_workload_options(CLI::App& command, bench::Workload& workload) {

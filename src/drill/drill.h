@@ -5,12 +5,12 @@
 #include <string>
 
 #include "admin/admin_client.h"
+#include "drill/fault_targets.h"
 #include "drill/faults.h"
 #include "drill/local_load.h"
 #include "drill/monitor.h"
 #include "drill/packet_capture.h"
 #include "drill/record.h"
-#include "drill/fault_targets.h"
 #include "drill/zone.h"
 
 namespace catena::drill {

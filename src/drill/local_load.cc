@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
+#include "drill/fault_targets.h"
 #include "drill/interruption.h"
 #include "drill/progress.h"
-#include "drill/fault_targets.h"
 
 namespace catena::drill {
 namespace {

@@ -7,11 +7,11 @@
 #include "base/assign_or_return.h"
 #include "base/units.h"
 #include "bench/load_generator.h"
+#include "drill/fault_targets.h"
 #include "drill/interruption.h"
 #include "drill/progress.h"
 #include "drill/record.h"
 #include "drill/record_files.h"
-#include "drill/fault_targets.h"
 
 namespace catena::drill {
 namespace {

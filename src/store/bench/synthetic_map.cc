@@ -37,7 +37,7 @@ Buffer SyntheticMap::encode_checkpoint(Superblock& superblock) const {
                          {location, compute_crc32c(block)},
                          static_cast<std::uint32_t>(index * kPageEntries),
                          count,
-                         count});
+                         static_cast<std::uint8_t>(count)});
     }
     encoder.add_entry(EntryType::kPages, volume, std::as_bytes(std::span(records)));
   }

@@ -14,7 +14,7 @@ from guest_process import GuestProcess
 from operator_client import wait_until
 from record import BLOCK_BYTES, BLOCK_SECTORS, SECTOR_BYTES, SUCCESS, get_time
 from recorder import VolumeClients
-from scenarios import overlap_faults, restart_on_disk, wipe_nodes
+from scenarios import lose_config_store, overlap_faults, restart_on_disk, wipe_nodes
 from transient_faults import (TRANSIENT_FAULTS, filter_links, partition_nodes, pause_nodes,
                               stop_nodes, terminate_nodes)
 from write_scenarios import get_clients
@@ -201,8 +201,19 @@ def migrate_guests_during_gateway_faults(run: AuditRun) -> None:
             run.sleep_randomly(1, 3)
             with inject_fault(run, run.choose_nodes(run.random.randint(1, 2), "gateway")):
                 run.sleep_randomly(0, 2)
+        restart_on_disk(run, run.choose_nodes(1, "gateway"), wipe_nodes)
+        run.sleep_randomly(2, 3)
 
     contest_volumes(run, fail_gateways)
+
+
+def migrate_guests_during_rebuild(run: AuditRun) -> None:
+    """The rebuilt store has forgotten earlier attachments, and later ones must still fence."""
+    def rebuild_store() -> None:
+        lose_config_store(run)
+        time.sleep(10)
+
+    contest_volumes(run, rebuild_store)
 
 
 def create_reused_volume(run: AuditRun, gateway: str,

@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import random
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -70,6 +71,17 @@ class AuditRun:
         start_time = get_time()
         wait_until(lambda: self.have_clients_progressed(start_time), HEAL_TIMEOUT_SECONDS,
                    "a successful request of every client")
+
+    @contextlib.contextmanager
+    def pause_clients(self) -> Iterator[None]:
+        with self.record_event("paused clients"):
+            self.recorder.send_signal(signal.SIGSTOP)
+            try:
+                # The gateways complete the clients' pending writes.
+                time.sleep(1)
+                yield
+            finally:
+                self.recorder.send_signal(signal.SIGCONT)
 
     def restart_crashed_nodes(self) -> None:
         if crashed_nodes := self.cluster.list_crashed_nodes():

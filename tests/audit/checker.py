@@ -13,8 +13,8 @@ from typing import Any, Iterator, NamedTuple
 
 import cluster_checks
 import config_checks
-from history_checks import VolumeResult, check_volume
-from record import Event, read_events, read_lines, read_operations
+from history_checks import VolumeResult, check_volume, find_hidden_stalls
+from record import Event, Operation, read_events, read_lines, read_operations
 
 PRINTED_VIOLATION_COUNT = 5
 PROCESS_COUNT = 3
@@ -133,7 +133,8 @@ def judge_config_service(directory: Path, statuses: list[Any], events: list[Even
                   f"{len(creations)} changes, {len(tenant_lists)} lists")
 
 
-def judge_samples(directory: Path, events: list[Event], final: Any) -> Iterator[Verdict]:
+def judge_samples(directory: Path, events: list[Event], final: Any,
+                  long_requests: list[Operation]) -> Iterator[Verdict]:
     metrics = list(read_lines(directory / "metrics.jsonl"))
     statuses = list(read_lines(directory / "statuses.jsonl"))
     for direction in ("sent", "received"):
@@ -147,6 +148,9 @@ def judge_samples(directory: Path, events: list[Event], final: Any) -> Iterator[
                    if free < cluster_checks.MINIMUM_FREE_FRACTION],
                   f"lowest {min(fractions)[0]:.1%}")
     yield from judge_config_service(directory, statuses, events, final)
+    yield Verdict("the status is never ok while a request is overdue",
+                  list(find_hidden_stalls(long_requests, statuses, events)),
+                  f"{len(long_requests)} overdue requests", is_timing=True)
     heals = [event.details["healed_time"] - event.start_time
              for event in events if event.name == "heal"]
     yield Verdict("5: healing meets its deadline",
@@ -170,7 +174,8 @@ def judge_record(directory: Path) -> Iterator[Verdict]:
                            executor.map(functools.partial(check_volume_file, events), paths)))
     yield from judge_histories(results)
     final = json.loads((directory / "final.json").read_text())
-    yield from judge_samples(directory, events, final)
+    yield from judge_samples(directory, events, final, [
+        request for result in results.values() for request in result.long_requests])
     stores = [store for path in directory.glob("fsck*.json")
               for store in json.loads(path.read_text() or "[]")]
     yield Verdict("1, 5: every volume has three equal copies",

@@ -3,7 +3,7 @@
 import collections
 import dataclasses
 import math
-from typing import Iterator
+from typing import Any, Iterator
 
 import linearizability
 from record import (ABANDONED, BLOCK_SECTORS, DISCONNECTED, FENCING_COMMANDS, SUCCESS,
@@ -13,6 +13,10 @@ from record import (ABANDONED, BLOCK_SECTORS, DISCONNECTED, FENCING_COMMANDS, SU
 UNTOUCHED_LATENCY_LIMIT_SECONDS = 1.0
 # A gateway listens some time after the command that starts it has returned.
 RESTART_SECONDS = 10.0
+# The status reports a stall after 2 s and a silent gateway after 5 s, each within a second.
+STALL_REPORT_SECONDS = 6.0
+# A client reconnects, or TCP retransmits, this long after the cluster works again.
+STALL_END_SECONDS = 1.0
 
 
 @dataclasses.dataclass
@@ -23,6 +27,7 @@ class VolumeResult:
     unexpected_errors: list[str]
     forbidden_replies: list[str]
     untouched_stalls: list[str]
+    long_requests: list[Operation]
     # Latencies of small writes during the events with `untouched_volumes`, by event name.
     untouched_latencies: dict[str, list[float]]
     # None if the history does not end with a read of every sector.
@@ -95,6 +100,20 @@ def measure_untouched(history: list[Operation],
     return stalls, latencies
 
 
+def find_hidden_stalls(requests: list[Operation], statuses: list[Any],
+                       events: list[Event]) -> Iterator[str]:
+    """Yield each status with the level "ok" during which one of `requests` was overdue."""
+    requests = [request for request in requests if not any(
+        event.name == "paused clients" and event.overlaps(request.start_time, request.end_time)
+        for event in events)]
+    for sample in statuses:
+        if (sample["status"] or {}).get("summary", {}).get("level") == "ok":
+            yield from [f"the status at {sample['start_time']:.3f} is ok despite {request}"
+                        for request in requests
+                        if request.start_time + STALL_REPORT_SECONDS < sample["start_time"]
+                        and sample["end_time"] + STALL_END_SECONDS < request.end_time][:1]
+
+
 def count_allocated_blocks(history: list[Operation]) -> int | None:
     """Count the blocks with data in the reads that follow the last write."""
     writes = [operation for operation in history if operation.command in WRITE_COMMANDS]
@@ -122,5 +141,8 @@ def check_volume(name: str, history: list[Operation], events: list[Event]) -> Vo
         forbidden_replies=list(
             find_forbidden_replies(history, select_events(events, "stalled_volumes", name))),
         untouched_stalls=stalls,
+        long_requests=[operation._replace(versions=[]) for operation in history
+                       if operation.command not in ("connect", "attach")
+                       and operation.end_time - operation.start_time > STALL_REPORT_SECONDS],
         untouched_latencies=latencies,
         allocated_blocks=count_allocated_blocks(history))

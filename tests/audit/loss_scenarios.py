@@ -3,7 +3,6 @@
 import contextlib
 import mmap
 import os
-import signal
 import time
 from typing import Any, Iterator
 
@@ -11,7 +10,8 @@ from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from guest_process import GuestProcess
 from operator_client import AuditError, wait_until
 from record import BLOCK_BYTES, SUCCESS
-from scenarios import restart_on_disk, roll_back_nodes, save_snapshots, wipe_nodes
+from scenarios import (rebuild_config, restart_on_disk, roll_back_nodes, save_snapshots,
+                       wait_for_rollback_report, wipe_nodes)
 from transient_faults import record_fault, stop_nodes
 
 BLOCK_COUNT = 64
@@ -141,20 +141,45 @@ def confirm_old_disk(run: AuditRun) -> None:
         volume.verify_loss_report()
 
 
+def rebuild_without_servers(run: AuditRun) -> None:
+    """Force a rebuild that misses a chain change. The writes that followed must not return."""
+    cluster = run.cluster
+    with create_scratch_volume(run, "forced") as volume:
+        former_member, *members = volume.get_chain()
+        saved_blocks = dict(volume.blocks)
+        etcd_members = cluster.list_nodes("etcd")
+        with run.pause_clients():
+            cluster.stop_nodes([former_member])
+            volume.write_blocks(range(BLOCK_COUNT // 2))
+            with (record_fault(run, "config store loss", etcd_members),
+                  stop_nodes(run, [*members, *cluster.list_nodes("gateway")])):
+                restart_on_disk(run, [*etcd_members, *cluster.list_nodes("config")], wipe_nodes)
+                cluster.start_nodes([former_member])
+                wait_for_rollback_report(run)
+                wait_until(lambda: not cluster.run_once("config", "rebuild", "--force").returncode,
+                           HEAL_TIMEOUT_SECONDS, "catena config rebuild --force")
+                wait_until(lambda: not cluster.run_once("volume", "confirm", volume.name,
+                                                        former_member).returncode,
+                           HEAL_TIMEOUT_SECONDS, "catena volume confirm")
+                cluster.start_nodes(cluster.list_nodes("gateway"))
+                volume.blocks = saved_blocks
+                volume.restart_guest()
+                volume.write_blocks(range(BLOCK_COUNT - 1, BLOCK_COUNT))
+            time.sleep(3)
+            rebuild_config(run)
+        volume.verify_copies([former_member], "after the return of the missing servers")
+        volume.verify_loss_report()
+
+
 def salvage_volume(run: AuditRun) -> None:
     """Lose both members that have the last writes, and continue from the former member."""
     with create_scratch_volume(run, "salvaged") as volume:
         former_member, *members = volume.get_chain()
         saved_blocks = dict(volume.blocks)
         # The recorded volumes must miss no write on the stopped server.
-        run.recorder.send_signal(signal.SIGSTOP)
-        try:
-            time.sleep(SETTLE_SECONDS)
-            with stop_nodes(run, [former_member]):
-                volume.write_blocks(range(BLOCK_COUNT // 2))
-                restart_on_disk(run, members, wipe_nodes)
-        finally:
-            run.recorder.send_signal(signal.SIGCONT)
+        with run.pause_clients(), stop_nodes(run, [former_member]):
+            volume.write_blocks(range(BLOCK_COUNT // 2))
+            restart_on_disk(run, members, wipe_nodes)
         volume.blocks = saved_blocks
         volume.restart_guest()
         wait_until(lambda: not run.cluster.run_once("volume", "salvage", volume.name,

@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import os
 import re
-import signal
 import threading
 import time
 from typing import Any, Callable, Iterator
@@ -123,11 +122,8 @@ def measure_recovery_traffic(run: AuditRun) -> None:
     servers = run.cluster.list_nodes("storage")
     rules = [f"{match_packets(run, servers, [server])} counter" for server in servers]
     stop_event = threading.Event()
-    run.recorder.send_signal(signal.SIGSTOP)
-    # The gateways complete the clients' pending writes.
-    time.sleep(1)
-    with (run.record_event("network sample") as details, install_rules(rules) as table,
-          concurrent.futures.ThreadPoolExecutor() as executor):
+    with (run.pause_clients(), run.record_event("network sample") as details,
+          install_rules(rules) as table, concurrent.futures.ThreadPoolExecutor() as executor):
         sampler = executor.submit(sample_counters, table, servers, stop_event)
         try:
             restart_on_disk(run, run.choose_nodes(2, "storage"), wipe_nodes)
@@ -135,5 +131,4 @@ def measure_recovery_traffic(run: AuditRun) -> None:
             wait_until(run.cluster.is_healed, HEAL_TIMEOUT_SECONDS, "healing without clients")
         finally:
             stop_event.set()
-            run.recorder.send_signal(signal.SIGCONT)
         details["received_bytes"] = sampler.result()

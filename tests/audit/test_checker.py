@@ -260,3 +260,13 @@ def test_untouched_latency_is_judged_by_phase_on_a_steady_machine(control, onset
         {"latency baseline": [1, 1], "latency control": [control] * 2,
          "latency onset": [onset] * 2, "latency heal": [1] * 1000})
     assert (verdict.is_applicable, verdict.violations) == expected
+
+
+@pytest.mark.parametrize("level, sample_time, events, expected_count", [
+    ("ok", 7, [], 1), ("ok", 5, [], 0), ("ok", 21, [], 0), ("critical", 7, [], 0),
+    ("ok", 7, [Event("paused clients", 0, 19, {})], 0)])
+def test_ok_status_may_not_hide_a_stall(level, sample_time, events, expected_count):
+    sample = {"start_time": sample_time, "end_time": sample_time,
+              "status": {"summary": {"level": level}}}
+    hidden_stalls = history_checks.find_hidden_stalls([make_write(1, 0, 20)], [sample], events)
+    assert len(list(hidden_stalls)) == expected_count

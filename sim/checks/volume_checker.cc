@@ -47,7 +47,9 @@ Buffer VolumeChecker::make_content(Tick write, Interval sectors) const {
 
 void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) {
   if (status != IoStatus::kOk) {
-    unacknowledged_writes_.at(write).abandon_tick = history_.take_tick();
+    PendingWrite& failed = unacknowledged_writes_.at(write);
+    failed.abandon_tick = history_.take_tick();
+    failed.is_final = status == IoStatus::kFenced;
     return;
   }
   const PendingWrite finished = unacknowledged_writes_.extract(write).mapped();
@@ -71,7 +73,8 @@ void VolumeChecker::finish_write(Tick write, Interval sectors, IoStatus status) 
   history_.finish_write(write, sectors, [&](Tick other_write) {
     const auto entry = unacknowledged_writes_.find(other_write);
     // A client applies a failed or abandoned write before its later ones, or never.
-    return entry != unacknowledged_writes_.end() && entry->second.client == finished.client &&
+    return entry != unacknowledged_writes_.end() &&
+           (entry->second.client == finished.client || entry->second.is_final) &&
            entry->second.abandon_tick != 0 && entry->second.abandon_tick < write;
   });
   // The pending writes of an older session took effect before this one, or never.

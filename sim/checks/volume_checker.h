@@ -48,6 +48,7 @@ class VolumeChecker {
     ClientNumber client = 0;
     bool must_fail = false;
     Tick abandon_tick = 0;  // Nonzero once it has failed or was abandoned.
+    bool is_final = false;  // It was fenced, so it took effect before `abandon_tick` or never.
   };
   struct Session {
     int pending_change_count = 0;

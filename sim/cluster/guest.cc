@@ -122,7 +122,7 @@ void Guest::reconnect(Disconnect disconnect_kind) {
       attachment_->mark_socket_closed();
     }
     disconnect();
-    is_bound_ = is_bound_ && !is_closed;
+    is_bound_ = is_bound_ && disconnect_kind != Disconnect::kProcessKilled;
     volume_.has_lost_session |= is_closed;
     if (volume_.has_lost_session && volume_.was_attached_by_operator) {
       volume_.expected_errors.insert(IoStatus::kFenced);

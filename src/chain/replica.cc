@@ -371,6 +371,9 @@ proto::ReplicaStatus Replica::make_status() {
     }
     status.set_record_revision(log_->get_activation().revision());
     status.set_attachment_sequence(counters.attachment_sequence);
+    if (log_->get_sessions().has_fenced_session()) {
+      status.set_fence_generation(counters.writer_generation);
+    }
     for (const NodeId gateway : log_->get_sessions().list_attached_gateways()) {
       status.add_session_gateways(std::to_underlying(gateway));
     }

@@ -256,6 +256,12 @@ void Sequencer::append(Record record, const RecordTag& tag) {
 
 void Sequencer::append_attachment() {
   const proto::VolumeSpec& spec = log_.get_activation().spec();
+  if (spec.fence().generation() > sessions_.get_counters().writer_generation &&
+      replicator_.has_credit(0)) {
+    count_probe("chain.fence_restored");
+    append({},
+           sessions_.make_fence_tag(spec.fence().generation(), spec.fence().attachment_sequence()));
+  }
   if (spec.attachment_sequence() <= sessions_.get_counters().attachment_sequence ||
       !replicator_.has_credit(0)) {
     return;

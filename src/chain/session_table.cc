@@ -99,7 +99,8 @@ std::uint32_t SessionTable::choose_generation(NodeId gateway, const SessionClaim
     return std::ranges::any_of(
         sessions_, [&](const Session& session) { return &session != own && predicate(session); });
   };
-  if ((claim.renewal == Renewal::kIfUnfenced && !is_fenced(generation)) ||
+  if (claim.renewal == Renewal::kAlways ||
+      (claim.renewal == Renewal::kIfUnfenced && !is_fenced(generation)) ||
       (claim.renewal == Renewal::kIfUnused &&
        !has_other_session([this](const Session& session) { return !is_fenced(session); }))) {
     return new_generation;
@@ -121,6 +122,17 @@ RecordTag SessionTable::make_attach_tag(NodeId gateway, std::uint64_t sequence) 
     tag.client = session->client;
   }
   return tag;
+}
+
+RecordTag SessionTable::make_fence_tag(std::uint32_t generation, std::uint64_t sequence) const {
+  return {.request_number = std::max(sequence, counters_.attachment_sequence),
+          .watermark = generation,
+          .operation = Operation::kAttachSession};
+}
+
+bool SessionTable::has_fenced_session() const {
+  return std::ranges::any_of(sessions_,
+                             [this](const Session& session) { return is_fenced(session); });
 }
 
 std::vector<NodeId> SessionTable::list_attached_gateways() const {
@@ -195,7 +207,9 @@ void SessionTable::apply_open(const RecordTag& tag) {
 
 void SessionTable::apply_attach(const RecordTag& tag) {
   counters_.attachment_sequence = tag.request_number;
-  counters_.writer_generation = ++counters_.version;
+  const auto restored_generation = static_cast<std::uint32_t>(tag.watermark);
+  counters_.version = std::max(counters_.version + 1, restored_generation);
+  counters_.writer_generation = restored_generation == 0 ? counters_.version : restored_generation;
   if (tag.gateway != NodeId::kNone) {
     get_or_add_session(tag.gateway, tag.client).generation = counters_.version;
   }

@@ -48,10 +48,12 @@ class SessionTable {
 
   void apply(const Record& record);
 
-  // Both return the tag of a record that is appended next.
+  // These return the tag of a record that is appended next.
   [[nodiscard]] RecordTag make_session_tag(const WriteRequest& request) const;
   // Fences every session but the newest of `gateway`.
   [[nodiscard]] RecordTag make_attach_tag(NodeId gateway, std::uint64_t sequence) const;
+  // Fences the sessions below `generation`, and counts the attachments through `sequence` as done.
+  [[nodiscard]] RecordTag make_fence_tag(std::uint32_t generation, std::uint64_t sequence) const;
 
   [[nodiscard]] const Session* find_session(std::uint64_t token) const;
   [[nodiscard]] bool is_fenced(const Session& session) const {
@@ -59,6 +61,7 @@ class SessionTable {
   }
   // Returns the gateways of the sessions that are not fenced, in ascending order.
   [[nodiscard]] std::vector<NodeId> list_attached_gateways() const;
+  [[nodiscard]] bool has_fenced_session() const;
   // Returns whether the effect of the request is in this table.
   [[nodiscard]] bool has_applied(const RecordTag& tag) const;
   [[nodiscard]] const Counters& get_counters() const { return counters_; }

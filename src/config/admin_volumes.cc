@@ -175,6 +175,7 @@ class VolumeCreation {
     spec.set_iops_limit(request_.iops_limit());
     spec.set_bandwidth_limit(request_.bandwidth_limit());
     spec.set_burst_seconds(request_.burst_seconds());
+    take_name_history(zone_, spec);
     VolumeState& volume = zone_.add_volume(spec.id());
     *volume.record.mutable_volume() = std::move(record);
     volume.record.set_create_request_id(request_.request_id());

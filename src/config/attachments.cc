@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "config/admin_operation.h"
+#include "config/incomplete_volumes.h"
 
 namespace catena::config {
 namespace {
@@ -14,7 +15,7 @@ constexpr Duration kReleaseTimeout = 5s;
 
 }  // namespace
 
-void apply_session_report(VolumeState& volume, const proto::ReplicaStatus& status) {
+void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaStatus& status) {
   const std::pair position(status.activated_epoch(), status.commit_index());
   if (position < volume.session_position) {
     return;
@@ -23,6 +24,16 @@ void apply_session_report(VolumeState& volume, const proto::ReplicaStatus& statu
   volume.session_gateways.clear();
   for (const std::uint32_t gateway : status.session_gateways()) {
     volume.session_gateways.push_back(NodeId{gateway});
+  }
+  // A replica of an earlier epoch may hold a history that a rollback has discarded.
+  proto::Volume& record = *volume.record.mutable_volume();
+  if (status.fence_generation() > record.spec().fence().generation() &&
+      status.activated_epoch() >= record.epoch() && !record.is_deleted()) {
+    count_probe("config.fence_recorded");
+    proto::Fence& fence = *record.mutable_spec()->mutable_fence();
+    fence.set_generation(status.fence_generation());
+    fence.set_attachment_sequence(status.attachment_sequence());
+    zone.write_volume(volume);
   }
 }
 
@@ -38,6 +49,13 @@ std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& 
 
 void reserve_name(Zone& zone, VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
+  if (!is_incomplete_name(record.spec().name())) {
+    proto::NameRecord& name = zone.deleted_names[record.spec().name()];
+    name.set_tenant(record.spec().tenant());
+    name.set_tenant_id(record.spec().tenant_id());
+    *name.mutable_history() = record.spec().name_history();
+    zone.committer.write(make_name_key(record.spec().name()), name);
+  }
   if (record.epoch() == 0) {
     return;
   }
@@ -77,6 +95,21 @@ Result<bool> is_name_released(Zone& zone, const std::string& name, TimePoint sta
                       quote_text(name), fmt::join(remaining_members, ", "));
   }
   return remaining_members.empty() || now >= release_time;
+}
+
+void take_name_history(Zone& zone, proto::VolumeSpec& spec) {
+  proto::NameHistory& history = *spec.mutable_name_history();
+  const auto entry = zone.deleted_names.find(spec.name());
+  if (entry == zone.deleted_names.end()) {
+    history.set_first_use_time(zone.options.get_unix_time());
+    return;
+  }
+  const proto::NameRecord& previous = entry->second;
+  history = previous.history();
+  history.set_reuse_time(zone.options.get_unix_time());
+  if (previous.tenant() != spec.tenant() || previous.tenant_id() != spec.tenant_id()) {
+    history.set_has_other_tenant(true);
+  }
 }
 
 }  // namespace catena::config

@@ -62,7 +62,9 @@ AdminResult complete_volume(Zone& zone, const admin::VolumeName& request) {
     zone.incomplete_volumes.erase((*volume)->id);
     zone.volume_names.erase(request.name());
     zone.volume_names[final_name] = (*volume)->id;
-    (*volume)->record.mutable_volume()->mutable_spec()->set_name(final_name);
+    proto::VolumeSpec& spec = *(*volume)->record.mutable_volume()->mutable_spec();
+    spec.set_name(final_name);
+    take_name_history(zone, spec);
     zone.write_volume_for_members(**volume);
   }
   admin::Response response;

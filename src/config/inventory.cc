@@ -86,7 +86,7 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   } else if (status.sequence() < replica->sequence) {
     return volume;
   }
-  apply_session_report(*volume, status);
+  apply_session_report(zone, *volume, status);
   const ReplicaState previous = *replica;
   *replica = {.server = server.id,
               .is_full = status.gaps().empty(),

@@ -12,6 +12,7 @@ namespace {
 constexpr std::string_view kServerPrefix = "server/";
 constexpr std::string_view kVolumePrefix = "volume/";
 constexpr std::string_view kRevocationPrefix = "revoked/";
+constexpr std::string_view kNamePrefix = "name/";
 constexpr std::string_view kGatewayPrefix = "gateway/";
 constexpr std::string_view kUsagePrefix = "usage/";
 constexpr std::size_t kMaxTenantChangeCount = 1024;
@@ -63,6 +64,10 @@ std::string make_server_key(NodeId server) {
 }
 
 std::string make_volume_key(VolumeId volume) { return fmt::format("{}{}", kVolumePrefix, volume); }
+
+std::string make_name_key(std::string_view volume_name) {
+  return fmt::format("{}{}", kNamePrefix, volume_name);
+}
 
 std::string make_tenant_key(std::string_view name) {
   return fmt::format("{}{}", kTenantPrefix, name);
@@ -146,6 +151,8 @@ void MetadataState::apply_change(const MetadataChange& change, std::vector<Volum
                      change);
   } else if (change.key.starts_with(kRevocationPrefix)) {
     apply_map_change(revocations_, change.key.substr(kRevocationPrefix.size()), change);
+  } else if (change.key.starts_with(kNamePrefix)) {
+    apply_map_change(deleted_names_, change.key.substr(kNamePrefix.size()), change);
   } else if (change.key == kClusterKey) {
     parse_record(change, cluster_);
     CATENA_CHECK(cluster_.format_version() <= kMetadataFormatVersion,

@@ -25,6 +25,7 @@ inline constexpr std::string_view kTenantPrefix = "tenant/";
 
 std::string make_server_key(NodeId server);
 std::string make_volume_key(VolumeId volume);
+std::string make_name_key(std::string_view volume_name);
 std::string make_tenant_key(std::string_view name);
 std::string make_revocation_key(std::string_view identity);
 std::string make_gateway_key(NodeId gateway);
@@ -49,6 +50,7 @@ class MetadataState {
   [[nodiscard]] const auto& get_servers() const { return servers_; }
   [[nodiscard]] const auto& get_tenants() const { return tenants_; }
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
+  [[nodiscard]] const auto& get_deleted_names() const { return deleted_names_; }
   [[nodiscard]] const auto& get_gateways() const { return gateways_; }
   [[nodiscard]] const auto& get_usage_records() const { return usage_records_; }
   // Returns the tenants that have changed since the cluster record had `credentials_revision`, or
@@ -74,6 +76,7 @@ class MetadataState {
   std::map<NodeId, proto::ServerRecord> servers_;
   std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
   std::map<std::string, proto::RevocationRecord> revocations_;
+  std::map<std::string, proto::NameRecord> deleted_names_;
   std::map<NodeId, proto::GatewayRecord> gateways_;
   std::map<std::string, admin::TenantUsage> usage_records_;
   // The latest changes of tenants, oldest first, each with the credentials_revision before it.

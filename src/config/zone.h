@@ -118,6 +118,7 @@ struct Zone : ReplicaContext {
   absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeState>> volumes;
   absl::btree_map<std::string, VolumeId> volume_names;           // Excludes deleted volumes.
   absl::btree_map<std::string, NameReservation> reserved_names;  // Of deleted volumes.
+  std::map<std::string, proto::NameRecord> deleted_names = committed.get_deleted_names();
   TenantStates tenants;
   std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();
   VolumeQueue queue;

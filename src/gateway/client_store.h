@@ -15,6 +15,8 @@ class ClientStore {
 
   // Returns the records that earlier gateway processes have left.
   virtual std::vector<proto::ClientRecord> load_records() = 0;
+  // Returns the Unix time in seconds since which no record has been lost.
+  [[nodiscard]] virtual double get_start_time() const = 0;
   // Replaces the record with the same volume and id. `callback` runs once that is durable, in the
   // order of the calls.
   virtual void save_record(const proto::ClientRecord& record, Callback callback) = 0;

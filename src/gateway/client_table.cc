@@ -17,6 +17,10 @@ constexpr Duration kProcessCheckInterval = 250ms;
 bool is_anonymous(const ClientIdentity& identity) { return identity.process().empty(); }
 bool is_pinned(const ClientIdentity& identity) { return identity.pinned_volume_id() != 0; }
 
+bool is_released(const ClientSession& session) {
+  return session.record.state() == ClientRecord::RELEASED;
+}
+
 bool is_session_of(const ClientSession& session, const ClientIdentity& identity) {
   const ClientIdentity& owner = session.record.identity();
   if (session.record.state() == ClientRecord::ENDED) {
@@ -56,8 +60,8 @@ ClientSession::ClientSession(GatewayContext& context, const proto::Volume& volum
 bool ClientTable::is_bound(const ClientIdentity& identity) const {
   return std::ranges::any_of(sessions_, [&](const ClientSession& session) {
     return is_session_of(session, identity) &&
-           (is_pinned(identity) ||
-            (may_reconnect(session) && !is_pinned(session.record.identity())));
+           (is_pinned(identity) || ((may_reconnect(session) || is_released(session)) &&
+                                    !is_pinned(session.record.identity())));
   });
 }
 
@@ -92,18 +96,24 @@ ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
   return *session;
 }
 
-// An anonymous client with a pinned export has one connection, so a further connection is another
-// client. If several such clients are disconnected, nothing tells which of them has returned, and
-// only the session with the lowest generation is safe to give it.
+// An anonymous client has one connection, so a further connection is another client. If several
+// such clients are disconnected, nothing tells which of them has returned, and only the session
+// with the lowest generation is safe to give it.
 ClientSession* ClientTable::find_resumable_session(const ClientIdentity& identity) {
-  const bool has_one_connection = is_anonymous(identity) && is_pinned(identity);
   ClientSession* lowest = nullptr;
+  ClientSession* released = nullptr;
+  bool has_connected_session = false;
   for (ClientSession& session : sessions_) {
-    if (!is_session_of(session, identity) || (has_one_connection && session.connection_count > 0)) {
+    if (!is_session_of(session, identity)) {
       continue;
     }
-    if (!has_one_connection) {
+    if (!is_anonymous(identity)) {
       return &session;
+    }
+    if (is_released(session) || session.connection_count > 0) {
+      released = is_released(session) ? &session : released;
+      has_connected_session |= session.connection_count > 0;
+      continue;
     }
     ClientSession* other = &session;
     if (lowest == nullptr || session.record.generation() < lowest->record.generation()) {
@@ -111,10 +121,10 @@ ClientSession* ClientTable::find_resumable_session(const ClientIdentity& identit
     }
     if (other != nullptr) {
       count_probe("gateway.ambiguous_session_ended");
-      set_state(*other, ClientRecord::ENDED);
+      end_session(*other, Departure::kSocketClosed);
     }
   }
-  return lowest;
+  return lowest != nullptr || has_connected_session ? lowest : released;
 }
 
 ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
@@ -130,8 +140,9 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
   }
   // This may be a connected anonymous client that has lost its connection without the gateway's
   // knowledge. It must not escape its fence that way.
-  const auto predecessor = std::ranges::find_if(
-      sessions_, [&](const ClientSession& session) { return is_session_of(session, identity); });
+  const auto predecessor = std::ranges::find_if(sessions_, [&](const ClientSession& session) {
+    return is_session_of(session, identity) && !is_released(session);
+  });
   const bool has_predecessor = predecessor != sessions_.end();
   record.set_generation(has_predecessor ? predecessor->record.generation() : 0);
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, std::move(record));
@@ -145,8 +156,9 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
 void ClientTable::resume_session(ClientSession& session, const ClientIdentity& identity) {
   ClientRecord& record = session.record;
   const std::string previous = record.SerializeAsString();
-  if (record.state() == ClientRecord::RELEASED && !is_pinned(identity)) {
-    session.write_window.request_renewal(Renewal::kIfUnused);
+  if (is_released(session) && !is_pinned(identity)) {
+    session.write_window.request_renewal(is_anonymous(identity) ? Renewal::kAlways
+                                                                : Renewal::kIfUnused);
   }
   const bool was_read_only = record.volume().is_read_only();
   const bool is_only_connection = session.connection_count == 0;
@@ -171,19 +183,33 @@ void ClientTable::resume_session(ClientSession& session, const ClientIdentity& i
 
 void ClientTable::remove_connection(ClientSession& session, Departure departure) {
   session.is_interrupted |= departure == Departure::kInterrupted;
-  session.was_interrupted |= session.is_interrupted;
+  session.was_interrupted |= departure != Departure::kDisconnected;
   if (--session.connection_count > 0) {
     return;
   }
   session.is_interrupted |= session.is_unconfirmed;
   if (!session.is_interrupted) {
-    // A local process may be a proxy, whose client is still running.
-    const bool may_return =
-        departure == Departure::kSocketClosed && !is_anonymous(session.record.identity());
     session.was_interrupted = false;
-    set_state(session, may_return ? ClientRecord::RELEASED : ClientRecord::ENDED);
+    end_session(session, departure);
   }
   watch_process(session, kProcessCheckInterval);
+}
+
+// Without NBD_CMD_DISC the client may still run. An anonymous one then needs a record only to bind
+// its plain name, and one record does that for all clients of its identity.
+void ClientTable::end_session(ClientSession& session, Departure departure) {
+  ClientRecord& record = session.record;
+  bool may_return = departure != Departure::kDisconnected || record.was_released();
+  if (may_return && is_anonymous(record.identity())) {
+    may_return = !is_pinned(record.identity()) &&
+                 std::ranges::none_of(sessions_, [&](const ClientSession& other) {
+                   return &other != &session && other.record.was_released() &&
+                          is_session_of(other, record.identity());
+                 });
+    record.set_was_released(may_return);
+  }
+  session.is_interrupted = session.is_unconfirmed = false;
+  set_state(session, may_return ? ClientRecord::RELEASED : ClientRecord::ENDED);
 }
 
 void ClientTable::set_state(ClientSession& session, ClientRecord::State state) {
@@ -232,13 +258,8 @@ void ClientTable::update_sessions() {
 
 bool ClientTable::is_removable(const ClientSession& session) const {
   const ClientRecord& record = session.record;
-  if (record.state() == ClientRecord::ATTACHED || session.reference_count > 0) {
-    return false;
-  }
-  if (volume_.is_deleted()) {
-    return record.state() == ClientRecord::ENDED || !is_pinned(record.identity());
-  }
-  return record.state() == ClientRecord::ENDED && session.write_window.is_closed();
+  return record.state() == ClientRecord::ENDED && session.reference_count == 0 &&
+         (volume_.is_deleted() || session.write_window.is_closed());
 }
 
 void ClientTable::remove_sessions() {

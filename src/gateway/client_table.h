@@ -27,7 +27,8 @@ struct ClientSession {
   std::size_t reference_count = 0;  // Includes the attachments that have disconnected cleanly.
   std::size_t pending_save_count = 0;
   bool is_interrupted = false;  // A connection was lost, so the client is expected to return.
-  // A connection was ever lost. Until then, a process that connects again does so on purpose.
+  // A connection has ended without NBD_CMD_DISC. Until then, a process that connects again does so
+  // on purpose.
   bool was_interrupted = false;
   // Set while an anonymous connection has resumed the session and has not written. It may belong to
   // another program than the one that is expected, so its disconnect does not end the session.
@@ -67,6 +68,7 @@ class ClientTable {
   ClientSession* find_resumable_session(const proto::ClientIdentity& identity);
   ClientSession& add_session(const proto::ClientIdentity& identity);
   void resume_session(ClientSession& session, const proto::ClientIdentity& identity);
+  void end_session(ClientSession& session, Departure departure);
   void set_state(ClientSession& session, proto::ClientRecord::State state);
   void save_session(ClientSession& session);
   void watch_process(ClientSession& session, Duration delay);

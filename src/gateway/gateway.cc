@@ -8,6 +8,7 @@
 #include "gateway/volume_attachment.h"
 #include "gateway/volume_client.h"
 #include "wire/codec.h"
+#include "wire/export_name.h"
 
 namespace catena {
 namespace {
@@ -23,6 +24,28 @@ Buffer allocate_zeroes() {
   Buffer zeroes = Buffer::allocate(kMaxTransferBlockCount * kBlockSize);
   std::ranges::fill(zeroes.get_bytes(), std::byte{0});
   return zeroes;
+}
+
+// Refuses a plain name to a client that may have used an earlier volume of that name. It applies
+// if the gateway has no record of that, in a ClientStore that is complete since `store_time`.
+Status check_name_history(const proto::VolumeSpec& spec, const proto::ClientIdentity& identity,
+                          double store_time) {
+  const proto::NameHistory& history = spec.name_history();
+  const bool has_credential = !identity.tenant().empty();
+  if (has_credential && identity.tenant() != spec.tenant()) {
+    return make_error(ErrorCode::kNotFound, "wrong tenant");
+  }
+  const bool may_be_unrecorded =
+      identity.start_time() < history.reuse_time() &&
+      std::max(identity.start_time(), history.first_use_time()) < store_time;
+  if (may_be_unrecorded || (history.has_other_tenant() && !has_credential)) {
+    count_probe("gateway.reused_name_refused");
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "this client may expect a deleted volume of that name; open the pinned name "
+                      "'{}'",
+                      format_export_name(spec.name(), spec.id()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -106,9 +129,11 @@ Result<proto::VolumeSpec> Gateway::resolve_name(const std::string& name,
   if (client == nullptr) {
     CATENA_RETURN_IF_ERROR(lookup_status);
     client = identity.pinned_volume_id() == 0 ? find_newest_client(name) : nullptr;
-  }
-  if (client == nullptr) {
-    return make_error(ErrorCode::kNotFound, "volume is deleted");
+    if (client == nullptr) {
+      return make_error(ErrorCode::kNotFound, "volume is deleted");
+    }
+    CATENA_RETURN_IF_ERROR(
+        check_name_history(client->get_spec(), identity, context_.client_store.get_start_time()));
   }
   return client->get_clients().describe_volume(identity);
 }

@@ -16,6 +16,7 @@ class MemoryClientStore final : public ClientStore {
     const auto values = std::views::values(records);
     return {values.begin(), values.end()};
   }
+  [[nodiscard]] double get_start_time() const override { return 0; }
   void save_record(const proto::ClientRecord& record, Callback callback) override {
     loop->start_timer(latency, [this, record, callback = std::move(callback)]() mutable {
       records[{record.volume().id(), record.id()}] = record;

@@ -23,8 +23,9 @@ class VolumeDirectory {
   virtual ~VolumeDirectory() = default;
 
   // Returns the volume as `client` must see it. A client that is attached to a volume of that name
-  // gets this volume, even after its deletion. Fails with kNotFound, or with kUnavailable if
-  // neither a config replica nor the chain of a cached volume answers within a few seconds.
+  // gets this volume, even after its deletion. Fails with kNotFound, with kFailedPrecondition if
+  // the client must use the pinned name, or with kUnavailable if neither a config replica nor the
+  // chain of a cached volume answers within a few seconds.
   virtual void find_volume(const std::string& name, const proto::ClientIdentity& client,
                            LookupCallback callback) = 0;
   // An empty `tenant` lists the volumes of all tenants. Fails with kUnavailable.

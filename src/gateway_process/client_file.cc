@@ -37,6 +37,10 @@ class ClientFile::Store final : public ClientStore {
     return records;
   }
 
+  [[nodiscard]] double get_start_time() const override {
+    return file_.initial_records_.start_time();
+  }
+
   void save_record(const proto::ClientRecord& record, Callback callback) override {
     Callback completion = [&loop = loop_, callback = std::move(callback)]() mutable {
       loop.post(std::move(callback));
@@ -78,6 +82,10 @@ Result<std::unique_ptr<ClientFile>> ClientFile::open(const std::filesystem::path
                       "'{}' is damaged: delete it to start without the gateway's record of clients",
                       path.string());
   }
+  if (records.start_time() == 0) {
+    records.set_start_time(to_seconds(std::chrono::system_clock::now().time_since_epoch()));
+    CATENA_RETURN_IF_ERROR(write_file_durably(path, records.SerializeAsString(), kSecretFileMode));
+  }
   CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
   return std::make_unique<ClientFile>(path, std::move(records), std::move(loop));
 }
@@ -109,7 +117,9 @@ void ClientFile::write_records() {
   if (!is_write_scheduled_) {
     return;
   }
-  std::string content;
+  proto::ClientRecords header;
+  header.set_start_time(initial_records_.start_time());
+  std::string content = header.SerializeAsString();
   for (const auto& [key, bytes] : encoded_records_) {
     content += bytes;
   }

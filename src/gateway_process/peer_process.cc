@@ -56,6 +56,17 @@ std::string format_process(const ProcessStatus& status) {
   return fmt::format("{} {} {}", status.id, status.start_time, boot_id);
 }
 
+// Returns Unix time in seconds. It rounds up, because the kernel has rounded down to a tick.
+double get_start_time(const ProcessStatus& status) {
+  timespec uptime{};
+  ::clock_gettime(CLOCK_BOOTTIME, &uptime);
+  const double boot_time =
+      to_seconds(std::chrono::system_clock::now().time_since_epoch() -
+                 std::chrono::seconds(uptime.tv_sec) - Duration(uptime.tv_nsec));
+  return boot_time +
+         (static_cast<double>(status.start_time + 1) / static_cast<double>(::sysconf(_SC_CLK_TCK)));
+}
+
 proto::ClientIdentity make_anonymous_identity(std::string name) {
   proto::ClientIdentity identity;
   identity.set_program(std::move(name));
@@ -81,6 +92,7 @@ proto::ClientIdentity make_local_identity(std::optional<pid_t> id, uid_t user) {
   proto::ClientIdentity identity;
   identity.set_program(format_process(program));
   identity.set_process(format_process(*process));
+  identity.set_start_time(get_start_time(program));
   identity.set_may_predate_gateway(process->start_time <= gateway.start_time);
   return identity;
 }

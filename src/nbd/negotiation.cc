@@ -167,6 +167,7 @@ bool Negotiation::authenticate_client() {
     state_.principal =
         context_.authenticator.identify_client(stream_.get_ssl(), offered_principal_);
     if (state_.principal) {
+      state_.identity.set_tenant(state_.principal->credential.tenant());
       state_.identity.set_program(
           fmt::format("{} {}", state_.principal->credential.identity(), state_.identity.program()));
     }
@@ -234,9 +235,12 @@ void Negotiation::handle_list() {
           return;
         }
         for (const proto::VolumeSpec& volume : *volumes) {
-          const BigEndian length(static_cast<std::uint32_t>(volume.name().size()));
+          const std::string name = volume.name_history().has_other_tenant() && !state_.principal
+                                       ? format_export_name(volume.name(), volume.id())
+                                       : volume.name();
+          const BigEndian length(static_cast<std::uint32_t>(name.size()));
           send_reply(Option::kList, OptionReplyType::kServer, get_object_bytes(length),
-                     to_bytes(volume.name()));
+                     to_bytes(name));
         }
         send_reply(Option::kList, OptionReplyType::kAck);
       }));
@@ -345,7 +349,11 @@ void Negotiation::answer_export_request(const ExportRequest& request,
 }
 
 ExportDescription Negotiation::describe_export(const proto::VolumeSpec& volume) const {
-  unsigned flags = kExportHasFlags | kExportCanMultiConnection | kExportSendCache;
+  unsigned flags = kExportHasFlags | kExportSendCache;
+  // The connections of an anonymous client would fence each other.
+  if (!state_.identity.process().empty() || volume.is_read_only()) {
+    flags |= kExportCanMultiConnection;
+  }
   flags |= volume.is_read_only() ? kExportReadOnly
                                  : kExportSendFlush | kExportSendFua | kExportSendTrim |
                                        kExportSendWriteZeroes | kExportSendFastZero;

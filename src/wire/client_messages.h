@@ -28,7 +28,8 @@ enum class Operation : std::uint32_t {
   kOpenSession = 3,
   // Ends the session if `session_token` is its token. `request_number` is only echoed.
   kCloseSession = 4,
-  // Written by the head for `catena volume attach`; not accepted from a gateway.
+  // Written by the head for `catena volume attach` or a VolumeSpec::fence; not accepted from a
+  // gateway.
   kAttachSession = 5,
 };
 
@@ -37,6 +38,7 @@ enum class Renewal : std::uint32_t {
   kNever = 0,
   kIfUnused = 1,    // Every other session is fenced.
   kIfUnfenced = 2,  // Its present generation is not fenced.
+  kAlways = 3,
 };
 
 // Whose session a kOpenSession request opens. It is sent in `offset` and `length`.

@@ -5,8 +5,14 @@ import socket
 import threading
 
 
+def close_socket(connection: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)
+    connection.close()
+
+
 class SocketProxy:
-    """Relays connections to `target`, "HOST:PORT", which never sees a client's close."""
+    """Relays connections to `target`, "HOST:PORT", which does not see a client's close."""
 
     def __init__(self, target: str) -> None:
         host, port = target.rsplit(":", 1)
@@ -24,7 +30,11 @@ class SocketProxy:
         with contextlib.suppress(OSError):
             while True:
                 client = self.listener.accept()[0]
-                server = socket.create_connection(self.target)
+                try:
+                    server = socket.create_connection(self.target)
+                except ConnectionRefusedError:
+                    client.close()
+                    continue
                 self.sockets += [client, server]
                 for function in (self.relay_requests, self.relay_replies):
                     threading.Thread(target=function, args=(client, server), daemon=True).start()
@@ -41,10 +51,13 @@ class SocketProxy:
             while data := server.recv(65536):
                 self.reply_count += 1
                 client.sendall(data)
+        close_socket(client)
+
+    def close_connections(self) -> None:
+        while len(self.sockets) > 1:
+            close_socket(self.sockets.pop())
 
     def close(self) -> None:
-        for connection in self.sockets:
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)
-            connection.close()
+        close_socket(self.listener)
+        self.close_connections()
         self.is_open.set()

@@ -11,18 +11,18 @@ from pathlib import Path
 import nbd
 import pytest
 
-from cluster import Cluster, run_program, wait_until
+from cluster import MIB, Cluster, run_program, wait_until
 from qemu_client import QemuClient, parse_qemu_arguments
 from raw_nbd import wait_until_listening
 from socket_proxy import SocketProxy
+from test_chain_changes import restore_data_directories, save_data_directories
+from test_rollbacks import wait_until_accepted
 
 FENCED = "Operation not permitted"
 DELETED = "Input/output error"
 # The listener, and whether the export has the volume's id as in `volume qemu-args`.
 CLIENT_KINDS = [("unix", True), ("unix", False), ("tcp", True), ("tcp", False), ("tls", True),
                 ("tls", False)]
-# Two TLS clients on one host with one credential and a plain name are one client.
-DISTINCT_CLIENT_KINDS = CLIENT_KINDS[:-1]
 
 
 class Zone:
@@ -52,8 +52,16 @@ class Zone:
     def get_tcp_address(self, gateway: str) -> str:
         return urllib.parse.urlparse(self.cluster.get_nbd_uri("disk", gateway)).netloc
 
-    def start_client(self, gateway: str = "gateway-1", address: str = "") -> QemuClient:
+    def get_listener_address(self, gateway: str) -> str:
+        if self.listener == "tls":
+            return str(self.cluster.get_node(gateway)["nbd_tls_address"])
+        return self.get_tcp_address(gateway)
+
+    def start_client(self, gateway: str = "gateway-1", address: str = "",
+                     reconnect_delay: int = 0) -> QemuClient:
         overrides: dict[str, object] = {} if self.is_pinned else {"export": "disk"}
+        if reconnect_delay:
+            overrides["reconnect-delay"] = reconnect_delay
         if address or self.listener == "tcp":
             host, port = (address or self.get_tcp_address(gateway)).rsplit(":", 1)
             overrides["server"] = {"type": "inet", "host": host, "port": port}
@@ -94,7 +102,7 @@ class Zone:
 @pytest.fixture
 def zone(make_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Iterator[Zone]:
     with contextlib.ExitStack() as exit_stack:
-        zone = Zone(make_cluster(servers=3, gateways=2), exit_stack)
+        zone = Zone(make_cluster(servers=4, gateways=2), exit_stack)
         zone.listener, zone.is_pinned = getattr(request, "param", CLIENT_KINDS[0])
         yield zone
 
@@ -118,6 +126,7 @@ def test_client_stays_attached_and_never_reaches_a_reused_name(zone: Zone) -> No
     else:
         zone.cluster.run("tenant", "create", "bob")
         zone.create_volume("bob")
+        zone.is_pinned = True  # The plain name is refused, because it has changed tenants.
     new_client = zone.start_writer("N", "gateway-2")
     for _ in range(2):
         assert old_client.read_block() == DELETED
@@ -125,6 +134,76 @@ def test_client_stays_attached_and_never_reaches_a_reused_name(zone: Zone) -> No
         zone.restart_gateway()
     assert new_client.read_block() == "N"
     new_client.write_block("M")
+
+
+@for_clients([("tcp", False), ("tls", False)])
+def test_client_that_closed_its_socket_never_reaches_a_reused_name(zone: Zone) -> None:
+    proxy = zone.start_proxy(zone.get_listener_address("gateway-1"))
+    old_client = zone.start_client(address=f"127.0.0.1:{proxy.port}")
+    old_client.write_block("O")
+    proxy.close_connections()
+    zone.wait_until_attached()
+    zone.cluster.run("volume", "delete", "disk")
+    zone.create_volume()
+    new_client = zone.start_writer("N", "gateway-2")
+    for _ in range(2):
+        assert old_client.read_block() == DELETED
+        assert old_client.try_write("X") == DELETED
+        zone.restart_gateway()
+    assert new_client.read_block() == "N"
+
+
+@for_clients([kind for kind in CLIENT_KINDS if not kind[1]])
+def test_unrecorded_client_never_reaches_a_reused_name(zone: Zone) -> None:
+    """A gateway that was upgraded from f22f599 has no record of its clients either."""
+    old_client = zone.start_client(reconnect_delay=1)
+    old_client.write_block("O")
+    zone.cluster.kill("gateway-1")
+    shutil.rmtree(zone.cluster.get_node("gateway-1")["data_directory"])
+    zone.cluster.run("volume", "delete", "disk", "--force")
+    zone.create_volume()
+    new_client = zone.start_writer("N", "gateway-2")
+    zone.start_gateway()
+    for _ in range(2):
+        assert old_client.read_block() == DELETED
+        assert old_client.try_write("X") == DELETED
+        zone.restart_gateway()
+    assert new_client.read_block() == "N"
+    zone.is_pinned = zone.listener == "tls"  # Elsewhere the gateway sees that the process is new.
+    zone.start_writer("P")
+
+
+def test_name_of_another_tenant_opens_only_pinned_or_with_a_credential(zone: Zone) -> None:
+    zone.cluster.run("volume", "delete", "disk")
+    zone.cluster.run("tenant", "create", "bob")
+    zone.create_volume("bob")
+    zone.cluster.run("volume", "delete", "disk")
+    config_nodes = zone.cluster.get_node_ids("config")
+    zone.cluster.kill(*config_nodes)
+    zone.cluster.start(*config_nodes)
+    zone.create_volume()
+
+    pinned_name = f"disk:{zone.cluster.run_json('volume', 'show', 'disk')['id']}"
+    with pytest.raises(nbd.Error, match="policy"), zone.cluster.connect("disk"):
+        pass
+    assert pinned_name in run_program("nbdinfo", "--list", zone.cluster.get_nbd_uri("")).stdout
+    zone.start_writer("P")
+    zone.is_pinned = False
+    assert f"open the pinned name '{pinned_name}'" in zone.start_client().opening_output
+    zone.listener = "tls"
+    zone.start_writer("T")
+
+
+def test_script_reopens_a_name_that_its_tenant_has_reused(zone: Zone) -> None:
+    for arguments in ([], ["--force"]):
+        with zone.cluster.connect("disk") as handle:
+            assert handle.pread(512, 0) == bytes(512)
+            handle.pwrite(b"O" * 512, 0)
+        zone.cluster.run("volume", "delete", "disk", *arguments)
+        zone.create_volume()
+        zone.restart_gateway()
+    with zone.cluster.connect("disk") as handle:
+        assert handle.pread(512, 0) == bytes(512)
 
 
 def test_attachment_outlasts_its_gateway_and_the_config_service(zone: Zone) -> None:
@@ -183,7 +262,7 @@ def test_fence_outlasts_the_data_directory_of_the_gateway(zone: Zone) -> None:
     assert fenced_client.try_write("X") == FENCED
 
 
-@for_clients(DISTINCT_CLIENT_KINDS)
+@for_clients(CLIENT_KINDS)
 def test_client_that_is_started_twice_writes_once(zone: Zone) -> None:
     first_client = zone.start_writer("1")
     second_client = zone.start_writer("2")
@@ -194,6 +273,48 @@ def test_client_that_is_started_twice_writes_once(zone: Zone) -> None:
     assert first_client.read_block() == "2"
     if zone.listener != "tls":  # There the gateway cannot tell which has returned, and fences both.
         second_client.write_block("3")
+
+
+@pytest.mark.parametrize("export", ["disk", "disk:1"])
+def test_nbdcopy_writes_over_tls(zone: Zone, export: str) -> None:
+    content = os.urandom(16 * MIB)
+    image = zone.tls_directory / "disk.raw"
+    image.write_bytes(content)
+    zone.listener = "tls"
+    uri = (f"nbds://host@{zone.get_listener_address('gateway-1')}/{export}"
+           f"?tls-psk-file={zone.tls_directory / 'keys.psk'}")
+    assert "can_multi_conn: false" in run_program("nbdinfo", uri).stdout
+    run_program("nbdcopy", "--connections=4", "--threads=4", image, uri)
+    with zone.cluster.connect("disk") as handle:
+        assert handle.pread(len(content), 0) == content
+
+
+@pytest.mark.parametrize("operation", ["confirm", "lone_witness"])
+def test_fence_outlasts_a_rollback_to_an_older_disk(zone: Zone, operation: str) -> None:
+    cluster = zone.cluster
+    fenced_client = zone.start_writer("O")
+    survivor, *others = cluster.get_chain("disk")
+    cluster.pause(survivor)
+    save_data_directories(cluster, [survivor], zone.tls_directory)
+    cluster.resume(survivor)
+    writer = zone.start_writer("N", "gateway-2")
+    zone.wait_until_attached("gateway-2")
+    cluster.run("tenant", "create", "bob")  # Its commit follows that of the fence.
+
+    config_nodes = cluster.get_node_ids("config")
+    cluster.kill(survivor, *others, *config_nodes)
+    restore_data_directories(cluster, [survivor], zone.tls_directory)
+    if operation == "lone_witness":
+        for server in others:
+            shutil.rmtree(cluster.get_node(server)["data_directory"])
+    cluster.start(survivor, *config_nodes)
+    if operation == "confirm":
+        wait_until_accepted(cluster, "volume", "confirm", "disk", survivor)
+    else:
+        cluster.start(*others)
+    assert fenced_client.try_write("X") == FENCED
+    assert writer.read_block() == "O"
+    writer.write_block("M")
 
 
 def test_attach_fences_the_late_write_of_a_client_on_the_same_gateway(zone: Zone) -> None:

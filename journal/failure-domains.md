@@ -14,7 +14,12 @@ above racks.
 | The machine id | The same, and cloned images and local clusters share one |
 | The host part of the server's address | Chosen. Every record has it, an inventory gives a host one address, and two inventory entries with one address are one machine too |
 
-A machine that is listed twice under different addresses counts as two hosts.
+The address alone proved insufficient. A host name can resolve to several addresses, a node file can name another
+interface, and an address can change while some of the host's servers still run. Status then counted one host as
+two. Node files now carry the inventory's name too, and servers are on one host if a chain of equal names or equal
+addresses connects them. The name alone would split a host whose older servers have no name yet from its new ones.
+
+A machine that is listed twice under different names and addresses counts as two hosts.
 
 ## Choosing servers
 

@@ -118,6 +118,7 @@ void damage_servers(Cluster& cluster, Workload& workload) {
   world.run_for(kSettlingDelay);
   const double block_share = random.draw_choice({0.0, 0.05, 0.3, 0.7});
   const double page_share = random.draw_choice({0.0, 0.2, 0.6, 1.0});
+  cluster.allows_lost_ranges |= page_share > 0;
   spdlog::info("fault: damage with block_share={} page_share={}", block_share, page_share);
   for (const NodeId id : servers) {
     cluster.stop_node(id, StopMode::kPowerLoss);

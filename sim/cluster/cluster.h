@@ -105,6 +105,10 @@ class Cluster {
   // `observer` sees each message when it is sent.
   void set_message_observer(Network::Observer observer) { message_observer_ = std::move(observer); }
 
+  // Set once every copy of a map page may be damaged. Its range beyond the guests' blocks stays
+  // lost.
+  bool allows_lost_ranges = false;
+
  private:
   void add_nodes(Role role, std::uint32_t count, std::uint64_t capacity_blocks = 0);
   void observe_messages();

@@ -24,18 +24,24 @@ bool is_healthy(const admin::ClusterStatus& status) {
 }
 
 // Fails unless the store is clean.
-Result<StoreReport> check_disk(World& world, DiskImage snapshot) {
+Result<StoreReport> check_disk(Cluster& cluster, DiskImage snapshot) {
+  World& world = cluster.get_world();
   SimulatedLoop loop(world);
   MemoryDisk disk(loop, snapshot);
   std::optional<Result<StoreReport>> report;
   check_store(loop, disk, [&](Result<StoreReport> result) { report = std::move(result); });
   require(world.run_until([&] { return report.has_value(); }, kLivenessTimeout),
           "liveness: a store check did not finish");
-  if (const Result<StoreReport>& result = *report; result && !result->is_clean()) {
+  Result<StoreReport>& result = *report;
+  if (result && cluster.allows_lost_ranges) {
+    result->lost_ranges = 0;
+  }
+  if (result && !result->is_clean()) {
     return make_error(ErrorCode::kCorruption,
-                      "leaked_blocks={} misallocated_blocks={} damaged_blocks={} damaged_pages={}",
+                      "leaked_blocks={} misallocated_blocks={} damaged_blocks={} damaged_pages={} "
+                      "lost_ranges={}",
                       result->leaked_blocks, result->misallocated_blocks, result->damaged_blocks,
-                      result->damaged_pages);
+                      result->damaged_pages, result->lost_ranges);
   }
   return std::move(*report);
 }
@@ -51,7 +57,7 @@ ReplicaReports check_disks(Cluster& cluster) {
   }
   ReplicaReports replicas;
   for (auto& [id, snapshot] : snapshots) {
-    const Result<StoreReport> report = check_disk(cluster.get_world(), std::move(snapshot));
+    const Result<StoreReport> report = check_disk(cluster, std::move(snapshot));
     require(report.has_value(), "store check: {}: {}", id, report ? "" : report.error().message);
     for (const ReplicaReport& replica : report->replicas) {
       replicas[{replica.volume, id}] = replica;
@@ -152,7 +158,7 @@ void scrub_until_repaired(Cluster& cluster, NodeId server) {
     if (node.is_decommissioned) {
       return {};
     }
-    const Result<StoreReport> report = check_disk(cluster.get_world(), node.image);
+    const Result<StoreReport> report = check_disk(cluster, node.image);
     return report ? Status()
                   : make_error(ErrorCode::kCorruption, "{} has {}", server, report.error().message);
   });

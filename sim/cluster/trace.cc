@@ -116,6 +116,8 @@ std::string describe_body(const Message& message) {
       return describe_protobuf<proto::ChangeReply>(body);
     case MessageType::kChainUpdate:
       return describe_protobuf<proto::Volume>(body);
+    case MessageType::kRevocationExchange:
+      return describe_protobuf<proto::RevocationExchange>(body);
     case MessageType::kHeartbeat:
       return describe_protobuf<proto::Heartbeat>(body);
     case MessageType::kHeartbeatReply:

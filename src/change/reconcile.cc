@@ -51,6 +51,26 @@ TimePoint get_grant_expiry(const proto::SealReport& report, TimePoint report_tim
   return report_time + Duration(remaining_ns);
 }
 
+// A reader needs a lease from every other member, so the first expiry stops it. Of the restarted
+// witnesses only the last expiry counts, since the earlier process of one may still grant leases.
+TimePoint get_reader_expiry(std::span<const Participant> participants, Epoch last_epoch,
+                            NodeId reader) {
+  TimePoint running_expiry = TimePoint::max();
+  TimePoint restarted_expiry = TimePoint::min();
+  for (const Participant& witness : participants) {
+    if (witness.server == reader || !witness.report || !is_witness(witness, last_epoch)) {
+      continue;
+    }
+    const TimePoint expiry = get_grant_expiry(*witness.report, witness.report_time, reader);
+    if (has_restarted(*witness.report, last_epoch)) {
+      restarted_expiry = std::max(restarted_expiry, expiry);
+    } else {
+      running_expiry = std::min(running_expiry, expiry);
+    }
+  }
+  return running_expiry == TimePoint::max() ? restarted_expiry : running_expiry;
+}
+
 }  // namespace
 
 bool is_witness(const Participant& participant, Epoch last_epoch) {
@@ -109,18 +129,11 @@ Reconciliation find_longest_log(std::span<const Participant> participants, Epoch
 TimePoint get_lease_expiry(std::span<const Participant> participants, Epoch last_epoch) {
   TimePoint expiry = TimePoint::min();
   for (const Participant& reader : participants) {
-    if (!reader.was_member || is_sealed_member(reader)) {
-      continue;
+    // The earlier process of a restarted member may still run, on the original of a copied disk.
+    if (reader.was_member &&
+        (!is_sealed_member(reader) || has_restarted(*reader.report, last_epoch))) {
+      expiry = std::max(expiry, get_reader_expiry(participants, last_epoch, reader.server));
     }
-    // A reader needs a lease from every other member, so the first expiry stops it.
-    TimePoint reader_expiry = TimePoint::max();
-    for (const Participant& witness : participants) {
-      if (witness.report && is_witness(witness, last_epoch)) {
-        reader_expiry = std::min(
-            reader_expiry, get_grant_expiry(*witness.report, witness.report_time, reader.server));
-      }
-    }
-    expiry = reader_expiry == TimePoint::max() ? expiry : std::max(expiry, reader_expiry);
   }
   return expiry;
 }

@@ -145,6 +145,17 @@ TEST(LeaseExpiryTest, RestartedWitnessCountsFromItsStart) {
   EXPECT_EQ(get_expiry({participant, make_silent_member(2)}), kReportTime + 250ms);
 }
 
+TEST(LeaseExpiryTest, SecondProcessOfAMemberDoesNotSealTheFirst) {
+  EXPECT_EQ(get_expiry({add_lease(make_running_member(1), 2, 400ms), make_restarted_member(2)}),
+            kReportTime + 400ms);
+}
+
+TEST(LeaseExpiryTest, SecondProcessOfAMemberDoesNotEndTheLeasesOfTheFirst) {
+  EXPECT_EQ(get_expiry({add_lease(make_running_member(1), 3, 400ms), make_restarted_member(2),
+                        make_silent_member(3)}),
+            kReportTime + 400ms);
+}
+
 TEST(LeaseExpiryTest, ReportFromANewDiskDoesNotSealTheFormerMember) {
   EXPECT_EQ(get_expiry(
                 {add_lease(make_running_member(1), 2, 400ms), lose_disk(make_restarted_member(2))}),

@@ -71,6 +71,7 @@ void revoke_credentials(Zone& zone, proto::TenantRecord& tenant,
     }
     proto::RevocationRecord& record = zone.revocations[credential.identity()];
     record.set_tenant(tenant.name());
+    record.set_revision(zone.committer.allocate_revision());
     zone.committer.write(make_revocation_key(credential.identity()), record);
     return true;
   };

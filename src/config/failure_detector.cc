@@ -193,6 +193,12 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
   const bool has_new_flags = heartbeat.is_stopping() != server.heartbeat.is_stopping() ||
                              heartbeat.is_disk_failed() != server.heartbeat.is_disk_failed();
   if (is_new_process) {
+    if (heartbeat.incarnation() == server.previous_incarnation) {
+      if (zone_.get_time() - server.last_duplicate_time > kDuplicateProcessMemory) {
+        server.first_duplicate_time = zone_.get_time();
+      }
+      server.last_duplicate_time = zone_.get_time();
+    }
     server.previous_incarnation = server.heartbeat.incarnation();
     server.is_registered = false;
     server.commands.clear();

@@ -8,6 +8,7 @@
 #include "config/attachments.h"
 #include "config/chain_change.h"
 #include "config/delegated_change.h"
+#include "config/host_groups.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
 
@@ -43,8 +44,10 @@ VolumeState* find_or_restore_volume(Zone& zone, ServerState& server,
   if (volume != nullptr || status.prepared_epoch() == 0) {
     return volume;
   }
+  // An empty replica that was activated may be outdated, with the data on servers that are missing.
+  const bool may_have_data = status.last_index() != 0 || status.activated_epoch() != 0;
   if (status.volume_id() > cluster.last_volume_id() ||
-      (status.volume_id() <= cluster.last_rebuilt_volume_id() && status.last_index() != 0)) {
+      (status.volume_id() <= cluster.last_rebuilt_volume_id() && may_have_data)) {
     zone.unknown_volumes.insert(status.volume_id());
     server.has_unknown_replica = true;
     return nullptr;
@@ -164,7 +167,10 @@ void update_server_record(Zone& zone, ServerState& server,
                           const proto::Registration& registration) {
   proto::ServerRecord& record = server.record;
   const std::string previous = record.SerializeAsString();
+  const bool has_moved =
+      record.address() != registration.address() || record.host() != registration.host();
   record.set_address(registration.address());
+  record.set_host(registration.host());
   record.set_row(registration.row());
   record.set_rack(registration.rack());
   zone.transport.set_address(server.id, registration.address());
@@ -179,6 +185,11 @@ void update_server_record(Zone& zone, ServerState& server,
   }
   if (record.SerializeAsString() != previous) {
     zone.write_server(server);
+  }
+  if (has_moved) {
+    for (const NodeId id : assign_host_groups(zone.servers)) {
+      zone.publish_server(zone.get_server(id));
+    }
   }
 }
 

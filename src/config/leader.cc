@@ -65,6 +65,8 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   reply.set_term(zone_.term);
   reply.set_heartbeat_clock_ns(heartbeat.clock_ns());
   reply.set_is_backlogged(zone_.queue.is_backlogged());
+  zone_.committed.get_revocation_log().copy_after(heartbeat.revocation_revision(),
+                                                  *reply.mutable_revocations());
   ServerState& server = zone_.get_server(sender);
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
   // silent, and its live process is heard again.

@@ -150,7 +150,11 @@ void MetadataState::apply_change(const MetadataChange& change, std::vector<Volum
     apply_map_change(gateways_, static_cast<NodeId>(parse_key_number(change.key, kGatewayPrefix)),
                      change);
   } else if (change.key.starts_with(kRevocationPrefix)) {
-    apply_map_change(revocations_, change.key.substr(kRevocationPrefix.size()), change);
+    const std::string identity = change.key.substr(kRevocationPrefix.size());
+    apply_map_change(revocations_, identity, change);
+    if (change.value) {
+      revocation_log_.add_revocation(revocations_.at(identity).revision(), identity);
+    }
   } else if (change.key.starts_with(kNamePrefix)) {
     apply_map_change(deleted_names_, change.key.substr(kNamePrefix.size()), change);
   } else if (change.key == kClusterKey) {

@@ -16,6 +16,7 @@
 #include "config/activity.pb.h"
 #include "config/metadata_store.h"
 #include "config/records.pb.h"
+#include "wire/revocation_log.h"
 
 namespace catena {
 
@@ -51,6 +52,7 @@ class MetadataState {
   [[nodiscard]] const auto& get_tenants() const { return tenants_; }
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
   [[nodiscard]] const auto& get_deleted_names() const { return deleted_names_; }
+  [[nodiscard]] const RevocationLog& get_revocation_log() const { return revocation_log_; }
   [[nodiscard]] const auto& get_gateways() const { return gateways_; }
   [[nodiscard]] const auto& get_usage_records() const { return usage_records_; }
   // Returns the tenants that have changed since the cluster record had `credentials_revision`, or
@@ -77,6 +79,7 @@ class MetadataState {
   std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
   std::map<std::string, proto::RevocationRecord> revocations_;
   std::map<std::string, proto::NameRecord> deleted_names_;
+  RevocationLog revocation_log_;
   std::map<NodeId, proto::GatewayRecord> gateways_;
   std::map<std::string, admin::TenantUsage> usage_records_;
   // The latest changes of tenants, oldest first, each with the credentials_revision before it.

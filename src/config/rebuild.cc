@@ -53,9 +53,9 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
       highest = activation;
     }
   }
-  // An ordinary registration has no activations either, but a process sends only one of those.
-  if (++registration_counts_[server] > 2 || !registration.activations().empty() ||
-      registration.replicas().empty()) {
+  deleted_volumes_.insert(registration.deleted_volume_ids().begin(),
+                          registration.deleted_volume_ids().end());
+  if (registration.is_for_rebuild()) {
     reported_servers_.insert(server);
   }
 }
@@ -128,6 +128,23 @@ bool Rebuild::is_gone(const proto::Volume& volume) const {
          });
 }
 
+// Orders every server that holds or may hold a replica of `volume` to delete it.
+void Rebuild::mark_deleted(proto::Volume& volume) {
+  std::set<NodeId> holders = stored_volumes_[volume.spec().id()];
+  for (const proto::Member& member : volume.members()) {
+    if (!reported_servers_.contains(NodeId{member.server()})) {
+      holders.insert(NodeId{member.server()});
+    }
+  }
+  volume.set_is_deleted(true);
+  volume.clear_members();
+  volume.clear_retained();
+  volume.clear_delete_orders();
+  for (const NodeId server : holders) {
+    add_delete_order(volume, server, kDeletedVolumeEpoch);
+  }
+}
+
 // Of the tenants that have had one name, the newest keeps it.
 void Rebuild::assign_tenant(proto::VolumeSpec& spec) {
   for (;;) {
@@ -161,15 +178,10 @@ void Rebuild::write_volumes(const proto::ClusterRecord& previous) {
       zone_.committed.get_volumes().begin(), zone_.committed.get_volumes().end());
   for (const auto& [id, activation] : activations_) {
     // The tenant of a volume that the store knows to be deleted may have a successor of its name.
-    const bool is_purged = !records.contains(id) && is_purged_id(previous, id);
-    proto::Volume& volume = *records[id].mutable_volume();
-    if (is_purged) {
-      volume.mutable_spec()->set_id(id);
-      volume.set_is_deleted(true);
-      for (const NodeId server : stored_volumes_[id]) {
-        add_delete_order(volume, server, kDeletedVolumeEpoch);
-      }
+    if (!records.contains(id) && is_purged_id(previous, id)) {
+      deleted_volumes_.insert(id);
     }
+    proto::Volume& volume = *records[id].mutable_volume();
     if (!volume.is_deleted() && is_newer(activation, volume)) {
       volume = activation;
     }
@@ -177,6 +189,10 @@ void Rebuild::write_volumes(const proto::ClusterRecord& previous) {
   std::set<std::string> names;
   for (auto& [id, record] : records) {
     proto::Volume& volume = *record.mutable_volume();
+    if (!volume.is_deleted() && deleted_volumes_.contains(id)) {
+      count_probe("config.deleted_volume_not_restored");
+      mark_deleted(volume);
+    }
     if (!volume.is_deleted() && is_gone(volume)) {
       zone_.committer.erase_volume(id);
       continue;

@@ -10,8 +10,8 @@ namespace catena::config {
 
 // Restores a lost or rolled-back store from the activations that the storage servers keep. It
 // adopts each volume's highest one and raises the term, the revision and the volume ids above
-// every reported value. It suspends every credential, and deletes only what the store knows to be
-// deleted.
+// every reported value. It suspends every credential, and deletes only what the store or a server
+// knows to be deleted.
 class Rebuild {
  public:
   // With `is_forced` it goes ahead without the servers that do not report in time.
@@ -27,6 +27,7 @@ class Rebuild {
   void request_activations();
   [[nodiscard]] std::vector<NodeId> list_missing_servers() const;
   [[nodiscard]] bool is_gone(const proto::Volume& volume) const;
+  void mark_deleted(proto::Volume& volume);
   void assign_tenant(proto::VolumeSpec& spec);
   void write_tenants();
   // `previous` is the cluster record before the rebuild.
@@ -39,10 +40,10 @@ class Rebuild {
   TimePoint request_time_ = kDistantPast;
   Phase phase_ = Phase::kCollecting;
 
-  std::map<NodeId, int> registration_counts_;
   std::set<NodeId> reported_servers_;
   std::map<VolumeId, proto::Volume> activations_;
   std::map<VolumeId, std::set<NodeId>> stored_volumes_;  // The servers that reported a replica.
+  std::set<VolumeId> deleted_volumes_;                   // According to a server.
   std::uint64_t highest_term_;
   std::uint64_t highest_revision_;
   VolumeId highest_volume_id_ = 0;

@@ -44,6 +44,12 @@ bool has_blank_disk(Zone& zone, const ServerState& server) {
       });
 }
 
+// A delayed heartbeat of a dead process causes at most one brief series.
+bool has_two_processes(const ServerState& server, TimePoint now) {
+  return now - server.last_duplicate_time < kDuplicateProcessMemory &&
+         server.last_duplicate_time - server.first_duplicate_time > kDuplicateProcessMemory / 2;
+}
+
 Problem describe_unreachable_servers(Zone& zone, std::vector<NodeId> servers) {
   TimePoint silence_start = kDistantPast;
   TimePoint replacement_time = kNever;
@@ -102,10 +108,13 @@ std::vector<Problem> list_server_problems(Zone& zone) {
   std::vector<NodeId> in_maintenance;
   std::vector<NodeId> failed;
   std::vector<NodeId> blank;
+  std::vector<NodeId> duplicated;
   for (const auto& [id, record] : zone.committed.get_servers()) {
     const ServerState& server = zone.get_server(id);
     const std::string_view condition = get_replica_condition(server, server.record.disk_id());
-    if (condition == "disk_failed") {
+    if (has_two_processes(server, zone.get_time())) {
+      duplicated.push_back(id);
+    } else if (condition == "disk_failed") {
       failed.push_back(id);
     } else if (condition == "unreachable" && server.liveness == Liveness::kUnreachable) {
       (record.mode() == proto::ServerRecord::MAINTENANCE ? in_maintenance : unreachable)
@@ -118,6 +127,14 @@ std::vector<Problem> list_server_problems(Zone& zone) {
   std::vector<Problem> problems;
   if (!unreachable.empty()) {
     problems.push_back(describe_unreachable_servers(zone, std::move(unreachable)));
+  }
+  if (!duplicated.empty()) {
+    problems.push_back(
+        {.kind = "server_started_twice",
+         .reason = fmt::format("two processes run as {} and displace each other",
+                               format_nodes(duplicated)),
+         .action = "Stop the process that was started from a copy of the node's files",
+         .nodes = duplicated});
   }
   if (!failed.empty()) {
     problems.push_back(

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <limits>
-
 #include "config/failure_detector.h"
 #include "config/zone.h"
+#include "wire/volume_record.h"
 
 namespace catena::config {
-
-inline constexpr Epoch kDeletedVolumeEpoch = std::numeric_limits<Epoch>::max();
 
 void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch);
 

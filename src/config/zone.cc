@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "base/host_and_port.h"
 #include "base/probe.h"
+#include "config/host_groups.h"
 #include "config/incomplete_volumes.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
@@ -99,6 +99,9 @@ Zone::Zone(const ReplicaContext& context, Committer::Listener commit_listener,
     if (record.mode() != proto::ServerRecord::REMOVED) {
       server.liveness = Liveness::kUnknown;
     }
+  }
+  assign_host_groups(servers);
+  for (const auto& [id, server] : servers) {
     publish_server(server);
   }
   tenants = load_tenants(committed);
@@ -241,11 +244,10 @@ void Zone::index_volume(VolumeState& volume) {
 
 void Zone::publish_server(const ServerState& server) {
   const proto::ServerRecord& record = server.record;
-  const Result<HostAndPort> address = parse_host_and_port(record.address());
   scheduler.update_server({.id = server.id,
                            .row = record.row(),
                            .rack = record.rack(),
-                           .host = address ? address->host : "",
+                           .host = server.host_group,
                            .disk_id = record.disk_id(),
                            .capacity_bytes = record.capacity_bytes(),
                            .used_bytes = server.heartbeat.space().used_bytes(),

@@ -26,6 +26,9 @@ inline constexpr TimePoint kNever = TimePoint::max();
 // Earlier than any clock reading, and far enough from the minimum for subtraction.
 inline constexpr TimePoint kDistantPast = TimePoint(Duration::min() / 4);
 
+// A server counts as started twice while a replaced process of it returns this often.
+inline constexpr Duration kDuplicateProcessMemory = 10s;
+
 enum class Liveness : std::uint8_t {
   kUnknown,  // The leader or the server's process is new, and the registration is not overdue.
   kReachable,
@@ -50,7 +53,11 @@ struct ServerState {
   NodeId id = NodeId::kNone;
   proto::ServerRecord record;
   proto::Heartbeat heartbeat;  // The latest, without its stalled volumes.
+  std::string host_group;      // Equal for the servers of one host. See assign_host_groups.
   std::uint64_t previous_incarnation = 0;
+  // The first and the last time in a series at which a replaced process has returned.
+  TimePoint first_duplicate_time = kDistantPast;
+  TimePoint last_duplicate_time = kDistantPast;
   bool is_registered = false;       // With the incarnation of `heartbeat`.
   bool is_inventory_stale = false;  // Registered, and asked to register again.
   std::uint64_t sent_revision = 0;  // With the last commands of this leader; 0 before the first.

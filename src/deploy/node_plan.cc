@@ -21,7 +21,7 @@ constexpr std::uint32_t kPortsPerServer = 2;
 // Returns whether the planner chooses the value of `key` for each node.
 bool is_node_specific_key(std::string_view key) {
   constexpr std::array<std::string_view, 10> kSuffixes = {
-      "id",         "row",   "rack",    "_address",  "_host",
+      "id",         "row",   "rack",    "_address",  "host",
       "_directory", "_file", "_socket", ".capacity", ".device"};
   return key != "storage.sparse_file" &&
          std::ranges::any_of(kSuffixes,
@@ -130,6 +130,7 @@ class NodePlanner {
         add_node(host, options, Role::kStorage,
                  device.empty() ? fmt::format("server {}", index + 1) : device, port + 1);
     config.listen_address = claim_address(host, host.address, port);
+    config.host = host.name;
     config.storage = prototype_.storage;
     config.storage.device = device;
     config.storage.capacity_bytes =

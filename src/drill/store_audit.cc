@@ -74,7 +74,8 @@ StoreAudit audit_stores(const std::vector<json>& stores, const ChainMap& chains)
   for (const json& store : stores) {
     const auto get_count = [&](const char* key) { return store.at(key).get<std::uint64_t>(); };
     audit.leaked_block_count += get_count("leaked_blocks") + get_count("misallocated_blocks");
-    audit.damaged_block_count += get_count("damaged_blocks") + get_count("damaged_pages");
+    audit.damaged_block_count +=
+        get_count("damaged_blocks") + get_count("damaged_pages") + get_count("lost_ranges");
     audit.lowest_free_fraction = std::min(audit.lowest_free_fraction,
                                           1 - (static_cast<double>(get_count("used_blocks")) /
                                                static_cast<double>(get_count("capacity_blocks"))));

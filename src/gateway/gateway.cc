@@ -210,6 +210,10 @@ void Gateway::handle_storage_message(NodeId sender, MessageType type, Buffer bod
     if (VolumeClient* client = reply ? find_client(reply->volume) : nullptr) {
       client->handle_read_reply(sender, *reply, std::move(body));
     }
+  } else if (type == MessageType::kRevocationExchange) {
+    if (const auto message = parse_protobuf<proto::RevocationExchange>(body)) {
+      handle_revocations(sender, *message);
+    }
   } else if (type == MessageType::kChainUpdate) {
     const auto record = parse_protobuf<proto::Volume>(body);
     if (record && clients_.contains(record->spec().id())) {
@@ -253,9 +257,37 @@ VolumeClient& Gateway::add_client(const proto::Volume& record) {
 }
 
 void Gateway::handle_credentials(const proto::GatewayUpdate::Credentials& credentials) {
-  if (credentials_callback_) {
-    credentials_callback_(credentials);
+  credentials_revision_ = credentials.revision();
+  proto::GatewayUpdate::Credentials update = credentials;
+  RevocationLog::Revocations later_revocations;
+  relayed_revocations_.copy_after(credentials_revision_, later_revocations);
+  for (const proto::Revocation& revocation : later_revocations) {
+    update.add_revoked_identities(revocation.identity());
   }
+  if (credentials_callback_) {
+    credentials_callback_(update);
+  }
+}
+
+void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange& message) {
+  const std::uint64_t known_revision =
+      std::max(credentials_revision_, relayed_revocations_.get_highest_revision());
+  if (message.revision() <= known_revision) {
+    return;
+  }
+  if (message.revocations().empty()) {
+    proto::RevocationExchange request;
+    request.set_revision(known_revision);
+    send_protobuf(context_.transport, server, Lane::kData, MessageType::kRevocationExchange,
+                  request);
+    return;
+  }
+  count_probe("gateway.revocation_relayed");
+  relayed_revocations_.add_revocations(message.revocations());
+  proto::GatewayUpdate::Credentials unchanged;
+  unchanged.set_revision(credentials_revision_);
+  unchanged.set_base_revision(credentials_revision_);
+  handle_credentials(unchanged);
 }
 
 void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {

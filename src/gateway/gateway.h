@@ -18,6 +18,7 @@
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "wire/gateway.pb.h"
+#include "wire/revocation_log.h"
 
 namespace catena {
 
@@ -58,6 +59,7 @@ class Gateway final : public VolumeDirectory,
   void handle_connection_closed(NodeId peer, Lane lane) override;
   void handle_volume(const proto::Volume& record) override;
   void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) override;
+  void handle_revocations(NodeId server, const proto::RevocationExchange& message);
   void collect_activity(Duration interval, proto::GuestReport& report) override;
 
   [[nodiscard]] VolumeClient* find_client(VolumeId volume) const;
@@ -76,6 +78,8 @@ class Gateway final : public VolumeDirectory,
   void evict_unused_volumes();
 
   std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback_;
+  std::uint64_t credentials_revision_ = 0;
+  RevocationLog relayed_revocations_;
   double certificate_expiry_time_;
   ServerMonitor monitor_;
   GatewayContext context_;

@@ -89,6 +89,11 @@ void Authenticator::set_credentials(const proto::GatewayUpdate::Credentials& cre
       identities_[credential.tenant()].push_back(credential.identity());
     }
   }
+  revoked_identities_ = {credentials.revoked_identities().begin(),
+                         credentials.revoked_identities().end()};
+  for (const std::string& identity : revoked_identities_) {
+    credentials_.erase(identity);
+  }
 }
 
 SslPointer Authenticator::create_ssl(std::optional<Principal>& offered_principal) const {
@@ -142,7 +147,7 @@ std::optional<Principal> Authenticator::identify_client(
 
 bool Authenticator::is_revoked(const Principal& principal) const {
   if (revision_ <= principal.revision) {
-    return false;
+    return revoked_identities_.contains(principal.credential.identity());
   }
   const auto entry = credentials_.find(principal.credential.identity());
   return entry == credentials_.end() || entry->second.tenant() != principal.credential.tenant() ||

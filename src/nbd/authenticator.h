@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -56,6 +57,7 @@ class Authenticator {
   absl::flat_hash_map<std::string, proto::TenantCredential> credentials_;  // By identity.
   absl::flat_hash_map<std::string, std::vector<std::string>> identities_;  // By tenant.
   std::uint64_t revision_ = 0;
+  std::set<std::string> revoked_identities_;  // After `revision_`.
 };
 
 }  // namespace catena::nbd

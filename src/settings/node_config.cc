@@ -28,6 +28,7 @@ Schema make_schema(NodeConfig& config) {
                   {"id", bind_node_id(config.id), kRequired},
                   {"row", bind_name(config.row)},
                   {"rack", bind_name(config.rack)},
+                  {"host", bind_name(config.host)},
                   {"listen_address", bind_address(config.listen_address)},
                   {"source_host", bind_host(config.source_host)},
                   {"metrics_address", bind_address(config.metrics_address)},

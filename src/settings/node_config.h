@@ -77,6 +77,7 @@ struct NodeConfig {
   NodeId id = NodeId::kNone;
   std::string row;
   std::string rack;
+  std::string host;             // Storage servers with the same name or IP address are on one host.
   std::string listen_address;   // Storage servers and config replicas. Peers connect to it.
   std::string source_host;      // If set, the local IP address of outgoing connections.
   std::string metrics_address;  // If set, serves Prometheus metrics.

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "wire/codec.h"
+#include "wire/volume_record.h"
 
 namespace catena {
 namespace {
@@ -21,6 +22,8 @@ constexpr std::size_t kHeartbeatsPerStallReport = 4;
 constexpr std::size_t kMinStallShare = 8;
 // A registration describes every replica in one message, in 430 bytes with the longest names.
 constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / kKiB;
+// Their ids fill half of the server's metadata slot.
+constexpr int kMaxDeletedVolumeCount = 256;
 
 }  // namespace
 
@@ -72,6 +75,11 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
     is_metadata_dirty_ |= seal.volume_id() > metadata_.highest_volume_id();
     metadata_.set_highest_volume_id(std::max(metadata_.highest_volume_id(), seal.volume_id()));
   }
+  for (const proto::DeleteOrder& order : commands.delete_orders()) {
+    if (order.epoch() == kDeletedVolumeEpoch && stored_volumes_.contains(order.volume_id())) {
+      record_deleted_volume(order.volume_id());
+    }
+  }
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
                              !commands.delete_orders().empty() ||
                              !commands.delegated_changes().empty();
@@ -103,6 +111,16 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
   for (const VolumeId volume : commands.status_requests()) {
     report_status(volume);
   }
+}
+
+// Keeps a rebuild of the config store from restoring `volume` from a server that missed its order.
+void ReplicaTable::record_deleted_volume(VolumeId volume) {
+  auto& ids = *metadata_.mutable_deleted_volume_ids();
+  if (ids.size() >= kMaxDeletedVolumeCount) {
+    ids.erase(ids.begin());
+  }
+  ids.Add(volume);
+  is_metadata_dirty_ = true;
 }
 
 void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
@@ -179,6 +197,9 @@ void ReplicaTable::send_registration(proto::Registration registration, bool incl
   registration.set_highest_volume_id(metadata_.highest_volume_id());
   registration.set_highest_term(metadata_.highest_term());
   *registration.mutable_space() = make_space_status();
+  if (include_activations) {
+    *registration.mutable_deleted_volume_ids() = metadata_.deleted_volume_ids();
+  }
   for (const VolumeId volume : stored_volumes_) {
     Replica& replica = *find_replica(volume);
     *registration.add_replicas() = replica.make_status();

@@ -13,6 +13,7 @@ struct StorageOptions {
   std::string address;  // The "host:port" that other nodes connect to.
   std::string row;
   std::string rack;
+  std::string host;                  // The name in the inventory; may be empty.
   std::vector<NodeId> config_nodes;  // The caller has set their addresses on the transport.
   Duration lease_duration = 400ms;
   Duration failure_timeout = 1s;

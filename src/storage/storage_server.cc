@@ -55,6 +55,9 @@ ChainMetrics StorageServer::get_metrics() const {
 }
 
 void StorageServer::handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) {
+  if (get_role(sender) == Role::kGateway && lane == Lane::kData) {
+    revocation_relay_.handle_gateway_message(sender, type, body);
+  }
   if (get_role(sender) == Role::kConfig) {
     handle_config_message(sender, type, body);
   } else if (replicas_) {
@@ -64,6 +67,9 @@ void StorageServer::handle_message(NodeId sender, Lane lane, MessageType type, B
 
 void StorageServer::handle_connection_closed(NodeId peer, Lane lane) {
   config_link_.handle_connection_closed(peer, lane);
+  if (lane == Lane::kData) {
+    revocation_relay_.handle_connection_closed(peer);
+  }
   if (replicas_) {
     replicas_->handle_connection_closed(peer, lane);
   }
@@ -86,6 +92,7 @@ void StorageServer::handle_map_damage(VolumeId volume, Interval range) {
 void StorageServer::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_is_stopping(static_cast<bool>(on_stopped_));
   heartbeat.set_is_disk_failed(!replicas_);
+  heartbeat.set_revocation_revision(revocation_relay_.get_revision());
   if (replicas_) {
     replicas_->fill_heartbeat(heartbeat);
   }
@@ -95,6 +102,7 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
   if (type == MessageType::kHeartbeatReply) {
     if (const auto reply = parse_protobuf<proto::HeartbeatReply>(body)) {
       config_link_.handle_heartbeat_reply(sender, *reply);
+      revocation_relay_.add_revocations(reply->revocations());
       if (replicas_ && reply->is_leader()) {
         replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
       }
@@ -125,6 +133,8 @@ void StorageServer::send_registration(bool include_activations) {
   registration.set_address(options_.address);
   registration.set_row(options_.row);
   registration.set_rack(options_.rack);
+  registration.set_host(options_.host);
+  registration.set_is_for_rebuild(include_activations);
   if (replicas_) {
     replicas_->send_registration(std::move(registration), include_activations);
   } else {

@@ -4,6 +4,7 @@
 
 #include "storage/config_link.h"
 #include "storage/replica_table.h"
+#include "storage/revocation_relay.h"
 #include "storage/storage_options.h"
 
 namespace catena {
@@ -48,6 +49,7 @@ class StorageServer final : private TransportHandler,
   Transport& transport_;
   Store* store_;
   StorageOptions options_;
+  RevocationRelay revocation_relay_{transport_};
   ConfigLink config_link_;
   std::unique_ptr<ReplicaTable> replicas_;  // Null if the store has failed.
 

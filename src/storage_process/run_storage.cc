@@ -89,6 +89,7 @@ Status run_storage(const NodeConfig& config) {
                         .address = transport->get_listen_address(),
                         .row = config.row,
                         .rack = config.rack,
+                        .host = config.host,
                         .config_nodes = get_config_nodes(config),
                         .lease_duration = config.lease_duration,
                         .failure_timeout = config.failure_timeout,

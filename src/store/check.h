@@ -34,7 +34,7 @@ struct StoreReport {
   std::vector<ReplicaReport> replicas;  // In ascending order of volume, including volume 0.
 
   [[nodiscard]] bool is_clean() const {
-    return leaked_blocks + misallocated_blocks + damaged_blocks + damaged_pages == 0;
+    return leaked_blocks + misallocated_blocks + damaged_blocks + damaged_pages + lost_ranges == 0;
   }
 };
 

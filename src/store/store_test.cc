@@ -89,13 +89,16 @@ class TestStore : public StoreHarness {
     image.flip_bit(geometry.get_data_offset() + (location * kBlockSize));
   }
 
-  void expect_clean(std::uint64_t used_blocks) {
+  void expect_clean(std::uint64_t used_blocks, std::uint64_t lost_range_count = 0) {
     wait_until_idle();
     EXPECT_FALSE(failure) << failure->message;
     EXPECT_EQ(store->get_space_usage().used_blocks, used_blocks);
     lose_power();
     const StoreReport report = check().value();
-    EXPECT_TRUE(report.is_clean());
+    EXPECT_EQ(report.is_clean(), lost_range_count == 0);
+    EXPECT_EQ(report.lost_ranges, lost_range_count);
+    EXPECT_EQ(report.leaked_blocks + report.misallocated_blocks, 0);
+    EXPECT_EQ(report.damaged_blocks + report.damaged_pages, 0);
     EXPECT_EQ(report.used_blocks, used_blocks);
   }
 
@@ -334,7 +337,7 @@ TEST_F(DamagedPageTest, CostsOnlyItsRangeAndLeaksNothing) {
   EXPECT_EQ(find_allocated(kVolume, {0, 300}, 8)->blocks, (IntervalSet{{0, 2}, {3, 300}}));
   EXPECT_THAT(list_extents({{3, 4}}), ElementsAre(FieldsAre(0, 1, 5, ExtentKind::kLost),
                                                   FieldsAre(3, 201, 5, ExtentKind::kLost)));
-  expect_clean(1000 - 204 + 1);
+  expect_clean(1000 - 204 + 1, 2);
 }
 
 TEST_F(DamagedPageTest, OlderBlockReplacesALostOneOnceItsSourcesCoverTheLaterVersions) {

@@ -10,11 +10,12 @@ namespace catena {
 // a Protobuf message.
 enum class MessageType : std::uint16_t {
   // Gateway and storage server.
-  kWriteRequest = 1,  // WriteRequest
-  kWriteReply = 2,    // WriteReply
-  kReadRequest = 3,   // ReadRequest
-  kReadReply = 4,     // ReadReply
-  kChainUpdate = 5,   // proto::Volume; precedes kStaleEpoch, or ends a delegated change
+  kWriteRequest = 1,        // WriteRequest
+  kWriteReply = 2,          // WriteReply
+  kReadRequest = 3,         // ReadRequest
+  kReadReply = 4,           // ReadReply
+  kChainUpdate = 5,         // proto::Volume; precedes kStaleEpoch, or ends a delegated change
+  kRevocationExchange = 6,  // proto::RevocationExchange
 
   // Between storage servers.
   kAppend = 16,              // Progress, then a record

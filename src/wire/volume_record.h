@@ -1,9 +1,14 @@
 #pragma once
 
+#include <limits>
+
 #include "base/ids.h"
 #include "wire/server.pb.h"
 
 namespace catena {
+
+// DeleteOrder.epoch for a replica of a deleted volume.
+inline constexpr Epoch kDeletedVolumeEpoch = std::numeric_limits<Epoch>::max();
 
 // Makes `decision` the last active epoch of `volume`, and retains the members that it drops.
 void apply_decision(proto::Volume& volume, proto::ChainDecision decision);

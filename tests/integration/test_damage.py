@@ -131,6 +131,19 @@ def test_block_damaged_on_every_copy_is_copied_reported_and_overwritten(make_clu
                "no damage is reported")
 
 
+def test_fsck_fails_for_a_store_with_a_lost_range(make_cluster):
+    cluster = make_cluster(servers=4, racks=4)
+    lose_server_and_damage_survivors(cluster)
+    wait_until(lambda: cluster.run_json("volume", "show", "v")["copy_count"] == 3
+               and cluster.get_status()["volumes"]["with_lost_blocks"] == 1,
+               "the lost block is copied")
+    chain = cluster.get_chain("v")
+    cluster.down()
+    reports = [check_store(cluster, server) for server in chain]
+    assert [report["clean"] for report in reports] == [False] * 3
+    assert any(report["lost_ranges"] == 1 and report["damaged_blocks"] == 0 for report in reports)
+
+
 def test_scrub_continues_despite_block_damaged_on_every_copy(make_cluster):
     cluster = make_cluster(servers=4, racks=4, settings={"recovery.scrub_interval": "2s"})
     blocks = lose_server_and_damage_survivors(cluster)

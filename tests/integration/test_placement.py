@@ -1,6 +1,7 @@
 """The spread of copies over rows, racks and hosts, and what status says about it."""
 
 import os
+import re
 
 import pytest
 
@@ -65,6 +66,23 @@ def test_copies_on_one_host_are_reported_and_move_to_new_hosts(one_rack):
 
     one_rack.run("host", "stop", "--force", "--dir", one_rack.root / "machines" / "a")
     check_volumes(one_rack, data)
+
+
+def test_servers_with_two_addresses_or_files_of_0_1_0_are_on_one_host(one_rack):
+    first, *others = sorted(one_rack.directory.glob("hosts/a/storage-*/node.toml"))
+    # One server keeps a file of 0.1.0, which names no host, and two move to other addresses.
+    for path, pattern, replacement in (
+            (first, r"(?m)^host = .*\n", ""),
+            (others[0], r"(?m)^(listen_address = .127\.\d+\.\d+)\.\d+", r"\1.201"),
+            (others[1], r"(?m)^(listen_address = .127\.\d+\.\d+)\.\d+", r"\1.202")):
+        text, replacement_count = re.subn(pattern, replacement, path.read_text())
+        assert replacement_count == 1
+        path.write_text(text)
+    one_rack.start_hosts("a", "b", "c")
+    one_rack.wait_for_servers(4)
+    one_rack.run("volume", "create", "v", "--size", "1M", "--count", VOLUME_COUNT)
+    status = one_rack.get_status()
+    assert (status["survives"]["hosts"], status["volumes"]["on_one_host"]) == (0, VOLUME_COUNT)
 
 
 def test_volumes_spread_over_new_rows_and_survive_the_loss_of_two(make_cluster):

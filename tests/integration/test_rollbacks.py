@@ -187,19 +187,44 @@ def test_credential_that_the_store_has_forgotten_opens_nothing(cluster, work_dir
     assert cluster.get_status()["problems"] == []
 
 
-def test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name(cluster, work_directory):
+@pytest.mark.parametrize("is_in_saved_store", [False, True])
+def test_deleted_volume_stays_deleted_after_a_rebuild(cluster, work_directory, is_in_saved_store):
+    if not is_in_saved_store:
+        save_metadata_store(cluster, work_directory)
+    cluster.create_volume("secret", "1M")
+    write_data(cluster, "secret", MIB)
+    if is_in_saved_store:
+        save_metadata_store(cluster, work_directory)
+    holder = cluster.get_chain("secret")[0]
+    cluster.kill(holder)
+    cluster.run("volume", "delete", "secret", "--force")
+    # The name is free once a server has confirmed the deletion.
+    cluster.create_volume("secret", "2M")
+    restore_metadata_store(cluster, work_directory)
+    cluster.start(holder)
+    wait_until_accepted(cluster, "config", "rebuild")
+
+    assert [volume["size_bytes"] for volume in cluster.run_json("volume", "list")] == [2 * MIB]
+    wait_until(lambda: all(server["state"] == "up" and server["used_bytes"] == 0
+                           for server in cluster.run_json("server", "list")),
+               f"{holder} has deleted its replica")
+
+
+def test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name(make_cluster,
+                                                                           work_directory):
+    cluster = make_cluster(servers=6, racks=6)
     save_metadata_store(cluster, work_directory)
     cluster.run("tenant", "create", "acme")
     cluster.create_volume("secret", "1M", "--tenant", "acme")
     write_data(cluster, "secret", MIB)
-    holder = cluster.get_chain("secret")[0]
-    cluster.kill(holder)
+    holders = cluster.get_chain("secret")
+    cluster.kill(*holders)  # No server learns of the deletion.
     cluster.run("volume", "delete", "secret", "--force")
     cluster.run("tenant", "delete", "acme")
     cluster.run("tenant", "create", "acme")
     cluster.create_volume("disk", "1M", "--tenant", "acme")
     restore_metadata_store(cluster, work_directory)
-    cluster.start(holder)
+    cluster.start(*holders)
     wait_until_accepted(cluster, "config", "rebuild")
 
     tenants = {volume["name"]: volume["tenant"] for volume in cluster.run_json("volume", "list")}

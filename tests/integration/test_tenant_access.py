@@ -1,5 +1,6 @@
 """A TLS credential opens only its tenant's volumes, until it is revoked."""
 
+import contextlib
 import json
 import os
 import re
@@ -14,6 +15,7 @@ import pytest
 import raw_nbd
 from cluster import Cluster, run_program, wait_until
 from raw_nbd import RawClient
+from socket_proxy import SocketProxy
 
 METHODS = ["psk", "x509"]
 
@@ -101,6 +103,35 @@ def test_revocation_closes_only_that_credentials_connections(cluster: Cluster, m
     with pytest.raises(nbd.Error):
         revoked.connect("alpha0")
     other_handle.pwrite(bytes(512), 0)
+
+
+def test_gateway_that_is_cut_off_from_the_config_service_applies_a_revocation(
+        cluster: Cluster) -> None:
+    revoked, other = (TlsClient(cluster, "psk", name, "alpha") for name in ("host1", "host2"))
+    with contextlib.ExitStack() as exit_stack:
+        proxies = []
+
+        def replace_address(match: re.Match[str]) -> str:
+            proxies.append(exit_stack.enter_context(contextlib.closing(SocketProxy(match[1]))))
+            return f'address = "127.0.0.1:{proxies[-1].port}"'
+
+        path = Path(cluster.get_node("gateway-1")["config_file"])
+        path.write_text(re.sub(r"""(?m)^address = ["'](.*)["']""", replace_address,
+                               path.read_text()))
+        cluster.stop("gateway-1")
+        cluster.start("gateway-1")
+        revoked_handle, other_handle = revoked.connect("alpha0"), other.connect("alpha1")
+        for handle in (revoked_handle, other_handle):
+            handle.pwrite(bytes(512), 0)
+        assert len(proxies) == 3
+        for proxy in proxies:
+            proxy.close()
+
+        cluster.run("credential", "revoke", "host1")
+        wait_until(lambda: is_disconnected(revoked_handle), "the gateway closes the connection")
+        with pytest.raises(nbd.Error):
+            revoked.connect("alpha0")
+        other_handle.pwrite(bytes(512), 0)
 
 
 @pytest.mark.parametrize("method", METHODS)

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "wire/server.pb.h"
+
+namespace catena {
+
+// The latest revocations of tenants' credentials, by revision.
+class RevocationLog {
+ public:
+  using Revocations = google::protobuf::RepeatedPtrField<proto::Revocation>;
+
+  void add_revocation(std::uint64_t revision, const std::string& identity);
+  void add_revocations(const Revocations& revocations);
+  // Appends the entries above `revision` to `output`, oldest first.
+  void copy_after(std::uint64_t revision, Revocations& output) const;
+  // Returns 0 if the log is empty.
+  [[nodiscard]] std::uint64_t get_highest_revision() const;
+
+ private:
+  std::map<std::uint64_t, std::string> identities_;
+};
+
+}  // namespace catena

@@ -110,10 +110,16 @@ void Workload::wait_until_idle(std::string_view context, Duration timeout) {
   if (const auto guest = std::ranges::find_if_not(guests_, &Guest::is_idle);
       guest != guests_.end()) {
     const std::string& name = guest->get_volume().name;
-    const auto response = execute_admin_request(
-        cluster_, parse_admin_request(fmt::format("explain_volume {{ name: '{}' }}", name)));
+    // A missing answer, as in an outage of the config service, must not hide `context`.
+    std::optional<std::string> reason;
+    submit_admin_request(
+        cluster_, parse_admin_request(fmt::format("explain_volume {{ name: '{}' }}", name)),
+        [&reason](const Result<admin::Response>& response) {
+          reason = response ? response->explanation().reason() : response.error().message;
+        });
+    std::ignore = cluster_.get_world().run_until([&] { return reason.has_value(); }, timeout);
     explanation = fmt::format("{} waits on {}: {}", name, guest->get_gateway(),
-                              response ? response->explanation().reason() : "");
+                              reason.value_or("no config leader answers"));
   }
   require(false, "{}: {}", context, explanation);
 }

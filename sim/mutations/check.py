@@ -26,17 +26,23 @@ def copy_sources(destination: pathlib.Path) -> None:
     subprocess.run(command, cwd=destination, check=True, stdout=subprocess.DEVNULL)
 
 
-def apply_edits(root: pathlib.Path, edits: Edits) -> dict[pathlib.Path, str]:
-    """Returns the original content of each edited file."""
-    originals: dict[pathlib.Path, str] = {}
+def mutate_sources(root: pathlib.Path, edits: Edits) -> dict[pathlib.Path, str]:
+    """Returns the new content of each edited file. Exits unless each edit matches once."""
+    texts: dict[pathlib.Path, str] = {}
     for edit in edits:
         path = root / edit["file"]
-        text = path.read_text()
-        originals.setdefault(path, text)
         pattern = r"\s+".join(map(re.escape, edit["old"].split()))
-        text, match_count = re.subn(pattern, edit["new"], text)
+        texts[path], match_count = re.subn(pattern, edit["new"],
+                                           texts.get(path) or path.read_text())
         if match_count != 1:
             sys.exit(f"{edit['file']} has {match_count} matches of {edit['old']!r}, expected 1")
+    return texts
+
+
+def write_files(texts: dict[pathlib.Path, str]) -> dict[pathlib.Path, str]:
+    """Returns the previous content of each file."""
+    originals = {path: path.read_text() for path in texts}
+    for path, text in texts.items():
         path.write_text(text)
     return originals
 
@@ -69,9 +75,16 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="mistakes to check; default: all")
     parser.add_argument("--count", type=int, default=20000, help="seeds per mistake")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--match-only", action="store_true",
+                        help="build nothing, and check only that the mistakes match the source")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - set(mutations):
         parser.error(f"unknown mistakes: {', '.join(sorted(unknown_names))}")
+
+    for name in arguments.names or mutations:
+        mutate_sources(REPOSITORY, mutations[name])
+    if arguments.match_only:
+        return 0
 
     missed_count = 0
     with tempfile.TemporaryDirectory() as directory:
@@ -79,11 +92,10 @@ def main() -> int:
         copy_sources(root)
         original = build_simulator(root, arguments.jobs).rename(root / "original")
         for name in arguments.names or mutations:
-            original_texts = apply_edits(root, mutations[name])
+            original_texts = write_files(mutate_sources(root, mutations[name]))
             mutant = build_simulator(root, arguments.jobs)
             failure = find_failure(mutant, original, arguments.count, arguments.jobs)
-            for path, text in original_texts.items():
-                path.write_text(text)
+            write_files(original_texts)
             missed_count += failure is None
             print(f"caught {name}: {failure}" if failure else f"MISSED {name}", flush=True)
     return 1 if missed_count else 0

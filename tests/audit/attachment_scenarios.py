@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import os
 import random
+import secrets
 import threading
 import time
 from typing import Any, Callable
@@ -103,10 +104,11 @@ class ContestedVolume:
     def choose_gateway(self) -> str:
         return self.random.choice(self.run.cluster.list_nodes("gateway"))
 
+    def choose_uri(self, gateway: str) -> str:
+        return format_uri(self.run, gateway, self.volume, self.random)
+
     def start_guest(self, gateway: str) -> RecordedGuest:
-        guest = RecordedGuest(self.clients, gateway,
-                              format_uri(self.run, gateway, self.volume, self.random),
-                              self.random.random())
+        guest = RecordedGuest(self.clients, gateway, self.choose_uri(gateway), self.random.random())
         self.guests.append(guest)
         guest.wait_for_reply("read")
         time.sleep(self.random.uniform(0, 0.5))
@@ -163,20 +165,49 @@ class ContestedVolume:
         self.writer = guest
         guest.wait_for_reply("write")
 
+    def list_steps(self) -> list[Callable[[], None]]:
+        return [self.migrate_guest, self.migrate_guest, self.cancel_migration, self.restart_guest,
+                self.export_volume, self.attach_guest, self.replace_host]
+
     def change_writers(self, stop_event: threading.Event) -> None:
         try:
             self.migrate_guest()
             while not stop_event.wait(self.random.uniform(0, 2)):
-                self.random.choice([self.migrate_guest, self.migrate_guest, self.cancel_migration,
-                                    self.restart_guest, self.export_volume, self.attach_guest,
-                                    self.replace_host])()
+                self.random.choice(self.list_steps())()
         finally:
             for guest in self.guests:
                 guest.stop(is_killed=True)
 
 
-def contest_volumes(run: AuditRun, inject_faults: Callable[[], None]) -> None:
-    volumes = [ContestedVolume(run, name) for name in CONTESTED_VOLUMES]
+class TlsContestedVolume(ContestedVolume):
+    """The gateway cannot see these guests' processes, and knows each by its own credential."""
+
+    def __init__(self, run: AuditRun, name: str) -> None:
+        super().__init__(run, name)
+        self.identities: list[str] = []
+
+    def choose_uri(self, gateway: str) -> str:
+        cluster, identity = self.run.cluster, f"guest{secrets.token_hex(8)}"
+        key_file = cluster.directory / f"{identity}.psk"
+        cluster.run_command("credential", "create", identity, "--tenant", self.volume["tenant"],
+                            "--psk-file", key_file)
+        self.identities.append(identity)
+        return (f"nbds://{identity}@{cluster.nodes[gateway]['nbd_tls_address']}/"
+                f"{self.volume['name']}:{self.volume['id']}?tls-psk-file={key_file}")
+
+    def list_steps(self) -> list[Callable[[], None]]:
+        """Omit `volume attach`: a guest that died while its gateway was down may be the newest."""
+        return [self.migrate_guest, self.cancel_migration, self.restart_guest, self.export_volume]
+
+    def change_writers(self, stop_event: threading.Event) -> None:
+        super().change_writers(stop_event)
+        for identity in self.identities:
+            self.run.cluster.run_command("credential", "revoke", identity)
+
+
+def contest_volumes(run: AuditRun, inject_faults: Callable[[], None],
+                    volume_type: type[ContestedVolume] = ContestedVolume) -> None:
+    volumes = [volume_type(run, name) for name in CONTESTED_VOLUMES]
     stop_event = threading.Event()
     with (run.record_event("contest", contested_volumes=CONTESTED_VOLUMES),
           concurrent.futures.ThreadPoolExecutor(len(volumes)) as executor):
@@ -195,16 +226,21 @@ def migrate_guests_during_faults(run: AuditRun) -> None:
         run, lambda: restart_on_disk(run, run.choose_nodes(1, "storage"), wipe_nodes)))
 
 
-def migrate_guests_during_gateway_faults(run: AuditRun) -> None:
-    def fail_gateways() -> None:
-        for inject_fault in [stop_nodes, terminate_nodes, *run.random.sample(TRANSIENT_FAULTS, 2)]:
-            run.sleep_randomly(1, 3)
-            with inject_fault(run, run.choose_nodes(run.random.randint(1, 2), "gateway")):
-                run.sleep_randomly(0, 2)
-        restart_on_disk(run, run.choose_nodes(1, "gateway"), wipe_nodes)
-        run.sleep_randomly(2, 3)
+def fail_gateways(run: AuditRun) -> None:
+    for inject_fault in [stop_nodes, terminate_nodes, *run.random.sample(TRANSIENT_FAULTS, 2)]:
+        run.sleep_randomly(1, 3)
+        with inject_fault(run, run.choose_nodes(run.random.randint(1, 2), "gateway")):
+            run.sleep_randomly(0, 2)
+    restart_on_disk(run, run.choose_nodes(1, "gateway"), wipe_nodes)
+    run.sleep_randomly(2, 3)
 
-    contest_volumes(run, fail_gateways)
+
+def migrate_guests_during_gateway_faults(run: AuditRun) -> None:
+    contest_volumes(run, lambda: fail_gateways(run))
+
+
+def migrate_tls_guests(run: AuditRun) -> None:
+    contest_volumes(run, lambda: fail_gateways(run), TlsContestedVolume)
 
 
 def migrate_guests_during_rebuild(run: AuditRun) -> None:

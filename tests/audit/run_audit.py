@@ -75,6 +75,7 @@ SCENARIO_WEIGHTS = {
     attachment_scenarios.migrate_guests_during_faults: 2,
     attachment_scenarios.migrate_guests_during_gateway_faults: 2,
     attachment_scenarios.migrate_guests_during_rebuild: 1,
+    attachment_scenarios.migrate_tls_guests: 1,
     attachment_scenarios.reuse_volume_name: 1,
     loss_scenarios.lose_blocks: 1,
     loss_scenarios.confirm_old_disk: 1,

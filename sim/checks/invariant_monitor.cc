@@ -35,6 +35,14 @@ void InvariantMonitor::handle_sent_message(const Message& message) {
     case MessageType::kWriteReply:
       check_write_reply(message.sender, get_header<WriteReply>(message));
       break;
+    case MessageType::kReadRequest: {
+      const auto request = get_header<ReadRequest>(message);
+      read_clients_[request.request_id] = request.client_id;
+      break;
+    }
+    case MessageType::kLeaseRevocationReply:
+      record_lease_revocation(get_header<LeaseRevocation>(message));
+      break;
     case MessageType::kReadReply:
       check_read_reply(message.sender, get_header<ReadReply>(message));
       break;
@@ -74,6 +82,10 @@ void InvariantMonitor::handle_delivered_message(const Message& message) {
     for (const proto::Prepare& prepare : commands.prepares()) {
       prepared_epochs_[message.receiver].emplace(prepare.volume_id(), prepare.epoch());
     }
+  } else if (message.type == MessageType::kLeaseGrant) {
+    const auto lease = get_header<Lease>(message);
+    lease_grantors_[{message.receiver, lease.client_id, lease.epoch}] |=
+        get_server_bit(message.sender);
   } else if (message.type == MessageType::kChangeRequest) {
     if (const auto request = parse_body<proto::ChangeRequest>(message); request.has_prepare()) {
       prepared_epochs_[message.receiver].emplace(request.volume_id(), request.epoch());
@@ -145,12 +157,25 @@ void InvariantMonitor::check_read_reply(NodeId server, const ReadReply& reply) {
   if (reply.status != ReplyStatus::kOk || volume.is_deleted) {
     return;
   }
-  const auto [epoch, members] = *volume.activations.rbegin();
-  require(reply.epoch == epoch && (members & get_server_bit(server)) != 0,
-          "I3: {} answered a read of volume={} in epoch={}, expected epoch={} members={:#b}",
-          server, reply.volume, reply.epoch, epoch, members);
+  const std::uint64_t client_id = read_clients_.at(reply.request_id);
+  const Epoch last_epoch = volume.activations.rbegin()->first;
+  const auto activation = volume.activations.find(reply.epoch);
+  const ServerSet members = activation == volume.activations.end() ? 0 : activation->second;
+  require((reply.epoch == last_epoch || reply.epoch <= revoked_epochs_[client_id]) &&
+              (members & get_server_bit(server)) != 0,
+          "I3: {} answered a read of volume={} in epoch={} with members={:#b}, expected epoch={}",
+          server, reply.volume, reply.epoch, members, last_epoch);
+  const ServerSet grantors = lease_grantors_[{server, client_id, reply.epoch}];
+  require((grantors | get_server_bit(server)) == members,
+          "I3: {} answered client_id={:x} in epoch={} with grantors={:#b} of members={:#b}", server,
+          client_id, reply.epoch, grantors, members);
   check_prepared(server, reply.volume, reply.epoch);
-  volume.last_io_epoch = std::max(volume.last_io_epoch, epoch);
+  volume.last_io_epoch = std::max(volume.last_io_epoch, reply.epoch);
+}
+
+void InvariantMonitor::record_lease_revocation(const LeaseRevocation& revocation) {
+  Epoch& epoch = revoked_epochs_[revocation.client_id];
+  epoch = std::max(epoch, revocation.epoch);
 }
 
 void InvariantMonitor::check_prepared(NodeId server, VolumeId volume, Epoch epoch) {

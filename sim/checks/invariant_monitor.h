@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <set>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -81,6 +82,7 @@ class InvariantMonitor {
   void record_write_request(const WriteRequest& request);
   void check_write_reply(NodeId server, const WriteReply& reply);
   void check_read_reply(NodeId server, const ReadReply& reply);
+  void record_lease_revocation(const LeaseRevocation& revocation);
   void check_prepared(NodeId server, VolumeId volume, Epoch epoch);
   void check_delete_orders(const proto::Volume& volume);
   void record_status(NodeId server, const proto::ReplicaStatus& status);
@@ -93,7 +95,11 @@ class InvariantMonitor {
   MetadataState metadata_;
   std::map<VolumeId, VolumeState> volumes_;
   absl::flat_hash_map<RequestKey, RequestState> requests_;
-  absl::flat_hash_map<std::uint64_t, std::uint64_t> watermarks_;  // By session token.
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> watermarks_;    // By session token.
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> read_clients_;  // By request id.
+  absl::flat_hash_map<std::uint64_t, Epoch> revoked_epochs_;        // As confirmed, by client id.
+  // The servers from which a reader has received a lease, by reader, client id and epoch.
+  absl::flat_hash_map<std::tuple<NodeId, std::uint64_t, Epoch>, ServerSet> lease_grantors_;
   // The Prepare commands that the current process of each server has received.
   std::map<NodeId, std::set<std::pair<VolumeId, Epoch>>> prepared_epochs_;
 };

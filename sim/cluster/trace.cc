@@ -101,6 +101,10 @@ std::string describe_body(const Message& message) {
       return describe_header("LeaseRequest", get_header<Lease>(message));
     case MessageType::kLeaseGrant:
       return describe_header("LeaseGrant", get_header<Lease>(message));
+    case MessageType::kLeaseRevocation:
+      return describe_header("LeaseRevocation", get_header<LeaseRevocation>(message));
+    case MessageType::kLeaseRevocationReply:
+      return describe_header("LeaseRevocationReply", get_header<LeaseRevocation>(message));
     case MessageType::kLogRequest:
       return describe_header("LogRequest", get_header<LogRequest>(message));
     case MessageType::kLogReply:

@@ -114,9 +114,8 @@ void ChainMember::handle_connection_closed(NodeId peer, Lane lane) {
       (is_ticking_ || !replicator_.has_credit(0))) {
     count_probe("chain.probe_after_close");
     replicator_.probe_chain();
-  } else if (lane == Lane::kControl && reader_.is_waiting_for_lease() &&
-             position_.has_member(peer)) {
-    reader_.request_lease(peer, context_.loop.get_time());
+  } else if (lane == Lane::kControl && position_.has_member(peer)) {
+    reader_.repeat_lease_requests(peer);
   }
 }
 
@@ -141,7 +140,7 @@ bool ChainMember::handle_tick(TimePoint now) {
   }
   if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_answered_count(), now,
                           context_.min_retry_interval)) {
-    reader_.request_leases();
+    reader_.repeat_lease_requests();
   }
   is_ticking_ = is_waiting || holds_credit || reader_.is_waiting_for_lease();
   return is_ticking_;

@@ -32,10 +32,7 @@ Reader::Reader(ChainContext& context, const ChainPosition& position, const Repli
       position_(position),
       log_(log),
       replicator_(replicator),
-      repairer_(repairer),
-      lease_expiries_(position.members.size(), TimePoint::min()) {
-  lease_expiries_[position.index] = TimePoint::max();
-}
+      repairer_(repairer) {}
 
 void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
   if (!is_valid(request) || !log_.is_full() || unanswered_count_ >= kMaxUnansweredCount) {
@@ -44,9 +41,7 @@ void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
     return;
   }
   ++unanswered_count_;
-  if (context_.loop.get_time() >= renewal_time_) {
-    request_leases();
-  }
+  renew_leases({gateway, request}, context_.loop.get_time());
   auto fetch = [this, gateway, request] {
     if (request.kind == ReadKind::kData) {
       fetch_data({gateway, request});
@@ -63,34 +58,70 @@ void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
 }
 
 void Reader::handle_lease_grant(NodeId sender, const Lease& lease) {
+  const auto entry = clients_.find({lease.gateway, lease.client_id});
+  if (entry == clients_.end()) {
+    return;
+  }
+  Client& client = entry->second;
   const auto member = std::ranges::find(position_.members, sender);
-  TimePoint& expiry = lease_expiries_[member - position_.members.begin()];
+  TimePoint& expiry = client.lease_expiries[member - position_.members.begin()];
   const Duration duration = std::clamp(Duration(lease.duration_ns), 0ns, context_.lease_duration);
   const TimePoint now = context_.loop.get_time();
   const TimePoint request_time = std::min(now, TimePoint(Duration(lease.request_time_ns)));
   expiry = std::max(expiry, request_time + (duration * kUsableLeasePercent / 100));
-  valid_until_ = std::ranges::min(lease_expiries_);
-  if (now < valid_until_) {
-    for (const Read& read : std::exchange(fetched_reads_, {})) {
+  client.valid_until = std::ranges::min(client.lease_expiries);
+  if (now < client.valid_until) {
+    for (const Read& read : std::exchange(client.fetched_reads, {})) {
       answer(read);
     }
   }
 }
 
-void Reader::request_leases() {
-  const TimePoint now = context_.loop.get_time();
-  renewal_time_ = now + (context_.lease_duration / 2);
-  for (const NodeId member : position_.members) {
-    if (member != context_.self) {
-      request_lease(member, now);
+void Reader::repeat_lease_requests(NodeId member) {
+  for (const auto& [key, client] : clients_) {
+    if (!client.fetched_reads.empty()) {
+      send_lease_requests(key, member, context_.loop.get_time());
     }
   }
 }
 
-void Reader::request_lease(NodeId member, TimePoint now) {
-  const Lease lease{position_.volume, position_.epoch, now.time_since_epoch().count()};
-  context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest,
-                          get_object_bytes(lease));
+bool Reader::is_waiting_for_lease() const {
+  return std::ranges::any_of(clients_,
+                             [](const auto& entry) { return !entry.second.fetched_reads.empty(); });
+}
+
+Reader::Client& Reader::renew_leases(const Read& read, TimePoint now) {
+  const ClientKey key(read.gateway, read.request.client_id);
+  auto entry = clients_.find(key);
+  if (entry == clients_.end()) {
+    std::erase_if(clients_, [now](const auto& other) {
+      const Client& client = other.second;
+      return client.fetched_reads.empty() &&
+             now >= std::max(client.valid_until, client.renewal_time);
+    });
+    entry = clients_.emplace(key, Client{std::vector(position_.members.size(), TimePoint::min())})
+                .first;
+    entry->second.lease_expiries[position_.index] = TimePoint::max();
+  }
+  if (now >= entry->second.renewal_time) {
+    entry->second.renewal_time = now + (context_.lease_duration / 2);
+    send_lease_requests(key, NodeId::kNone, now);
+  }
+  return entry->second;
+}
+
+void Reader::send_lease_requests(const ClientKey& key, NodeId only_member, TimePoint now) {
+  const Lease lease{.volume = position_.volume,
+                    .epoch = position_.epoch,
+                    .request_time_ns = now.time_since_epoch().count(),
+                    .client_id = key.second,
+                    .gateway = key.first};
+  for (const NodeId member : position_.members) {
+    if (member != context_.self && (only_member == NodeId::kNone || member == only_member)) {
+      context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest,
+                              get_object_bytes(lease));
+    }
+  }
 }
 
 void Reader::fetch_data(Read read) {
@@ -138,16 +169,14 @@ void Reader::handle_fetched(Read read) {
     read = {read.gateway, read.request, ReplyStatus::kRetryLater};
   }
   const TimePoint now = context_.loop.get_time();
-  if (read.status == ReplyStatus::kRetryLater || now < valid_until_) {
+  Client& client = renew_leases(read, now);
+  if (read.status == ReplyStatus::kRetryLater || now < client.valid_until) {
     answer(read);
     return;
   }
   count_probe("chain.read_waited_for_lease");
-  fetched_reads_.push_back(std::move(read));
+  client.fetched_reads.push_back(std::move(read));
   context_.host.start_ticks(position_.volume);
-  if (now >= renewal_time_) {
-    request_leases();
-  }
 }
 
 void Reader::answer(const Read& read) {

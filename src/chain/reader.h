@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <utility>
 #include <vector>
 
 #include "chain/block_repairer.h"
@@ -11,7 +13,8 @@ namespace catena {
 //
 // A read first waits for the uncommitted records that it overlaps, since any of them may have been
 // acknowledged already. It is answered only if, after the data was fetched, this member holds a
-// lease from every other member, which proves that no later epoch had been activated.
+// lease for the read's client from every other member. That proves that no later epoch had been
+// activated, or that the client has confirmed a revocation and discards the answer.
 class Reader {
  public:
   Reader(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
@@ -19,10 +22,10 @@ class Reader {
 
   void handle_request(NodeId gateway, const ReadRequest& request);
   void handle_lease_grant(NodeId sender, const Lease& lease);
-  void request_leases();
-  void request_lease(NodeId member, TimePoint now);
+  // Repeats the requests of the clients whose reads wait, to `member` or else to all members.
+  void repeat_lease_requests(NodeId member = NodeId::kNone);
 
-  [[nodiscard]] bool is_waiting_for_lease() const { return !fetched_reads_.empty(); }
+  [[nodiscard]] bool is_waiting_for_lease() const;
   [[nodiscard]] std::uint64_t get_answered_count() const { return answered_count_; }
 
  private:
@@ -35,6 +38,17 @@ class Reader {
     Contention contention = Contention::kNone;
   };
 
+  using ClientKey = std::pair<NodeId, std::uint64_t>;  // The gateway and the client id.
+  struct Client {
+    std::vector<TimePoint> lease_expiries;  // By chain position.
+    TimePoint valid_until = TimePoint::min();
+    TimePoint renewal_time = TimePoint::min();
+    std::vector<Read> fetched_reads;
+  };
+
+  // Returns the client of `read`, after requesting its leases if their renewal is due.
+  Client& renew_leases(const Read& read, TimePoint now);
+  void send_lease_requests(const ClientKey& key, NodeId only_member, TimePoint now);
   void fetch_data(Read read);
   void fetch_allocation(Read read);
   void handle_fetched(Read read);
@@ -46,10 +60,7 @@ class Reader {
   Replicator& replicator_;
   BlockRepairer& repairer_;
 
-  std::vector<TimePoint> lease_expiries_;  // By chain position.
-  TimePoint valid_until_ = TimePoint::min();
-  TimePoint renewal_time_ = TimePoint::min();
-  std::vector<Read> fetched_reads_;
+  std::map<ClientKey, Client> clients_;
   std::size_t unanswered_count_ = 0;
   std::uint64_t answered_count_ = 0;
   Lifetime lifetime_;

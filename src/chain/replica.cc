@@ -83,12 +83,7 @@ proto::SealReport Replica::make_seal_report(Epoch epoch) {
   report.set_epoch(epoch);
   *report.mutable_status() = make_status();
   report.set_first_prepared_epoch(first_prepared_epoch_);
-  std::erase_if(lease_expiries_, [now](const auto& entry) { return entry.second <= now; });
-  for (const auto& [server, expiry] : lease_expiries_) {
-    proto::LeaseExpiry& lease = *report.add_leases();
-    lease.set_server(std::to_underlying(server));
-    lease.set_remaining_ns((expiry - now).count());
-  }
+  leases_.fill_report(report, now);
   report.set_inherited_lease_ns(
       std::max(0ns, context_.start_time + context_.lease_duration - now).count());
   return report;
@@ -316,8 +311,8 @@ void Replica::handle_lease_request(NodeId sender, Lease lease) {
   if (member == nullptr || !member->get_position().has_member(sender)) {
     return;
   }
-  lease_expiries_[sender] = context_.loop.get_time() + context_.lease_duration;
   lease.duration_ns = context_.lease_duration.count();
+  leases_.add_lease(sender, lease, context_.loop.get_time());
   context_.transport.send(sender, Lane::kControl, MessageType::kLeaseGrant,
                           get_object_bytes(lease));
 }

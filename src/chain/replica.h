@@ -1,12 +1,12 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
 #include "chain/block_repairer.h"
 #include "chain/chain_member.h"
 #include "chain/change_runner.h"
+#include "chain/granted_leases.h"
 #include "chain/granted_task.h"
 #include "chain/log_transfer.h"
 
@@ -95,7 +95,7 @@ class Replica {
   std::uint64_t reported_used_blocks_ = 0;
   IntervalSet reported_damaged_blocks_;
   TimePoint last_command_time_;
-  std::map<NodeId, TimePoint> lease_expiries_;  // Of the leases that this process granted.
+  GrantedLeases leases_;
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.
 
   std::unique_ptr<LogFetcher> log_fetcher_;

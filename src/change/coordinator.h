@@ -59,7 +59,7 @@ class ChangeCoordinator {
   static void handle_prepared(Participant& participant, bool is_full);
 
   // Requires that every member has prepared. No member may be activated before the leases of the
-  // unsealed ones have ended.
+  // unsealed ones have expired or are revoked.
   [[nodiscard]] proto::ChainDecision make_decision() const;
 
  private:

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "wire/repeated_field.h"
 
 namespace catena {
 namespace {
@@ -40,11 +41,13 @@ bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_
   return witness_count >= 2;
 }
 
-// Returns the time at which the last lease that `witness` granted to `reader` expires.
-TimePoint get_grant_expiry(const proto::SealReport& report, TimePoint report_time, NodeId reader) {
+// Returns the time at which the last lease that `witness` granted to `reader` expires, for the
+// client with `client_id`, or without an id for a client that the report does not name.
+TimePoint get_grant_expiry(const proto::SealReport& report, TimePoint report_time, NodeId reader,
+                           std::optional<std::uint64_t> client_id) {
   std::uint64_t remaining_ns = report.inherited_lease_ns();
   for (const proto::LeaseExpiry& lease : report.leases()) {
-    if (NodeId{lease.server()} == reader) {
+    if (NodeId{lease.server()} == reader && lease.client_id() == client_id) {
       remaining_ns = std::max(remaining_ns, lease.remaining_ns());
     }
   }
@@ -54,14 +57,15 @@ TimePoint get_grant_expiry(const proto::SealReport& report, TimePoint report_tim
 // A reader needs a lease from every other member, so the first expiry stops it. Of the restarted
 // witnesses only the last expiry counts, since the earlier process of one may still grant leases.
 TimePoint get_reader_expiry(std::span<const Participant> participants, Epoch last_epoch,
-                            NodeId reader) {
+                            NodeId reader, std::optional<std::uint64_t> client_id) {
   TimePoint running_expiry = TimePoint::max();
   TimePoint restarted_expiry = TimePoint::min();
   for (const Participant& witness : participants) {
     if (witness.server == reader || !witness.report || !is_witness(witness, last_epoch)) {
       continue;
     }
-    const TimePoint expiry = get_grant_expiry(*witness.report, witness.report_time, reader);
+    const TimePoint expiry =
+        get_grant_expiry(*witness.report, witness.report_time, reader, client_id);
     if (has_restarted(*witness.report, last_epoch)) {
       restarted_expiry = std::max(restarted_expiry, expiry);
     } else {
@@ -69,6 +73,12 @@ TimePoint get_reader_expiry(std::span<const Participant> participants, Epoch las
     }
   }
   return running_expiry == TimePoint::max() ? restarted_expiry : running_expiry;
+}
+
+// The earlier process of a restarted member may still run, on the original of a copied disk.
+bool is_unsealed_reader(const Participant& participant, Epoch last_epoch) {
+  return participant.was_member && (!participant.report || !is_sealed_member(participant) ||
+                                    has_restarted(*participant.report, last_epoch));
 }
 
 }  // namespace
@@ -126,14 +136,45 @@ Reconciliation find_longest_log(std::span<const Participant> participants, Epoch
   return result;
 }
 
+std::vector<proto::LeaseExpiry> list_unsealed_leases(std::span<const Participant> participants,
+                                                     Epoch last_epoch) {
+  std::vector<proto::LeaseExpiry> leases;
+  for (const Participant& witness : participants) {
+    if (!witness.report || !is_witness(witness, last_epoch)) {
+      continue;
+    }
+    for (const proto::LeaseExpiry& lease : witness.report->leases()) {
+      const auto reader =
+          std::ranges::find(participants, NodeId{lease.server()}, &Participant::server);
+      if (reader != participants.end() && is_unsealed_reader(*reader, last_epoch)) {
+        leases.push_back(lease);
+      }
+    }
+  }
+  return leases;
+}
+
+void erase_revoked_leases(std::span<Participant> participants, const LeaseRevocation& revocation) {
+  for (Participant& participant : participants) {
+    if (participant.report) {
+      erase_elements(*participant.report->mutable_leases(), [&](const proto::LeaseExpiry& lease) {
+        return lease.client_id() == revocation.client_id && lease.epoch() <= revocation.epoch;
+      });
+    }
+  }
+}
+
 TimePoint get_lease_expiry(std::span<const Participant> participants, Epoch last_epoch) {
   TimePoint expiry = TimePoint::min();
   for (const Participant& reader : participants) {
-    // The earlier process of a restarted member may still run, on the original of a copied disk.
-    if (reader.was_member &&
-        (!is_sealed_member(reader) || has_restarted(*reader.report, last_epoch))) {
-      expiry = std::max(expiry, get_reader_expiry(participants, last_epoch, reader.server));
+    if (is_unsealed_reader(reader, last_epoch)) {
+      expiry = std::max(expiry,
+                        get_reader_expiry(participants, last_epoch, reader.server, std::nullopt));
     }
+  }
+  for (const proto::LeaseExpiry& lease : list_unsealed_leases(participants, last_epoch)) {
+    expiry = std::max(expiry, get_reader_expiry(participants, last_epoch, NodeId{lease.server()},
+                                                lease.client_id()));
   }
   return expiry;
 }

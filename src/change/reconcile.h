@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "wire/client_messages.h"
 #include "wire/server.pb.h"
 
 // The safety decisions of a chain change, as pure functions of the seal reports.
@@ -54,8 +55,15 @@ Reconciliation find_longest_log(std::span<const Participant> participants, Epoch
 std::optional<Reconciliation> reconcile_logs(std::span<const Participant> participants,
                                              Epoch last_epoch);
 
-// Returns the time from which no unsealed member of `last_epoch` can answer a read. Without a
-// witness, the operator has declared that none does.
+// Returns the leases that the witnesses have granted to the unsealed members of `last_epoch`.
+std::vector<proto::LeaseExpiry> list_unsealed_leases(std::span<const Participant> participants,
+                                                     Epoch last_epoch);
+
+// Removes the leases from the reports whose client has confirmed `revocation`.
+void erase_revoked_leases(std::span<Participant> participants, const LeaseRevocation& revocation);
+
+// Returns the time from which no client accepts a read from an unsealed member of `last_epoch`.
+// Without a witness, the operator has declared that none does.
 TimePoint get_lease_expiry(std::span<const Participant> participants, Epoch last_epoch);
 
 }  // namespace catena

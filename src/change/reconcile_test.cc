@@ -47,10 +47,13 @@ Participant lose_disk(Participant participant) {
   return participant;
 }
 
-Participant add_lease(Participant participant, std::uint32_t reader, Duration remaining) {
+Participant add_lease(Participant participant, std::uint32_t reader, Duration remaining,
+                      std::uint64_t client_id = 1) {
   proto::LeaseExpiry& lease = *participant.report->add_leases();
   lease.set_server(std::to_underlying(make_server(reader)));
   lease.set_remaining_ns(remaining.count());
+  lease.set_epoch(kLastEpoch);
+  lease.set_client_id(client_id);
   return participant;
 }
 
@@ -137,6 +140,31 @@ TEST(LeaseExpiryTest, EachUnsealedMemberStopsAtItsFirstExpiredLease) {
   const Participant second = add_lease(add_lease(make_running_member(2), 3, 400ms), 4, 300ms);
   EXPECT_EQ(get_expiry({first, second, make_silent_member(3), make_silent_member(4)}),
             kReportTime + 300ms);
+}
+
+TEST(LeaseExpiryTest, RevocationEndsOnlyTheLeasesOfItsClientAndEpoch) {
+  std::vector participants = {
+      add_lease(add_lease(make_running_member(1), 2, 400ms, 1), 2, 300ms, 2),
+      make_silent_member(2)};
+  erase_revoked_leases(participants, {.epoch = kLastEpoch - 1, .client_id = 1});
+  EXPECT_EQ(get_expiry(participants), kReportTime + 400ms);
+  erase_revoked_leases(participants, {.epoch = kLastEpoch, .client_id = 1});
+  EXPECT_EQ(get_expiry(participants), kReportTime + 300ms);
+  erase_revoked_leases(participants, {.epoch = kLastEpoch, .client_id = 2});
+  EXPECT_EQ(get_expiry(participants), kReportTime);
+}
+
+TEST(LeaseExpiryTest, ClientNeedsALeaseFromEveryWitness) {
+  EXPECT_EQ(get_expiry({add_lease(make_running_member(1), 3, 400ms, 1),
+                        add_lease(make_running_member(2), 3, 400ms, 2), make_silent_member(3)}),
+            kReportTime);
+}
+
+TEST(LeaseExpiryTest, RevocationDoesNotEndInheritedLeases) {
+  std::vector participants = {add_lease(make_restarted_member(1), 2, 400ms), make_silent_member(2)};
+  participants[0].report->set_inherited_lease_ns(Duration(250ms).count());
+  erase_revoked_leases(participants, {.epoch = kLastEpoch, .client_id = 1});
+  EXPECT_EQ(get_expiry(participants), kReportTime + 250ms);
 }
 
 TEST(LeaseExpiryTest, RestartedWitnessCountsFromItsStart) {

@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 #include "base/probe.h"
 #include "config/retry_policy.h"
 #include "config/rollback_policy.h"
 #include "config/salvage.h"
+#include "wire/message_type.h"
 #include "wire/volume_record.h"
 
 namespace catena::config {
@@ -124,6 +127,20 @@ Blocker describe_missing_witness(const VolumeState& volume) {
           fmt::format("catena volume salvage {}", record.spec().name())};
 }
 
+// The replies arrive while the members prepare. Without one, the change waits for the expiry.
+void revoke_leases(Zone& zone, const VolumeState& volume) {
+  std::set<std::tuple<NodeId, std::uint64_t, Epoch>> clients;
+  for (const proto::LeaseExpiry& lease : list_unsealed_leases(
+           volume.change->coordinator.get_participants(), volume.record.volume().epoch())) {
+    clients.emplace(NodeId{lease.gateway()}, lease.client_id(), lease.epoch());
+  }
+  for (const auto& [gateway, client_id, epoch] : clients) {
+    const LeaseRevocation revocation{volume.id, epoch, client_id};
+    zone.transport.send(gateway, Lane::kBulk, MessageType::kLeaseRevocation,
+                        get_object_bytes(revocation));
+  }
+}
+
 // Returns false if it abandoned the change.
 bool advance_seal_phase(Zone& zone, VolumeState& volume) {
   ChainChange& change = *volume.change;
@@ -139,6 +156,7 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
   if (coordinator.get_log()) {
     change.phase_start_time = zone.get_time();
     reset_resend_timer(volume);
+    revoke_leases(zone, volume);
   } else if (!coordinator.is_any_awaited(coordinator.get_participants())) {
     count_probe("config.witness_check_failed");
     zone.blockers[volume.id] = describe_missing_witness(volume);
@@ -344,6 +362,15 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
     handle_member_failure(zone, detector, volume, server,
                           report.is_source_unreachable() ? log->source : NodeId::kNone,
                           report.is_out_of_space());
+  }
+}
+
+void handle_lease_revocation_reply(Zone& zone, const LeaseRevocation& revocation) {
+  if (VolumeState* volume = zone.find_volume(revocation.volume);
+      volume != nullptr && volume->change) {
+    count_probe("config.lease_revoked");
+    erase_revoked_leases(volume->change->coordinator.get_participants(), revocation);
+    handle_progress(zone, *volume);
   }
 }
 

@@ -4,7 +4,7 @@
 #include "config/zone.h"
 
 // The leader as the host of a ChangeCoordinator: it sends the commands, abandons a change whose
-// servers fail, waits for leases, and commits the decision.
+// servers fail, revokes leases or waits for them, and commits the decision.
 
 namespace catena::config {
 
@@ -32,6 +32,7 @@ void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& serv
                         const proto::SealReport& report);
 void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
                            ServerState& server, const proto::PrepareReport& report);
+void handle_lease_revocation_reply(Zone& zone, const LeaseRevocation& revocation);
 
 // Returns whether the unanswered commands of `volume` are to be sent now, and has the volume
 // evaluated when they are to be sent next.

@@ -158,6 +158,10 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     } else if ((role == Role::kGateway || role == Role::kOperator) &&
                type == MessageType::kGatewayRequest) {
       handle_gateway_request(sender, body);
+    } else if (role == Role::kGateway && type == MessageType::kLeaseRevocationReply) {
+      if (const auto revocation = body.take_value<LeaseRevocation>(); revocation && leader_) {
+        leader_->handle_lease_revocation_reply(*revocation);
+      }
     } else if (role == Role::kConfig && type == MessageType::kConfigPeer) {
       if (const auto status = parse_protobuf<proto::PeerStatus>(body)) {
         handle_peer_status(sender, *status);

@@ -150,6 +150,10 @@ void Leader::handle_stalls(NodeId reporter,
                       });
 }
 
+void Leader::handle_lease_revocation_reply(const LeaseRevocation& revocation) {
+  config::handle_lease_revocation_reply(zone_, revocation);
+}
+
 void Leader::handle_connection_closed(NodeId server) {
   if (const auto entry = zone_.servers.find(server); entry != zone_.servers.end()) {
     detector_.handle_connection_closed(entry->second);

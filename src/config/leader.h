@@ -44,6 +44,7 @@ class Leader {
     return zone_.guests.get_report_interval();
   }
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
+  void handle_lease_revocation_reply(const LeaseRevocation& revocation);
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
 

@@ -192,6 +192,11 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
   if (get_role(sender) == Role::kStorage) {
     monitor_.handle_message(sender);
     handle_storage_message(sender, type, std::move(body));
+  } else if (get_role(sender) == Role::kConfig && type == MessageType::kLeaseRevocation) {
+    const auto revocation = body.take_value<LeaseRevocation>();
+    if (VolumeClient* client = revocation ? find_client(revocation->volume) : nullptr) {
+      client->handle_lease_revocation(sender, *revocation);
+    }
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kGatewayUpdate) {
     if (const auto update = parse_protobuf<proto::GatewayUpdate>(body)) {
       config_.handle_update(sender, *update);

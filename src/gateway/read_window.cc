@@ -16,7 +16,9 @@ Interval get_block_range(const Fragment& fragment) {
 }  // namespace
 
 ReadWindow::ReadWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler)
-    : RequestWindow(context, volume, handler), next_request_id_(context.loop.get_random() / 2) {}
+    : RequestWindow(context, volume, handler),
+      next_request_id_(context.loop.get_random() / 2),
+      client_id_(context.loop.get_random()) {}
 
 bool ReadWindow::can_admit(const GuestRequest& request) const {
   return entries_.size() < kRequestWindow && has_byte_capacity(request);
@@ -50,7 +52,8 @@ void ReadWindow::send_entry(std::uint64_t number, const Entry& entry) {
       .first_block = blocks.begin,
       .block_count = blocks.end - blocks.begin,
       .kind = fragment.kind == RequestKind::kRead ? ReadKind::kData : ReadKind::kAllocation,
-      .max_interval_count = fragment.request->max_range_count};
+      .max_interval_count = fragment.request->max_range_count,
+      .client_id = client_id_};
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kReadRequest,
                           get_object_bytes(request));
 }
@@ -65,7 +68,8 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
     return;
   }
   Entry& entry = position->second;
-  if (reply.status != ReplyStatus::kOk && reply.status != ReplyStatus::kDamaged) {
+  if (reply.epoch <= revoked_epoch_ ||
+      (reply.status != ReplyStatus::kOk && reply.status != ReplyStatus::kDamaged)) {
     refuse_entry(entry, std::chrono::milliseconds(reply.retry_after_ms));
     return;
   }
@@ -77,6 +81,14 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
     finish_entry(position, IoStatus::kOk, reply.contention);
   } else {
     handle_damage(position, sender);
+  }
+}
+
+void ReadWindow::handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {
+  if (revocation.client_id == client_id_) {
+    revoked_epoch_ = std::max(revoked_epoch_, revocation.epoch);
+    context_.transport.send(leader, Lane::kBulk, MessageType::kLeaseRevocationReply,
+                            get_object_bytes(revocation));
   }
 }
 

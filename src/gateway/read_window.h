@@ -15,6 +15,7 @@ class ReadWindow final : public RequestWindow {
     add_entry(next_request_id_++, std::move(fragment), now);
   }
   void handle_reply(NodeId sender, const ReadReply& reply, Buffer payload);
+  void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation);
 
  private:
   std::optional<Route> get_route(const Entry& entry, int route_index) override;
@@ -29,6 +30,8 @@ class ReadWindow final : public RequestWindow {
   [[nodiscard]] std::uint32_t get_readable_members() const;
 
   std::uint64_t next_request_id_;
+  const std::uint64_t client_id_;
+  Epoch revoked_epoch_ = 0;
 };
 
 }  // namespace catena

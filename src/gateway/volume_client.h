@@ -33,6 +33,9 @@ class VolumeClient final : private RequestWindow::Handler {
   void update_record(const proto::Volume& record);
   void handle_read_reply(NodeId sender, const ReadReply& reply, Buffer payload);
   void handle_write_reply(const WriteReply& reply);
+  void handle_lease_revocation(NodeId leader, const LeaseRevocation& revocation) {
+    read_window_.handle_lease_revocation(leader, revocation);
+  }
   void handle_connection_closed(NodeId server);
   // Handles timeouts and reports a stall. Returns false once no message is unanswered.
   bool check_progress(TimePoint now);

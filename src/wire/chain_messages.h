@@ -55,14 +55,17 @@ struct RecordHeader {
 };
 static_assert(sizeof(RecordHeader) == 72);
 
-// A request for a read lease or its grant, on Lane::kControl.
+// A request for a read lease or its grant, on Lane::kControl. It covers the reads of one client.
 struct Lease {
   VolumeId volume = 0;
   Epoch epoch = 0;
   std::int64_t request_time_ns = 0;  // On the reader's clock.
   std::int64_t duration_ns = 0;      // Set in the grant.
+  std::uint64_t client_id = 0;       // See ReadRequest.
+  NodeId gateway = NodeId::kNone;    // Of the client, with its shard.
+  std::uint32_t reserved = 0;
 };
-static_assert(sizeof(Lease) == 32);
+static_assert(sizeof(Lease) == 48);
 
 // Asks the source of a chain change for its state at `base_index` and its records from
 // `first_index` on. On Lane::kData.

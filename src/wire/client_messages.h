@@ -132,8 +132,9 @@ struct ReadRequest {
   std::uint64_t block_count = 0;
   ReadKind kind = ReadKind::kData;
   std::uint32_t max_interval_count = 0;  // For kAllocation. 0 leaves the limit to the server.
+  std::uint64_t client_id = 0;  // Random; identifies one gateway process's handle of the volume.
 };
-static_assert(sizeof(ReadRequest) == 48);
+static_assert(sizeof(ReadRequest) == 56);
 
 // For kData the payload is BlockData, or empty if no block is allocated. For kAllocation it is an
 // ascending array of Interval, the allocated blocks among the first `block_count` that were asked.
@@ -148,5 +149,14 @@ struct ReadReply {
   std::uint8_t reserved = 0;
 };
 static_assert(sizeof(ReadReply) == 40);
+
+// From the config leader to a gateway, on Lane::kBulk, once a member of `epoch` is sealed. The
+// client echoes it, and from then on discards the data in read replies of `epoch` and earlier ones.
+struct LeaseRevocation {
+  VolumeId volume = 0;
+  Epoch epoch = 0;
+  std::uint64_t client_id = 0;  // See ReadRequest. No other client may confirm.
+};
+static_assert(sizeof(LeaseRevocation) == 24);
 
 }  // namespace catena

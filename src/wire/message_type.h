@@ -43,8 +43,10 @@ enum class MessageType : std::uint16_t {
   kServerReports = 37,      // proto::ServerReports
 
   // Gateway or operator, and config service.
-  kGatewayRequest = 48,  // proto::GatewayRequest
-  kGatewayUpdate = 49,   // proto::GatewayUpdate
+  kGatewayRequest = 48,        // proto::GatewayRequest
+  kGatewayUpdate = 49,         // proto::GatewayUpdate
+  kLeaseRevocation = 50,       // LeaseRevocation
+  kLeaseRevocationReply = 51,  // LeaseRevocation
 
   // Between config replicas.
   kConfigPeer = 64,  // Defined by the config service.

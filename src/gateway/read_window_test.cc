@@ -1,0 +1,48 @@
+#include <gmock/gmock.h>
+
+#include "gateway/gateway_fixture.h"
+
+namespace catena {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ReadWindowTest : public GatewayFixture {
+ protected:
+  // Returns whether the gateway has confirmed the revocation.
+  bool revoke_leases(Epoch epoch, std::uint64_t client_id) {
+    const LeaseRevocation revocation{kVolume, epoch, client_id};
+    transport_.handler->handle_message(kFirstReplica, Lane::kBulk, MessageType::kLeaseRevocation,
+                                       Buffer::copy_from(get_object_bytes(revocation)));
+    return !transport_.take_messages(MessageType::kLeaseRevocationReply).empty();
+  }
+};
+
+TEST_F(ReadWindowTest, DiscardsTheRepliesOfARevokedEpoch) {
+  const auto attachment = attach_with_session();
+  attachment->read(0, kBlockSize, record_result());
+  const SentRead read = take_read();
+
+  EXPECT_TRUE(revoke_leases(read.epoch, read.client_id));
+  reply_to(read, ReplyStatus::kOk);
+  EXPECT_THAT(results_, IsEmpty());
+
+  set_chain({kHead, kMiddle});
+  push_record();
+  reply_to(take_read(), ReplyStatus::kOk);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk));
+}
+
+TEST_F(ReadWindowTest, DoesNotConfirmTheRevocationOfAnotherClient) {
+  const auto attachment = attach_with_session();
+  attachment->read(0, kBlockSize, record_result());
+  const SentRead read = take_read();
+
+  EXPECT_FALSE(revoke_leases(read.epoch, read.client_id + 1));
+  reply_to(read, ReplyStatus::kOk);
+  EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk));
+}
+
+}  // namespace
+}  // namespace catena

@@ -63,8 +63,8 @@ ended, and the gateway asks the chain before it trusts a cached name.
 - Binding a process to its volume from the first connection broke a program that deletes a volume,
   recreates it and opens a second handle. The binding now starts when a connection is lost.
 - Keeping a volume attached after a process has closed its socket would need `--force` after every libnbd
-  script without `shutdown`. Such a session keeps its fence and nothing else. A plain name behind a local
-  proxy is therefore not protected from reuse; a pinned name is.
+  script without `shutdown`. Such a session keeps its fence and nothing else.
+  That left the name unprotected; see [the remaining faults](attachments-remaining-faults.md).
 - `volume attach` first preferred the current writer on its gateway. That is the dead VM when an operator
   has just started its successor there, so it now chooses the newest client.
 

@@ -38,6 +38,14 @@ TEST_F(FencingTest, RefusedWriteMayNotTakeEffect) {
   EXPECT_DEATH(read_value(refused_write), "not linearizable");
 }
 
+TEST_F(FencingTest, AttachDoesNotReviveARefusedWrite) {
+  const Tick refused_write = start_write(kOldClient);
+  checker_.finish_write(refused_write, kSectors, IoStatus::kFenced);
+  complete_write(kNewClient);
+  checker_.start_session_change(kOldClient);
+  EXPECT_DEATH(read_value(refused_write), "not linearizable");
+}
+
 TEST_F(FencingTest, AttachMakesAPendingWriteValidAgain) {
   const Tick pending_write = start_write(kOldClient);
   complete_write(kNewClient);

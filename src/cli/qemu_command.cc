@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
+#include "settings/socket_link.h"
 #include "wire/export_name.h"
 
 namespace catena {
@@ -18,6 +19,7 @@ struct QemuOptions {
   std::string gateway;
   std::string tls_directory;
   std::string psk_identity;
+  bool is_local = false;
   bool is_libvirt = false;
   bool is_json = false;
 };
@@ -49,6 +51,9 @@ std::vector<std::string> make_qemu_arguments(const admin::VolumeInfo& volume,
   std::vector<std::string> arguments;
   if (!options.tls_directory.empty()) {
     block_device["tls-creds"] = node_name + "-tls";
+    if (options.is_local) {
+      block_device["tls-hostname"] = kTlsSocketHostName;
+    }
     arguments = {"-object", make_tls_object(node_name + "-tls", options).dump()};
   }
   // On an error, such as a full cluster, the machine pauses and the guest sees nothing.
@@ -68,6 +73,9 @@ void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server
         "<!-- For the next element, set nbd_tls_x509_cert_dir in the host's qemu.conf to the "
         "directory of the certificate. -->\n");
   }
+  const std::string tls = options.is_local
+                              ? fmt::format(" tls='yes' tlsHostname='{}'", kTlsSocketHostName)
+                              : " tls='yes'";
   const std::string host =
       server.socket_path.empty()
           ? fmt::format("name='{}' port='{}'", escape_xml(server.host), server.port)
@@ -83,9 +91,8 @@ void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server
   <target dev='vda' bus='virtio'/>{}
 </disk>
 )",
-             escape_xml(format_export_name(volume.name(), volume.id())),
-             has_tls ? " tls='yes'" : "", host, kReconnectDelaySeconds,
-             volume.read_only() ? "\n  <readonly/>" : "");
+             escape_xml(format_export_name(volume.name(), volume.id())), has_tls ? tls : "", host,
+             kReconnectDelaySeconds, volume.read_only() ? "\n  <readonly/>" : "");
 }
 
 void print_commandline_element(std::vector<std::string> arguments) {
@@ -102,15 +109,18 @@ void print_commandline_element(std::vector<std::string> arguments) {
 
 Result<NbdServer> find_server(const ClusterConfig& cluster, const QemuOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const GatewayEndpoint gateway, find_gateway(cluster, options.gateway));
+  // A live migration starts the target with the arguments of the source.
+  const std::filesystem::path& socket =
+      gateway.nbd_socket_link.empty() ? gateway.nbd_socket : gateway.nbd_socket_link;
   if (options.tls_directory.empty()) {
-    // A live migration starts the target with the arguments of the source.
-    return gateway.nbd_socket_link.empty() ? get_local_server(gateway)
-                                           : NbdServer{.socket_path = gateway.nbd_socket_link};
+    return socket.empty() ? get_local_server(gateway) : NbdServer{.socket_path = socket};
   }
-  if (gateway.nbd_tls_address.empty()) {
-    return make_error(ErrorCode::kFailedPrecondition, "{} has no nbd_tls_address", gateway.id);
+  if (gateway.nbd_tls_address.empty() || (options.is_local && socket.empty())) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} has no {}", gateway.id,
+                      gateway.nbd_tls_address.empty() ? "nbd_tls_address" : "nbd_socket");
   }
-  return NbdServer::from_address(gateway.nbd_tls_address);
+  return options.is_local ? NbdServer{.socket_path = get_tls_socket_path(socket)}
+                          : NbdServer::from_address(gateway.nbd_tls_address);
 }
 
 Status print_attachment(const ClusterConfig& cluster, const QemuOptions& options) {
@@ -150,6 +160,10 @@ void add_qemu_command(CLI::App& program) {
                       "Connect over TLS with the certificate or keys.psk in this directory")
           ->type_name("DIR");
   command.add_option("--psk-identity", options->psk_identity, "Use this entry of keys.psk")
+      ->needs(tls_directory);
+  command
+      .add_flag("--local", options->is_local,
+                "Use the TLS socket of whichever host runs the machine, instead of one address")
       ->needs(tls_directory);
   command.add_flag("--libvirt", options->is_libvirt, "Print libvirt XML")
       ->excludes(command.add_flag("--json", options->is_json, "Print a JSON list of arguments"));

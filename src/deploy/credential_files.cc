@@ -2,6 +2,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
+#include "settings/socket_link.h"
 
 namespace catena {
 namespace {
@@ -63,6 +64,7 @@ Status write_node_credentials(const ClusterSecrets& secrets, NodeId node, const 
   }
   CertificateSubject subject{.common_name = format_node_id(node), .hosts = {host}};
   if (get_role(node) == Role::kGateway) {
+    subject.hosts.emplace_back(kTlsSocketHostName);
     return write_certificate_files(secrets.nbd_authority, secrets.nbd_authority.certificate,
                                    subject, files, directory);
   }

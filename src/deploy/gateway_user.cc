@@ -81,7 +81,7 @@ Status grant_gateway_files(const fs::path& config_file, const std::string& user_
   CATENA_RETURN_IF_ERROR(
       set_directory_ownership(node_directory, {kSameOwner, user->pw_gid, 0750, 0640}));
   return set_directory_ownership(config.data_directory,
-                                 {user->pw_uid, host_directory.st_gid, S_ISGID | 0710, 0600});
+                                 {user->pw_uid, host_directory.st_gid, S_ISGID | 0711, 0600});
 }
 
 }  // namespace catena

@@ -1,11 +1,13 @@
 #include "gateway_process/run_gateway.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <thread>
 
 #include "base/assign_or_return.h"
+#include "base/file.h"
 #include "gateway_process/gateway_metrics.h"
 #include "gateway_process/peer_process.h"
 #include "gateway_process/shard.h"
@@ -45,6 +47,12 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
   if (!settings.nbd_tls_address.empty()) {
     CATENA_ASSIGN_OR_RETURN(const auto address, SocketAddress::parse_tcp(settings.nbd_tls_address));
     endpoints.push_back({address, true});
+    if (!settings.nbd_socket.empty()) {
+      CATENA_ASSIGN_OR_RETURN(
+          const auto socket_address,
+          SocketAddress::from_unix_path(get_tls_socket_path(settings.nbd_socket).string()));
+      endpoints.push_back({socket_address, true});
+    }
   }
   if (endpoints.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -73,12 +81,15 @@ class GatewayProcess {
   }
 
   Status add_listener(const Endpoint& endpoint) {
-    CATENA_ASSIGN_OR_RETURN(
-        listeners_.emplace_back(),
-        Listener::create(*shards_.front()->loop, endpoint.address,
-                         [this, requires_tls = endpoint.requires_tls](FileDescriptor socket) {
-                           assign_connection(std::move(socket), requires_tls);
-                         }));
+    CATENA_ASSIGN_OR_RETURN(listeners_.emplace_back(),
+                            Listener::create(*shards_.front()->loop, endpoint.address,
+                                             [this, endpoint](FileDescriptor socket) {
+                                               assign_connection(std::move(socket), endpoint);
+                                             }));
+    const std::string path = endpoint.address.to_string();
+    if (endpoint.requires_tls && endpoint.address.is_unix() && ::chmod(path.c_str(), 0666) != 0) {
+      return make_file_error("change the mode of", path);
+    }
     return {};
   }
 
@@ -114,7 +125,8 @@ class GatewayProcess {
 
  private:
   // Negotiations, and their TLS handshakes, are spread over all shards.
-  void assign_connection(FileDescriptor socket, bool requires_tls) {
+  void assign_connection(FileDescriptor socket, const Endpoint& endpoint) {
+    const bool requires_tls = endpoint.requires_tls;
     Shard& shard = *shards_[accepted_count_++ % shards_.size()];
     const auto add_connection = [&shard, requires_tls](FileDescriptor client,
                                                        proto::ClientIdentity identity) {
@@ -123,7 +135,7 @@ class GatewayProcess {
         shard.server->add_connection(std::move(client), requires_tls, std::move(identity));
       });
     };
-    if (requires_tls) {
+    if (requires_tls && !endpoint.address.is_unix()) {
       set_dead_peer_timeout(socket, kDeadClientTimeout);
       proto::ClientIdentity identity = identify_remote_peer(socket);
       add_connection(std::move(socket), std::move(identity));

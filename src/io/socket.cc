@@ -62,12 +62,12 @@ void remove_stale_socket_file(const SocketAddress& address) {
   }
 }
 
-// A set-group-ID directory that its group may only traverse exists to share its sockets.
+// A set-group-ID directory that only its owner may list exists to share its sockets with its group.
 void share_socket_file(const SocketAddress& address) {
   const std::filesystem::path path = address.to_string();
   struct stat directory{};
   if (::stat(path.parent_path().c_str(), &directory) == 0 && (directory.st_mode & S_ISGID) != 0 &&
-      (directory.st_mode & (S_IRGRP | S_IWGRP | S_IRWXO)) == 0) {
+      (directory.st_mode & (S_IRGRP | S_IWGRP | S_IROTH | S_IWOTH)) == 0) {
     ::chmod(path.c_str(), S_IRUSR | S_IWUSR | S_IRGRP | S_IWGRP);
   }
 }

@@ -168,8 +168,10 @@ bool Negotiation::authenticate_client() {
         context_.authenticator.identify_client(stream_.get_ssl(), offered_principal_);
     if (state_.principal) {
       state_.identity.set_tenant(state_.principal->credential.tenant());
-      state_.identity.set_program(
-          fmt::format("{} {}", state_.principal->credential.identity(), state_.identity.program()));
+      if (state_.identity.process().empty()) {
+        state_.identity.set_program(fmt::format("{} {}", state_.principal->credential.identity(),
+                                                state_.identity.program()));
+      }
     }
   }
   return !state_.requires_tls || state_.principal;

@@ -16,13 +16,13 @@ from qemu_client import QemuClient, parse_qemu_arguments
 from raw_nbd import wait_until_listening
 from socket_proxy import SocketProxy
 from test_chain_changes import restore_data_directories, save_data_directories
-from test_rollbacks import wait_until_accepted
+from test_rollbacks import remove_servers, wait_until_accepted
 
 FENCED = "Operation not permitted"
 DELETED = "Input/output error"
 # The listener, and whether the export has the volume's id as in `volume qemu-args`.
 CLIENT_KINDS = [("unix", True), ("unix", False), ("tcp", True), ("tcp", False), ("tls", True),
-                ("tls", False)]
+                ("tls", False), ("local-tls", True)]
 
 
 class Zone:
@@ -44,9 +44,9 @@ class Zone:
 
     def get_arguments(self, gateway: str) -> list[str]:
         tls = ["--tls-dir", self.tls_directory, "--psk-identity", "host"]
+        listener_arguments = {"tls": tls, "local-tls": [*tls, "--local"]}.get(self.listener, [])
         arguments: list[str] = self.cluster.run_json(
-            "volume", "qemu-args", "disk", "--gateway", gateway,
-            *(tls if self.listener == "tls" else []))
+            "volume", "qemu-args", "disk", "--gateway", gateway, *listener_arguments)
         return arguments
 
     def get_tcp_address(self, gateway: str) -> str:
@@ -80,7 +80,7 @@ class Zone:
     def start_gateway(self) -> None:
         self.cluster.start("gateway-1")
         wait_until_listening(self.cluster.get_nbd_uri("disk"))
-        if self.listener == "tls":  # The gateway has fetched the credentials once it finds a name.
+        if "tls" in self.listener:  # The gateway has fetched the credentials once it finds a name.
             wait_until(lambda: run_program("nbdinfo", "--list", self.cluster.get_nbd_uri(""),
                                            check=False).returncode == 0, "the gateway lists")
 
@@ -102,7 +102,7 @@ class Zone:
 @pytest.fixture
 def zone(make_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Iterator[Zone]:
     with contextlib.ExitStack() as exit_stack:
-        zone = Zone(make_cluster(servers=4, gateways=2), exit_stack)
+        zone = Zone(make_cluster(servers=5, gateways=2), exit_stack)
         zone.listener, zone.is_pinned = getattr(request, "param", CLIENT_KINDS[0])
         yield zone
 
@@ -121,7 +121,7 @@ def test_client_stays_attached_and_never_reaches_a_reused_name(zone: Zone) -> No
     assert "is attached on gateway-1" in zone.cluster.run_failing("volume", "delete", "disk")
 
     zone.cluster.run("volume", "delete", "disk", "--force")
-    if zone.listener == "tls":
+    if "tls" in zone.listener:
         zone.create_volume()  # A credential cannot open another tenant's volume anyway.
     else:
         zone.cluster.run("tenant", "create", "bob")
@@ -298,20 +298,19 @@ def test_fence_outlasts_a_rollback_to_an_older_disk(zone: Zone, operation: str) 
     save_data_directories(cluster, [survivor], zone.tls_directory)
     cluster.resume(survivor)
     writer = zone.start_writer("N", "gateway-2")
-    zone.wait_until_attached("gateway-2")
+    cluster.kill("gateway-1")
+    zone.wait_until_attached("gateway-2")  # A member has reported the fence.
     cluster.run("tenant", "create", "bob")  # Its commit follows that of the fence.
+    zone.start_gateway()
 
     config_nodes = cluster.get_node_ids("config")
     cluster.kill(survivor, *others, *config_nodes)
     restore_data_directories(cluster, [survivor], zone.tls_directory)
-    if operation == "lone_witness":
-        for server in others:
-            shutil.rmtree(cluster.get_node(server)["data_directory"])
     cluster.start(survivor, *config_nodes)
     if operation == "confirm":
         wait_until_accepted(cluster, "volume", "confirm", "disk", survivor)
     else:
-        cluster.start(*others)
+        remove_servers(cluster, others)
     assert fenced_client.try_write("X") == FENCED
     assert writer.read_block() == "O"
     writer.write_block("M")
@@ -345,6 +344,40 @@ def test_volume_migrates_to_a_gateway_whose_earlier_client_was_killed(zone: Zone
     source.quit_process()
     assert target.read_block() == "U"
     target.write_block("T")
+
+
+@for_clients([("unix", True), ("local-tls", True)])
+def test_volume_migrates_to_a_gateway_whose_earlier_client_died_unseen(zone: Zone) -> None:
+    dead_client = zone.start_writer("K")
+    zone.cluster.kill("gateway-1")
+    dead_client.kill_process()
+    source = zone.start_writer("S", "gateway-2")
+    zone.start_gateway()
+    target = zone.start_client()
+    source.write_block("U")
+    target.write_block("T")
+    assert source.try_write("X") == FENCED
+
+
+@for_clients([("tcp", True), ("tcp", False)])
+def test_fence_outlasts_a_connection_that_a_local_proxy_closes(zone: Zone) -> None:
+    proxy = zone.start_proxy(zone.get_listener_address("gateway-1"))
+    fenced_client = zone.start_client(address=f"127.0.0.1:{proxy.port}")
+    fenced_client.write_block("O")
+    writer = zone.start_writer("N", "gateway-2")
+    proxy.close_connections()
+    zone.wait_until_attached("gateway-2")
+    assert fenced_client.try_write("X") == FENCED
+    writer.write_block("M")
+
+
+def test_tls_socket_requires_a_credential_of_the_tenant(zone: Zone) -> None:
+    socket_path = Path(zone.cluster.get_node("gateway-1")["nbd_socket"]).with_suffix(".tls")
+    zone.cluster.create_volume("other")
+    query = f"socket={socket_path}&tls-psk-file={zone.tls_directory / 'keys.psk'}"
+    run_program("nbdinfo", f"nbds+unix://host@/disk?{query}")
+    for uri in (f"nbds+unix://host@/other?{query}", f"nbd+unix:///disk?socket={socket_path}"):
+        assert run_program("nbdinfo", uri, check=False).returncode != 0
 
 
 @for_clients(CLIENT_KINDS)
@@ -428,3 +461,6 @@ def test_qemu_arguments_use_the_socket_link(zone: Zone) -> None:
     assert os.path.samefile(options["server"]["path"],
                             zone.cluster.get_node("gateway-1")["nbd_socket"])
     zone.start_writer("L")
+    zone.listener = "local-tls"
+    assert zone.get_arguments("gateway-1") == zone.get_arguments("gateway-2")
+    zone.start_writer("T")

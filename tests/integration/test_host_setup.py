@@ -56,6 +56,9 @@ def test_gateway_user_serves_io_and_reads_no_other_node(cluster, work_directory)
     program = shutil.copy(CATENA, work_directory)
     for directory in (work_directory, cluster.directory, cluster.directory / "hosts"):
         directory.chmod(0o711)
+    key_file = work_directory / "keys.psk"
+    cluster.run("credential", "create", "vm", "--tenant", "default", "--psk-file", key_file)
+    shutil.chown(key_file, "bin")
     # "daemon" stands for the user catena, and "nobody" for catena-gateway.
     shutil.chown(host_directory, group=pwd.getpwnam("daemon").pw_gid)
     cluster.run("gateway", "grant", gateway["config_file"], "--user", "nobody")
@@ -73,6 +76,9 @@ def test_gateway_user_serves_io_and_reads_no_other_node(cluster, work_directory)
             wait_until(lambda: is_allowed("daemon", "qemu-io", "-fraw", "-c", "write 0 4k", uri),
                        "the owner of the host's directory writes through the socket")
             assert not is_allowed("bin", "nbdinfo", uri)
+            tls_uri = (f"nbds+unix://vm@/data?tls-psk-file={key_file}"
+                       f"&socket={Path(gateway['nbd_socket']).with_suffix('.tls')}")
+            assert is_allowed("bin", "nbdinfo", tls_uri)
         finally:
             process.kill()
     assert is_allowed("nobody", "cat", Path(gateway["config_file"]).with_name("node.key"))

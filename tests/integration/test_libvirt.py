@@ -57,13 +57,14 @@ def hosts(work_directory):
         host.process.wait()
 
 
+@pytest.mark.parametrize("arguments", [[], ["--local"]], ids=["tcp", "socket"])
 @pytest.mark.parametrize("element", ["disk", "commandline"])
 def test_domain_with_tls_is_resized_migrated_and_backed_up(cluster, hosts, work_directory,
-                                                           element):
+                                                           element, arguments):
     cluster.create_volume("data", "1G")
     cluster.run("credential", "create", "vm", "--tenant", "default")
     cluster.run("tenant", "certificate", "vm", "--dir", work_directory / "tls")
-    xml = cluster.run("volume", "qemu-args", "data", "--libvirt",
+    xml = cluster.run("volume", "qemu-args", "data", "--libvirt", *arguments,
                       "--tls-dir", work_directory / "tls").stdout
     disk, commandline = (ElementTree.tostring(child, encoding="unicode")
                          for child in ElementTree.fromstring(f"<domain>{xml}</domain>"))

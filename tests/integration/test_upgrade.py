@@ -101,3 +101,11 @@ def test_cluster_of_a_released_version_opens_whole(address_lock, register_cluste
             digests[replica["volume_id"]].append(replica["digest"])
     assert sorted(digests) == sorted(volume["id"] for volume in manifest["volumes"])
     assert all(len(values) == 3 and len(set(values)) == 1 for values in digests.values()), digests
+
+    # This process is older than the gateways' records, like a VM that ran during the upgrade.
+    cluster.start()
+    cluster.run("volume", "delete", "idle", "--force")
+    cluster.create_volume("idle", "1M", "--tenant", "alpha")
+    with pytest.raises(nbd.Error, match="policy"), cluster.connect("idle"):
+        pass
+    run_program("nbdinfo", cluster.get_nbd_uri("idle"))

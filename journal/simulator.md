@@ -229,3 +229,17 @@ six objects had an old layout of `MetadataState`. Recompiling changed exactly th
 
 Review, not the simulator, found that the members' list of retained replicas grew with each move
 (`delegated-change.md`). Its limit is 16 entries, and a seed has fewer servers than that.
+
+## Five seeds without an answer to `explain_volume`
+
+Seeds 9139, 14556, 22886, 25815 and 33941 of the builds before `6dbcd5b` failed with that message, which was
+misleading. A guest had stalled in the check of I7. The report of the stall asked the config service for an
+explanation while that service was down on purpose, and its timeout hid the real violation. The report now does
+without an answer.
+
+All five traces show the same history. The rollback phase ended with a power loss and a restart of a server. The
+simulated network reported the dead process's connection as closed 1 to 2 s later, although the new process was
+already sending heartbeats. The leader took the server for unreachable and sealed its chains, and the config outage
+took effect within 0.3 s. An outage during a change that the leader runs is a documented stall, and I7 assumes that
+no fault is in progress, so the scenario was wrong. The real transport closes the connections of an earlier
+process as soon as its successor connects, so that late report cannot reach a real leader.

@@ -45,7 +45,11 @@ def one_rack(work_directory):
         print(Cluster(host_directory).read_logs())
 
 
-def test_copies_on_one_host_are_reported_and_move_to_new_hosts(one_rack):
+@pytest.mark.parametrize("has_host_names", [True, False])
+def test_copies_on_one_host_are_reported_and_move_to_new_hosts(one_rack, has_host_names):
+    if not has_host_names:  # As in the files and the records of 0.1.0.
+        for path in one_rack.directory.glob("hosts/a/storage-*/node.toml"):
+            path.write_text(re.sub(r"(?m)^host = .*\n", "", path.read_text()))
     one_rack.start_hosts("a", "b", "c", "vm")
     one_rack.wait_for_servers(4)
     one_rack.run("volume", "create", "v", "--size", "1M", "--count", VOLUME_COUNT)

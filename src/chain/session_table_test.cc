@@ -63,6 +63,20 @@ TEST_F(SessionTableTest, RestartedGatewayStaysFencedUntilItIsAttached) {
   EXPECT_TRUE(is_fenced(200));
 }
 
+TEST_F(SessionTableTest, RestoredFenceSparesTheWriterThatARollbackHasForgotten) {
+  open_session(0, 100);
+  apply(make_write(100, 1, 0));
+
+  apply(table_.make_fence_tag(7, 3));
+  EXPECT_EQ(table_.get_counters().attachment_sequence, 3);
+  EXPECT_EQ(open_session(1, 200, {.client = 1, .generation = 7}), 7);
+  open_session(2, 300, {.client = 1, .generation = 6});
+  EXPECT_TRUE(is_fenced(100));
+  EXPECT_FALSE(is_fenced(200));
+  EXPECT_TRUE(is_fenced(300));
+  EXPECT_GT(open_session(3, 400), 7);
+}
+
 TEST_F(SessionTableTest, RequestNumberIsNotConfusedWithTheOneAWindowEarlier) {
   open_session(0, 100);
   apply(make_write(100, 2, 0));

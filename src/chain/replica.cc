@@ -307,6 +307,11 @@ void Replica::handle_log_reply(NodeId sender, const LogReply& reply, Buffer body
 }
 
 void Replica::handle_lease_request(NodeId sender, Lease lease) {
+  // The reader may be activated first, and would repeat its request only in a later tick.
+  if (can_hold_request(lease.epoch)) {
+    hold_request([this, sender, lease] { handle_lease_request(sender, lease); });
+    return;
+  }
   const ChainMember* member = find_member(lease.epoch);
   if (member == nullptr || !member->get_position().has_member(sender)) {
     return;

@@ -7,7 +7,9 @@ namespace {
 
 // A commit costs etcd about as much as a hundred records (journal/storm-latency.md).
 constexpr double kCommitsPerSecond = 50;
-constexpr double kMaxCommitBurst = 16;
+// The chains of a failed server stall one by one, as requests arrive. Each change may need a
+// commit.
+constexpr double kMaxCommitBurst = 256;
 constexpr Duration kBackgroundInterval = 100ms;
 constexpr Duration kStallTimeout = 1s;
 constexpr int kMaxPurgedIdCount = 256;  // They are part of every commit.

@@ -42,6 +42,15 @@ TEST_F(CommitterTest, BackgroundChangesShareTenCommitsPerSecond) {
   EXPECT_EQ(committed_count_, written_count_);
 }
 
+TEST_F(CommitterTest, ChangesOfOneServerAreNotPacedButALongerSeriesIs) {
+  write_records(200ms, CommitPriority::kPrompt);
+  EXPECT_EQ(commit_count_, 200);
+  write_records(1s, CommitPriority::kPrompt);
+  commit_count_ = 0;
+  write_records(1s, CommitPriority::kPrompt);
+  EXPECT_NEAR(commit_count_, 50, 1);
+}
+
 TEST_F(CommitterTest, PromptChangeIsCommittedAtOnceWithTheBackgroundChangesBeforeIt) {
   write_records(20ms, CommitPriority::kBackground);
   EXPECT_EQ(committed_count_, 1);

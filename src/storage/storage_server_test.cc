@@ -108,6 +108,18 @@ TEST_F(StorageServerTest, RemovedServerAnswersNoRead) {
   EXPECT_EQ(read_block(1, 0, old_epoch)->error(), ReplyStatus::kStaleEpoch);
 }
 
+TEST_F(StorageServerTest, LeaseRequestBeforeTheActivationIsGrantedWithIt) {
+  prepare_chain({0, 1});
+  activate(1);
+  send_read(1, 0);
+  get_world().run_for(10ms);
+  EXPECT_FALSE(has_read_reply(1));
+
+  activate(0);
+  get_world().run_for(10ms);
+  EXPECT_TRUE(has_read_reply(1));
+}
+
 TEST_F(StorageServerTest, ResentWriteIsAppliedOnceAcrossAChainChange) {
   const WriteRequest request = make_request(Operation::kWrite, 0, kBlockSize);
   get_network().isolate(get_node(2));

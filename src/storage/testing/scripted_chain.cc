@@ -158,26 +158,33 @@ void ScriptedChain::prepare(const std::vector<std::uint32_t>& members, Epoch pre
 }
 
 void ScriptedChain::change_chain(const std::vector<std::uint32_t>& members) {
+  prepare_chain(members);
+  for (const std::uint32_t server : members) {
+    activate(server);
+  }
+}
+
+void ScriptedChain::prepare_chain(const std::vector<std::uint32_t>& members) {
   const Epoch previous_epoch = std::exchange(epoch_, epoch_ + 10);
   prepare(members, previous_epoch);
   members_ = members;
   world_.run_for(StorageOptions().lease_duration);
+}
 
+void ScriptedChain::activate(std::uint32_t server) {
   proto::ServerCommands commands;
   proto::Volume& volume = *commands.add_activations();
   volume.mutable_spec()->set_id(kVolume);
   volume.set_epoch(epoch_);
-  for (const std::uint32_t server : members) {
+  for (const std::uint32_t number : members_) {
     proto::Member& member = *volume.add_members();
-    member.set_server(std::to_underlying(get_node(server)));
-    member.set_address(get_address(server));
+    member.set_server(std::to_underlying(get_node(number)));
+    member.set_address(get_address(number));
   }
-  for (const std::uint32_t server : members) {
-    send_commands(server, commands);
-    wait_for_reports(server, [this](const auto& reports) {
-      return reports.statuses_size() > 0 && reports.statuses(0).active_epoch() == epoch_;
-    });
-  }
+  send_commands(server, commands);
+  wait_for_reports(server, [this](const auto& reports) {
+    return reports.statuses_size() > 0 && reports.statuses(0).active_epoch() == epoch_;
+  });
 }
 
 proto::ReplicaStatus ScriptedChain::get_status(std::uint32_t server) {
@@ -271,8 +278,7 @@ std::optional<ReplyStatus> ScriptedChain::write_block(std::uint64_t block, char 
                     members_.front());
 }
 
-std::optional<std::expected<std::string, ReplyStatus>> ScriptedChain::read_block(
-    std::uint32_t server, std::uint64_t block, Epoch epoch) {
+void ScriptedChain::send_read(std::uint32_t server, std::uint64_t block, Epoch epoch) {
   const ReadRequest request{.volume = kVolume,
                             .epoch = epoch == 0 ? epoch_ : epoch,
                             .first_block = block,
@@ -280,6 +286,11 @@ std::optional<std::expected<std::string, ReplyStatus>> ScriptedChain::read_block
   mailbox_.messages[{get_node(server), MessageType::kReadReply}].clear();
   gateway_.get_transport().send(get_node(server), Lane::kData, MessageType::kReadRequest,
                                 get_object_bytes(request));
+}
+
+std::optional<std::expected<std::string, ReplyStatus>> ScriptedChain::read_block(
+    std::uint32_t server, std::uint64_t block, Epoch epoch) {
+  send_read(server, block, epoch);
   auto body = receive(server, MessageType::kReadReply);
   if (!body) {
     return std::nullopt;

@@ -35,6 +35,9 @@ class ScriptedChain {
 
   // Runs a whole chain change, in which only `members` are sealed.
   void change_chain(const std::vector<std::uint32_t>& members);
+  // The same, without the activations.
+  void prepare_chain(const std::vector<std::uint32_t>& members);
+  void activate(std::uint32_t server);
   proto::SealReport seal(std::uint32_t server, Epoch epoch);
   proto::ReplicaStatus get_status(std::uint32_t server);
   // `record_epoch` defaults to `epoch`.
@@ -59,6 +62,10 @@ class ScriptedChain {
   std::optional<std::expected<std::string, ReplyStatus>> read_block(std::uint32_t server,
                                                                     std::uint64_t block,
                                                                     Epoch epoch = 0);
+  void send_read(std::uint32_t server, std::uint64_t block, Epoch epoch = 0);
+  [[nodiscard]] bool has_read_reply(std::uint32_t server) {
+    return !mailbox_.messages[{get_node(server), MessageType::kReadReply}].empty();
+  }
 
  private:
   struct Server {

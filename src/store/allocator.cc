@@ -14,6 +14,8 @@ constexpr double kAveragedAllocations = 4096;
 // The active regions hold this multiple of the allocated blocks, and at least the minimum.
 constexpr std::uint64_t kActiveFactor = 4;
 constexpr std::uint64_t kMinActiveBlocks = count_blocks(32 * kGiB);
+// Per call of reclaim. Removing a large replica releases millions of blocks at once.
+constexpr std::size_t kMaxReclaimCount = 4096;
 
 // Returns the free blocks that are in runs of at least 4, or else of at least 2, or else all. A
 // shorter run that is left alone may grow when a neighbour is freed.
@@ -163,14 +165,20 @@ void ReleaseQueue::close_batch(std::uint64_t position) {
   }
 }
 
-void ReleaseQueue::reclaim(std::uint64_t confirmed_position, BlockAllocator& allocator) {
+bool ReleaseQueue::reclaim(std::uint64_t confirmed_position, BlockAllocator& allocator) {
+  std::size_t remaining_count = kMaxReclaimCount;
   while (!closed_batches_.empty() && closed_batches_.front().position <= confirmed_position &&
          closed_batches_.front().readers.use_count() == 1) {
-    for (const Location location : closed_batches_.front().locations) {
-      allocator.free(location);
+    for (auto& locations = closed_batches_.front().locations; !locations.empty();
+         locations.pop_back()) {
+      if (remaining_count-- == 0) {
+        return false;
+      }
+      allocator.free(locations.back());
     }
     closed_batches_.pop_front();
   }
+  return true;
 }
 
 }  // namespace catena

@@ -75,7 +75,8 @@ class ReleaseQueue {
   // Declares that the log below `position` holds the cause of every release so far.
   void close_batch(std::uint64_t position);
   // Frees the batches that were closed at or below `confirmed_position` and have no readers.
-  void reclaim(std::uint64_t confirmed_position, BlockAllocator& allocator);
+  // Returns false if it stopped early to bound its duration.
+  bool reclaim(std::uint64_t confirmed_position, BlockAllocator& allocator);
   void discard_open_batch() { open_batch_.locations.clear(); }
 
  private:

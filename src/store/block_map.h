@@ -16,6 +16,7 @@
 namespace catena {
 
 struct BlockMap;
+class OverlaySnapshot;
 
 // Orders disjoint entries. As a bound, a block number selects the first entry that ends above it.
 struct EntryOrder {
@@ -38,6 +39,7 @@ struct CachedPage {
   std::vector<MapEntry> entries;  // Sorted and disjoint.
   State state = State::kLoading;
   bool is_referenced = true;  // Used since the eviction clock last passed.
+  bool is_merge_requested = false;  // The overlay's entries are merged when the load ends.
   std::uint32_t first_block = 0;
   BlockMap* map = nullptr;
   std::list<std::shared_ptr<CachedPage>>::iterator position;
@@ -92,6 +94,7 @@ struct BlockMap {
   Overlay overlay;
   Directory pages;                // Empty if the replica has no merged entry.
   std::uint64_t used_blocks = 0;  // Data entries in the overlay and in the pages.
+  std::uint64_t overlay_data_count = 0;
   bool is_complete = false;       // See Store::mark_complete.
   bool is_removed = false;
 
@@ -99,6 +102,9 @@ struct BlockMap {
   bool is_queued = false;
   bool needs_another_pass = false;
   std::uint64_t merge_cursor = 0;
+  // The end of each range whose merge is not deferred, by its first block.
+  absl::btree_map<std::uint64_t, std::uint64_t> requested_ranges;
+  std::weak_ptr<OverlaySnapshot> snapshot;  // While a checkpoint lists the overlay.
   // Pages that may fit into their predecessor, or whose tombstones may be merged.
   absl::btree_set<std::uint32_t> sparse_pages;
 

@@ -12,6 +12,8 @@ constexpr std::size_t kChunkSize = 256 * kKiB;
 // A million records of one block, which take one to two seconds to replay.
 constexpr std::uint64_t kMaxReplayWork = 3U << 20U;
 constexpr std::uint64_t kMaxCheckpointPages = count_blocks(64 * kMiB);
+// A page from a deferred merge is unlikely to change again soon.
+constexpr std::uint64_t kMaxDirtyPagesWhileDeferring = 128;
 
 class CheckpointReader {
  public:
@@ -118,7 +120,7 @@ void CheckpointWriter::make_progress() {
   }
   while (phase_ == Phase::kEncoding && encoder_.size() - written_size_ < kChunkSize) {
     encoder_.erase_prefix(std::exchange(written_size_, 0));
-    if (!encode_pages() && !encode_mapped_blocks()) {
+    if (!encode_map() && !encode_mapped_blocks()) {
       finish_encoding();
     }
   }
@@ -138,6 +140,9 @@ std::uint64_t CheckpointWriter::get_dirty_page_limit() const {
   if (phase_ == Phase::kWritingPages) {
     return 0;
   }
+  if (state_.maps.get_policy().is_deferring()) {
+    return kMaxDirtyPagesWhileDeferring;
+  }
   return kMaxCheckpointPages + ((kMaxReplayWork - std::min(kMaxReplayWork, replay_work_)) / 3);
 }
 
@@ -148,8 +153,7 @@ bool CheckpointWriter::is_due() const {
     return false;
   }
   // The overlays must fit into the checkpoint, so a large backlog is merged first.
-  return state_.maps.get_overlay_size() <= geometry.get_overlay_limit() || !state_.maps.is_busy() ||
-         state_.cache.needs_checkpoint();
+  return !state_.maps.is_overlay_full() || state_.cache.needs_checkpoint();
 }
 
 void CheckpointWriter::start() {
@@ -164,19 +168,43 @@ void CheckpointWriter::start() {
   next_superblock_.log_start = journal_.cut_log();
   state_.replicas.encode_snapshot(encoder_);
   for (const auto& [id, map] : state_.maps.get_maps()) {
-    maps_.push_back(map);
+    const auto overlay =
+        map->is_removed ? nullptr : std::make_shared<OverlaySnapshot>(map->overlay);
+    map->snapshot = overlay;
+    maps_.push_back({map, overlay, map->is_complete});
   }
   map_index_ = 0;
   word_index_ = 0;
   written_size_ = 0;
 }
 
-// Encodes part of one directory. Returns false if none is left.
-bool CheckpointWriter::encode_pages() {
+// Encodes part of one map. Returns false if none is left.
+bool CheckpointWriter::encode_map() {
   if (map_index_ == maps_.size()) {
     return false;
   }
-  const BlockMap::Directory& pages = maps_[map_index_]->pages;
+  MapSnapshot& snapshot = maps_[map_index_];
+  snapshot.overlay ? encode_overlay(snapshot) : encode_pages(snapshot.map->pages);
+  return true;
+}
+
+void CheckpointWriter::encode_overlay(MapSnapshot& snapshot) {
+  const VolumeId volume = snapshot.map->volume;
+  const std::vector<MapEntry> entries =
+      snapshot.overlay->take_entries(kChunkSize / sizeof(MapEntry));
+  if (!entries.empty()) {
+    encoder_.add_entry(EntryType::kPut, volume, std::as_bytes(std::span(entries)));
+  }
+  if (snapshot.overlay->is_finished()) {
+    snapshot.overlay.reset();
+    snapshot.map->snapshot.reset();
+    if (snapshot.is_complete) {
+      encoder_.add_entry(EntryType::kComplete, volume);
+    }
+  }
+}
+
+void CheckpointWriter::encode_pages(const BlockMap::Directory& pages) {
   std::vector<PageRecord> records;
   auto page = pages.lower_bound(page_key_);
   for (; page != pages.end() && records.size() < kChunkSize / sizeof(PageRecord); ++page) {
@@ -189,7 +217,6 @@ bool CheckpointWriter::encode_pages() {
   }
   page_key_ = page == pages.end() ? 0 : page->first;
   map_index_ += page == pages.end() ? 1 : 0;
-  return true;
 }
 
 // Encodes part of the bitmap, unless that part is zero. Returns false if none is left.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "store/journal.h"
+#include "store/overlay_snapshot.h"
 #include "store/store_state.h"
 
 namespace catena {
@@ -31,9 +32,18 @@ class CheckpointWriter {
     kCommitting,
   };
 
+  // A map as it was when the checkpoint started.
+  struct MapSnapshot {
+    std::shared_ptr<BlockMap> map;
+    std::shared_ptr<OverlaySnapshot> overlay;  // Null if nothing remains to encode.
+    bool is_complete = false;
+  };
+
   [[nodiscard]] bool is_due() const;
   void start();
-  bool encode_pages();
+  bool encode_map();
+  void encode_overlay(MapSnapshot& snapshot);
+  void encode_pages(const BlockMap::Directory& pages);
   bool encode_mapped_blocks();
   void finish_encoding();
   void write_chunk();
@@ -45,7 +55,7 @@ class CheckpointWriter {
   std::uint64_t replay_work_ = 0;
 
   Superblock next_superblock_;
-  std::vector<std::shared_ptr<BlockMap>> maps_;
+  std::vector<MapSnapshot> maps_;
   std::size_t map_index_ = 0;
   std::uint32_t page_key_ = 0;
   std::size_t word_index_ = 0;

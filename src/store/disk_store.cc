@@ -67,9 +67,7 @@ bool DiskStore::has_free_space(const Demand& demand) const {
   if (!demand.is_mutation || state_->io.get_failure()) {
     return true;
   }
-  const MapUpdater& maps = state_->maps;
-  if (demand.adds_map_entries &&
-      maps.get_overlay_size() > state_->superblock.geometry.get_overlay_limit() && maps.is_busy()) {
+  if (demand.adds_map_entries && state_->maps.is_overlay_full()) {
     return false;
   }
   return journal_.has_free_space(demand.block_count, demand.entry_size);
@@ -188,7 +186,7 @@ SpaceUsage DiskStore::get_space_usage() const {
 
 std::uint64_t DiskStore::get_used_blocks(VolumeId volume) const {
   const StoredReplica* replica = state_->replicas.find(volume);
-  return replica == nullptr ? 0 : replica->map->used_blocks;
+  return replica == nullptr ? 0 : state_->maps.get_policy().estimate_live_blocks(*replica->map);
 }
 
 bool DiskStore::can_add_replica() const {

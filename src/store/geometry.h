@@ -30,7 +30,7 @@ struct StoreGeometry {
   [[nodiscard]] std::uint64_t get_data_blocks() const {
     return capacity_blocks + withheld_blocks + spare_blocks;
   }
-  // Returns the number of unmerged block map entries above which appends wait.
+  // Returns the number of unmerged block map entries for which a checkpoint always has space.
   [[nodiscard]] std::uint64_t get_overlay_limit() const;
 
   // The following return byte offsets on the disk.

@@ -127,7 +127,9 @@ void Journal::make_progress(bool is_urgent) {
   if (entries_.size() == 0) {
     releases_.close_batch(content_end_);
   }
-  releases_.reclaim(confirmed_position_, allocator_);
+  if (!releases_.reclaim(confirmed_position_, allocator_)) {
+    io_.request_progress_after_poll();
+  }
   run_sync_callbacks();
   if (needs_confirmation()) {
     start_lazy_timer();

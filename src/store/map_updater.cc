@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "store/overlay_snapshot.h"
 
 namespace catena {
 namespace {
@@ -26,15 +27,23 @@ void summarize_page(PageSummary& summary) {
   }
 }
 
+// A checkpoint lists the entries in ascending order, so restoring it needs no search.
+BlockMap::Overlay::iterator find_in_overlay(BlockMap& map, std::uint64_t block) {
+  return map.overlay.empty() || map.overlay.rbegin()->get_end() <= block
+             ? map.overlay.end()
+             : map.overlay.lower_bound(block);
+}
+
 }  // namespace
 
 MapUpdater::MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases,
-                       std::uint64_t data_blocks, std::size_t max_page_entries)
+                       const StoreGeometry& geometry, const StoreOptions& options)
     : io_(io),
       cache_(cache),
       releases_(releases),
-      max_page_entries_(max_page_entries),
-      mapped_(data_blocks, releases) {
+      max_page_entries_(options.max_page_entries),
+      policy_(io, cache, geometry, options.blocks_per_deferred_entry),
+      mapped_(geometry.get_data_blocks(), releases) {
   cache_.set_load_handler([this](BlockMap& map, Page page) { handle_page_load(map, page); });
 }
 
@@ -56,10 +65,13 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
   if (entry.get_kind() == EntryKind::kHole) {
     map.is_complete = false;
   }
-  const auto newer = map.overlay.lower_bound(entry.get_begin());
+  policy_.record_put();
+  const bool is_deferred = can_defer(map, entry);
+  const auto newer = find_in_overlay(map, entry.get_begin());
   if (can_merge() && (newer == map.overlay.end() || newer->get_begin() >= entry.get_end())) {
     const auto page = find_or_create_page(map, entry.get_begin());
     if (page->second.is_loaded() &&
+        (!is_deferred || page->second.cached->state == CachedPage::State::kDirty) &&
         (entry.is_data() || entry.get_end() <= map.get_page_range(page).end)) {
       apply_to_page(map, page, entry);
       return;
@@ -67,6 +79,22 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
   }
   load_credit_ = std::min(load_credit_ + kCreditPerEntry, kMaxLoadCredit);
   replace_in_overlay(map, entry);
+  if (!entry.is_data() || (policy_.is_deferring() && !is_deferred)) {
+    request_merge(map, entry.get_range());
+  }
+}
+
+// Entries of the last page are merged in the order of arrival, so that a sequential fill leaves
+// full pages.
+bool MapUpdater::can_defer(const BlockMap& map, const MapEntry& entry) const {
+  return entry.is_data() && policy_.get_deferral_limit(map) != 0 && !map.pages.empty() &&
+         entry.get_begin() < map.pages.rbegin()->first;
+}
+
+void MapUpdater::request_merge(BlockMap& map, Interval range) {
+  std::uint64_t& end = map.requested_ranges[range.begin];
+  end = std::max(end, range.end);
+  enqueue(map);
 }
 
 void MapUpdater::mark_complete(BlockMap& map) {
@@ -76,6 +104,16 @@ void MapUpdater::mark_complete(BlockMap& map) {
 
 void MapUpdater::make_progress() {
   const std::uint64_t used_blocks = get_used_blocks();
+  cache_.set_overlay_memory(overlay_size_ * MergePolicy::kBytesPerEntry);
+  if (policy_.update(used_blocks, overlay_size_)) {
+    count_probe("store.deferral_ended");
+    for (const auto& [id, map] : maps_) {
+      if (!map->overlay.empty()) {
+        map->needs_another_pass = true;
+        enqueue(*map);
+      }
+    }
+  }
   remaining_steps_ = kStepsPerIteration;
   while (!is_frozen_ && mapped_.is_sweeping() && remaining_steps_ > kStepsPerIteration / 2 &&
          mapped_.advance_sweep(maps_, cache_)) {
@@ -118,24 +156,33 @@ void MapUpdater::enqueue(BlockMap& map) {
 }
 
 void MapUpdater::replace_in_overlay(BlockMap& map, const MapEntry& entry) {
+  if (const std::shared_ptr<OverlaySnapshot> snapshot = map.snapshot.lock()) {
+    snapshot->prepare_replacement(entry.get_range());
+  }
   overlay_size_ -= map.overlay.size();
-  const auto position = erase_range(map.overlay, map.overlay.lower_bound(entry.get_begin()),
+  const auto position = erase_range(map.overlay, find_in_overlay(map, entry.get_begin()),
                                     entry.get_range(), [&](const MapEntry& removed) {
                                       releases_.release(removed.get_location());
                                       --map.used_blocks;
+                                      --map.overlay_data_count;
                                       --overlay_data_count_;
                                     });
   map.overlay.insert(position, entry);
   overlay_size_ += map.overlay.size();
+  map.overlay_data_count += entry.is_data() ? 1 : 0;
   overlay_data_count_ += entry.is_data() ? 1 : 0;
   map.needs_another_pass |= entry.get_begin() < map.merge_cursor;
-  enqueue(map);
+  if (map.overlay.size() > policy_.get_deferral_limit(map)) {
+    enqueue(map);
+  }
 }
 
 void MapUpdater::remove_from_overlay(BlockMap& map, BlockMap::Overlay::iterator first,
                                      Interval range) {
   overlay_size_ -= map.overlay.size();
-  erase_range(map.overlay, first, range, [&](const MapEntry&) { --overlay_data_count_; });
+  erase_range(map.overlay, first, range, [&](const MapEntry&) {
+--map.overlay_data_count;
+ --overlay_data_count_; });
   overlay_size_ += map.overlay.size();
 }
 
@@ -245,14 +292,59 @@ bool MapUpdater::can_compact(const BlockMap& map, const PageSummary& summary) co
 
 // Returns false if work remains that no page load will resume.
 bool MapUpdater::work_on_map(BlockMap& map) {
+  if (!shrink_sparse_pages(map) || !merge_requested_ranges(map)) {
+    return false;
+  }
+  if (const std::uint64_t limit = policy_.get_deferral_limit(map); limit != 0) {
+    return merge_excess_entries(map, limit) && shrink_sparse_pages(map);
+  }
   Interval range{map.merge_cursor, kMaxVolumeBlockCount};
-  const bool is_pass_finished = shrink_sparse_pages(map) && merge_range(map, range);
+  const bool is_pass_finished = merge_range(map, range);
   map.merge_cursor = is_pass_finished ? 0 : range.begin;
   if (!is_pass_finished || std::exchange(map.needs_another_pass, false) ||
       !shrink_sparse_pages(map)) {
     return false;
   }
   remove_empty_page(map);
+  return true;
+}
+
+// Returns false if it had to stop.
+bool MapUpdater::merge_requested_ranges(BlockMap& map) {
+  while (!map.requested_ranges.empty()) {
+    if (!consume_step()) {
+      return false;
+    }
+    const auto request = map.requested_ranges.extract(map.requested_ranges.begin());
+    if (Interval range{request.key(), request.mapped()}; !merge_range(map, range)) {
+      request_merge(map, range);
+      return false;
+    }
+  }
+  return true;
+}
+
+// Merges whole pages from the cursor on. Returns false if it had to stop. Each load in flight will
+// merge at least one entry, so the number of loads follows the excess.
+bool MapUpdater::merge_excess_entries(BlockMap& map, std::uint64_t limit) {
+  while (map.overlay.size() > limit + load_count_) {
+    const auto entry = map.overlay.lower_bound(map.merge_cursor);
+    if (entry == map.overlay.end()) {
+      map.merge_cursor = 0;  // The next put continues, so that damaged pages cause no endless loop.
+      break;
+    }
+    if (!consume_step()) {
+      return false;
+    }
+    count_probe("store.deferred_merge");
+    const std::uint64_t begin = std::max(map.merge_cursor, entry->get_begin());
+    Interval range{begin, map.get_page_range(find_or_create_page(map, begin)).end};
+    const bool is_finished = merge_range(map, range);
+    map.merge_cursor = is_finished ? range.end : range.begin;
+    if (!is_finished) {
+      return false;
+    }
+  }
   return true;
 }
 
@@ -278,11 +370,14 @@ bool MapUpdater::merge_range(BlockMap& map, Interval& range) {
       remove_from_overlay(map, entry, piece.get_range());
       apply_to_page(map, page, piece);
       range.begin = piece.get_end();
-    } else if (page->second.is_damaged || page->second.cached != nullptr) {
+    } else if (page->second.is_damaged) {
       range.begin = page_range.end;
-    } else if (can_start_load()) {
-      count_load();
-      cache_.fetch(map, {page->first}, [this](const PageCache::Pins&) { --load_count_; });
+    } else if (page->second.cached != nullptr || can_start_load()) {
+      if (page->second.cached == nullptr) {
+        count_load();
+        cache_.fetch(map, {page->first}, [this](const PageCache::Pins&) { --load_count_; });
+      }
+      page->second.cached->is_merge_requested = true;
       range.begin = page_range.end;
     } else {
       return false;
@@ -376,6 +471,10 @@ void MapUpdater::drop_page(BlockMap& map, Page page) {
 }
 
 void MapUpdater::handle_page_load(BlockMap& map, Page page) {
+  if (policy_.get_deferral_limit(map) != 0 && !page->second.is_damaged &&
+      !page->second.cached->is_merge_requested) {
+    return;  // A merge after each read would write as many pages as no deferral.
+  }
   Interval range = map.get_page_range(page);
   if (page->second.is_damaged && !map.is_removed && !map.is_covered_by_overlay(range)) {
     damaged_pages_.push_back({maps_.at(map.id), range});
@@ -385,8 +484,7 @@ void MapUpdater::handle_page_load(BlockMap& map, Page page) {
   if (page->second.is_damaged && map.is_removed) {
     replace_in_overlay(map, MapEntry::for_range(range, 0, EntryKind::kHole));
   } else if (!merge_range(map, range) || map.is_removed) {
-    map.needs_another_pass |= range.begin < map.merge_cursor;
-    enqueue(map);
+    request_merge(map, range);
   }
   has_background_release_ |= get_used_blocks() < used_blocks;
 }

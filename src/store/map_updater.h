@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "store/mapped_blocks.h"
+#include "store/merge_policy.h"
+#include "store/open.h"
 #include "store/page_cache.h"
 
 namespace catena {
@@ -17,10 +19,12 @@ struct DamagedPage {
 
 // Owns the block maps and makes every change to them. A change never waits: if its page cannot be
 // modified now, it enters the overlay, and a background merge loads the page and applies it.
+// While the MergePolicy defers merges, a cursor circles over each map and merges only the entries
+// beyond the map's limit. Entries without data are never deferred, because they free space.
 class MapUpdater {
  public:
-  MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases, std::uint64_t data_blocks,
-             std::size_t max_page_entries);
+  MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases, const StoreGeometry& geometry,
+             const StoreOptions& options);
 
   std::shared_ptr<BlockMap> create_map(VolumeId volume);
   // Releases the blocks of `map` in the background, and then unregisters it.
@@ -42,9 +46,14 @@ class MapUpdater {
   [[nodiscard]] const MapRegistry& get_maps() const { return maps_; }
   [[nodiscard]] MappedBlocks& get_mapped_blocks() { return mapped_; }
   [[nodiscard]] std::uint64_t get_overlay_size() const { return overlay_size_; }
+  // Returns whether appends and checkpoints must wait until more entries are merged.
+  [[nodiscard]] bool is_overlay_full() {
+    return overlay_size_ > policy_.get_overlay_limit(get_used_blocks()) && is_busy();
+  }
   [[nodiscard]] std::uint64_t get_used_blocks() {
     return mapped_.get_references().get_total() + overlay_data_count_;
   }
+  [[nodiscard]] const MergePolicy& get_policy() const { return policy_; }
   // Returns the damaged pages that were found since the previous call. Each is dropped once the
   // overlay covers its range.
   std::vector<DamagedPage> take_damaged_pages() { return std::exchange(damaged_pages_, {}); }
@@ -57,6 +66,8 @@ class MapUpdater {
   using Page = PageCache::Page;
 
   void enqueue(BlockMap& map);
+  [[nodiscard]] bool can_defer(const BlockMap& map, const MapEntry& entry) const;
+  void request_merge(BlockMap& map, Interval range);
   void replace_in_overlay(BlockMap& map, const MapEntry& entry);
   void remove_from_overlay(BlockMap& map, BlockMap::Overlay::iterator first, Interval range);
   Page find_or_create_page(BlockMap& map, std::uint64_t block);
@@ -67,6 +78,8 @@ class MapUpdater {
   [[nodiscard]] bool can_compact(const BlockMap& map, const PageSummary& summary) const;
 
   bool work_on_map(BlockMap& map);
+  bool merge_requested_ranges(BlockMap& map);
+  bool merge_excess_entries(BlockMap& map, std::uint64_t limit);
   bool merge_range(BlockMap& map, Interval& range);
   bool shrink_sparse_pages(BlockMap& map);
   bool require_pages(BlockMap& map, const PageKeys& keys);
@@ -82,6 +95,7 @@ class MapUpdater {
   PageCache& cache_;
   ReleaseQueue& releases_;
   std::size_t max_page_entries_;
+  MergePolicy policy_;
   MappedBlocks mapped_;
   MapRegistry maps_;
   std::uint64_t next_map_id_ = 0;

@@ -18,8 +18,8 @@ struct StoreIdentity {
 };
 
 struct StoreOptions {
-  // Block map pages of 4 KiB to keep in memory. 0 selects 600 MiB per TiB stored, and at least
-  // 64 MiB while the store is not idle.
+  // Memory for block map pages and deferred entries, in pages of 4 KiB. 0 selects 600 MiB per TiB
+  // stored, and at least 64 MiB while the store is not idle.
   std::uint64_t map_cache_pages = 0;
   // Entries per block map page, from 8; 0 selects as many as fit. Tests lower it to split and evict
   // pages with little data, and then raise StoreGeometry::page_blocks in proportion.
@@ -27,6 +27,9 @@ struct StoreOptions {
   // A group commit with at most this many data blocks copies them into the log, which makes it one
   // disk request. The default is 16, less with a small log, and 0 if the disk needs no flush.
   std::optional<std::uint32_t> max_inline_blocks;
+  // Used blocks per entry whose merge may be deferred, from 2. Tests lower it to defer with little
+  // data.
+  std::uint32_t blocks_per_deferred_entry = 64;
 };
 
 // In both functions `loop` and `disk` must outlive the operation and the store.

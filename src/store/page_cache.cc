@@ -106,7 +106,7 @@ void PageCache::remove_page(PageSummary& summary) {
 
 void PageCache::make_progress(std::uint64_t dirty_page_limit) {
   free_retired_locations(kMaxFreeSteps);
-  const std::uint64_t max_dirty_count = std::min(dirty_page_limit, max_page_count_ * 3 / 4);
+  const std::uint64_t max_dirty_count = std::min(dirty_page_limit, get_page_limit() * 3 / 4);
   while (dirty_.size() > max_dirty_count && write_count_ < kMaxWriteBatches) {
     write_dirty_pages();
   }
@@ -118,9 +118,13 @@ bool PageCache::needs_checkpoint() const {
          replaced_locations_.size() + kMaxPagesPerChange > count_available_locations();
 }
 
+std::uint64_t PageCache::count_map_pages() const {
+  return geometry_.page_blocks - replaced_locations_.size() - retiring_locations_.size() -
+         count_available_locations();
+}
+
 bool PageCache::is_area_nearly_full() const {
-  return replaced_locations_.size() + retiring_locations_.size() + count_available_locations() <
-         geometry_.page_blocks / 8;
+  return geometry_.page_blocks - count_map_pages() < geometry_.page_blocks / 8;
 }
 
 bool PageCache::is_area_full() const {
@@ -261,7 +265,7 @@ void PageCache::write_dirty_pages() {
 
 void PageCache::evict_clean_pages() {
   const std::size_t step_count = std::min(2 * clean_.size(), kMaxEvictionSteps);
-  for (std::size_t step = 0; !clean_.empty() && get_page_count() > max_page_count_; ++step) {
+  for (std::size_t step = 0; !clean_.empty() && get_page_count() > get_page_limit(); ++step) {
     if (step == step_count) {
       if (step == kMaxEvictionSteps) {
         io_.request_progress_after_poll();
@@ -276,6 +280,10 @@ void PageCache::evict_clean_pages() {
       clean_.pop_front();
     }
   }
+}
+
+std::uint64_t PageCache::get_page_limit() const {
+  return max_page_count_ - std::min(overlay_page_count_, max_page_count_ / 2);
 }
 
 // Returns the free locations that remain after each dirty page has received one.

@@ -116,13 +116,6 @@ void ReplicaIndex::encode_snapshot(EntryEncoder& encoder) const {
     for (const StoredRecord& record : replica.uncommitted_records) {
       encoder.add_record(volume, record);
     }
-    if (!map->overlay.empty()) {
-      const std::vector<MapEntry> entries(map->overlay.begin(), map->overlay.end());
-      encoder.add_entry(EntryType::kPut, volume, std::as_bytes(std::span(entries)));
-    }
-    if (map->is_complete) {
-      encoder.add_entry(EntryType::kComplete, volume);
-    }
   }
 }
 

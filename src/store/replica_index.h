@@ -43,7 +43,7 @@ class ReplicaIndex {
 
   // Applies an entry of the log. Returns false if it is invalid.
   bool replay(LogEntry& entry, std::uint64_t data_blocks);
-  // Encodes entries whose replay creates every map, in order of id, with everything but its pages.
+  // Encodes entries whose replay creates every replica and every map, empty and in order of id.
   void encode_snapshot(EntryEncoder& encoder) const;
 
  private:

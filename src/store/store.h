@@ -114,7 +114,7 @@ struct SpaceUsage {
   std::uint64_t capacity_blocks = 0;
   std::uint64_t withheld_blocks = 0;
   // Blocks that committed data occupies. Exact when the store is idle; under load it may still
-  // include blocks that were recently overwritten.
+  // include overwritten blocks: recent ones, and up to 1/64 of all while at most 90% are used.
   std::uint64_t used_blocks = 0;
   std::uint64_t uncommitted_blocks = 0;  // Blocks of uncommitted records and unfinished installs.
   std::uint64_t max_replica_count = 0;
@@ -160,6 +160,8 @@ class Store {
   // Returns the replicas that existed when the store was opened. Call once.
   virtual std::vector<RecoveredReplica> take_recovered_replicas() = 0;
   [[nodiscard]] virtual SpaceUsage get_space_usage() const = 0;
+  // Exact when the store is idle. Under load it may include recently overwritten blocks, and lack
+  // new ones up to 1/32 of the result. Tenants are charged by it, so it has no lasting excess.
   [[nodiscard]] virtual std::uint64_t get_used_blocks(VolumeId volume) const = 0;
   // Returns whether the metadata area can hold one more replica.
   [[nodiscard]] virtual bool can_add_replica() const = 0;

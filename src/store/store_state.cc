@@ -26,7 +26,7 @@ StoreState::StoreState(EventLoop& loop, Disk& disk, const Superblock& initial,
       io(loop, disk),
       data(io, initial.geometry.get_data_offset()),
       cache(io, initial.geometry, std::max<std::uint64_t>(options.map_cache_pages, 1)),
-      maps(io, cache, releases, initial.geometry.get_data_blocks(), options.max_page_entries),
+      maps(io, cache, releases, initial.geometry, options),
       replicas(maps, releases),
       log_end(initial.log_start) {}
 

@@ -12,6 +12,7 @@ namespace {
 // gets few, so that it does not delay foreground requests. New commits earn credit for more.
 constexpr std::size_t kBulkLoadCount = 8;
 constexpr std::size_t kMaxLoadCount = 64;
+constexpr std::size_t kMaxMergeBatchPages = 16;
 constexpr std::size_t kCreditPerEntry = 2;
 constexpr std::size_t kMaxLoadCredit = 4096;
 constexpr std::size_t kStepsPerIteration = 512;  // About 100 microseconds.
@@ -338,7 +339,12 @@ bool MapUpdater::merge_excess_entries(BlockMap& map, std::uint64_t limit) {
     }
     count_probe("store.deferred_merge");
     const std::uint64_t begin = std::max(map.merge_cursor, entry->get_begin());
-    Interval range{begin, map.get_page_range(find_or_create_page(map, begin)).end};
+    const auto page = find_or_create_page(map, begin);
+    if (page->second.cached == nullptr && !page->second.is_damaged && can_start_load()) {
+      map.merge_cursor = load_pages_to_merge(map, page);
+      continue;
+    }
+    Interval range{begin, map.get_page_range(page).end};
     const bool is_finished = merge_range(map, range);
     map.merge_cursor = is_finished ? range.end : range.begin;
     if (!is_finished) {
@@ -346,6 +352,31 @@ bool MapUpdater::merge_excess_entries(BlockMap& map, std::uint64_t limit) {
     }
   }
   return true;
+}
+
+// Loads the page `first` and the next ones that have overlay entries, up to a page that is cached or
+// damaged. Returns the end of the last one.
+std::uint64_t MapUpdater::load_pages_to_merge(BlockMap& map, Page first) {
+  const std::size_t max_count = std::min(kMaxMergeBatchPages, cache_.get_max_page_count() / 4);
+  PageKeys keys{first->first};
+  std::uint64_t end = map.get_page_range(first).end;
+  for (auto entry = map.overlay.lower_bound(end);
+       entry != map.overlay.end() && keys.size() < max_count;
+       entry = map.overlay.lower_bound(end)) {
+    const auto page = map.find_page(std::max(end, entry->get_begin()));
+    if (page->second.cached != nullptr || page->second.is_damaged) {
+      break;
+    }
+    keys.push_back(page->first);
+    end = map.get_page_range(page).end;
+  }
+  count_load(keys.size());
+  cache_.fetch(map, keys,
+               [this, count = keys.size()](const PageCache::Pins&) { load_count_ -= count; });
+  for (const std::uint32_t key : keys) {
+    map.pages.at(key).cached->is_merge_requested = true;
+  }
+  return end;
 }
 
 // Merges the overlay entries in `range` or starts loading their pages, and advances range.begin.
@@ -493,9 +524,9 @@ bool MapUpdater::can_start_load() const {
   return load_count_ < (load_credit_ != 0 ? kMaxLoadCount : kBulkLoadCount);
 }
 
-void MapUpdater::count_load() {
-  load_credit_ -= load_credit_ != 0 ? 1 : 0;
-  ++load_count_;
+void MapUpdater::count_load(std::size_t count) {
+  load_credit_ -= std::min(load_credit_, count);
+  load_count_ += count;
 }
 
 bool MapUpdater::consume_step() {

@@ -80,6 +80,7 @@ class MapUpdater {
   bool work_on_map(BlockMap& map);
   bool merge_requested_ranges(BlockMap& map);
   bool merge_excess_entries(BlockMap& map, std::uint64_t limit);
+  std::uint64_t load_pages_to_merge(BlockMap& map, Page first);
   bool merge_range(BlockMap& map, Interval& range);
   bool shrink_sparse_pages(BlockMap& map);
   bool require_pages(BlockMap& map, const PageKeys& keys);
@@ -88,7 +89,7 @@ class MapUpdater {
   void drop_page(BlockMap& map, Page page);
   void handle_page_load(BlockMap& map, Page page);
   [[nodiscard]] bool can_start_load() const;
-  void count_load();
+  void count_load(std::size_t count = 1);
   bool consume_step();
 
   StoreIo& io_;

@@ -60,10 +60,17 @@ void PageCache::fetch(BlockMap& map, const PageKeys& keys, FetchCallback callbac
     std::size_t pending_count = 0;
   };
   const auto fetch = std::make_shared<Fetch>(Fetch{std::move(callback), {}});
+  std::vector<CachedPage*> run;
+  Location run_location = 0;
   for (const std::uint32_t key : keys) {
     const auto page = map.pages.find(key);
     if (page->second.cached == nullptr) {
-      start_load(map, page);
+      add_page(map, page, State::kLoading);
+      if (page->second.stored.location != run_location + run.size()) {
+        read_adjacent_pages(run_location, std::exchange(run, {}));
+        run_location = page->second.stored.location;
+      }
+      run.push_back(page->second.cached);
     }
     CachedPage& cached = *page->second.cached;
     fetch->pins.push_back(*cached.position);
@@ -76,6 +83,7 @@ void PageCache::fetch(BlockMap& map, const PageKeys& keys, FetchCallback callbac
       });
     }
   }
+  read_adjacent_pages(run_location, std::move(run));
   CATENA_CHECK(fetch->pending_count != 0, "all {} pages are loaded", keys.size());
 }
 
@@ -196,9 +204,29 @@ void PageCache::release_location(PageSummary& summary) {
   }
 }
 
-void PageCache::start_load(BlockMap& map, Page page) {
-  add_page(map, page, State::kLoading);
-  read_page(*page->second.cached, 1);
+// A page that the shared request fails to deliver is read by itself.
+void PageCache::read_adjacent_pages(Location location, std::vector<CachedPage*> pages) {
+  if (pages.size() <= 1) {
+    std::ranges::for_each(pages, [this](CachedPage* cached) { read_page(*cached, 1); });
+    return;
+  }
+  count_probe("store.pages_read_together");
+  const Buffer blocks = Buffer::allocate_aligned(pages.size() * kBlockSize);
+  io_.read(geometry_.get_page_offset() + (location * kBlockSize), blocks,
+           [this, pages = std::move(pages), rest = blocks](const Status& status) mutable {
+             for (CachedPage* cached : pages) {
+               const Buffer block = rest.take_prefix(kBlockSize);
+               auto entries = status ? decode_loaded_page(*cached, block) : std::nullopt;
+               entries ? finish_load(*cached, std::move(entries)) : read_page(*cached, 1);
+             }
+           });
+}
+
+std::optional<std::vector<MapEntry>> PageCache::decode_loaded_page(const CachedPage& cached,
+                                                                   const Buffer& block) const {
+  const auto page = cached.map->pages.find(cached.first_block);
+  return decode_page(block, page->second, cached.map->get_page_range(page),
+                     geometry_.get_data_blocks());
 }
 
 void PageCache::read_page(CachedPage& cached, int attempt) {
@@ -207,10 +235,7 @@ void PageCache::read_page(CachedPage& cached, int attempt) {
   io_.read(
       geometry_.get_page_offset() + (location * kBlockSize), block,
       [this, &cached, block, attempt](const Status& status) {
-        const auto page = cached.map->pages.find(cached.first_block);
-        auto entries = status ? decode_page(block, page->second, cached.map->get_page_range(page),
-                                            geometry_.get_data_blocks())
-                              : std::nullopt;
+        auto entries = status ? decode_loaded_page(cached, block) : std::nullopt;
         if (!entries && attempt < kMaxDiskAttemptCount) {
           io_.retry_later(attempt, [this, &cached, attempt] { read_page(cached, attempt + 1); });
         } else {
@@ -240,14 +265,20 @@ void PageCache::finish_load(CachedPage& cached, std::optional<std::vector<MapEnt
 
 void PageCache::write_dirty_pages() {
   std::vector<std::pair<std::shared_ptr<CachedPage>, Location>> batch;
-  while (!dirty_.empty() && batch.size() < kWriteBatchPages) {
-    CachedPage& cached = *dirty_.front();
+  for (auto page = dirty_.begin(); page != dirty_.end() && batch.size() < kWriteBatchPages; ++page) {
+    batch.emplace_back(*page, kNoLocation);
+  }
+  // Neighbours get adjacent locations, so that one request can load them again.
+  std::ranges::sort(batch, {}, [](const auto& item) {
+    return std::pair(item.first->map->id, item.first->first_block);
+  });
+  for (auto& [page, location] : batch) {
+    CachedPage& cached = *page;
     PageSummary& summary = cached.map->pages.at(cached.first_block);
-    const Location location = allocator_->allocate();
+    location = allocator_->allocate();
     const ByteSpan block = runs_.add_block(location, std::as_bytes(std::span(cached.entries)));
     summary.stored = {location, compute_crc32c(block)};
     summary.write_generation = generation_;
-    batch.emplace_back(dirty_.front(), location);
     set_state(cached, State::kWriting);
   }
   ++write_count_;

@@ -73,8 +73,9 @@ class PageCache {
   void set_state(CachedPage& page, CachedPage::State state);
   void add_page(BlockMap& map, Page page, CachedPage::State state);
   void release_location(PageSummary& summary);
-  void start_load(BlockMap& map, Page page);
+  void read_adjacent_pages(Location location, std::vector<CachedPage*> pages);
   void read_page(CachedPage& cached, int attempt);
+  [[nodiscard]] std::optional<std::vector<MapEntry>> decode_loaded_page(const CachedPage& cached, const Buffer& block) const;
   void finish_load(CachedPage& cached, std::optional<std::vector<MapEntry>> entries);
   void write_dirty_pages();
   void evict_clean_pages();

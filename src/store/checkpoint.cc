@@ -12,6 +12,8 @@ constexpr std::size_t kChunkSize = 256 * kKiB;
 // A million records of one block, which take one to two seconds to replay.
 constexpr std::uint64_t kMaxReplayWork = 3U << 20U;
 constexpr std::uint64_t kMaxCheckpointPages = count_blocks(64 * kMiB);
+// Bounds the memory of an increment. Groups of one write have entries of about 1/40 of their size.
+constexpr std::uint64_t kLogBytesPerIncrementByte = 32;
 // A page from a deferred merge is unlikely to change again soon.
 constexpr std::uint64_t kMaxDirtyPagesWhileDeferring = 128;
 
@@ -34,12 +36,17 @@ class CheckpointReader {
       case EntryType::kSweepPending:
         mapped_.request_sweep();
         return true;
+      case EntryType::kPadding:
+        return true;
       default:
         return state_.replicas.replay(entry, geometry_.get_data_blocks());
     }
   }
 
-  void finish() { state_.cache.start_allocating(std::move(page_locations_)); }
+  void finish() {
+    state_.cache.start_allocating(std::move(page_locations_));
+    state_.releases.discard_open_batch();  // The allocator is built from the final state.
+  }
 
  private:
   bool restore_pages(LogEntry& entry) {
@@ -98,6 +105,10 @@ class CheckpointReader {
   ReferenceCounts page_locations_;
 };
 
+std::size_t get_max_increment_size(const StoreGeometry& geometry) {
+  return geometry.log_blocks * kBlockSize / kLogBytesPerIncrementByte;
+}
+
 }  // namespace
 
 Status restore_checkpoint(StoreState& state, const Buffer& checkpoint) {
@@ -106,6 +117,11 @@ Status restore_checkpoint(StoreState& state, const Buffer& checkpoint) {
       parse_entries(checkpoint, [&](LogEntry& entry) { return reader.restore_entry(entry); }));
   reader.finish();
   return {};
+}
+
+CheckpointWriter::CheckpointWriter(StoreState& state, Journal& journal)
+    : state_(state), journal_(journal) {
+  journal_.set_payload_handler([this](ByteSpan entries) { extend_increment(entries); });
 }
 
 void CheckpointWriter::make_progress() {
@@ -157,15 +173,53 @@ bool CheckpointWriter::is_due() const {
 }
 
 void CheckpointWriter::start() {
+  next_superblock_ = state_.superblock;
+  next_superblock_.log_start = journal_.cut_log();
+  written_size_ = 0;
+  extend_increment({});  // The limit is known only since the previous checkpoint ended.
+  is_increment_ = increment_ && replay_work_ < kMaxReplayWork && !state_.cache.needs_checkpoint();
+  if (is_increment_) {
+    count_probe("store.checkpoint_increment");
+    phase_ = Phase::kWritingRemainder;
+    next_superblock_.checkpoint_sequence += 2;  // Selects the same slot.
+    encoder_ = std::move(*increment_);
+    add_padding();
+  } else {
+    start_full_checkpoint();
+  }
+  increment_.emplace().reserve(get_max_increment_size(next_superblock_.geometry) + (2 * kBlockSize));
+}
+
+void CheckpointWriter::extend_increment(ByteSpan entries) {
+  if (!increment_) {
+    return;
+  }
+  const std::size_t size = increment_->size() + entries.size();
+  const std::uint64_t total_size = state_.superblock.checkpoint_size + size + sizeof(EntryHeader);
+  if (size > get_max_increment_size(state_.superblock.geometry) ||
+      (phase_ == Phase::kIdle && total_size > max_checkpoint_size_)) {
+    increment_.reset();
+  } else {
+    increment_->add_entries(entries);
+  }
+}
+
+// Ends the encoded bytes at a block boundary, so that an increment rewrites no earlier sector.
+void CheckpointWriter::add_padding() {
+  const std::uint64_t size =
+      next_superblock_.checkpoint_size + encoder_.size() - written_size_ + sizeof(EntryHeader);
+  const std::vector<std::byte> zeroes((count_blocks(size) * kBlockSize) - size);
+  encoder_.add_entry(EntryType::kPadding, 0, zeroes);
+}
+
+void CheckpointWriter::start_full_checkpoint() {
   count_probe("store.checkpoint");
   phase_ = Phase::kWritingPages;
   replay_work_ = 0;
   state_.maps.set_frozen(true);
-  next_superblock_ = state_.superblock;
   ++next_superblock_.checkpoint_sequence;
   next_superblock_.checkpoint_size = 0;
   next_superblock_.checkpoint_checksum = 0;
-  next_superblock_.log_start = journal_.cut_log();
   state_.replicas.encode_snapshot(encoder_);
   for (const auto& [id, map] : state_.maps.get_maps()) {
     const auto overlay =
@@ -175,7 +229,6 @@ void CheckpointWriter::start() {
   }
   map_index_ = 0;
   word_index_ = 0;
-  written_size_ = 0;
 }
 
 // Encodes part of one map. Returns false if none is left.
@@ -237,6 +290,7 @@ void CheckpointWriter::finish_encoding() {
   if (mapped.is_sweep_pending()) {
     encoder_.add_entry(EntryType::kSweepPending, 0);
   }
+  add_padding();
   maps_.clear();
   state_.cache.advance_generation();
   state_.maps.set_frozen(false);
@@ -254,8 +308,8 @@ void CheckpointWriter::write_chunk() {
                                                      geometry.checkpoint_blocks * kBlockSize)});
     return;
   }
-  const Buffer chunk = Buffer::allocate_aligned(count_blocks(bytes.size()) * kBlockSize);
-  std::fill(copy_bytes(bytes, chunk.data()), chunk.data() + chunk.size(), std::byte{0});
+  const Buffer chunk = Buffer::allocate_aligned(bytes.size());
+  copy_bytes(bytes, chunk.data());
   next_superblock_.checkpoint_size += bytes.size();
   next_superblock_.checkpoint_checksum =
       compute_crc32c(bytes, next_superblock_.checkpoint_checksum);
@@ -270,7 +324,11 @@ void CheckpointWriter::commit() {
   state_.io.flush([this] {
     state_.io.write(0, encode_superblock(next_superblock_), Durability::kDurable, [this] {
       state_.superblock = next_superblock_;
-      state_.cache.finish_checkpoint();
+      if (!is_increment_) {
+        state_.cache.finish_checkpoint();
+        max_checkpoint_size_ = std::min(2 * next_superblock_.checkpoint_size,
+                                        next_superblock_.geometry.checkpoint_blocks * kBlockSize);
+      }
       phase_ = Phase::kIdle;
     });
   });

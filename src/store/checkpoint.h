@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "store/journal.h"
@@ -11,9 +12,13 @@ namespace catena {
 
 // Writes checkpoints in the background, so that the log before them can be reused. The pages are
 // frozen while they are written; commits meanwhile enter the overlays.
+//
+// Small groups fill the log mostly with padding and inline data. If their entries are small beside
+// the checkpoint, they are appended to it as an increment instead. Recovery replays an increment
+// like the log, so it changes nothing about pages or their locations.
 class CheckpointWriter {
  public:
-  CheckpointWriter(StoreState& state, Journal& journal) : state_(state), journal_(journal) {}
+  CheckpointWriter(StoreState& state, Journal& journal);
 
   // Counts work that recovery would have to repeat: 1 for a map entry, and 2 more for a record.
   void add_replay_work(std::uint64_t work) { replay_work_ += work; }
@@ -41,6 +46,9 @@ class CheckpointWriter {
 
   [[nodiscard]] bool is_due() const;
   void start();
+  void start_full_checkpoint();
+  void extend_increment(ByteSpan entries);
+  void add_padding();
   bool encode_map();
   void encode_overlay(MapSnapshot& snapshot);
   void encode_pages(const BlockMap::Directory& pages);
@@ -53,6 +61,11 @@ class CheckpointWriter {
   Journal& journal_;
   Phase phase_ = Phase::kIdle;
   std::uint64_t replay_work_ = 0;
+
+  // All entries in the log since the last checkpoint or increment started, unless they are too many.
+  std::optional<EntryEncoder> increment_;
+  std::uint64_t max_checkpoint_size_ = 0;  // With its increments.
+  bool is_increment_ = false;              // Whether an increment is being written.
 
   Superblock next_superblock_;
   std::vector<MapSnapshot> maps_;

@@ -430,7 +430,7 @@ TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
   for (const char* probe :
        {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
         "store.bulk_waited", "store.pages_joined", "store.tombstones_compacted",
- "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved", "store.pages_read_together"}) {
+ "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved", "store.checkpoint_increment", "store.pages_read_together"}) {
     EXPECT_TRUE(seed_count < 100 || get_probe_counts()[probe] > 0) << probe;
   }
 }

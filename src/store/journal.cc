@@ -77,6 +77,7 @@ void Journal::seal_group() {
   const bool is_inline = open_blocks_.size() <= max_inline_blocks_ &&
                          has_free_space(0, open_blocks_.size() * kBlockSize);
   const ByteSpan payload = entries_.finish();
+  payload_handler_(payload);
   Group& group = groups_.emplace_back();
   group.header = {
       .disk_id = superblock_.disk_id,

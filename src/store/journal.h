@@ -19,8 +19,12 @@ namespace catena {
 // writes an empty group to confirm the last one.
 class Journal {
  public:
+  using PayloadHandler = std::move_only_function<void(ByteSpan)>;
+
   Journal(StoreState& state, BlockAllocator allocator);
 
+  // `handler` receives the entries of each group when it is sealed.
+  void set_payload_handler(PayloadHandler handler) { payload_handler_ = std::move(handler); }
   // Returns the size above which a group is sealed. No single entry is much larger.
   [[nodiscard]] std::size_t get_group_size_limit() const { return group_size_limit_; }
   [[nodiscard]] bool has_free_space(std::uint64_t block_count, std::size_t entry_size) const;
@@ -79,6 +83,7 @@ class Journal {
   std::size_t max_inline_blocks_;
   std::size_t max_unflushed_blocks_;  // Bounds the delay until released blocks are reused.
 
+  PayloadHandler payload_handler_;
   GroupEncoder entries_;
   std::vector<ByteSpan> open_blocks_;
   RunBuilder log_blocks_;

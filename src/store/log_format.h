@@ -32,6 +32,7 @@ enum class EntryType : std::uint32_t {
   kSweepPending,
   // The following occur anywhere.
   kAppend,
+  kPadding,  // Only in checkpoints.
 };
 
 struct EntryHeader {
@@ -94,6 +95,8 @@ class EntryEncoder {
  public:
   void add_entry(EntryType type, std::uint64_t key, ByteSpan first = {}, ByteSpan second = {});
   void add_record(VolumeId volume, const StoredRecord& record);
+  void add_entries(ByteSpan entries) { bytes_.append(to_string_view(entries)); }
+  void reserve(std::size_t size) { bytes_.reserve(size); }
   // Moves the entries of `other` to the end of this encoder.
   void splice(EntryEncoder& other);
   void erase_prefix(std::size_t size) { bytes_.erase(0, size); }

@@ -17,6 +17,13 @@ void add_if_selected(const MapEntry& entry, Interval range, MapLookup& lookup) {
   }
 }
 
+// Returns the entry for `range` of a damaged page. With max_version=0 the page held no write, so
+// nothing is lost. No scan would select a lost entry of that version for repair.
+MapEntry make_substitute_entry(const PageSummary& summary, Interval range) {
+  return MapEntry::for_range(range, summary.max_version,
+                             summary.max_version == 0 ? EntryKind::kTombstone : EntryKind::kLost);
+}
+
 }  // namespace
 
 Interval BlockMap::get_page_range(Directory::const_iterator page) const {
@@ -46,8 +53,7 @@ std::vector<MapEntry> BlockMap::list_lost_entries(std::uint32_t page_key,
     const std::uint64_t end =
         newer == overlay.end() ? range.end : std::min(range.end, newer->get_begin());
     if (range.begin < end) {
-      entries.push_back(
-          MapEntry::for_range({range.begin, end}, page->second.max_version, EntryKind::kLost));
+      entries.push_back(make_substitute_entry(page->second, {range.begin, end}));
     }
     range.begin = newer == overlay.end() ? range.end : (newer++)->get_end();
   }
@@ -92,8 +98,7 @@ std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
     return range.end;
   }
   if (summary.is_damaged) {
-    add_if_selected(MapEntry::for_range(range, summary.max_version, EntryKind::kLost), range,
-                    lookup);
+    add_if_selected(make_substitute_entry(summary, range), range, lookup);
     return range.end;
   }
   if (lookup.page_keys.empty() || lookup.page_keys.back() != page->first) {

@@ -222,14 +222,16 @@ class CrashRun {
         content.is_data ? make_test_blocks(range, content.version) : BlockData()};
     const bool is_concurrent = draw(4) == 0;
     const Status status = harness_.wait_for<void>([&](auto done) {
-      harness_.store->install(volume, batch, blocks.size(), std::move(done));
+      harness_.store->install(volume, batch, blocks.size(), [=, this](Status result) {
+        fill_blocks(volume, model_[volume], range, content);  // Before a later read completes.
+        done(std::move(result));
+      });
       for (int count = 0; is_concurrent && count < 4; ++count) {
         append(volume);
         commit(volume);
       }
     });
     ASSERT_TRUE(status) << status.error().message;
-    fill_blocks(volume, model_[volume], range, content);
     if (is_concurrent) {
       wait_until_durable();  // The order of the install among those mutations is unspecified.
     }

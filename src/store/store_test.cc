@@ -395,6 +395,17 @@ TEST(StoreDamageTest, RemovingAReplicaWithDamagedPagesFreesItsBlocks) {
   EXPECT_GT(test.release_count, 0);
 }
 
+TEST(StoreDamageTest, DamagedPageWithoutAnyWriteLosesNothing) {
+  TestStore test;
+  ASSERT_TRUE(test.install(kVolume, {{{0, 100, 0, ExtentKind::kTombstone}}, {}}, 0));
+  test.force_checkpoint();
+  test.damage_blocks({test.geometry.get_page_offset(), test.geometry.get_data_offset()});
+  ASSERT_TRUE(test.restart());
+  EXPECT_EQ(test.read_version(7), 0);
+  EXPECT_EQ(test.damaged_ranges.size(), 1);
+  test.expect_clean(0);
+}
+
 TEST(StoreDamageTest, WriteErrorFailsTheStoreAndNoSyncCompletes) {
   TestStore test;
   test.disk->get_faults().write_error_probability = 1;

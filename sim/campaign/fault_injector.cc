@@ -475,6 +475,7 @@ void FaultInjector::fail_disk_requests(NodeId /*node*/) {
   MemoryDiskFaults faults = get_normal_disk_faults();
   (random_.draw_chance(0.5) ? faults.read_error_probability : faults.write_error_probability) =
       random_.draw_choice({0.05, 0.5, 1.0});
+  is_victim_damaged_ |= faults.read_error_probability != 0;  // An unreadable map page is lost.
   set_disk_faults(victim_, faults);
   run_later(draw_fault_duration(), [this] {
     set_disk_faults(victim_, get_normal_disk_faults());

@@ -38,7 +38,7 @@ struct CachedPage {
 
   std::vector<MapEntry> entries;  // Sorted and disjoint.
   State state = State::kLoading;
-  bool is_referenced = true;  // Used since the eviction clock last passed.
+  bool is_referenced = true;        // Used since the eviction clock last passed.
   bool is_merge_requested = false;  // The overlay's entries are merged when the load ends.
   std::uint32_t first_block = 0;
   BlockMap* map = nullptr;
@@ -95,7 +95,7 @@ struct BlockMap {
   Directory pages;                // Empty if the replica has no merged entry.
   std::uint64_t used_blocks = 0;  // Data entries in the overlay and in the pages.
   std::uint64_t overlay_data_count = 0;
-  bool is_complete = false;       // See Store::mark_complete.
+  bool is_complete = false;  // See Store::mark_complete.
   bool is_removed = false;
 
   // State of the MapUpdater.

@@ -187,7 +187,8 @@ void CheckpointWriter::start() {
   } else {
     start_full_checkpoint();
   }
-  increment_.emplace().reserve(get_max_increment_size(next_superblock_.geometry) + (2 * kBlockSize));
+  increment_.emplace().reserve(get_max_increment_size(next_superblock_.geometry) +
+                               (2 * kBlockSize));
 }
 
 void CheckpointWriter::extend_increment(ByteSpan entries) {

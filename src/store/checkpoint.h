@@ -62,7 +62,8 @@ class CheckpointWriter {
   Phase phase_ = Phase::kIdle;
   std::uint64_t replay_work_ = 0;
 
-  // All entries in the log since the last checkpoint or increment started, unless they are too many.
+  // All entries in the log since the last checkpoint or increment started, unless they are too
+  // many.
   std::optional<EntryEncoder> increment_;
   std::uint64_t max_checkpoint_size_ = 0;  // With its increments.
   bool is_increment_ = false;              // Whether an increment is being written.

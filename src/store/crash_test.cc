@@ -80,7 +80,7 @@ class CrashRun {
       : random_(seed),
         harness_(make_geometry(),
                  {1 + draw(12), static_cast<std::uint32_t>(8 + draw(24)), draw(3) * draw(8),
- static_cast<std::uint32_t>(2U << (seed % 4))},
+                  static_cast<std::uint32_t>(2U << (seed % 4))},
                  seed) {}
 
   void run() {
@@ -432,7 +432,8 @@ TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
   for (const char* probe :
        {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
         "store.bulk_waited", "store.pages_joined", "store.tombstones_compacted",
- "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved", "store.checkpoint_increment", "store.pages_read_together"}) {
+        "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved",
+        "store.checkpoint_increment", "store.pages_read_together"}) {
     EXPECT_TRUE(seed_count < 100 || get_probe_counts()[probe] > 0) << probe;
   }
 }

@@ -63,7 +63,8 @@ class DeferralTest : public testing::Test, public StoreHarness {
     ASSERT_TRUE(open());
     for (std::uint64_t block = 0; block < versions_.size(); ++block) {
       Buffer data = read(kVolume, {block, block + 1}).value().blocks.data;
-      const LogIndex version = data.empty() ? 0 : data.take_value<std::array<LogIndex, 2>>()->back();
+      const LogIndex version =
+          data.empty() ? 0 : data.take_value<std::array<LogIndex, 2>>()->back();
       ASSERT_EQ(version, versions_[block]);
     }
   }

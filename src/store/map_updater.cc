@@ -182,8 +182,9 @@ void MapUpdater::remove_from_overlay(BlockMap& map, BlockMap::Overlay::iterator 
                                      Interval range) {
   overlay_size_ -= map.overlay.size();
   erase_range(map.overlay, first, range, [&](const MapEntry&) {
---map.overlay_data_count;
- --overlay_data_count_; });
+    --map.overlay_data_count;
+    --overlay_data_count_;
+  });
   overlay_size_ += map.overlay.size();
 }
 
@@ -354,8 +355,8 @@ bool MapUpdater::merge_excess_entries(BlockMap& map, std::uint64_t limit) {
   return true;
 }
 
-// Loads the page `first` and the next ones that have overlay entries, up to a page that is cached or
-// damaged. Returns the end of the last one.
+// Loads the page `first` and the next ones that have overlay entries, up to a page that is cached
+// or damaged. Returns the end of the last one.
 std::uint64_t MapUpdater::load_pages_to_merge(BlockMap& map, Page first) {
   const std::size_t max_count = std::min(kMaxMergeBatchPages, cache_.get_max_page_count() / 4);
   PageKeys keys{first->first};

@@ -28,8 +28,7 @@ void MergePolicy::record_put() {
 
 bool MergePolicy::update(std::uint64_t used_blocks, std::uint64_t overlay_size) {
   const bool was_deferring = is_deferring();
-  if (!timer_.is_running() || is_suspended_ || used_blocks == 0 ||
-      !is_map_larger_than_cache() ||
+  if (!timer_.is_running() || is_suspended_ || used_blocks == 0 || !is_map_larger_than_cache() ||
       used_blocks * 100 > geometry_.capacity_blocks * kMaxUsedPercent ||
       overlay_size > get_overlay_limit(used_blocks)) {
     entries_per_block_ = 0;

@@ -25,8 +25,8 @@ TEST(OverlaySnapshotTest, ListsEachOriginalEntryOnceDespiteConcurrentReplacement
     const auto replace_ranges = [&](std::uint64_t count, OverlaySnapshot* snapshot) {
       for (; count != 0; --count) {
         const std::uint64_t begin = random() % 100;
-        const Interval range{begin, random() % 64 == 0 ? kMaxVolumeBlockCount
-                                                       : begin + 1 + (random() % 4 / 3 * 9)};
+        const Interval range{
+            begin, random() % 64 == 0 ? kMaxVolumeBlockCount : begin + 1 + (random() % 4 / 3 * 9)};
         if (snapshot != nullptr) {
           snapshot->prepare_replacement(range);
         }

@@ -232,16 +232,16 @@ std::optional<std::vector<MapEntry>> PageCache::decode_loaded_page(const CachedP
 void PageCache::read_page(CachedPage& cached, int attempt) {
   const Location location = cached.map->pages.at(cached.first_block).stored.location;
   const Buffer block = Buffer::allocate_aligned(kBlockSize);
-  io_.read(
-      geometry_.get_page_offset() + (location * kBlockSize), block,
-      [this, &cached, block, attempt](const Status& status) {
-        auto entries = status ? decode_loaded_page(cached, block) : std::nullopt;
-        if (!entries && attempt < kMaxDiskAttemptCount) {
-          io_.retry_later(attempt, [this, &cached, attempt] { read_page(cached, attempt + 1); });
-        } else {
-          finish_load(cached, std::move(entries));
-        }
-      });
+  io_.read(geometry_.get_page_offset() + (location * kBlockSize), block,
+           [this, &cached, block, attempt](const Status& status) {
+             auto entries = status ? decode_loaded_page(cached, block) : std::nullopt;
+             if (!entries && attempt < kMaxDiskAttemptCount) {
+               io_.retry_later(attempt,
+                               [this, &cached, attempt] { read_page(cached, attempt + 1); });
+             } else {
+               finish_load(cached, std::move(entries));
+             }
+           });
 }
 
 void PageCache::finish_load(CachedPage& cached, std::optional<std::vector<MapEntry>> entries) {
@@ -265,7 +265,8 @@ void PageCache::finish_load(CachedPage& cached, std::optional<std::vector<MapEnt
 
 void PageCache::write_dirty_pages() {
   std::vector<std::pair<std::shared_ptr<CachedPage>, Location>> batch;
-  for (auto page = dirty_.begin(); page != dirty_.end() && batch.size() < kWriteBatchPages; ++page) {
+  for (auto page = dirty_.begin(); page != dirty_.end() && batch.size() < kWriteBatchPages;
+       ++page) {
     batch.emplace_back(*page, kNoLocation);
   }
   // Neighbours get adjacent locations, so that one request can load them again.

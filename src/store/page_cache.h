@@ -75,7 +75,8 @@ class PageCache {
   void release_location(PageSummary& summary);
   void read_adjacent_pages(Location location, std::vector<CachedPage*> pages);
   void read_page(CachedPage& cached, int attempt);
-  [[nodiscard]] std::optional<std::vector<MapEntry>> decode_loaded_page(const CachedPage& cached, const Buffer& block) const;
+  [[nodiscard]] std::optional<std::vector<MapEntry>> decode_loaded_page(const CachedPage& cached,
+                                                                        const Buffer& block) const;
   void finish_load(CachedPage& cached, std::optional<std::vector<MapEntry>> entries);
   void write_dirty_pages();
   void evict_clean_pages();

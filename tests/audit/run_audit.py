@@ -32,6 +32,7 @@ SCENARIO_WEIGHTS = {
     scenarios.overlap_faults: 3,
     scenarios.fail_one_server: 3,
     scenarios.isolate_tail_with_reader: 2,
+    scenarios.isolate_tail_from_servers: 2,
     scenarios.kill_cluster: 1,
     scenarios.wipe_two_members: 1,
     scenarios.wipe_survivor: 2,

@@ -8,8 +8,9 @@ from typing import Callable
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from operator_client import AuditError, wait_until
 from transient_faults import (TRANSIENT_FAULTS, Fault, choose_victims, delay_flushes,
-                              inject_immediately, isolate_config_hosts, partition_nodes,
-                              pause_nodes, record_fault, reset_connections, stop_nodes)
+                              filter_links, inject_immediately, isolate_config_hosts,
+                              partition_nodes, pause_nodes, record_fault, reset_connections,
+                              stop_nodes)
 
 # Long enough for the disk requests of a paused process to complete.
 DISK_IDLE_SECONDS = 0.2
@@ -70,6 +71,22 @@ def isolate_tail_with_reader(run: AuditRun) -> None:
     chain = run.cluster.get_chains()[run.random.choice(run.volumes)]
     with partition_nodes(run, [*chain[-run.random.randint(1, 2):], run.reader_gateway]):
         run.sleep_randomly(3, 5)
+
+
+def isolate_tail_from_servers(run: AuditRun) -> None:
+    """Leave a tail to the reading gateway alone, which may or may not hear of its removal."""
+    cluster, reader = run.cluster, run.reader_gateway
+    for hidden_roles in (["storage"], ["config"], []):
+        tail = cluster.get_chains()[run.random.choice(run.volumes)][-1]
+        peers = [node for node in cluster.nodes if node not in (tail, reader)]
+        hidden_nodes = [node for node in cluster.list_nodes(*hidden_roles) if node != tail]
+        with contextlib.ExitStack() as faults:
+            faults.enter_context(filter_links(run, "partial partition", [tail], peers, "drop"))
+            if hidden_nodes:
+                faults.enter_context(filter_links(run, "partial partition", hidden_nodes, [reader],
+                                                  "drop", is_one_way=run.random.random() < 0.5))
+            run.sleep_randomly(1.5, 3)
+        run.wait_for_healing()
 
 
 def remove_isolated_server(run: AuditRun) -> None:

@@ -23,25 +23,22 @@ bool is_healthy(const admin::ClusterStatus& status) {
          status.config().queued_chain_changes() == 0;
 }
 
-// Fails unless the store is clean.
-Result<StoreReport> check_disk(Cluster& cluster, DiskImage snapshot) {
-  World& world = cluster.get_world();
+// Fails unless the store is clean apart from lost ranges.
+Result<StoreReport> check_disk(World& world, DiskImage snapshot) {
   SimulatedLoop loop(world);
   MemoryDisk disk(loop, snapshot);
   std::optional<Result<StoreReport>> report;
   check_store(loop, disk, [&](Result<StoreReport> result) { report = std::move(result); });
   require(world.run_until([&] { return report.has_value(); }, kLivenessTimeout),
           "liveness: a store check did not finish");
-  Result<StoreReport>& result = *report;
-  if (result && cluster.allows_lost_ranges) {
-    result->lost_ranges = 0;
-  }
-  if (result && !result->is_clean()) {
+  if (const Result<StoreReport>& result = *report;
+      result && result->leaked_blocks + result->misallocated_blocks + result->damaged_blocks +
+                        result->damaged_pages !=
+                    0) {
     return make_error(ErrorCode::kCorruption,
-                      "leaked_blocks={} misallocated_blocks={} damaged_blocks={} damaged_pages={} "
-                      "lost_ranges={}",
+                      "leaked_blocks={} misallocated_blocks={} damaged_blocks={} damaged_pages={}",
                       result->leaked_blocks, result->misallocated_blocks, result->damaged_blocks,
-                      result->damaged_pages, result->lost_ranges);
+                      result->damaged_pages);
   }
   return std::move(*report);
 }
@@ -57,7 +54,7 @@ ReplicaReports check_disks(Cluster& cluster) {
   }
   ReplicaReports replicas;
   for (auto& [id, snapshot] : snapshots) {
-    const Result<StoreReport> report = check_disk(cluster, std::move(snapshot));
+    const Result<StoreReport> report = check_disk(cluster.get_world(), std::move(snapshot));
     require(report.has_value(), "store check: {}: {}", id, report ? "" : report.error().message);
     for (const ReplicaReport& replica : report->replicas) {
       replicas[{replica.volume, id}] = replica;
@@ -87,6 +84,12 @@ Status check_copies(const proto::Volume& volume, ReplicaReports& replicas) {
 
 Status check_replicas(Cluster& cluster) {
   ReplicaReports replicas = check_disks(cluster);
+  for (const auto& [key, replica] : replicas) {
+    if (replica.lost_ranges != 0 && !cluster.allows_lost_ranges) {
+      return make_error(ErrorCode::kCorruption, "{} has lost_ranges={} in volume={}", key.second,
+                        replica.lost_ranges, replica.volume);
+    }
+  }
   for (const auto& [name, volume] : cluster.get_metadata().get_volume_names()) {
     CATENA_RETURN_IF_ERROR(
         check_copies(cluster.get_metadata().find_volume(volume)->volume(), replicas));
@@ -158,7 +161,11 @@ void scrub_until_repaired(Cluster& cluster, NodeId server) {
     if (node.is_decommissioned) {
       return {};
     }
-    const Result<StoreReport> report = check_disk(cluster, node.image);
+    const Result<StoreReport> report = check_disk(cluster.get_world(), node.image);
+    if (report && report->lost_ranges != 0 && !cluster.allows_lost_ranges) {
+      return make_error(ErrorCode::kCorruption, "{} has lost_ranges={}", server,
+                        report->lost_ranges);
+    }
     return report ? Status()
                   : make_error(ErrorCode::kCorruption, "{} has {}", server, report.error().message);
   });

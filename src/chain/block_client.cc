@@ -69,6 +69,11 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
   message.set_max_continuation_count(query.max_continuation_count);
   message.set_is_repair(query.is_repair);
   *message.mutable_rollbacks() = query.rollbacks;
+  for (const proto::RetainedReplica& retained : query.retained) {
+    if (NodeId{retained.server()} == peer) {
+      *message.mutable_retained() = retained;
+    }
+  }
   send_protobuf(transport_, peer, Lane::kBulk, MessageType::kBlockRequest, message);
 
   Request& request = requests_.try_emplace(request_id, loop_).first->second;

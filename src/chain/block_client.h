@@ -22,6 +22,7 @@ struct BlockQuery {
   std::uint32_t max_continuation_count = 0;  // Further batches that the source may send unasked.
   bool is_repair = false;                    // See proto::BlockRequest.
   Rollbacks rollbacks;
+  google::protobuf::RepeatedPtrField<proto::RetainedReplica> retained;  // Of a repair.
 };
 
 struct FetchedBlocks {

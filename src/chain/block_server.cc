@@ -117,6 +117,9 @@ void BlockServer::handle_request(NodeId sender, proto::BlockRequest request) {
   if (!is_valid(request)) {
     return;
   }
+  if (Replica* replica = request.has_retained() ? find_replica_(request.volume_id()) : nullptr) {
+    replica->commit_retained_records(request.retained());
+  }
   if (request.grant_id() == 0) {
     load_reply({sender, std::move(request)}, ReplyLimits(kMinGrantBurstBytes),
                [this](const Reply& reply) { send(reply); });

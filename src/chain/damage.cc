@@ -23,7 +23,8 @@ BlockQuery make_repair_query(const ReplicaLog& log, Interval range) {
           .range = range,
           .versions = get_all_versions(),
           .is_repair = true,
-          .rollbacks = log.get_activation().rollbacks()};
+          .rollbacks = log.get_activation().rollbacks(),
+          .retained = log.get_activation().retained()};
 }
 
 BlockBatch make_repair_batch(std::uint64_t first_block, FetchedBlocks& fetched,

@@ -322,6 +322,18 @@ void Replica::handle_lease_request(NodeId sender, Lease lease) {
                           get_object_bytes(lease));
 }
 
+void Replica::commit_retained_records(const proto::RetainedReplica& retained) {
+  if (!log_ || log_fetcher_ || get_prepared_epoch() != retained.dropped_from_epoch()) {
+    return;
+  }
+  if (const LogIndex index = std::min(log_->get_last_index(), retained.base_index());
+      index > log_->get_commit_index()) {
+    count_probe("chain.retained_records_committed");
+    stop_service();
+    log_->commit_through(index);
+  }
+}
+
 void Replica::handle_damage(const IntervalSet& blocks) {
   if (log_) {
     record_damage(context_, *log_, blocks);

@@ -37,6 +37,9 @@ class Replica {
   void handle_log_reply(NodeId sender, const LogReply& reply, Buffer body);
   void handle_lease_request(NodeId sender, Lease lease);
   void handle_damage(const IntervalSet& blocks);
+  // Commits the records that the chain committed when it dropped this replica, so that they can
+  // repair a member. They may be the only other copy of an acknowledged write.
+  void commit_retained_records(const proto::RetainedReplica& retained);
   void handle_connection_closed(NodeId peer, Lane lane);
 
   // Returns whether `epoch` is prepared, is not active yet, and has space for another held request.

@@ -21,7 +21,9 @@ void Scrub::run() {
 void Scrub::compare_next_range() {
   comparable_versions_ = get_log().get_coverage();
   if (remaining_blocks_.empty() || comparable_versions_.empty()) {
-    if (is_source_exhausted_ && damage_sequence_ == get_log().get_damage_sequence()) {
+    // A replica that covers nothing yet has asked for nothing.
+    if (remaining_blocks_.empty() && is_source_exhausted_ &&
+        damage_sequence_ == get_log().get_damage_sequence()) {
       get_log().add_repair_source(NodeId{get_grant().source()});
     }
     end(proto::GrantReport::FINISHED);

@@ -243,8 +243,14 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
       return volume.is_active(*member) && volume.is_full(*member) &&
              find_unasked_holder(zone, volume, *member) == nullptr;
     };
+    // The other members may have the same damage without knowing it yet.
+    const auto must_ask_it = [&](const Replica* member) {
+      return volume.is_full(*member) &&
+             contains(find_repair_sources(zone, volume, *member), replica);
+    };
     if (replica.role == ReplicaRole::kRetained &&
-        std::cmp_less(std::ranges::count_if(plan.members, holds_its_data), kMinMemberCount)) {
+        (std::cmp_less(std::ranges::count_if(plan.members, holds_its_data), kMinMemberCount) ||
+         std::ranges::any_of(plan.members, must_ask_it))) {
       return false;
     }
     if (replica.is_temporary || replica.role == ReplicaRole::kUnrecorded ||

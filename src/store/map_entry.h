@@ -60,7 +60,8 @@ class MapEntry {
     return static_cast<EntryKind>((high_kind_bit_ << 2U) | low_kind_bits_);
   }
   [[nodiscard]] bool is_data() const { return get_kind() == EntryKind::kData; }
-  [[nodiscard]] bool is_lost() const { return get_kind() == EntryKind::kLost; }
+  // No write has version 0, so a lost entry with that version is known to read as zeroes.
+  [[nodiscard]] bool is_lost() const { return get_kind() == EntryKind::kLost && version_ != 0; }
   [[nodiscard]] LogIndex get_version() const { return version_; }
   [[nodiscard]] std::uint64_t get_begin() const { return first_block_; }
   [[nodiscard]] std::uint64_t get_end() const {

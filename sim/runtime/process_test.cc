@@ -57,6 +57,25 @@ TEST_F(ProcessTest, ConnectionKeepsOrderAndCarriesBothDirections) {
   EXPECT_THAT(client_.values, ElementsAre(6));
 }
 
+TEST(ConnectionBackoffTest, ResetAdvancesAScheduledAttempt) {
+  World world(1);
+  Network network(world);
+  RecordingProcess client(network, kClient, "");
+  client.get_transport().set_address(kServer, "server");
+  for (int count = 1; count <= 10; ++count) {
+    client.send_value(kServer, 0);
+    ASSERT_TRUE(world.run_until([&] { return client.close_count == count; }, 2s));
+  }
+  const RecordingProcess server(network, kServer, "server");
+  client.send_value(kServer, 1);
+  world.run_for(20ms);
+  EXPECT_THAT(server.values, IsEmpty());
+
+  client.get_transport().reset_connection_backoff(kServer);
+  world.run_for(20ms);
+  EXPECT_THAT(server.values, ElementsAre(1));
+}
+
 TEST_F(ProcessTest, BlockedLinkHoldsOneDirectionUntilItHeals) {
   network_.block_link(kClient, kServer);
   client_.send_value(kServer, 1);

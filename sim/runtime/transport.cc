@@ -9,6 +9,7 @@
 namespace catena::sim {
 namespace {
 
+constexpr Duration kMinimumDialInterval = 10ms;
 constexpr Duration kMinimumRetransmitDelay = 50ms;
 constexpr Duration kMaximumRetransmitDelay = 300ms;
 // Linux repeats a lost packet after a few round trips if later ones reveal the loss, and otherwise
@@ -38,6 +39,8 @@ struct SimulatedTransport::Socket {
   std::weak_ptr<Socket> remote;
   std::deque<Message> messages;  // Sent from this end and not yet delivered.
   std::size_t held_count = 0;    // The last messages, which have no arrival time yet.
+  Duration backoff_end_time{0};  // Before which it is not dialed.
+  int dial_count = 0;
   Duration last_arrival_time{0};
   Duration timeout_time{0};   // Nonzero while messages are held for a retransmission.
   Duration loss_duration{0};  // For which the first held message has been lost again and again.
@@ -84,6 +87,17 @@ void SimulatedTransport::send(NodeId peer, Lane lane, MessageType type, ByteSpan
 bool SimulatedTransport::connect(NodeId peer, Lane lane) {
   const SocketPointer* socket = open_socket(peer, lane);
   return socket != nullptr && (*socket)->is_established;
+}
+
+void SimulatedTransport::reset_connection_backoff(NodeId peer) {
+  const Duration time = world_.get_time() + kMinimumDialInterval;
+  for (Channel& channel : peers_[peer].channels) {
+    channel.backoff.reset();
+    channel.next_attempt_time = std::min(channel.next_attempt_time, time);
+    if (!channel.sockets.empty() && channel.sockets.front()->backoff_end_time > time) {
+      schedule_dial(channel.sockets.front(), time);
+    }
+  }
 }
 
 void SimulatedTransport::disconnect(NodeId peer) {
@@ -140,18 +154,25 @@ const SimulatedTransport::SocketPointer* SimulatedTransport::open_socket(NodeId 
     if (is_stopped_ || peers_[peer].address.empty()) {
       return nullptr;
     }
-    Duration time =
-        std::max(world_.get_time(), channel.next_attempt_time) + network_.draw_latency();
-    if (const Duration delay = network_.options_.maximum_handshake_delay; delay > 0ns) {
-      time += world_.get_random().draw_duration(0ns, delay);
-    }
-    channel.next_attempt_time = time + channel.backoff.take_delay(loop_.get_random());
-    const Duration deadline = time + network_.options_.connection_timeout;
-    loop_.post(time, [this, socket = add_socket(peer, lane, false), deadline] {
-      attempt_connection(socket, deadline);
-    });
+    schedule_dial(add_socket(peer, lane, false), channel.next_attempt_time);
   }
   return &channel.sockets.front();
+}
+
+// Replaces an earlier schedule of `socket`.
+void SimulatedTransport::schedule_dial(const SocketPointer& socket, Duration earliest_time) {
+  Duration time = std::max(world_.get_time(), earliest_time) + network_.draw_latency();
+  if (const Duration delay = network_.options_.maximum_handshake_delay; delay > 0ns) {
+    time += world_.get_random().draw_duration(0ns, delay);
+  }
+  Channel& channel = get_channel(socket->peer, socket->lane);
+  channel.next_attempt_time = time + channel.backoff.take_delay(loop_.get_random());
+  socket->backoff_end_time = earliest_time;
+  loop_.post(time, [this, socket, time, number = ++socket->dial_count] {
+    if (number == socket->dial_count) {
+      attempt_connection(socket, time + network_.options_.connection_timeout);
+    }
+  });
 }
 
 SimulatedTransport::SocketPointer SimulatedTransport::add_socket(NodeId peer, Lane lane,

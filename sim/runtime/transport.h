@@ -26,6 +26,7 @@ class SimulatedTransport final : public Transport {
   void send(NodeId peer, Lane lane, MessageType type, ByteSpan header, const Buffer& first = {},
             const Buffer& second = {}) override;
   bool connect(NodeId peer, Lane lane) override;
+  void reset_connection_backoff(NodeId peer) override;
   void disconnect(NodeId peer) override;
   [[nodiscard]] std::size_t get_queued_bytes(NodeId peer, Lane lane) const override;
 
@@ -54,6 +55,7 @@ class SimulatedTransport final : public Transport {
   // Returns null if there is neither a connection nor an address.
   const SocketPointer* open_socket(NodeId peer, Lane lane);
   SocketPointer add_socket(NodeId peer, Lane lane, bool is_accepted);
+  void schedule_dial(const SocketPointer& socket, Duration earliest_time);
   void attempt_connection(const SocketPointer& socket, Duration deadline);
   void accept_connection(const SocketPointer& remote);
   void transmit(const SocketPointer& socket);

@@ -44,6 +44,10 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
                     }
                   }),
       reader_(context, position_, log, replicator_, repairer) {
+  // Every member has just prepared this epoch, although it may have been down until then.
+  for (const NodeId member : position_.members) {
+    context_.transport.reset_connection_backoff(member);
+  }
   if (position_.is_head()) {
     sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer);
     handle_volume_update();

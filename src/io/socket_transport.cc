@@ -173,6 +173,8 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
     return link.sender != nullptr;
   }
 
+  void reset_connection_backoff(NodeId peer) override { reset_backoff(peers_[peer]); }
+
   void disconnect(NodeId peer) override {
     for (const auto& link : peers_[peer].links) {
       if (link) {

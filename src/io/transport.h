@@ -57,6 +57,8 @@ class Transport {
   // Starts to connect unless a connection exists. Returns whether one is established. Repeated
   // calls also detect within seconds that the peer no longer has an idle connection.
   virtual bool connect(NodeId peer, Lane lane) = 0;
+  // Reports that `peer` is known to run again, so the next connection attempt is due within 10 ms.
+  virtual void reset_connection_backoff(NodeId /*peer*/) {}
   // Closes every connection with `peer` and drops the queued messages.
   virtual void disconnect(NodeId peer) = 0;
   // Returns the bytes that are queued for `peer` and not yet accepted by the network.

@@ -11,7 +11,7 @@ can prevent. Limits of speed, size and availability are not listed.
 | A deleted volume reappears after a rebuild | One server that was down during the deletion brought the volume back | Servers store the ids of the last 256 volumes that they deleted, and a rebuild obeys them |
 | A cut-off gateway applies a revocation only when it reaches the config service | The revoked client kept reading and writing, because the chains were reachable | Storage servers relay the last 1,024 revocations |
 | Hosts are identified by address | One host with two addresses counted as two | See [failure-domains.md](failure-domains.md) |
-| `fsck` and the drill's audit | They called a store with lost ranges clean | Both fail |
+| `fsck` and the drill's audit | They called a store with lost ranges clean | Both fail. The same check in the simulator exposed [four more faults](lost-blocks.md#what-200000-seeds-found) |
 | Not documented | After a forced rebuild, an empty but outdated replica of a missed volume counted as a leftover. The volume's id was purged, so a second rebuild would have deleted its data | Any replica that was ever activated asks for a second rebuild. Found by reading; no test reproduces it |
 
 Options that were dropped:
@@ -45,4 +45,5 @@ Options that were dropped:
 | Blocks that a power loss tore under 0.1.0 are judged by CRC32C | No other checksum was stored |
 | Stale answers without a leader | They are marked, with exit status 3 |
 
-The caveats about names, anonymous clients and sessions after a rollback are in [attachments.md](attachments.md).
+The caveats about names, anonymous clients and sessions after a rollback are in
+[attachments-remaining-faults.md](attachments-remaining-faults.md).

@@ -98,3 +98,18 @@ acknowledged trims.
 The last page of a map reaches to the largest block number, so its lost entry extends beyond the
 volume. Clipping it at the volume's size was dropped, because a member may learn of a resize after the
 first write beyond the old size, and would then return zeroes for it. Reports are clipped instead.
+
+## What 200,000 seeds found
+
+The store check had ignored lost ranges. With them counted, 23 of 200,000 seeds failed at `61b8c92`.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 111150, 138961, and probably 103196 | A new member covers no version until its first pass ends. Its repair grant then finished without a request, and still marked the source as asked. Reads returned EIO although a retained replica had the block, or that replica was deleted | Only a repair that has visited every damaged block marks its source |
+| 84056 | An acknowledged write was on two servers. One was dropped before it learned of the commit, and the other's copy was damaged. The retained replica served only committed blocks, counted as asked, and was deleted. So one bad disk lost a write | A repair request carries the source's entry in the retained list, and the source commits through its base index, as on a seal |
+| 21874, 38869, 64333, 66089 | A damaged page whose highest version was 0 became a lost entry of version 0. No scan selects that version, so no repair saw it, but reads and `fsck` did | Such an entry is not lost: nothing was ever written there |
+| The other 15 | Read errors had cost map pages, and the new check fired while their repair was running | The check now waits for the repair, without starting a scrub |
+
+Reading the traces showed one more gap. Two members with undetected damage counted as holding the data, so a retained
+replica could be deleted while the third member still had to ask it. It now stays until no full member has it as a
+source.

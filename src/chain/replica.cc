@@ -68,7 +68,7 @@ void Replica::apply_seal(const proto::Seal& seal) {
   }
   if (log_ && retained.dropped_from_epoch() != 0 &&
       get_prepared_epoch() >= retained.dropped_from_epoch()) {
-    log_->commit_through(std::min(log_->get_last_index(), retained.base_index()));
+    log_->commit_through(get_retained_index(retained));
   }
 }
 
@@ -322,12 +322,15 @@ void Replica::handle_lease_request(NodeId sender, Lease lease) {
                           get_object_bytes(lease));
 }
 
+LogIndex Replica::get_retained_index(const proto::RetainedReplica& retained) const {
+  return std::min(log_->get_last_index(), retained.base_index());
+}
+
 void Replica::commit_retained_records(const proto::RetainedReplica& retained) {
   if (!log_ || log_fetcher_ || get_prepared_epoch() != retained.dropped_from_epoch()) {
     return;
   }
-  if (const LogIndex index = std::min(log_->get_last_index(), retained.base_index());
-      index > log_->get_commit_index()) {
+  if (const LogIndex index = get_retained_index(retained); index > log_->get_commit_index()) {
     count_probe("chain.retained_records_committed");
     stop_service();
     log_->commit_through(index);

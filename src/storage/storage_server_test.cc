@@ -331,6 +331,41 @@ TEST_F(StorageServerTest, BackfillCopiesLostBlocksOnlyIfItsGrantAcceptsThem) {
   EXPECT_FALSE(get_status(3).has_damage());
 }
 
+TEST_F(StorageServerTest, RetainedReplicaRepairsABlockFromItsUncommittedRecord) {
+  write_blocks(1, 1, 'b');
+  get_network().block_link(get_node(1), get_node(2));
+  ASSERT_FALSE(write_block(0, 'a'));
+  get_network().heal();
+  prepare_chain({0, 1, 2});
+  activate(2);  // Commits the write, of which server 0 never learns.
+  const proto::ReplicaStatus status = get_status(0);
+  ASSERT_LT(status.commit_index(), status.last_index());
+  change_chain({2, 3});
+  get_world().run_for(1s);
+  corrupt_block(2, 'a');
+  run_grant(3, 2, kFastRate, 5s, proto::Grant::SCRUB);
+  ASSERT_TRUE(get_status(2).has_damage());
+
+  EXPECT_FALSE(run_grant(0, 2, kFastRate, 5s, proto::Grant::REPAIR).status().has_damage());
+  expect_block(2, 0, make_block('a'));
+}
+
+TEST_F(StorageServerTest, MemberThatCoversNothingReportsNoSourceAsAsked) {
+  write_blocks(0, 200, 'a');
+  get_world().run_for(1s);
+  corrupt_block(0, 'a');
+  change_chain({0, 3});
+  declare_unrepairable({{0, 200}});
+  run_grant(0, 3, 16 * kKiB, 20ms);
+  const proto::ReplicaStatus status = get_status(3);
+  ASSERT_TRUE(status.has_damage() && !status.gaps().empty());
+
+  const proto::ReplicaDamage damage =
+      run_grant(1, 3, kFastRate, 5s, proto::Grant::REPAIR).status().damage();
+  EXPECT_FALSE(damage.blocks().empty());
+  EXPECT_EQ(damage.asked_servers_size(), 0);
+}
+
 TEST_F(StorageServerTest, UnreadableDiskDoesNotReportABlockAsLostWhileAPeerHasIt) {
   write_blocks(0, 1, 'a');
   get_world().run_for(1s);

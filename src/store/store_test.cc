@@ -340,6 +340,18 @@ TEST_F(DamagedPageTest, CostsOnlyItsRangeAndLeaksNothing) {
   expect_clean(1000 - 204 + 1, 2);
 }
 
+TEST(StoreTest, DamagedPageWithoutAnyWriteLosesNothing) {
+  TestStore test;
+  ASSERT_TRUE(test.install(kVolume, {{{0, 100, 0, ExtentKind::kTombstone}}}, 0));
+  test.force_checkpoint();
+  test.crash();
+  test.damage_blocks({test.geometry.get_page_offset(), test.geometry.get_data_offset()});
+  ASSERT_EQ(test.check()->damaged_pages, 1);
+  ASSERT_TRUE(test.open());
+  EXPECT_EQ(test.read_version(5), 0);
+  test.expect_clean(0);
+}
+
 TEST_F(DamagedPageTest, OlderBlockReplacesALostOneOnceItsSourcesCoverTheLaterVersions) {
   ASSERT_TRUE(open());
   BlockBatch batch{{{60, 1, 2}}, make_test_blocks({60, 61}, 2), IntervalSet{{1, 5}}};

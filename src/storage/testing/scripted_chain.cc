@@ -181,6 +181,12 @@ void ScriptedChain::activate(std::uint32_t server) {
     member.set_server(std::to_underlying(get_node(number)));
     member.set_address(get_address(number));
   }
+  for (const auto& [number, retained] : retained_) {
+    if (retained.dropped_from_epoch() != 0) {
+      proto::RetainedReplica& added = *volume.add_retained() = retained;
+      added.set_server(std::to_underlying(get_node(number)));
+    }
+  }
   send_commands(server, commands);
   wait_for_reports(server, [this](const auto& reports) {
     return reports.statuses_size() > 0 && reports.statuses(0).active_epoch() == epoch_;

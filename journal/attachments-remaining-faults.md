@@ -65,3 +65,14 @@ queue and about 400 fault events, each of which queues a burst for every guest. 
 writes failed as fenced. The checker kept a failed write as a possible value until its own client overwrote it,
 which a fenced client never does, and scanned all of them for each operation. It now requires that a fenced write
 takes effect before its failure or never. That is stricter, and any later write removes it.
+
+## An attach reached the next volume of its name
+
+Six seeds failed with a fenced write on a volume that had one client (102049, 114630 and 147101 of 61b8c92;
+166098, 191006 and 192353 of 95ac95c). In each, `volume attach` was issued for one volume and applied to the
+next volume of that name, whose writer it fenced. The checker was right. The request had either been retried
+through a leader change, or had waited in the leader for its gateway to connect, after which the leader resolved
+the name again.
+
+The leader now resolves the name once, and the request can carry the volume's id, which the command looks up
+first. Other commands that take a name, such as `volume delete`, still apply a retry to whichever volume has it.

@@ -85,9 +85,9 @@ void Workload::attach_volume(Guest& guest) {
       other.start_attach();
     }
   }
-  submit_request(
-      fmt::format("attach_volume {{ name: '{}' gateway: '{}' }}", volume.name, guest.get_gateway()),
-      [candidates](bool) { std::ranges::for_each(candidates, &Guest::finish_attach); });
+  submit_request(fmt::format("attach_volume {{ name: '{}' gateway: '{}' volume_id: {} }}",
+                             volume.name, guest.get_gateway(), volume.id),
+                 [candidates](bool) { std::ranges::for_each(candidates, &Guest::finish_attach); });
 }
 
 std::uint64_t Workload::get_success_count() const {

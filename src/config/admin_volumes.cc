@@ -249,8 +249,12 @@ AdminOperation wait_for_volume(Zone& zone, VolumeId id, Predicate is_finished) {
 }
 
 Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, const std::string& name,
-                                     NodeId gateway) {
+                                     VolumeId id, NodeId gateway) {
   CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, name));
+  if (volume->id != id) {
+    return make_error(ErrorCode::kNotFound, "volume {} has id={}, expected id={}", quote_text(name),
+                      volume->id, id);
+  }
   proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
   spec.set_attached_gateway(std::to_underlying(gateway));
   spec.set_attachment_sequence(spec.attachment_sequence() + 1);
@@ -378,12 +382,14 @@ Result<AdminOperation> start_volume_update(Zone& zone, const admin::UpdateVolume
 
 Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,
                                                const admin::AttachVolumeRequest& request) {
-  CATENA_RETURN_IF_ERROR(find_named_volume(zone, request.name()));
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
+  // The name may be reused while this request waits for the gateway.
+  const VolumeId id = request.volume_id() == 0 ? volume->id : request.volume_id();
   CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(request.gateway()));
   if (get_role(gateway) != Role::kGateway) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
   }
-  return [&zone, &detector, name = request.name(), gateway,
+  return [&zone, &detector, name = request.name(), id, gateway,
           deadline = zone.get_time() + kGatewayDiscoveryTime,
           attachment = AdminOperation()]() mutable -> std::optional<AdminResult> {
     // A mistyped name would fence the volume's writer in favor of nobody.
@@ -394,7 +400,7 @@ Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& dete
       return make_error(ErrorCode::kNotFound, "{} has not connected to the config leader", gateway);
     }
     if (!attachment) {
-      CATENA_ASSIGN_OR_RETURN(attachment, attach_volume(zone, detector, name, gateway));
+      CATENA_ASSIGN_OR_RETURN(attachment, attach_volume(zone, detector, name, id, gateway));
     }
     return attachment();
   };

@@ -1,0 +1,59 @@
+// Requests that overlap the deletion of a volume and the reuse of its name.
+
+#include "sim/cluster/scenario_fixture.h"
+
+namespace catena::sim {
+namespace {
+
+class NameReuseTest : public ScenarioTest {
+ protected:
+  // Replaces the volume of the first guest with one whose only guest is on `gateway`.
+  void reuse_name(NodeId gateway) {
+    GuestVolume& volume = get_guest().get_volume();
+    bool is_deleted = false;
+    workload_->delete_volume(volume, [&] { is_deleted = true; });
+    ASSERT_TRUE(world_.run_until([&] { return is_deleted; }, 60s));
+    workload_->create_volume(kVolumeBlocks, {gateway}, {}, {}, volume.name);
+    workload_->wait_until_idle("name reuse");
+  }
+
+  void expect_new_guest_to_write() {
+    get_guest(1).write(kFirstBlock);
+    workload_->wait_until_idle("write");
+    EXPECT_EQ(get_guest(1).get_success_count(), 1);
+  }
+};
+
+TEST_F(NameReuseTest, RepeatedAttachDoesNotFenceTheNextVolume) {
+  start_with_volume();
+  const admin::Request request =
+      parse_admin_request("attach_volume { name: 'v1' gateway: 'gateway-0' volume_id: 1 }");
+  ASSERT_TRUE(execute_admin_request(*cluster_, request));
+  reuse_name(kSecondGateway);
+  const Result<admin::Response> response = execute_admin_request(*cluster_, request);
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kNotFound);
+  expect_new_guest_to_write();
+}
+
+TEST_F(NameReuseTest, AttachThatWaitsForItsGatewayDoesNotFenceTheNextVolume) {
+  start_with_volume();
+  cluster_->stop_node(kSecondGateway, StopMode::kPowerLoss);
+  stop_config_service();
+  start_config_service();
+  wait_until_healthy(*cluster_);
+  std::optional<Result<admin::Response>> response;
+  submit_admin_request(*cluster_,
+                       parse_admin_request("attach_volume { name: 'v1' gateway: 'gateway-1' }"),
+                       [&](const auto& result) { response = result; });
+  reuse_name(kFirstGateway);
+  ASSERT_FALSE(response);
+  cluster_->start_node(kSecondGateway);
+  ASSERT_TRUE(world_.run_until([&] { return response.has_value(); }, 60s));
+  ASSERT_FALSE(*response);
+  EXPECT_EQ(response->error().message, "volume 'v1' has id=2, expected id=1");
+  expect_new_guest_to_write();
+}
+
+}  // namespace
+}  // namespace catena::sim

@@ -96,15 +96,19 @@ void FaultInjector::inject_lasting_fault() {
 }
 
 // Each single delay stays below half of the failure timeout. Beyond that, silence is a failure.
-void FaultInjector::inject_lasting_overload() {
+std::set<NodeId> FaultInjector::inject_lasting_overload() {
   const Duration scheduling_delay = random_.draw_choice<Duration>({5ms, 50ms, 200ms});
   const double share = random_.draw_choice({0.3, 1.0});
   const Duration disk_latency = random_.draw_choice<Duration>({1ms, 50ms, 400ms});
   spdlog::info("fault: overload with scheduling_delay={}ms disk_latency={}ms",
                scheduling_delay / 1ms, disk_latency / 1ms);
+  std::set<NodeId> outliers;
   for (const NodeId id : cluster_.list_nodes()) {
     Node& node = cluster_.get_node(id);
     if (node.process && random_.draw_chance(share)) {
+      if (share < 1) {
+        outliers.insert(id);
+      }
       spdlog::info("fault: {} is overloaded", id);
       node.process->get_loop().set_scheduling_delay(scheduling_delay);
     }
@@ -115,6 +119,7 @@ void FaultInjector::inject_lasting_overload() {
   NetworkOptions& network = cluster_.get_network().get_options();
   network.maximum_latency = random_.draw_choice<Duration>({1ms, 20ms, 100ms});
   network.maximum_handshake_delay = random_.draw_choice<Duration>({0ms, 100ms, 400ms});
+  return outliers;
 }
 
 void FaultInjector::start_background_changes() {

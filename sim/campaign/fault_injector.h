@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -27,7 +28,8 @@ class FaultInjector {
   // Stops, pauses or partitions one server until the call of stop.
   void inject_lasting_fault();
   // Slows hosts, disks, links and connection set-up until the call of stop.
-  void inject_lasting_overload();
+  // Returns the nodes that it has made slower than the others.
+  std::set<NodeId> inject_lasting_overload();
   // Drains a server or has one rejoin its chains, all of which keep working.
   void start_background_changes();
   // Stops the config service, or only its store, until the call of stop. That happens after a

@@ -169,13 +169,24 @@ class SeedRun {
     injector_.stop();
   }
 
-  // Invariant I9: no chain loses a member while hosts, disks and links are merely slow.
+  // Invariant I9: no chain loses a member while hosts, disks and links are merely slow, except
+  // one that is slower than the others.
   void check_overload() {
     count_probe("sim.overload_checked");
     wait_until_healthy(cluster_);
-    injector_.inject_lasting_overload();
-    const auto is_degraded = [](const auto& entry) {
-      return std::ranges::count_if(entry.second.volume().members(), &proto::Member::is_full) < 3;
+    const std::set<NodeId> outliers = injector_.inject_lasting_overload();
+    const auto is_degraded = [&](const auto& entry) {
+      const proto::Volume& volume = entry.second.volume();
+      const auto is_outlier = [&](const auto& replica) {
+        return outliers.contains(NodeId{replica.server()});
+      };
+      const bool has_outlier =
+          std::ranges::any_of(volume.retained(), is_outlier) ||
+          std::ranges::any_of(volume.members(), [&](const proto::Member& member) {
+            return !member.is_full() && is_outlier(member);
+          });
+      return std::ranges::count_if(volume.members(), &proto::Member::is_full) <
+             (has_outlier ? 2 : 3);
     };
     const auto has_degraded_volume = [&] {
       return std::ranges::any_of(cluster_.get_metadata().get_volumes(), is_degraded);

@@ -52,6 +52,29 @@ ExperimentResult run_small_zone(std::string_view name, Duration failure_timeout)
   return run_experiment(*std::ranges::find(list_scenarios(), name, &Scenario::name), options);
 }
 
+class GrayFaultTest : public ::testing::TestWithParam<std::string_view> {};
+
+TEST_P(GrayFaultTest, OnlyTheFaultyServerLeavesAndLatencyIsNormalAfterTwoSeconds) {
+  const ExperimentResult result = run_small_zone(GetParam(), 1s);
+  EXPECT_LT(result.longest_request, 500ms);
+  EXPECT_LT(result.fault_ratio, 1.5);
+  EXPECT_EQ(result.healthy_dropped_count, 0);
+  EXPECT_EQ(result.redundancy.single_copy_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, GrayFaultTest,
+                         ::testing::Values("hang", "short-pauses", "delay", "slow-disk",
+                                           "large-packets", "no-receive"));
+
+class NoVerdictTest : public ::testing::TestWithParam<std::string_view> {};
+
+TEST_P(NoVerdictTest, NoChainChanges) {
+  EXPECT_EQ(run_small_zone(GetParam(), 1s).redundancy.change_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, NoVerdictTest,
+                         ::testing::Values("hot-volume", "paused-gateway", "paused-leader"));
+
 class FailureTimeoutTest : public ::testing::TestWithParam<Duration> {};
 
 TEST_P(FailureTimeoutTest, HealthyZoneChangesNoChain) {

@@ -58,7 +58,6 @@ struct ChainContext {
   ForwardingPolicy forwarding{forward_after_sync};
   ContentionMonitor contention;
   ChainMetrics metrics;
-  std::optional<Duration> longest_sync_duration;  // Of records, since the last heartbeat.
   std::uint64_t status_sequence = 0;
   // Between two retries of one stalled chain. It grows with the number of stalled chains, which
   // bounds the server's retry rate (I8).

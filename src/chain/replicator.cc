@@ -221,8 +221,6 @@ void Replicator::start_sync() {
         context_.metrics.sync_latencies.add_latency(now - start_time);
         context_.forwarding.record_sync(now - start_time);
         local_contention_ = context_.contention.get_contention(now - start_time, now);
-        context_.longest_sync_duration =
-            std::max(context_.longest_sync_duration, std::optional(now - start_time));
         local_durable_index_ = index;
         schedule_flush();
       }));

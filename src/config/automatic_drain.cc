@@ -7,24 +7,17 @@
 
 #include "base/arithmetic.h"
 #include "base/probe.h"
-#include "config/failure_detector.h"
+#include "config/penalty.h"
 
 namespace catena::config {
 namespace {
 
 constexpr Duration kCheckInterval = 1s;
-// A server is drained after it has been slow, or held down, for this long. The time in between
-// counts against that, at the rate of kRecoveryDuration.
-constexpr Duration kSlowDuration = 45s;
-constexpr Duration kHeldDownDuration = 120s;
-constexpr Duration kRecoveryDuration = 180s;
-constexpr double kSlowHeartbeatFraction = 0.2;
-constexpr Duration kStallMemory = 5s;
+// A shorter hold-down is not worth an operator's attention.
+constexpr double kReportedPenalty = 1.5 * kEvictionPenalty;
 
 // With a larger share of impaired servers, the cause is the load or a common fault.
 constexpr double kMaxImpairedFraction = 0.2;
-// So it is if most servers see this share of late writes. A slow server delays far fewer.
-constexpr double kOverloadedHopFraction = 0.5;
 // Limits of the drains that no operator has confirmed or cancelled.
 constexpr double kMaxDrainedFraction = 0.125;
 constexpr std::size_t kMaxDrainedRackCount = 2;
@@ -40,14 +33,6 @@ bool is_drained_automatically(const ServerState& server) {
   return !server.record.drain_reason().empty();
 }
 
-bool is_slow(const ServerState& server) {
-  return server.response_delays.late_fraction >= kSlowHeartbeatFraction;
-}
-
-bool is_evicted_repeatedly(const ServerState& server) {
-  return server.is_held_down && server.recent_eviction_count > 1;
-}
-
 // One server never exceeds it, however small the zone.
 bool exceeds_fraction(std::size_t count, double fraction, std::size_t total) {
   return count > 1 && static_cast<double>(count) > fraction * static_cast<double>(total);
@@ -56,18 +41,13 @@ bool exceeds_fraction(std::size_t count, double fraction, std::size_t total) {
 bool is_zone_healthy(const Zone& zone) {
   std::size_t active_count = 0;
   std::size_t impaired_count = 0;
-  std::size_t overloaded_count = 0;
   for (const auto& [id, server] : zone.servers) {
     if (is_active(server)) {
       ++active_count;
-      impaired_count += static_cast<std::size_t>(is_congested(server) || server.is_held_down ||
-                                                 !is_commandable(server));
-      overloaded_count +=
-          static_cast<std::size_t>(server.hop_delays.late_fraction > kOverloadedHopFraction);
+      impaired_count += static_cast<std::size_t>(server.is_held_down || !is_commandable(server));
     }
   }
-  return !exceeds_fraction(impaired_count, kMaxImpairedFraction, active_count) &&
-         2 * overloaded_count <= active_count;
+  return !exceeds_fraction(impaired_count, kMaxImpairedFraction, active_count);
 }
 
 // The zone as it would be with one more drained server.
@@ -110,29 +90,15 @@ void AutomaticDrain::check_servers() {
   cancel_blocked_drains();
   const bool is_healthy = is_zone_healthy(zone_);
   for (auto& [id, server] : zone_.servers) {
-    update_progress(server, is_healthy);
-    server.drain_blocker = server.drain_progress < 1 ? "" : find_blocker(server);
-    if (server.drain_progress >= 1 && server.drain_blocker.empty()) {
-      const std::string_view reason =
-          is_slow(server) ? "it is too slow for its load" : server.hold_down_reason;
+    const bool is_due = is_healthy && is_active(server) && is_commandable(server) &&
+                        server.is_held_down && server.penalty >= kReplacementPenalty;
+    server.drain_blocker = is_due ? find_blocker(server) : "";
+    if (is_due && server.drain_blocker.empty()) {
       count_probe("config.server_drained_automatically");
-      spdlog::warn("{} is drained automatically: {}", id, reason);
-      zone_.set_server_mode(server, proto::ServerRecord::DRAINING, reason);
+      spdlog::warn("{} is drained automatically: {}", id, server.hold_down_reason);
+      zone_.set_server_mode(server, proto::ServerRecord::DRAINING, server.hold_down_reason);
     }
   }
-}
-
-void AutomaticDrain::update_progress(ServerState& server, bool is_zone_healthy) {
-  const bool is_suspect = is_zone_healthy && is_active(server);
-  Duration duration = -kRecoveryDuration;
-  if (is_suspect && is_slow(server) && zone_.get_time() - server.stall_time < kStallMemory &&
-      zone_.get_time() - server.heartbeat_time < kStallMemory) {
-    duration = kSlowDuration;
-  } else if (is_suspect && is_evicted_repeatedly(server) && is_commandable(server)) {
-    duration = kHeldDownDuration;
-  }
-  server.drain_progress = std::clamp(
-      server.drain_progress + (to_seconds(kCheckInterval) / to_seconds(duration)), 0.0, 1.0);
 }
 
 std::string_view AutomaticDrain::find_blocker(const ServerState& server) const {
@@ -178,10 +144,6 @@ void AutomaticDrain::cancel_blocked_drains() {
   }
 }
 
-bool is_drained_and_slow(const ServerState& server) {
-  return is_drained_automatically(server) && is_slow(server);
-}
-
 std::optional<Blocker> describe_drain_problem(const ServerState& server) {
   if (is_drained_automatically(server)) {
     return Blocker{fmt::format("{} was drained automatically, because {}; it has {} replicas left, "
@@ -189,13 +151,12 @@ std::optional<Blocker> describe_drain_problem(const ServerState& server) {
                                server.id, server.record.drain_reason(), server.volumes.size()),
                    fmt::format("catena server add {}", server.id)};
   }
-  if (!is_active(server) || (server.drain_blocker.empty() && !is_evicted_repeatedly(server))) {
+  if (!is_active(server) || !is_commandable(server) || !server.is_held_down ||
+      server.penalty < (server.is_slow ? kSlownessPenalty : kReportedPenalty)) {
     return std::nullopt;
   }
-  std::string reason = is_evicted_repeatedly(server)
-                           ? fmt::format("{} was evicted {} times: {}", server.id,
-                                         server.recent_eviction_count, server.hold_down_reason)
-                           : fmt::format("{} is too slow for its load", server.id);
+  std::string reason =
+      fmt::format("{} is kept out of its chains, because {}", server.id, server.hold_down_reason);
   if (!server.drain_blocker.empty()) {
     reason += fmt::format("; it is not drained automatically, because {}", server.drain_blocker);
   }

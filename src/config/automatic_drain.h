@@ -5,15 +5,13 @@
 
 namespace catena::config {
 
-// Drains a server that stays too slow for its share, or is evicted again and again, while the rest
-// of the zone works. See journal/slow-servers.md.
+// Drains a server whose penalty has reached kReplacementPenalty, while the rest of the zone works.
 class AutomaticDrain {
  public:
   explicit AutomaticDrain(Zone& zone);
 
  private:
   void check_servers();
-  void update_progress(ServerState& server, bool is_zone_healthy);
   // Returns why `server` must not be drained, or an empty string.
   [[nodiscard]] std::string_view find_blocker(const ServerState& server) const;
   void cancel_blocked_drains();
@@ -24,10 +22,7 @@ class AutomaticDrain {
   PeriodicTask task_;
 };
 
-// Returns whether `server` is drained automatically and still delays the I/O of its chains.
-bool is_drained_and_slow(const ServerState& server);
-
-// Returns what the operator should know about a server that is or should be drained.
+// Returns what the operator should know about a server that is slow, or drained for that.
 std::optional<Blocker> describe_drain_problem(const ServerState& server);
 
 }  // namespace catena::config

@@ -10,7 +10,9 @@
 namespace catena::sim {
 namespace {
 
+using ::testing::Contains;
 using ::testing::HasSubstr;
+using ::testing::Property;
 
 constexpr Duration kPauseDuration = 400ms;
 constexpr Duration kLoadInterval = 450ms;
@@ -71,7 +73,10 @@ class SlowZone {
 TEST(AutomaticDrainTest, SlowServerIsEmptiedAndStaysOutUntilItIsReadmitted) {
   SlowZone zone({.server_count = 8, .rack_count = 4});
   const NodeId server = get_server(0);
-  EXPECT_GT(zone.run_load(40s, {server}), 80);
+  EXPECT_GT(zone.run_load(5s, {server}), 0);
+  EXPECT_EQ(zone.run_load(35s, {server}), 0);
+  EXPECT_THAT(zone.get_status().problems(),
+              Contains(Property(&admin::Problem::kind, "server_slow")));
   EXPECT_EQ(zone.get_draining_count(), 0);
   zone.run_load(20s, {server});
   Cluster& cluster = zone.get_cluster();
@@ -82,7 +87,7 @@ TEST(AutomaticDrainTest, SlowServerIsEmptiedAndStaysOutUntilItIsReadmitted) {
   wait_until_healthy(cluster);
   const admin::ClusterStatus status = zone.get_status();
   ASSERT_EQ(status.problems_size(), 1);
-  EXPECT_THAT(status.problems(0).reason(), HasSubstr("too slow for its load; it has 0 replicas"));
+  EXPECT_THAT(status.problems(0).reason(), HasSubstr("ms are tolerated; it has 0 replicas"));
   EXPECT_EQ(status.problems(0).command(), fmt::format("catena server add {}", server));
   zone.execute_request(fmt::format("add_server {{ server: '{}' }}", server));
   EXPECT_EQ(zone.get_draining_count(), 0);

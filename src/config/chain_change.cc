@@ -172,16 +172,14 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
   const ChainChange& change = *volume.change;
   const TimePoint now = zone.get_time();
   const Duration timeout =
-      (kUnresponsiveFactor * zone.failure_timeout) + detector.get_disturbance_delay();
+      (kUnresponsiveFactor * zone.failure_timeout) + detector.get_noise_delay();
   if (now - change.phase_start_time < timeout) {
     return false;
   }
   ServerList unresponsive;
   for (const Participant& member : change.coordinator.get_members()) {
     const ServerState& server = zone.get_server(member.server);
-    if (change.coordinator.is_awaited(member) &&
-        (now - server.report_time > timeout + detector.get_congestion_delay(server) ||
-         Duration(server.heartbeat.disk_delay_ns()) > timeout)) {
+    if (change.coordinator.is_awaited(member) && now - server.report_time > timeout) {
       unresponsive.push_back(server.id);
     }
   }

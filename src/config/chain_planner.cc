@@ -4,7 +4,6 @@
 
 #include "base/arithmetic.h"
 #include "base/probe.h"
-#include "config/automatic_drain.h"
 #include "wire/grant.h"
 
 namespace catena::config {
@@ -13,6 +12,7 @@ namespace {
 // In failure timeouts.
 constexpr int kStatusDelayFactor = 2;
 constexpr int kUnexplainedStallFactor = 10;
+constexpr int kHangFactor = 3;
 
 // The members of the last active epoch, as a change would find them.
 struct ChainSurvey {
@@ -80,6 +80,15 @@ bool is_avoidance_current(const Zone& zone, const AvoidedServer& avoided) {
   return zone.get_time() < avoided.end_time;
 }
 
+// A member whose probe stays unfinished while the other members work has failed.
+bool is_hung(const Zone& zone, const ServerList& survivors, NodeId server) {
+  const Duration lag = zone.get_server(server).lag;
+  return lag >= kHangFactor * zone.failure_timeout &&
+         std::ranges::all_of(survivors, [&](NodeId other) {
+           return other == server || zone.get_server(other).lag < zone.failure_timeout;
+         });
+}
+
 // Drops the members that are reachable but keep the chain from working. Returns whether any.
 bool drop_faulty_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
   const std::size_t initial_count = survivors.size();
@@ -89,8 +98,9 @@ bool drop_faulty_members(const Zone& zone, const VolumeState& volume, ServerList
     }
   }
   for (const NodeId id : ServerList(survivors)) {
-    if (is_drained_and_slow(zone.get_server(id)) && has_two_other_copies(volume, survivors, id)) {
-      count_probe("config.drained_member_dropped");
+    if (zone.get_server(id).is_slow &&
+        (has_two_other_copies(volume, survivors, id) || is_hung(zone, survivors, id))) {
+      count_probe("config.slow_member_dropped");
       drop_unless_required(volume, survivors, id);
     }
   }
@@ -102,6 +112,8 @@ bool is_stalled_by_unreachable_member(const Zone& zone, const VolumeState& volum
                                       const ChainSurvey& survey) {
   return std::ranges::any_of(survey.unreachable, [&](NodeId server) {
     return std::ranges::count(volume.stall.suspects, server) != 0 ||
+           (zone.get_server(server).is_slow &&
+            has_two_other_copies(volume, survey.survivors, server)) ||
            volume.stall.report_time - volume.stall.start_time >= zone.options.failure_timeout / 3;
   });
 }
@@ -169,8 +181,9 @@ TimePoint get_return_deadline(const Zone& zone, const ChainSurvey& survey) {
     return kDistantPast;
   }
   const ServerState& survivor = zone.get_server(survey.survivors.front());
-  return survivor.recent_failure_count == 0 ? kDistantPast
-                                            : survivor.liveness_time + zone.options.failure_timeout;
+  return survivor.failure_time == kDistantPast
+             ? kDistantPast
+             : survivor.liveness_time + zone.options.failure_timeout;
 }
 
 // Plans for a stall of a chain from which no member has to leave.
@@ -188,13 +201,9 @@ ChainPlan plan_intact_chain(const Zone& zone, const FailureDetector& detector,
     return plan;
   }
   // A new epoch restarts the wait for a verdict on a link, so that must be able to end first.
-  const auto is_verdict_overdue = [&](NodeId server) {
-    return volume.stall.report_time - volume.stall.start_time >
-           (kUnexplainedStallFactor * zone.failure_timeout) +
-               detector.get_congestion_delay(zone.get_server(server));
-  };
   if (volume.stall.is_reported_by_member &&
-      std::ranges::all_of(survey.survivors, is_verdict_overdue)) {
+      volume.stall.report_time - volume.stall.start_time >
+          (kUnexplainedStallFactor * zone.failure_timeout) + detector.get_noise_delay()) {
     count_probe("config.unexplained_stall");
     return {.members = keep_members(volume, survey.survivors)};
   }

@@ -162,6 +162,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       if (const auto revocation = body.take_value<LeaseRevocation>(); revocation && leader_) {
         leader_->handle_lease_revocation_reply(*revocation);
       }
+    } else if ((role == Role::kGateway || role == Role::kStorage) &&
+               type == MessageType::kHealthReport) {
+      if (auto report = parse_protobuf<proto::HealthReport>(body); report && leader_) {
+        leader_->handle_health_report(sender, *std::move(report));
+      }
     } else if (role == Role::kConfig && type == MessageType::kConfigPeer) {
       if (const auto status = parse_protobuf<proto::PeerStatus>(body)) {
         handle_peer_status(sender, *status);

@@ -113,19 +113,19 @@ TEST_P(MemberFaultTest, MemberThatReachesNoOtherServerIsTheOneThatLeaves) {
   EXPECT_THAT(get_chain(), Not(Contains(member)));
 }
 
-TEST_P(MemberFaultTest, SlowDiskIsEvictedEverLongerAndThenDrained) {
+TEST_P(MemberFaultTest, SlowDiskStaysOutOfItsChainAndIsThenDrained) {
   const NodeId member = chain_[GetParam()];
   set_disk_latency(member, 400ms);
   run_load(8s);
   EXPECT_THAT(get_chain(), Not(Contains(member)));
-  run_load(40s);
+  EXPECT_LT(run_load(30s), 100ms);
   EXPECT_EQ(get_cluster_status(cluster_).problems(0).command(),
             fmt::format("catena server drain {}", member));
   run_load(260s);
   const admin::ClusterStatus status = get_cluster_status(cluster_);
   EXPECT_LT(status.config().completed_chain_changes(), 20);
   ASSERT_EQ(status.problems_size(), 1);
-  EXPECT_THAT(status.problems(0).reason(), HasSubstr("automatically, because its disk is slow"));
+  EXPECT_THAT(status.problems(0).reason(), HasSubstr("automatically, because its answers to"));
   EXPECT_EQ(status.problems(0).command(), fmt::format("catena server add {}", member));
   EXPECT_EQ(status.volumes().healthy(), 1);
 }

@@ -90,8 +90,7 @@ void start_background_change(Zone& zone, VolumeState& volume, const PlannedChain
 
 void advance_delegated_change(Zone& zone, const FailureDetector& detector, VolumeState& volume) {
   const ChainChange& change = *volume.change;
-  const Duration timeout =
-      (kTakeoverFactor * zone.failure_timeout) + detector.get_disturbance_delay();
+  const Duration timeout = (kTakeoverFactor * zone.failure_timeout) + detector.get_noise_delay();
   if (has_lost_participant(zone, change)) {
     // Sealing is left to a stall report, because the members may still reach each other.
     count_probe("config.delegated_change_lost_participant");

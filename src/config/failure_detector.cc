@@ -3,109 +3,47 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <vector>
 
+#include "base/median.h"
 #include "base/probe.h"
 #include "config/dropped_replicas.h"
+#include "config/penalty.h"
 
 namespace catena::config {
 namespace {
 
 // In failure timeouts.
 constexpr int kRegistrationTimeoutFactor = 3;
-// A disk is slow if this fraction of recent heartbeats found a sync unfinished for kSlowSyncDelay.
-// A hung disk reaches it after 7 heartbeats.
-constexpr Duration kSlowSyncDelay = 200ms;
-constexpr double kSlowDiskFraction = 0.2;
-constexpr double kHeartbeatWeight = 1.0 / 28;
-constexpr int kSlowDiskOutlierRatio = 8;
-// An idle disk is no evidence of speed, and among slow disks the busiest one has a queue that
-// multiplies its delay. Beside either, only a hung disk is an outlier.
-constexpr Duration kFastSyncDelay = 50ms;
-constexpr double kActiveDiskFraction = 0.1;
-constexpr Duration kHungDiskDelay = 3s;
-// A sync needs several iterations of the server's event loop, each of which may be late.
-constexpr int kIterationsPerSync = 8;
+constexpr int kMaxHeartbeatDelay = 4;
+// Saturated links lose packets, so the timeout grows with the delay that most heartbeats have.
+constexpr int kHeartbeatDelayFactor = 4;
+constexpr double kHeartbeatDelayDecay = 1 - (1.0 / 28);  // For each heartbeat.
 
-// More than two recent round trips of this length show a saturated processor or network. The
-// verdicts on such a server then wait for a multiple of its longest recent delay.
-constexpr Duration kLateSampleDelay = 100ms;
-constexpr double kCongestedFraction = 2 * kHeartbeatWeight;
-constexpr int kCongestionDelayFactor = 16;
-constexpr Duration kMaxCongestionDelay = 60s;
-// Heartbeats have an established, busy connection, which recovers from a loss sooner than a link.
-constexpr int kHeartbeatCongestionDivisor = 4;
-
-// A hold-down lasts 2^exponent seconds. Readmitting an evicted server may stall I/O again.
-constexpr int kMaxFlappingExponent = 4;
-constexpr int kMinEvictionExponent = 2;
-constexpr int kMaxEvictionExponent = 7;
-constexpr int kFreeFailureCount = 2;          // A server that fails more often is flapping.
-constexpr Duration kFailureMemory = 40s;      // Without a failure for this long it is stable.
 constexpr Duration kLinkFailureMemory = 10s;  // Affects the choice of servers for this long.
 constexpr Duration kAvoidanceDuration = 3s;
 constexpr Duration kStallEvaluationInterval = 200ms;
 constexpr double kRepeatedEvaluationsPerSecond = 5000;
-constexpr double kEvictionsPerSecond = 0.1;
-constexpr double kEvictionBurst = 2;
-
-// A disturbance is a server that fails or returns, a confirmed link failure or an eviction. Each
-// recent one beyond the free ones adds a failure timeout to the next verdict on a reachable server.
-constexpr double kFreeDisturbanceCount = 4;
-constexpr double kMaxDisturbanceCount = 12;
-constexpr double kDisturbanceExpiriesPerSecond = 0.5;
-
-void update_peak(Duration& peak, std::uint64_t sample_ns) {
-  peak = std::max(Duration(sample_ns), from_seconds(to_seconds(peak) * (1 - kHeartbeatWeight)));
-}
-
-void update_fraction(double& fraction, bool sample) {
-  fraction += kHeartbeatWeight * ((sample ? 1 : 0) - fraction);
-}
 
 // The peak at most doubles, so that one pause or partition does not lengthen the next verdict.
-void update_history(DelayHistory& history, std::uint64_t sample_ns) {
-  const Duration limit = 2 * std::max(history.peak, kLateSampleDelay);
-  update_peak(history.peak, std::min<std::uint64_t>(sample_ns, limit.count()));
-  update_fraction(history.late_fraction, Duration(sample_ns) > kLateSampleDelay);
+void record_heartbeat_delay(ServerState& server, std::uint64_t delay_ns, Duration failure_timeout) {
+  Duration& peak = server.peak_heartbeat_delay;
+  const Duration limit =
+      std::clamp(2 * peak, failure_timeout / 16, kMaxHeartbeatDelay * failure_timeout);
+  peak = std::max(Duration(std::min<std::uint64_t>(delay_ns, limit.count())),
+                  from_seconds(to_seconds(peak) * kHeartbeatDelayDecay));
 }
 
-void record_delays(ServerState& server, const proto::Heartbeat& heartbeat) {
-  update_peak(server.peak_disk_delay, heartbeat.disk_delay_ns());
-  update_peak(server.peak_scheduling_delay, heartbeat.scheduling_delay_ns());
-  const bool is_slow = Duration(heartbeat.disk_delay_ns()) >
-                       kSlowSyncDelay + (kIterationsPerSync * server.peak_scheduling_delay);
-  update_fraction(server.slow_sync_fraction, is_slow);
-  update_fraction(server.sync_fraction, heartbeat.has_synced_records());
-  // The first samples after a failure measure that failure.
-  if (server.liveness == Liveness::kReachable) {
-    update_history(server.response_delays, heartbeat.response_delay_ns());
-    update_history(server.hop_delays, heartbeat.hop_latency_ns());
-  }
-}
-
-Duration to_congestion_delay(const DelayHistory& history) {
-  return history.late_fraction > kCongestedFraction
-             ? std::min(history.peak, kMaxCongestionDelay / kCongestionDelayFactor) *
-                   kCongestionDelayFactor
-             : 0ns;
-}
-
-// A few samples may miss the losses of one server, but not those of the whole zone.
-Duration get_median_congestion_delay(const Zone& zone, DelayHistory ServerState::* history) {
+Duration get_median_heartbeat_delay(const Zone& zone) {
   std::vector<Duration> delays;
   for (const auto& [id, server] : zone.servers) {
     if (server.liveness == Liveness::kReachable) {
-      delays.push_back(to_congestion_delay(server.*history));
+      delays.push_back(server.peak_heartbeat_delay);
     }
   }
-  if (delays.empty()) {
-    return 0ns;
-  }
-  const auto median = delays.begin() + ((std::ssize(delays) - 1) / 2);
-  std::ranges::nth_element(delays, median);
-  return *median;
+  return find_median(std::move(delays));
 }
 
 bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
@@ -116,76 +54,41 @@ bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
 
 FailureDetector::FailureDetector(Zone& zone)
     : zone_(zone),
+      lag_judge_(zone),
+      check_time_(zone.get_time()),
       evaluation_tokens_(kRepeatedEvaluationsPerSecond, kRepeatedEvaluationsPerSecond / 4,
-                         zone.get_time()),
-      eviction_tokens_(kEvictionsPerSecond, kEvictionBurst, zone.get_time()),
-      stability_tokens_(kDisturbanceExpiriesPerSecond, kMaxDisturbanceCount, zone.get_time()) {
-  stability_tokens_.fill();
-  eviction_tokens_.fill();
-}
-
-void FailureDetector::count_disturbance() {
-  const TimePoint now = zone_.get_time();
-  stability_tokens_.consume(std::min(1.0, stability_tokens_.get_tokens(now)), now);
-}
-
-Duration FailureDetector::get_disturbance_delay() const {
-  const double count = kMaxDisturbanceCount - stability_tokens_.get_tokens(zone_.get_time());
-  return from_seconds(std::max(0.0, count - kFreeDisturbanceCount) *
-                      to_seconds(zone_.options.failure_timeout));
-}
-
-Duration FailureDetector::get_congestion_delay(const ServerState& server) const {
-  return std::max({to_congestion_delay(server.response_delays), median_response_congestion_,
-                   to_congestion_delay(server.hop_delays), median_hop_congestion_});
-}
+                         zone.get_time()) {}
 
 void FailureDetector::check_servers(Duration delay) {
   // Heartbeats may be waiting to be read for as long as the leader itself is late (I9).
   recent_delay_ = std::max(delay, recent_delay_ * 15 / 16);
-  zone_.failure_timeout = zone_.options.failure_timeout + 2 * recent_delay_;
+  heartbeat_delay_ = get_median_heartbeat_delay(zone_);
+  zone_.failure_timeout = zone_.options.failure_timeout + (2 * recent_delay_) +
+                          (kHeartbeatDelayFactor * heartbeat_delay_);
   const TimePoint now = zone_.get_time();
+  const Duration elapsed = now - std::exchange(check_time_, now);
   // The timeouts of one fault are a heartbeat interval apart. Without a common verdict, the first
   // changes would choose members that are about to time out, and would have to be repeated.
   const bool has_timeout = std::ranges::any_of(zone_.servers, [&](const auto& entry) {
-    return entry.second.liveness == Liveness::kReachable && entry.second.timeout_extension == 0ns &&
-           is_silent(entry.second, now);
+    return entry.second.liveness == Liveness::kReachable && is_silent(entry.second, now);
   });
+  const Duration advance = has_timeout ? zone_.options.failure_timeout / 3 : 0ns;
   for (auto& [id, server] : zone_.servers) {
-    check_server(server, now,
-                 has_timeout ? zone_.options.failure_timeout / 3 : -server.timeout_extension);
+    update_penalty(zone_, server, elapsed);
+    const bool is_registration_overdue =
+        server.liveness == Liveness::kUnknown &&
+        now - server.liveness_time > kRegistrationTimeoutFactor * zone_.failure_timeout;
+    if (is_silent(server, now + advance) || is_registration_overdue) {
+      set_liveness(server, Liveness::kUnreachable);
+    }
   }
-  median_response_congestion_ = get_median_congestion_delay(zone_, &ServerState::response_delays);
-  median_hop_congestion_ = get_median_congestion_delay(zone_, &ServerState::hop_delays);
-}
-
-Duration FailureDetector::get_timeout(const ServerState& server) const {
-  return zone_.failure_timeout + std::min(Duration(server.heartbeat.scheduling_delay_ns()),
-                                          zone_.options.failure_timeout / 2);
+  lag_judge_.judge_servers();
 }
 
 bool FailureDetector::is_silent(const ServerState& server, TimePoint time) const {
-  const Duration timeout = get_timeout(server);
   // After an election a server first has to find the leader.
-  return time - server.heartbeat_time > timeout &&
-         time - zone_.start_time > timeout + zone_.options.failure_timeout / 2;
-}
-
-void FailureDetector::check_server(ServerState& server, TimePoint now, Duration advance) {
-  if (server.is_held_down && now >= server.hold_down_end &&
-      server.slow_sync_fraction < kSlowDiskFraction) {
-    server.is_held_down = false;
-    zone_.handle_server_change(server);
-  }
-  if (server.liveness == Liveness::kUnreachable) {
-    return;
-  }
-  const bool is_registration_overdue =
-      server.liveness == Liveness::kUnknown &&
-      now - server.liveness_time > kRegistrationTimeoutFactor * get_timeout(server);
-  if (is_silent(server, now + advance) || is_registration_overdue) {
-    set_liveness(server, Liveness::kUnreachable);
-  }
+  return time - server.heartbeat_time > zone_.failure_timeout &&
+         time - zone_.start_time > zone_.failure_timeout + zone_.options.failure_timeout / 2;
 }
 
 void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat heartbeat) {
@@ -203,11 +106,11 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
     server.is_registered = false;
     server.commands.clear();
   }
-  record_delays(server, heartbeat);
-  // Fixed now, so that the load which a fault causes does not delay the verdict on that fault.
-  server.timeout_extension =
-      std::max(to_congestion_delay(server.response_delays), median_response_congestion_) /
-      kHeartbeatCongestionDivisor;
+  // The first delay after a failure measures that failure.
+  if (server.liveness == Liveness::kReachable) {
+    record_heartbeat_delay(server, heartbeat.response_delay_ns(), zone_.options.failure_timeout);
+  }
+  lag_judge_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
   if (!server.is_registered) {
@@ -238,9 +141,8 @@ void FailureDetector::handle_registered(ServerState& server) {
 
 void FailureDetector::handle_connection_closed(ServerState& server) {
   server.is_connection_closed = true;
-  // After a long silence TCP has given up, which adds no evidence against a congested server.
-  if (server.timeout_extension == 0ns ||
-      !is_silent(server, zone_.get_time() - zone_.options.failure_timeout)) {
+  // After a long silence TCP has given up, which adds no evidence in a congested zone.
+  if (zone_.get_time() - server.heartbeat_time < 2 * zone_.options.failure_timeout) {
     set_liveness(server, Liveness::kUnreachable);
   }
 }
@@ -251,11 +153,9 @@ void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
     return;
   }
   server.liveness_time = zone_.get_time();
-  if (previous != Liveness::kUnknown && server.record.disk_id() != 0) {
-    count_disturbance();
-  }
   if (previous == Liveness::kReachable) {
-    count_failure(server);
+    server.failure_time = zone_.get_time();
+    penalize_failure(server);
   }
   if (liveness == Liveness::kUnreachable) {
     spdlog::info("{} is unreachable: {}", server.id,
@@ -263,78 +163,20 @@ void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
     for (const auto& [peer, link] : std::exchange(server.link_failures, {})) {
       zone_.get_server(peer).link_failures.erase(server.id);
     }
-  } else if (liveness == Liveness::kReachable && server.recent_failure_count > kFreeFailureCount) {
-    count_probe("config.flapping_server_held_down");
-    start_hold_down(
-        server, std::min(server.recent_failure_count - kFreeFailureCount - 1, kMaxFlappingExponent),
-        "it is flapping");
+  } else {
+    lag_judge_.forget_server(server);
+  }
+  if (liveness == Liveness::kReachable) {
+    hold_down_if_flapping(zone_, server);
   }
   zone_.handle_server_change(server);
 }
 
-void FailureDetector::count_failure(ServerState& server) {
-  const TimePoint now = zone_.get_time();
-  if (now - std::exchange(server.failure_time, now) > kFailureMemory) {
-    server.recent_failure_count = 0;
+void FailureDetector::evict_server(ServerState& server, std::string reason) {
+  if (!server.is_held_down) {
+    count_probe("config.server_evicted");
+    penalize_server(zone_, server, kEvictionPenalty, std::move(reason));
   }
-  ++server.recent_failure_count;
-}
-
-void FailureDetector::start_hold_down(ServerState& server, int exponent, std::string_view reason) {
-  const std::chrono::seconds duration(1 << exponent);
-  server.is_held_down = true;
-  server.hold_down_end = std::max(server.hold_down_end, zone_.get_time() + duration);
-  server.hold_down_reason = reason;
-  spdlog::info("{} joins no chain for {} s: {}", server.id, duration.count(), reason);
-}
-
-void FailureDetector::evict_server(ServerState& server, std::string_view reason) {
-  if (server.is_held_down) {
-    return;
-  }
-  if (zone_.get_time() - server.hold_down_end > kFailureMemory) {
-    server.recent_eviction_count = 0;
-  }
-  count_probe("config.server_evicted");
-  count_disturbance();
-  start_hold_down(
-      server, std::min(kMinEvictionExponent + server.recent_eviction_count++, kMaxEvictionExponent),
-      reason);
-  zone_.publish_server(server);
-}
-
-bool FailureDetector::evict_if_slow(ServerState& server, std::span<const NodeId> members) {
-  // The members persist the same records, so load delays all of them (I9).
-  const Duration disk_delay =
-      server.peak_disk_delay - (kIterationsPerSync * server.peak_scheduling_delay);
-  const bool is_outlier =
-      server.slow_sync_fraction >= kSlowDiskFraction &&
-      std::ranges::all_of(members, [&](NodeId member) {
-        const ServerState& peer = zone_.get_server(member);
-        const bool is_fast =
-            peer.sync_fraction >= kActiveDiskFraction && peer.peak_disk_delay < kFastSyncDelay;
-        return member == server.id || disk_delay > (kSlowDiskOutlierRatio * peer.peak_disk_delay) +
-                                                       (is_fast ? 0ns : kHungDiskDelay);
-      });
-  if (!is_outlier || (!server.is_held_down && !admit_slow_disk_eviction(server))) {
-    return false;
-  }
-  evict_server(server, "its disk is slow");
-  return true;
-}
-
-// Servers that share a disk or a host become slow together, and a chain has one member per rack.
-bool FailureDetector::admit_slow_disk_eviction(const ServerState& server) {
-  const TimePoint now = zone_.get_time();
-  if (server.record.rack() == slow_rack_ && now < slow_rack_end_time_) {
-    return true;
-  }
-  if (!eviction_tokens_.try_consume(1, now)) {
-    return false;
-  }
-  slow_rack_ = server.record.rack();
-  slow_rack_end_time_ = now + from_seconds(1 / kEvictionsPerSecond);
-  return true;
 }
 
 void FailureDetector::handle_stall_report(NodeId reporter, VolumeState& volume,
@@ -391,7 +233,9 @@ bool FailureDetector::admit_evaluation(const VolumeState& volume, TimePoint now)
   return volume.stall.evaluation_time == kDistantPast ||
          std::ranges::any_of(volume.record.volume().members(),
                              [&](const proto::Member& member) {
-                               return !is_commandable(zone_.get_server(NodeId{member.server()}));
+                               const ServerState& server =
+                                   zone_.get_server(NodeId{member.server()});
+                               return !is_commandable(server) || server.is_slow;
                              }) ||
          evaluation_tokens_.try_consume(1, now);
 }
@@ -428,21 +272,10 @@ void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
   }
   link.last_report_time = now;
   link.last_reporter = reporter;
-  // A peer that has crashed or is overloaded does not answer pings either (I9).
-  const Duration scheduling_delay(
-      std::max(first.heartbeat.scheduling_delay_ns(), second.heartbeat.scheduling_delay_ns()));
-  const TimePoint lasting_time =
-      link.first_report_time + timeout + std::min(2 * scheduling_delay, 4 * timeout);
-  // An eviction causes new connections, whose load could make the next link fail.
-  const bool is_confirmed = link.confirmation_time >= link.first_report_time;
-  const bool is_known = is_confirmed || first.is_held_down || second.is_held_down;
-  const Duration delay = std::max({is_known ? 0ns : get_disturbance_delay(),
-                                   get_congestion_delay(first), get_congestion_delay(second)});
-  if (is_confirmed || second.heartbeat_time > lasting_time + delay) {
+  // A peer that has crashed answers no probe either, and sends no further heartbeat.
+  if (link.confirmation_time >= link.first_report_time ||
+      second.heartbeat_time > link.first_report_time + timeout + get_noise_delay()) {
     link.confirmation_time = now;
-    if (!is_known) {
-      count_disturbance();
-    }
   }
   second.link_failures[reporter] = link;
 }
@@ -451,7 +284,7 @@ NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> serve
                                                    NodeId required) {
   const TimePoint now = zone_.get_time();
   NodeId worst = NodeId::kNone;
-  std::tuple<int, int, bool, bool> worst_rank;
+  std::tuple<int, int, std::int64_t, bool> worst_rank;
   for (const NodeId server : servers) {
     int chain_count = 0;
     int zone_count = 0;
@@ -463,10 +296,9 @@ NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> serve
       is_accused |= link.last_reporter == peer && is_recent(link, now, kLinkFailureMemory);
     }
     // Otherwise the two ends of a link would take turns, each with its own short hold-downs.
-    const ServerState& state = zone_.get_server(server);
-    const bool was_evicted =
-        state.recent_eviction_count > 0 && now - state.hold_down_end <= kFailureMemory;
-    if (const std::tuple rank(chain_count, zone_count, was_evicted, is_accused);
+    const std::int64_t eviction_count =
+        std::llround(zone_.get_server(server).penalty / (kEvictionPenalty + 1));
+    if (const std::tuple rank(chain_count, zone_count, eviction_count, is_accused);
         server != required && chain_count != 0 && rank >= worst_rank) {
       worst = server;
       worst_rank = rank;
@@ -483,10 +315,6 @@ ServerList FailureDetector::list_unlinked_servers(NodeId server) const {
     }
   }
   return peers;
-}
-
-bool is_congested(const ServerState& server) {
-  return server.response_delays.late_fraction > kCongestedFraction;
 }
 
 void avoid_server(Zone& zone, VolumeState& volume, NodeId server) {

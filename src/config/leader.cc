@@ -88,6 +88,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
     handle_stalls(sender, stalls);
     reclaim_space_credit(zone_, server);
   }
+  *reply.mutable_health_policy() = detector_.get_lag_judge().make_policy(sender);
   check_inventory_digest(zone_, server);
   reply.set_needs_registration(!server.is_registered || server.is_inventory_stale);
   reply.set_may_stop(server.heartbeat.is_stopping() &&

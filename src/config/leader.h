@@ -36,6 +36,9 @@ class Leader {
                                                const proto::Registration& registration);
   // Returns the number of reports that it applied.
   std::size_t handle_reports(NodeId sender, const proto::ServerReports& reports);
+  void handle_health_report(NodeId observer, proto::HealthReport report) {
+    detector_.get_lag_judge().handle_report(observer, std::move(report));
+  }
   void handle_gateway_stalls(
       const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   // Returns the interval at which gateways should report each volume.

@@ -15,18 +15,6 @@ constexpr Duration kPlanRetryDelay = 500ms;
 // Has the next change avoid the members that are reachable but keep a stalled chain from working.
 void evict_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& volume) {
   ServerList members = list_stall_suspects(zone, volume);
-  const auto avoid_member = [&](NodeId id) {
-    members.erase(std::ranges::find(members, id));
-    avoid_server(zone, volume, id);
-  };
-  for (const NodeId id : ServerList(members)) {
-    ServerState& server = zone.get_server(id);
-    server.stall_time = zone.get_time();
-    if (id != find_required_member(volume, members) && detector.evict_if_slow(server, members)) {
-      count_probe("config.slow_member_evicted");
-      avoid_member(id);
-    }
-  }
   for (;;) {
     const NodeId id =
         detector.find_half_connected_server(members, find_required_member(volume, members));
@@ -35,7 +23,8 @@ void evict_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& vo
     }
     count_probe("config.half_connected_member_evicted");
     detector.evict_server(zone.get_server(id), "it cannot reach its chain neighbors");
-    avoid_member(id);
+    members.erase(std::ranges::find(members, id));
+    avoid_server(zone, volume, id);
   }
 }
 

@@ -182,7 +182,10 @@ void Zone::set_server_mode(ServerState& server, proto::ServerRecord::Mode mode,
   spdlog::info("{} has mode={}", server.id, proto::ServerRecord::Mode_Name(mode));
   server.record.set_mode(mode);
   server.record.set_drain_reason(std::string(drain_reason));
-  server.drain_progress = 0;
+  if (drain_reason.empty()) {
+    server.penalty = 0;
+    server.hold_down_end = kDistantPast;
+  }
   server.drain_blocker = {};
   write_server(server);
   handle_server_change(server);

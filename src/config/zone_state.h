@@ -43,12 +43,6 @@ struct LinkFailure {
   TimePoint confirmation_time = kDistantPast;  // The last report that found the failure lasting.
 };
 
-// Of the round trips that recent heartbeats have reported.
-struct DelayHistory {
-  double late_fraction = 0;
-  Duration peak{0};
-};
-
 struct ServerState {
   NodeId id = NodeId::kNone;
   proto::ServerRecord record;
@@ -67,24 +61,25 @@ struct ServerState {
   TimePoint liveness_time = kDistantPast;  // When `liveness` last changed.
   TimePoint heartbeat_time = kDistantPast;
   TimePoint report_time = kDistantPast;
+  TimePoint failure_time = kDistantPast;
+  Duration peak_heartbeat_delay{0};  // To the leader and back. It decays.
+  std::map<NodeId, LinkFailure> link_failures;
+
+  // See lag_judge.h.
+  Duration lag{0};
+  TimePoint lag_start_time = kNever;
+  bool is_slow = false;    // It leaves each chain that has requests and two other copies.
+  bool is_tested = false;  // It is held down after it was slow.
+  double work_rate = 0;    // Of Heartbeat.work_count, per second.
+  double usual_work_rate = 0;
+  TimePoint excuse_time = kDistantPast;  // When its work last explained its lag.
+  TimePoint heartbeat_request_time = kDistantPast;
+
+  // See penalty.h.
+  double penalty = 0;
   bool is_held_down = false;
   TimePoint hold_down_end = kDistantPast;
-  std::string_view hold_down_reason;
-  int recent_failure_count = 0;
-  int recent_eviction_count = 0;
-  // Moving averages over heartbeats: of those with a slow sync, and those with any sync.
-  double slow_sync_fraction = 0;
-  double sync_fraction = 0;
-  // Maxima over recent heartbeats, which decay.
-  Duration peak_disk_delay{0};
-  Duration peak_scheduling_delay{0};
-  DelayHistory response_delays;   // To the leader and back. Only this server can be their cause.
-  DelayHistory hop_delays;        // To its successors and back.
-  Duration timeout_extension{0};  // For the next heartbeat, if the recent ones were late.
-  TimePoint failure_time = kDistantPast;
-  std::map<NodeId, LinkFailure> link_failures;
-  TimePoint stall_time = kDistantPast;  // When I/O last waited on one of its chains.
-  double drain_progress = 0;            // At 1 it is drained, unless there is a blocker.
+  std::string hold_down_reason;
   std::string_view drain_blocker;
 
   std::uint64_t inventory_digest = 0;  // Of the replicas that it has reported.

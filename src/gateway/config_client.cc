@@ -90,6 +90,12 @@ void ConfigClient::report_stall(proto::StalledVolume report) {
   schedule_request();
 }
 
+void ConfigClient::report_health(const proto::HealthReport& report) {
+  if (leader_ == replica_) {
+    send_protobuf(transport_, leader_, Lane::kBulk, MessageType::kHealthReport, report);
+  }
+}
+
 void ConfigClient::schedule_request() {
   if (!std::exchange(has_unsent_work_, true) && !is_request_in_flight_) {
     start_request_timer(0ns);

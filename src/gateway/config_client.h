@@ -53,6 +53,8 @@ class ConfigClient {
   void set_attached(VolumeId volume, bool is_attached);
   // A report is sent at most once; the caller repeats it for as long as the stall lasts.
   void report_stall(proto::StalledVolume report);
+  // Drops `report` unless this gateway is connected to the leader.
+  void report_health(const proto::HealthReport& report);
   // Returns whether the leader still has many earlier reports to act on.
   [[nodiscard]] bool is_leader_backlogged() const { return loop_.get_time() < backlog_end_time_; }
 

@@ -13,7 +13,6 @@
 namespace catena {
 namespace {
 
-constexpr Duration kProgressInterval = 50ms;
 constexpr Duration kConfigTimeout = 10s;
 // Even a cached name is looked up, because its volume may just have been resized or replaced.
 constexpr Duration kCachedLookupTimeout = 200ms;
@@ -54,7 +53,8 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
                  GatewayOptions options)
     : credentials_callback_(std::move(options.credentials_callback)),
       certificate_expiry_time_(options.certificate_expiry_time),
-      monitor_(loop, transport),
+      monitor_(loop, transport,
+               [this](const proto::HealthReport& report) { config_.report_health(report); }),
       context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
       config_(loop, transport, std::move(options.config_replicas), *this),
       progress_timer_(loop),
@@ -190,7 +190,7 @@ VolumeClient* Gateway::find_client(VolumeId volume) const {
 
 void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buffer body) {
   if (get_role(sender) == Role::kStorage) {
-    monitor_.handle_message(sender);
+    monitor_.get_peers().handle_message(sender, type, body);
     handle_storage_message(sender, type, std::move(body));
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kLeaseRevocation) {
     const auto revocation = body.take_value<LeaseRevocation>();
@@ -200,6 +200,11 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kGatewayUpdate) {
     if (const auto update = parse_protobuf<proto::GatewayUpdate>(body)) {
       config_.handle_update(sender, *update);
+    }
+  } else if (get_role(sender) == Role::kConfig && type == MessageType::kHealthPolicy) {
+    if (const auto policy = parse_protobuf<proto::HealthPolicy>(body)) {
+      monitor_.set_policy(*policy);
+      check_progress();
     }
   }
 }
@@ -231,7 +236,7 @@ void Gateway::handle_storage_message(NodeId sender, MessageType type, Buffer bod
 void Gateway::handle_connection_closed(NodeId peer, Lane lane) {
   if (get_role(peer) == Role::kConfig) {
     config_.handle_connection_closed(peer);
-  } else if (lane == Lane::kData && monitor_.handle_connection_closed(peer)) {
+  } else if (lane == Lane::kData && monitor_.get_peers().handle_connection_closed(peer)) {
     for (const VolumeId volume : busy_volumes_) {
       clients_.at(volume)->handle_connection_closed(peer);
     }
@@ -296,6 +301,7 @@ void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange&
 }
 
 void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
+  monitor_.get_peers().send_report();
   report.set_certificate_expiry_time(certificate_expiry_time_);
   for (const auto& [volume, client] : clients_) {
     client->collect_activity(interval, report);
@@ -308,7 +314,7 @@ void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
 
 void Gateway::start_progress_timer() {
   if (!progress_timer_.is_running() && !busy_volumes_.empty()) {
-    progress_timer_.start(kProgressInterval, [this] { check_progress(); });
+    progress_timer_.start(monitor_.get_peers().get_tick_interval(), [this] { check_progress(); });
   }
 }
 

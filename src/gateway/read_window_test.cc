@@ -44,5 +44,16 @@ TEST_F(ReadWindowTest, DoesNotConfirmTheRevocationOfAnotherClient) {
   EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk));
 }
 
+TEST_F(ReadWindowTest, ReportsAReadAtOnceIfAMemberFailedJustAfterTheLastRequest) {
+  const auto attachment = attach_with_session();
+  transport_.handler->handle_connection_closed(kMiddle, Lane::kData);
+  attachment->read(0, kBlockSize, record_result());
+  run_for(2ms);
+
+  const std::vector<proto::StalledVolume> reports = take_stall_reports();
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_THAT(reports[0].unreachable_servers(), ElementsAre(std::to_underlying(kMiddle)));
+}
+
 }  // namespace
 }  // namespace catena

@@ -271,6 +271,7 @@ void RequestWindow::retry_refused_entries() {
 
 void RequestWindow::record_answer(const Entry& entry) {
   const Duration latency = std::min(context_.loop.get_time() - entry.start_time, kMaxTimeout);
+  context_.monitor.record_answer(volume_, latency);
   smoothed_latency_ += (latency - smoothed_latency_) / kLatencySmoothingFactor;
   if (entry.send_count > 1) {
     recovery_time_ = std::max(recovery_time_, entry.send_time);

@@ -1,63 +1,113 @@
 #include "gateway/server_monitor.h"
 
+#include <algorithm>
+
+#include "base/median.h"
+#include "health/probe_messages.h"
 #include "wire/message_type.h"
 
 namespace catena {
 namespace {
 
-constexpr Duration kInterval = 200ms;
-// A silent server is remembered for longer, because a new request must not wait for it again.
-constexpr int kSilentExpiryCount = 10s / kInterval;
-constexpr int kAnsweringExpiryCount = 1s / kInterval;
+constexpr Duration kSilenceTimeout = 1s;
+constexpr Duration kPolicyLifetime = 3s;
+constexpr double kRoundsPerSecond = 50;
+constexpr double kRoundBurst = 16;
+// An answer after this fraction of the tolerance starts a round, once in so many requests.
+constexpr int kLateAnswerDivisor = 8;
+constexpr std::uint64_t kRequestsPerRound = 200;
+
+// The usual latency is the median of the longest latencies of several windows, so a fault that is
+// detected within seconds does not raise it.
+constexpr Duration kMinWindowDuration = 500ms;
+constexpr Duration kMaxWindowDuration = 1500ms;
+constexpr std::uint64_t kMinWindowRequestCount = 200;
+constexpr std::size_t kMinWindowCount = 3;
+constexpr std::size_t kMaxWindowCount = 15;
 
 }  // namespace
 
-void ServerMonitor::suspect_server(NodeId server) {
-  suspects_[server].intervals_since_query = 0;
-  if (!ping_timer_.is_running()) {
-    ping_timer_.start(0ns, [this] { send_pings(); });
+ServerMonitor::ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor::Reporter reporter)
+    : loop_(loop),
+      transport_(transport),
+      peers_(loop, transport, kSilenceTimeout,
+             [this, reporter = std::move(reporter)](proto::HealthReport report) {
+               report.set_usual_latency_ns(get_usual_latency().count());
+               reporter(std::move(report));
+             }),
+      round_tokens_(kRoundsPerSecond, kRoundBurst, loop.get_time()),
+      policy_time_(loop.get_time()),
+      window_start_(loop.get_time()) {
+  round_tokens_.fill();
+}
+
+void ServerMonitor::set_policy(const proto::HealthPolicy& policy) {
+  peers_.set_policy(policy);
+  policy_time_ = loop_.get_time();
+  slow_servers_.clear();
+  for (const std::uint32_t server : policy.slow_servers()) {
+    slow_servers_.push_back(NodeId{server});
   }
 }
 
-bool ServerMonitor::handle_connection_closed(NodeId server) {
-  if (!suspects_.contains(server)) {
-    suspect_server(server);
+void ServerMonitor::record_answer(const proto::Volume& volume, Duration latency) {
+  if (++unprobed_request_count_ >= kRequestsPerRound &&
+      latency >= peers_.get_tolerance() / kLateAnswerDivisor) {
+    probe_chain(volume);
   }
-  return !std::exchange(suspects_[server].is_closed, true);
+  ++window_request_count_;
+  window_latency_ = std::max(window_latency_, latency);
+  const TimePoint now = loop_.get_time();
+  if (now - window_start_ > kMaxWindowDuration) {
+    window_latencies_.clear();
+  } else if (now - window_start_ < kMinWindowDuration ||
+             window_request_count_ < kMinWindowRequestCount) {
+    return;
+  } else {
+    window_latencies_.push_back(window_latency_);
+  }
+  if (window_latencies_.size() > kMaxWindowCount) {
+    window_latencies_.pop_front();
+  }
+  window_start_ = now;
+  window_request_count_ = 0;
+  window_latency_ = 0ns;
+}
+
+Duration ServerMonitor::get_usual_latency() const {
+  if (window_latencies_.size() < kMinWindowCount ||
+      loop_.get_time() - window_start_ > kMaxWindowDuration) {
+    return 0ns;
+  }
+  return std::max<Duration>(
+      find_median<Duration>({window_latencies_.begin(), window_latencies_.end()}), 1ns);
+}
+
+void ServerMonitor::probe_chain(const proto::Volume& volume) {
+  unprobed_request_count_ = 0;
+  if (volume.members().empty() || !round_tokens_.try_consume(1, loop_.get_time())) {
+    return;
+  }
+  const ProbeRequest request{volume.spec().id()};
+  for (const int index : {0, volume.members_size() - 1}) {
+    if (const NodeId server{volume.members(index).server()}; !peers_.is_unreachable(server)) {
+      transport_.send(server, Lane::kData, MessageType::kProbeRequest, get_object_bytes(request));
+      peers_.probe_peer(server);
+    }
+  }
 }
 
 bool ServerMonitor::is_unreachable(NodeId server) {
-  const auto entry = suspects_.find(server);
-  if (entry == suspects_.end() ||
-      (!entry->second.is_closed && !entry->second.silence.has_timed_out())) {
+  if (!peers_.is_unreachable(server)) {
     return false;
   }
-  entry->second.intervals_since_query = 0;
+  peers_.watch_peer(server);
   return true;
 }
 
-void ServerMonitor::send_pings() {
-  absl::erase_if(suspects_, [](const auto& entry) {
-    const Suspect& suspect = entry.second;
-    const bool has_answered = !suspect.is_closed && suspect.silence.has_answered();
-    return suspect.intervals_since_query >
-           (has_answered ? kAnsweringExpiryCount : kSilentExpiryCount);
-  });
-  for (auto& [server, suspect] : suspects_) {
-    // Each ping of a closed server is a connection attempt, which only a waiting volume justifies.
-    const bool is_needed =
-        suspect.intervals_since_query++ < kIntervalsPerTimeout || !suspect.is_closed;
-    const bool is_due =
-        suspect.is_closed ? suspect.silence.start_interval(0) : suspect.silence.start_interval();
-    if (is_due && is_needed) {
-      // The data connection exists already. Opening another to every server of a large fault would
-      // occupy this thread with handshakes.
-      transport_.send(server, Lane::kData, MessageType::kPing, {});
-    }
-  }
-  if (!suspects_.empty()) {
-    ping_timer_.start(kInterval, [this] { send_pings(); });
-  }
+bool ServerMonitor::is_slow(NodeId server) const {
+  return std::ranges::count(slow_servers_, server) != 0 &&
+         loop_.get_time() - policy_time_ < kPolicyLifetime;
 }
 
 }  // namespace catena

@@ -1,46 +1,49 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <deque>
+#include <vector>
 
-#include "base/ids.h"
-#include "base/silence_counter.h"
-#include "io/event_loop.h"
-#include "io/transport.h"
+#include "health/peer_monitor.h"
+#include "wire/volume.pb.h"
 
 namespace catena {
 
-// Tracks which storage servers this gateway cannot reach. Only suspected servers have state and get
-// pings, so a healthy zone costs nothing.
+// What a gateway knows about the health of storage servers. A late request starts a round of
+// probes: the gateway probes the head and the tail, and each member the others. Every member then
+// has two observers on the connections that the request has used.
 class ServerMonitor {
  public:
-  ServerMonitor(EventLoop& loop, Transport& transport) : transport_(transport), ping_timer_(loop) {}
+  ServerMonitor(EventLoop& loop, Transport& transport, PeerMonitor::Reporter reporter);
 
-  // Pings `server` whenever it is silent, until nobody has asked about it for a while.
-  void suspect_server(NodeId server);
-  void handle_message(NodeId server) {
-    if (const auto entry = suspects_.find(server); entry != suspects_.end()) {
-      entry->second = {.intervals_since_query = entry->second.intervals_since_query};
-    }
-  }
-  // Returns false if the server's connection was already known to be closed.
-  bool handle_connection_closed(NodeId server);
+  PeerMonitor& get_peers() { return peers_; }
+  void set_policy(const proto::HealthPolicy& policy);
+
+  void record_answer(const proto::Volume& volume, Duration latency);
+  // Returns whether a request that is unanswered after `age` needs a round of probes.
+  [[nodiscard]] bool is_overdue(Duration age) const { return age >= peers_.get_tolerance() / 4; }
+  // Does nothing beyond a bounded rate.
+  void probe_chain(const proto::Volume& volume);
 
   bool is_unreachable(NodeId server);
+  // Returns whether the leader takes `server` out of the chains that have requests.
+  [[nodiscard]] bool is_slow(NodeId server) const;
 
  private:
-  static constexpr int kIntervalsPerTimeout = 5;
+  [[nodiscard]] Duration get_usual_latency() const;
 
-  struct Suspect {
-    SilenceCounter<kIntervalsPerTimeout> silence;
-    int intervals_since_query = 0;
-    bool is_closed = false;
-  };
-
-  void send_pings();
-
+  EventLoop& loop_;
   Transport& transport_;
-  absl::btree_map<NodeId, Suspect> suspects_;
-  Timer ping_timer_;
+  PeerMonitor peers_;
+  TokenBucket round_tokens_;
+  std::uint64_t unprobed_request_count_ = 0;
+
+  std::vector<NodeId> slow_servers_;
+  TimePoint policy_time_;
+
+  TimePoint window_start_;
+  std::uint64_t window_request_count_ = 0;
+  Duration window_latency_{};              // The longest.
+  std::deque<Duration> window_latencies_;  // Of the consecutive earlier windows.
 };
 
 }  // namespace catena

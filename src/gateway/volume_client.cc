@@ -73,6 +73,9 @@ void VolumeClient::update_record(const proto::Volume& record) {
   if (record_.epoch() != previous.epoch()) {
     next_report_time_ = context_.loop.get_time();
     has_reported_long_stall_ = false;
+    for (const proto::Member& member : record_.members()) {
+      context_.transport.reset_connection_backoff(NodeId{member.server()});
+    }
     read_window_.handle_new_epoch();
     for (ClientSession& session : clients_.get_sessions()) {
       session.write_window.handle_new_epoch();
@@ -230,6 +233,7 @@ void VolumeClient::submit_request(GuestRequest request) {
 }
 
 void VolumeClient::dispatch_requests() {
+  const bool was_idle = !has_unanswered_message();
   clients_.update_sessions();
   if (is_deleted()) {
     return;
@@ -245,14 +249,15 @@ void VolumeClient::dispatch_requests() {
     idle_turn_count = has_sent ? 0 : idle_turn_count + 1;
     is_write_next_ = rate_timer_.is_running() ? is_write_next_ : !is_write_next_;
   }
-  if (!is_busy_ && has_unanswered_message()) {
-    is_busy_ = true;
+  if (!has_unanswered_message()) {
+    return;
+  }
+  if (!std::exchange(is_busy_, true)) {
     busy_callback_();
-    // A volume that was idle when its member failed need not wait for the stall threshold.
-    if (has_unreachable_member()) {
-      count_probe("gateway.stall_predicted");
-      send_stall_report(context_.loop.get_time(), 0ns);
-    }
+  }
+  // Also for a read, which needs a lease from every member.
+  if (was_idle && is_stall_predicted()) {
+    send_stall_report(context_.loop.get_time(), 0ns);
   }
 }
 
@@ -407,15 +412,35 @@ void VolumeClient::report_stall(TimePoint now) {
   const Duration age = now - start_time;
   stall_age_ = age;
   set_stalled(age >= kStallThreshold || is_interrupted);
-  if (is_stalled_) {
+  if (start_time > probe_time_ && context_.monitor.is_overdue(age)) {
+    probe_time_ = now;
+    context_.monitor.probe_chain(record_);
+  }
+  if (is_stalled_ || (has_unanswered_message() && is_stall_predicted()) || has_slow_member()) {
     send_stall_report(now, age);
   }
 }
 
-bool VolumeClient::has_unreachable_member() {
-  return std::ranges::any_of(record_.members(), [&](const proto::Member& member) {
-    return context_.monitor.is_unreachable(NodeId{member.server()});
+// A slow member stays in a chain that has no two other copies.
+bool VolumeClient::has_slow_member() const {
+  const auto& members = record_.members();
+  return std::ranges::any_of(members, [&](const proto::Member& member) {
+    return context_.monitor.is_slow(NodeId{member.server()}) &&
+           std::ranges::count_if(members, &proto::Member::is_full) - (member.is_full() ? 1 : 0) >=
+               2;
   });
+}
+
+// A request for a member that is known to be faulty need not wait for the stall threshold.
+bool VolumeClient::is_stall_predicted() {
+  const bool is_predicted =
+      has_slow_member() || std::ranges::any_of(record_.members(), [&](const proto::Member& member) {
+        return context_.monitor.is_unreachable(NodeId{member.server()});
+      });
+  if (is_predicted) {
+    count_probe("gateway.stall_predicted");
+  }
+  return is_predicted;
 }
 
 void VolumeClient::send_stall_report(TimePoint now, Duration age) {
@@ -428,14 +453,17 @@ void VolumeClient::send_stall_report(TimePoint now, Duration age) {
       report.add_unreachable_servers(member.server());
     }
   }
+  const bool is_slow = has_slow_member();
+  const bool has_new_slow_member = !std::exchange(has_reported_slow_member_, is_slow) && is_slow;
   if (std::exchange(reported_unreachable_members_, unreachable_members) == unreachable_members &&
+      !has_new_slow_member &&
       (now < next_report_time_ || (has_reported_long_stall_ && config_.is_leader_backlogged()))) {
     return;
   }
   has_reported_long_stall_ = age >= kStallThreshold + kStallReportInterval;
   next_report_time_ = now + kStallReportInterval;
   for (const proto::Member& member : record_.members()) {
-    context_.monitor.suspect_server(NodeId{member.server()});
+    context_.monitor.get_peers().watch_peer(NodeId{member.server()});
   }
   report.set_volume_id(get_spec().id());
   report.set_epoch(record_.epoch());

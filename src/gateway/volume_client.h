@@ -75,7 +75,8 @@ class VolumeClient final : private RequestWindow::Handler {
 
   bool has_unanswered_message();
   void report_stall(TimePoint now);
-  bool has_unreachable_member();
+  [[nodiscard]] bool has_slow_member() const;
+  bool is_stall_predicted();
   void send_stall_report(TimePoint now, Duration age);
   void set_stalled(bool is_stalled);
 
@@ -107,6 +108,8 @@ class VolumeClient final : private RequestWindow::Handler {
   bool is_stalled_ = false;
   Duration stall_age_{};
   TimePoint next_report_time_;
+  TimePoint probe_time_ = TimePoint::min();  // Requests that started earlier need no probes.
+  bool has_reported_slow_member_ = false;
   bool has_reported_long_stall_ = false;  // In this epoch; long enough for the leader to act.
   std::uint32_t reported_unreachable_members_ = 0;  // One bit per member.
 };

@@ -116,9 +116,10 @@ void ConfigLink::send_early_heartbeat() {
   }
 }
 
-void ConfigLink::send_to_leader(MessageType type, const google::protobuf::MessageLite& message) {
+void ConfigLink::send_to_leader(MessageType type, const google::protobuf::MessageLite& message,
+                                Lane lane) {
   if (leader_ != NodeId::kNone) {
-    send_protobuf(transport_, leader_, Lane::kBulk, type, message);
+    send_protobuf(transport_, leader_, lane, type, message);
   }
 }
 
@@ -126,9 +127,7 @@ bool ConfigLink::has_leader() const { return loop_.get_time() < leader_deadline_
 
 void ConfigLink::schedule_heartbeat(Duration delay) {
   heartbeat_timer_.start(delay, [this, due_time = loop_.get_time() + delay] {
-    const Duration lateness = loop_.get_time() - due_time;
-    scheduling_delay_ = std::max(scheduling_delay_ * 3 / 4, lateness);
-    response_delay_ = std::max(response_delay_, lateness);
+    response_delay_ = std::max(response_delay_, loop_.get_time() - due_time);
     send_heartbeat();
     schedule_heartbeat(heartbeat_interval_);
   });
@@ -146,7 +145,6 @@ proto::Heartbeat ConfigLink::make_heartbeat() {
   proto::Heartbeat heartbeat;
   heartbeat.set_incarnation(incarnation_);
   heartbeat.set_clock_ns(loop_.get_time().time_since_epoch().count());
-  heartbeat.set_scheduling_delay_ns(scheduling_delay_.count());
   heartbeat.set_response_delay_ns(std::exchange(response_delay_, 0ns).count());
   listener_.fill_heartbeat(heartbeat);
   return heartbeat;

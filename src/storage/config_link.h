@@ -37,7 +37,8 @@ class ConfigLink {
   // Like send_heartbeat, at a bounded rate. The next periodic heartbeat follows in any case.
   void send_early_heartbeat();
   // Drops the message if no leader is known.
-  void send_to_leader(MessageType type, const google::protobuf::MessageLite& message);
+  void send_to_leader(MessageType type, const google::protobuf::MessageLite& message,
+                      Lane lane = Lane::kBulk);
 
   [[nodiscard]] std::uint64_t get_incarnation() const { return incarnation_; }
   // Returns whether a leader has answered recently.
@@ -59,7 +60,6 @@ class ConfigLink {
   NodeId leader_ = NodeId::kNone;
   std::uint64_t leader_term_ = 0;
   TimePoint leader_deadline_ = TimePoint::min();
-  Duration scheduling_delay_ = 0ns;
   Duration response_delay_ = 0ns;  // Since the last heartbeat.
   bool is_leader_backlogged_ = false;
   TimePoint next_early_heartbeat_time_ = TimePoint::min();

@@ -1,6 +1,7 @@
 #include "storage/dispatch.h"
 
 #include "chain/replies.h"
+#include "storage/probe_handler.h"
 #include "wire/codec.h"
 
 namespace catena {
@@ -183,13 +184,17 @@ void dispatch_message(ReplicaTable& table, NodeId sender, Lane lane, MessageType
   if (role != Role::kGateway && role != Role::kStorage) {
     return;
   }
-  table.get_peer_monitor().handle_message(sender, lane);
+  if (lane == Lane::kData) {
+    table.get_peer_monitor().handle_message(sender, type, body);
+  }
   if (type == MessageType::kWriteRequest) {
     dispatch_write(table, sender, std::move(body));
   } else if (type == MessageType::kReadRequest) {
     dispatch_read(table, sender, std::move(body));
   } else if (type == MessageType::kPing) {
-    table.get_context().transport.send(sender, lane, MessageType::kPong, {});
+    answer_probe(table, sender, body);
+  } else if (type == MessageType::kProbeRequest) {
+    probe_members(table, sender, std::move(body));
   } else if (role == Role::kStorage) {
     dispatch_peer_message(table, sender, type, std::move(body));
   }

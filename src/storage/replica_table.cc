@@ -16,6 +16,8 @@ constexpr int kMaxRetriesPerSecond = 50;
 constexpr Duration kMaintenanceInterval = 5s;
 // Growth by this fraction of the capacity is reported at once, so that replicas can move in time.
 constexpr std::uint64_t kUsageReportDivisor = 100;
+// A transfer of this size costs about as much as one request.
+constexpr std::uint64_t kBytesPerWorkUnit = 16 * kKiB;
 constexpr Duration kSlowDiskDelay = 20ms;
 // The leader forgets a stall that is not reported for six heartbeats.
 constexpr std::size_t kHeartbeatsPerStallReport = 4;
@@ -37,7 +39,11 @@ ReplicaTable::ReplicaTable(EventLoop& loop, Transport& transport, Store& store,
                store,
                *this},
       config_link_(config_link),
-      peer_monitor_(transport, options.failure_timeout),
+      peer_monitor_(loop, transport, options.failure_timeout,
+                    [&config_link](const proto::HealthReport& report) {
+                      config_link.send_to_leader(MessageType::kHealthReport, report,
+                                                 Lane::kControl);
+                    }),
       block_server_(context_, [this](VolumeId volume) { return find_replica(volume); }),
       tick_timer_(loop),
       maintenance_timer_(loop) {}
@@ -135,6 +141,9 @@ void ReplicaTable::handle_connection_closed(NodeId peer, Lane lane) {
     // Nobody asks again for a lost unrequested status, so the next maintenance repeats them all.
     may_have_lost_reports_ = true;
   } else if (get_role(peer) == Role::kStorage && lane != Lane::kBulk) {
+    if (lane == Lane::kData) {
+      peer_monitor_.handle_connection_closed(peer);
+    }
     for (const auto& [volume, replica] : owned_replicas_) {
       replica->handle_connection_closed(peer, lane);
     }
@@ -143,11 +152,12 @@ void ReplicaTable::handle_connection_closed(NodeId peer, Lane lane) {
 
 void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   const TimePoint now = context_.loop.get_time();
-  const Duration disk_delay = disk_probe_time_ ? now - *disk_probe_time_ : 0ns;
   *heartbeat.mutable_space() = make_space_status();
-  const auto longest_sync = std::exchange(context_.longest_sync_duration, std::nullopt);
-  heartbeat.set_disk_delay_ns(std::max(disk_delay, longest_sync.value_or(0ns)).count());
-  heartbeat.set_has_synced_records(longest_sync.has_value());
+  const ChainMetrics& metrics = context_.metrics;
+  heartbeat.set_work_count(metrics.appended_record_count + metrics.read_count +
+                           ((metrics.appended_bytes + metrics.read_bytes +
+                             metrics.sent_recovery_bytes + metrics.received_recovery_bytes) /
+                            kBytesPerWorkUnit));
   heartbeat.set_hop_latency_ns(context_.forwarding.take_hop_latency().count());
   heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
   heartbeat.set_received_recovery_bytes(context_.metrics.received_recovery_bytes);
@@ -298,9 +308,23 @@ void ReplicaTable::handle_tick() {
   context_.min_retry_interval = Duration(1s) * stalled_count / kMaxRetriesPerSecond;
   stalled_peers.erase(context_.self);
   const bool had_stalls = std::exchange(has_stalls_, !stalled_peers.empty());
-  if (peer_monitor_.update(stalled_peers, now) || (has_stalls_ && !had_stalls)) {
+  std::size_t unreachable_count = 0;
+  for (const NodeId peer : stalled_peers) {
+    if (peer_monitor_.watch_peer(peer)) {
+      peer_monitor_.probe_peer(peer);
+    }
+    unreachable_count += peer_monitor_.is_unreachable(peer) ? 1 : 0;
+  }
+  if (std::exchange(unreachable_peer_count_, unreachable_count) < unreachable_count ||
+      (has_stalls_ && !had_stalls)) {
     config_link_.send_early_heartbeat();
   }
+}
+
+void ReplicaTable::exercise_disk(Callback callback) {
+  is_metadata_dirty_ = true;
+  store_metadata();
+  context_.store.sync_volume(kServerMetadataVolume, lifetime_.guard(std::move(callback)));
 }
 
 void ReplicaTable::store_metadata() {

@@ -9,8 +9,8 @@
 
 #include "chain/block_server.h"
 #include "chain/replica.h"
+#include "health/peer_monitor.h"
 #include "storage/config_link.h"
-#include "storage/peer_monitor.h"
 #include "storage/storage_options.h"
 
 namespace catena {
@@ -31,6 +31,8 @@ class ReplicaTable final : public ReplicaHost {
   void fill_heartbeat(proto::Heartbeat& heartbeat);
   // Adds the inventory and sends `registration` once that is durable.
   void send_registration(proto::Registration registration, bool include_activations);
+  // Runs `callback` after a write and a sync like those of a small request.
+  void exercise_disk(Callback callback);
 
   // Returns null for an unknown volume.
   [[nodiscard]] Replica* find_replica(VolumeId volume) const;
@@ -75,6 +77,7 @@ class ReplicaTable final : public ReplicaHost {
 
   std::set<VolumeId> ticking_volumes_;
   bool has_stalls_ = false;
+  std::size_t unreachable_peer_count_ = 0;  // Of the stalled chains.
   VolumeId last_reported_stall_ = 0;
   Timer tick_timer_;
   Timer maintenance_timer_;

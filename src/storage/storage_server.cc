@@ -105,8 +105,11 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
       revocation_relay_.add_revocations(reply->revocations());
       if (replicas_ && reply->is_leader()) {
         replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
+        replicas_->get_peer_monitor().set_policy(reply->health_policy());
       }
     }
+  } else if (type == MessageType::kHealthPolicy) {
+    config_link_.send_heartbeat();
   } else if (type == MessageType::kRegistrationReply) {
     if (const auto reply = parse_protobuf<proto::RegistrationReply>(body)) {
       config_link_.handle_registration_reply(*reply);

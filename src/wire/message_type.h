@@ -23,8 +23,8 @@ enum class MessageType : std::uint16_t {
   kCommit = 18,              // Commit
   kLeaseRequest = 19,        // Lease
   kLeaseGrant = 20,          // Lease
-  kPing = 21,                // Empty
-  kPong = 22,                // Empty
+  kPing = 21,                // See health/probe_messages.h; also from a gateway
+  kPong = 22,                // The same
   kLogRequest = 23,          // LogRequest
   kLogReply = 24,            // LogReply
   kBlockRequest = 25,        // proto::BlockRequest
@@ -47,6 +47,11 @@ enum class MessageType : std::uint16_t {
   kGatewayUpdate = 49,         // proto::GatewayUpdate
   kLeaseRevocation = 50,       // LeaseRevocation
   kLeaseRevocationReply = 51,  // LeaseRevocation
+
+  // Failure detection.
+  kProbeRequest = 56,  // ProbeRequest
+  kHealthReport = 57,  // proto::HealthReport
+  kHealthPolicy = 58,  // proto::HealthPolicy
 
   // Between config replicas.
   kConfigPeer = 64,  // Defined by the config service.

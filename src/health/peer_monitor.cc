@@ -1,0 +1,311 @@
+#include "health/peer_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "base/median.h"
+#include "base/probe.h"
+#include "health/probe_messages.h"
+#include "wire/message_type.h"
+
+namespace catena {
+namespace {
+
+constexpr int kTicksPerTolerance = 4;
+constexpr Duration kMaxTickInterval = 50ms;
+constexpr double kProbesPerSecond = 500;
+constexpr double kProbeBurst = 100;
+// A probe is late beyond this multiple of the peers' median, and this fraction of the tolerance.
+constexpr int kRoundTripFactor = 4;
+constexpr int kMinAllowanceDivisor = 16;
+constexpr int kSmoothingFactor = 4;
+constexpr Duration kLagMemory = 1s;
+// In tolerances.
+constexpr int kMaxPastLag = 4;
+constexpr int kConnectionAllowance = 4;
+constexpr int kMaxProbeInterval = 2;
+
+// A caller's interest lasts this long. A silent peer is remembered for longer, because a new
+// request must not wait for it again.
+constexpr Duration kRequestLifetime = 1s;
+constexpr Duration kSilentPeerLifetime = 10s;
+
+constexpr Duration kReportInterval = 250ms;
+constexpr std::size_t kMaxReportedPeerCount = 8;
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(EventLoop& loop, Transport& transport, Duration silence_timeout,
+                         Reporter reporter)
+    : loop_(loop),
+      transport_(transport),
+      silence_timeout_(silence_timeout),
+      reporter_(std::move(reporter)),
+      tolerance_(silence_timeout / 4),
+      payload_(Buffer::allocate(kProbeSize)),
+      probe_tokens_(kProbesPerSecond, kProbeBurst, loop.get_time()),
+      start_time_(loop.get_time()),
+      tick_timer_(loop) {
+  std::ranges::fill(payload_.get_bytes(), std::byte{0});
+  probe_tokens_.fill();
+}
+
+void PeerMonitor::set_policy(const proto::HealthPolicy& policy) {
+  if (policy.tolerance_ns() != 0) {
+    tolerance_ = std::clamp<Duration>(Duration(policy.tolerance_ns()), 1ms, 24h);
+  }
+  for (const auto* members : {&policy.tested_servers(), &policy.reference_servers()}) {
+    for (const proto::Member& member : *members) {
+      transport_.set_address(NodeId{member.server()}, member.address());
+      probe_peer(NodeId{member.server()});
+    }
+  }
+  for (const proto::Member& member : policy.tested_servers()) {
+    get_peer(NodeId{member.server()}).test_end = get_running_time() + kRequestLifetime;
+  }
+}
+
+Duration PeerMonitor::get_tick_interval() const {
+  return std::min(tolerance_ / kTicksPerTolerance, kMaxTickInterval);
+}
+
+// The clock stops while a tick is overdue.
+Duration PeerMonitor::get_running_time() const {
+  return std::min(loop_.get_time(), tick_time_) - start_time_ - lost_time_;
+}
+
+PeerMonitor::Peer& PeerMonitor::get_peer(NodeId server) {
+  if (!tick_timer_.is_running()) {
+    start_timer();
+  }
+  const Duration now = get_running_time();
+  Peer& peer = peers_.try_emplace(server, Peer{.message_time = now}).first->second;
+  peer.request_time = now;
+  return peer;
+}
+
+void PeerMonitor::probe_peer(NodeId server) {
+  Peer& peer = get_peer(server);
+  if (!peer.next_probe_time) {
+    peer.next_probe_time = peer.send_time + (tolerance_ / kTicksPerTolerance);
+  }
+  send_due_probe(server, peer, peer.request_time);
+}
+
+bool PeerMonitor::watch_peer(NodeId server) {
+  Peer& peer = get_peer(server);
+  const Duration now = peer.request_time;
+  const bool is_new = std::exchange(peer.watch_end, now + kRequestLifetime) < now;
+  if (is_new) {
+    peer.message_time = now;
+  }
+  return is_new;
+}
+
+bool PeerMonitor::is_silent(const Peer& peer, Duration now) const {
+  return peer.silence_start &&
+         now - *peer.silence_start >=
+             silence_timeout_ +
+                 (kRoundTripFactor * std::max(reference_round_trip_, peer.round_trip));
+}
+
+bool PeerMonitor::is_unreachable(NodeId server) const {
+  const auto entry = peers_.find(server);
+  return entry != peers_.end() &&
+         (entry->second.is_closed || is_silent(entry->second, get_running_time()));
+}
+
+void PeerMonitor::handle_message(NodeId sender, MessageType type, const Buffer& body) {
+  const auto entry = peers_.find(sender);
+  if (entry == peers_.end()) {
+    return;
+  }
+  Peer& peer = entry->second;
+  const Duration now = get_running_time();
+  if (is_silent(peer, now)) {
+    // The outage is over, and says nothing about the peer's speed.
+    peer.probe_start.reset();
+    peer.past_lag = 0ns;
+  }
+  peer.message_time = now;
+  peer.silence_start.reset();
+  peer.is_closed = false;
+  if (type == MessageType::kPong && body.size() == 0 && peer.probe_start) {
+    finish_probe(peer, now);
+    report_changes(now);
+  }
+}
+
+bool PeerMonitor::handle_connection_closed(NodeId server) {
+  const bool is_new = !peers_.contains(server);
+  Peer& peer = is_new ? get_peer(server) : peers_.at(server);
+  peer.probe_start.reset();
+  peer.past_lag = 0ns;
+  if (std::exchange(peer.is_closed, true)) {
+    return false;
+  }
+  // One probe tells a lost connection from a lost server.
+  peer.send_time = Duration::min() / 2;
+  peer.next_probe_time = get_running_time();
+  if (get_running_time() - report_time_ >= get_tick_interval()) {
+    send_report();
+  }
+  return true;
+}
+
+void PeerMonitor::start_timer() {
+  tick_time_ = loop_.get_time() + get_tick_interval();
+  tick_timer_.start(get_tick_interval(), [this] { handle_tick(); });
+}
+
+void PeerMonitor::handle_tick() {
+  lost_time_ += std::max<Duration>(loop_.get_time() - tick_time_, 0ns);
+  tick_time_ = TimePoint::max();
+  const Duration now = get_running_time();
+  absl::erase_if(peers_, [now](const auto& entry) {
+    const Peer& peer = entry.second;
+    const bool has_answered = !peer.is_closed && !peer.probe_start;
+    return now - peer.request_time > (has_answered ? 2 * kRequestLifetime : kSilentPeerLifetime);
+  });
+  const double decay =
+      std::exp(-to_seconds(now - std::exchange(decay_time_, now)) / to_seconds(kLagMemory));
+  update_reference(now);
+  for (auto& [server, peer] : peers_) {
+    peer.past_lag = from_seconds(to_seconds(peer.past_lag) * decay);
+    send_due_probe(server, peer, now);
+  }
+  if (!peers_.empty() || has_reported_peers_) {
+    start_timer();
+  }
+  report_changes(now);
+}
+
+void PeerMonitor::send_due_probe(NodeId server, Peer& peer, Duration now) {
+  const bool is_watched = now < peer.watch_end;
+  if (peer.probe_start || peer.is_closed) {
+    // Only a closed connection loses a probe, and each attempt to open one has a price.
+    if ((is_watched || peer.next_probe_time) &&
+        now - peer.send_time >= std::min(silence_timeout_, kRequestLifetime)) {
+      send_probe(server, peer, now);
+    }
+  } else if (peer.next_probe_time && now >= *peer.next_probe_time) {
+    send_probe(server, peer, now);
+  } else if (is_watched && now - peer.message_time >= silence_timeout_ * 2 / 3) {
+    send_probe(server, peer, now);
+    if (peer.probe_start) {
+      peer.silence_start = std::max(peer.message_time, now - (silence_timeout_ * 2 / 3));
+    }
+  }
+}
+
+void PeerMonitor::send_probe(NodeId server, Peer& peer, Duration now) {
+  if (!probe_tokens_.try_consume(1, loop_.get_time())) {
+    return;
+  }
+  count_probe("health.probe_sent");
+  if (!peer.probe_start) {
+    peer.probe_start = now;
+    peer.is_connecting = !transport_.connect(server, Lane::kData);
+  }
+  peer.silence_start = peer.silence_start.value_or(now);
+  peer.send_time = now;
+  peer.next_probe_time.reset();
+  transport_.send(server, Lane::kData, MessageType::kPing, {}, payload_);
+}
+
+void PeerMonitor::finish_probe(Peer& peer, Duration now) {
+  const bool is_late = get_excess_wait(peer, now) > 0ns;
+  if (!peer.is_connecting) {
+    const Duration round_trip = now - peer.probe_start.value_or(now);
+    peer.round_trip +=
+        (round_trip - peer.round_trip) / (peer.round_trip == 0ns ? 1 : kSmoothingFactor);
+    update_reference(now);
+    // Without another peer to compare with, only a single long wait is evidence.
+    if (reference_round_trip_ > 0ns) {
+      peer.past_lag =
+          std::min(peer.past_lag + get_excess_wait(peer, now), kMaxPastLag * tolerance_);
+    }
+  }
+  peer.probe_start.reset();
+  const Duration max_interval = kMaxProbeInterval * tolerance_;
+  if (peer.past_lag >= max_interval) {
+    peer.probe_interval = max_interval;
+  } else if (is_late || peer.is_connecting || now < peer.test_end) {
+    peer.probe_interval = tolerance_ / kTicksPerTolerance;
+  } else {
+    peer.probe_interval = 2 * peer.probe_interval > max_interval ? 0ns : 2 * peer.probe_interval;
+  }
+  peer.next_probe_time.reset();
+  if (peer.probe_interval > 0ns && now - peer.request_time < kRequestLifetime) {
+    peer.next_probe_time = peer.send_time + peer.probe_interval;
+  }
+}
+
+// An unfinished probe counts with its wait so far, so a load that delays all peers names none.
+// A silent peer has no speed.
+void PeerMonitor::update_reference(Duration now) {
+  std::vector<Duration> round_trips;
+  for (const auto& [server, peer] : peers_) {
+    const bool is_working = peer.probe_start && !peer.silence_start && !peer.is_connecting;
+    const Duration round_trip =
+        std::max(peer.round_trip, is_working ? now - *peer.probe_start : 0ns);
+    if (round_trip > 0ns) {
+      round_trips.push_back(round_trip);
+    }
+  }
+  reference_round_trip_ = round_trips.size() > 1 ? find_median(std::move(round_trips)) : 0ns;
+}
+
+Duration PeerMonitor::get_excess_wait(const Peer& peer, Duration now) const {
+  const Duration allowance =
+      std::max(kRoundTripFactor * reference_round_trip_, tolerance_ / kMinAllowanceDivisor) +
+      (peer.is_connecting ? kConnectionAllowance * tolerance_ : 0ns);
+  return std::max<Duration>(now - peer.probe_start.value_or(now) - allowance, 0ns);
+}
+
+// Only a single wait can exceed kMaxPastLag.
+Duration PeerMonitor::get_lag(const Peer& peer, Duration now) const {
+  const Duration excess = get_excess_wait(peer, now);
+  return std::max(std::min(peer.past_lag + excess, kMaxPastLag * tolerance_), excess);
+}
+
+void PeerMonitor::report_changes(Duration now) {
+  int lagging_count = 0;
+  bool has_growth = false;
+  for (const auto& [server, peer] : peers_) {
+    const Duration lag = get_lag(peer, now);
+    lagging_count += static_cast<int>(lag >= tolerance_ / kTicksPerTolerance || peer.is_closed);
+    has_growth |= lag >= std::max(tolerance_ / 2, peer.reported_lag * 3 / 2) ||
+                  (lag >= tolerance_ && peer.reported_lag < tolerance_);
+  }
+  // In a large fault every observer has many such peers, and the leader must not be flooded.
+  const Duration interval =
+      has_growth ? std::min(get_tick_interval() * (lagging_count / 4), kReportInterval)
+                 : kReportInterval;
+  if ((lagging_count != 0 || has_reported_peers_) && now - report_time_ >= interval) {
+    send_report();
+  }
+}
+
+void PeerMonitor::send_report() {
+  report_time_ = get_running_time();
+  std::vector<proto::PeerLag> lags;
+  for (auto& [server, peer] : peers_) {
+    peer.reported_lag = get_lag(peer, report_time_);
+    if (peer.reported_lag >= tolerance_ / kTicksPerTolerance || peer.is_closed) {
+      proto::PeerLag& lag = lags.emplace_back();
+      lag.set_server(std::to_underlying(server));
+      lag.set_lag_ns(peer.reported_lag.count());
+      lag.set_is_closed(peer.is_closed);
+    }
+  }
+  std::ranges::stable_sort(lags, std::greater(), &proto::PeerLag::lag_ns);
+  lags.resize(std::min(lags.size(), kMaxReportedPeerCount));
+  proto::HealthReport report;
+  report.mutable_peers()->Add(lags.begin(), lags.end());
+  has_reported_peers_ = !lags.empty();
+  reporter_(std::move(report));
+}
+
+}  // namespace catena

@@ -24,6 +24,16 @@ load average of 40 to 85 on 32 cores, so its figures are only a guide.
 | Not kept: seal reports without a sync | 9.1, 8.6, 8.2 | |
 | Not kept: also serving before the activation is durable | 8.6, 8.9, 8.0 | |
 
+With the new failure detection (`d5a4286`), which also contains the second change:
+
+| Fault | Target, ms | Simulated before | Simulated | With 60 servers, seed 1 | Drill before | Drill, three runs |
+|---|---|---|---|---|---|---|
+| Crash | 50 | 375, 450, 402 | 9.7, 9.0, 8.9 | 8.5 | 392 | 23, 40, 37 |
+| Hang | 100 | 1,123, 1,287, 1,209 | 50, 46, 46 | 47 | 1,414 | 55, 53, 76 |
+
+In two of the three drills the crashed server's return missed its target of 1.5x, with 1.88x and 1.62x. The simulator shows
+1.0x, and the machine was saturated by other work; the cause was not isolated.
+
 ## Leases
 
 A reader needs a lease from every other member, so a silent tail could answer for 400 ms after the others were sealed.

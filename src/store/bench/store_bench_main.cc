@@ -27,6 +27,7 @@ struct Settings {
   StoreOptions options;
   bool skips_data = false;
   bool has_synthetic_map = false;
+  std::uint64_t deferred_count = 0;
   std::vector<std::string> phases;
 };
 
@@ -136,7 +137,7 @@ class Benchmark final : public StoreListener {
     synthetic_map_.emplace(geometry_, settings_.volume_count, get_volume_size() / kBlockSize);
     disk_.set_synthetic_map(&*synthetic_map_);
     Superblock superblock{.disk_id = 1, .geometry = geometry_};
-    const Buffer checkpoint = synthetic_map_->encode_checkpoint(superblock);
+    const Buffer checkpoint = synthetic_map_->encode_checkpoint(superblock, settings_.deferred_count);
     const std::uint64_t offset = geometry_.get_checkpoint_offset(superblock.checkpoint_sequence);
     wait_for<void>([&](auto done) { disk_.write_durably(offset, checkpoint, done); });
     wait_for<void>([&](auto done) { disk_.write_durably(0, encode_superblock(superblock), done); });
@@ -223,6 +224,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--synthetic-map", settings.has_synthetic_map,
                "Start with filled volumes whose map pages are computed until they are rewritten")
       ->needs(skip_data);
+  app.add_option("--deferred-entries", settings.deferred_count, "Of a synthetic map");
   app.add_option("phases", settings.phases, catena::bench::kPhaseHelp)->required();
   CLI11_PARSE(app, argument_count, arguments);
   try {

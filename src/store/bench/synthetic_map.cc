@@ -1,6 +1,7 @@
 #include "store/bench/synthetic_map.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/checksum.h"
 #include "base/copy_bytes.h"
@@ -23,11 +24,13 @@ SyntheticMap::SyntheticMap(const StoreGeometry& geometry, std::uint64_t volume_c
       volume_pages_((volume_blocks + kPageEntries - 1) / kPageEntries),
       zero_checksum_(compute_block_checksum(std::array<std::byte, kBlockSize>{})) {}
 
-Buffer SyntheticMap::encode_checkpoint(Superblock& superblock) const {
+Buffer SyntheticMap::encode_checkpoint(Superblock& superblock, std::uint64_t deferred_count) const {
   EntryEncoder encoder;
   for (VolumeId volume = 0; volume < volume_count_; ++volume) {
     encoder.add_entry(EntryType::kMetadata, volume);
     encoder.add_entry(EntryType::kCommit, volume, get_object_bytes(kVersion));
+    const std::vector<MapEntry> overlay = make_overlay(volume, deferred_count / volume_count_);
+    encoder.add_entry(EntryType::kPut, volume, std::as_bytes(std::span(overlay)));
     std::vector<PageRecord> records;
     for (std::uint64_t index = 0; index < volume_pages_; ++index) {
       const auto location = static_cast<Location>((volume * volume_pages_) + index);
@@ -62,6 +65,25 @@ void SyntheticMap::supply_page(std::uint64_t offset, const Buffer& block) const 
       compute_block_checksum(block.get_bytes()) == zero_checksum_) {
     encode_page(page_index, block.get_bytes());
   }
+}
+
+// Returns about `count` overwrites. Their density rises linearly with the block number, as it does
+// when the merge cursor is at the end of the volume. Each uses the free location after its block's.
+std::vector<MapEntry> SyntheticMap::make_overlay(VolumeId volume, std::uint64_t count) const {
+  std::vector<MapEntry> entries;
+  const std::uint64_t start = volume * volume_blocks_;
+  for (std::uint64_t index = 0, block = 0; index < count; ++index) {
+    const double fraction = std::sqrt(static_cast<double>(index) / static_cast<double>(count));
+    block = std::max(block, static_cast<std::uint64_t>(fraction * static_cast<double>(volume_blocks_)));
+    for (; block < volume_blocks_; ++block) {
+      if (const Location location = get_data_location(start + block) + 1;
+          location < get_data_location(start + block + 1)) {
+        entries.push_back(MapEntry::for_data(block++, kVersion, {location, zero_checksum_}));
+        break;
+      }
+    }
+  }
+  return entries;
 }
 
 Location SyntheticMap::get_data_location(std::uint64_t block_index) const {

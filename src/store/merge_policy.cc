@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kIdlePeriod = 500ms;
 // Well below the usage at which overwritten blocks would hinder recovery or tenants.
 constexpr std::uint64_t kMaxUsedPercent = 90;
+// A restart restores every deferred entry, and must take at most 5 s in a store of 7 TB.
+constexpr std::uint64_t kMaxDeferredCount = 1U << 22U;
 
 }  // namespace
 
@@ -35,8 +37,9 @@ bool MergePolicy::update(std::uint64_t used_blocks, std::uint64_t overlay_size) 
     is_suspended_ |= was_deferring && timer_.is_running();
     return was_deferring;
   }
+  const std::uint64_t half_of_map_memory = cache_.get_max_page_count() * kBlockSize / 2;
   const std::uint64_t max_entry_count =
-      cache_.get_max_page_count() * (kBlockSize / 2 / kBytesPerEntry);  // Half of the map memory.
+      std::min(kMaxDeferredCount, half_of_map_memory / kBytesPerEntry);
   entries_per_block_ = std::min(1.0 / blocks_per_entry_, static_cast<double>(max_entry_count) /
                                                              static_cast<double>(used_blocks));
   return false;
@@ -58,7 +61,8 @@ std::uint64_t MergePolicy::estimate_live_blocks(const BlockMap& map) const {
 // can hold an entry instead.
 std::uint64_t MergePolicy::get_overlay_limit(std::uint64_t used_blocks) const {
   const std::uint64_t base_limit = geometry_.get_overlay_limit();
-  return std::clamp((base_limit / 2) + (used_blocks / blocks_per_entry_), base_limit,
+  const std::uint64_t deferred_count = std::min(kMaxDeferredCount, used_blocks / blocks_per_entry_);
+  return std::clamp((base_limit / 2) + deferred_count, base_limit,
                     base_limit + geometry_.page_blocks - cache_.count_map_pages());
 }
 

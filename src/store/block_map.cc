@@ -94,7 +94,8 @@ std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
     }
     return range.end;
   }
-  if (summary.max_version < lookup.min_version) {
+  // A scan of all versions also reads the pages without any write, so that a scrub verifies them.
+  if (summary.max_version < lookup.min_version && lookup.min_version > 1) {
     return range.end;
   }
   if (summary.is_damaged) {

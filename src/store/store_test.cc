@@ -413,8 +413,9 @@ TEST(StoreDamageTest, DamagedPageWithoutAnyWriteLosesNothing) {
   test.force_checkpoint();
   test.damage_blocks({test.geometry.get_page_offset(), test.geometry.get_data_offset()});
   ASSERT_TRUE(test.restart());
-  EXPECT_EQ(test.read_version(7), 0);
+  EXPECT_THAT(test.list_extents(kAllVersions), ElementsAre());
   EXPECT_EQ(test.damaged_ranges.size(), 1);
+  EXPECT_EQ(test.read_version(7), 0);
   test.expect_clean(0);
 }
 

@@ -137,7 +137,8 @@ class Benchmark final : public StoreListener {
     synthetic_map_.emplace(geometry_, settings_.volume_count, get_volume_size() / kBlockSize);
     disk_.set_synthetic_map(&*synthetic_map_);
     Superblock superblock{.disk_id = 1, .geometry = geometry_};
-    const Buffer checkpoint = synthetic_map_->encode_checkpoint(superblock, settings_.deferred_count);
+    const Buffer checkpoint =
+        synthetic_map_->encode_checkpoint(superblock, settings_.deferred_count);
     const std::uint64_t offset = geometry_.get_checkpoint_offset(superblock.checkpoint_sequence);
     wait_for<void>([&](auto done) { disk_.write_durably(offset, checkpoint, done); });
     wait_for<void>([&](auto done) { disk_.write_durably(0, encode_superblock(superblock), done); });

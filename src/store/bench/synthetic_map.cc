@@ -74,7 +74,8 @@ std::vector<MapEntry> SyntheticMap::make_overlay(VolumeId volume, std::uint64_t 
   const std::uint64_t start = volume * volume_blocks_;
   for (std::uint64_t index = 0, block = 0; index < count; ++index) {
     const double fraction = std::sqrt(static_cast<double>(index) / static_cast<double>(count));
-    block = std::max(block, static_cast<std::uint64_t>(fraction * static_cast<double>(volume_blocks_)));
+    block =
+        std::max(block, static_cast<std::uint64_t>(fraction * static_cast<double>(volume_blocks_)));
     for (; block < volume_blocks_; ++block) {
       if (const Location location = get_data_location(start + block) + 1;
           location < get_data_location(start + block + 1)) {

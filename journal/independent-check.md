@@ -248,3 +248,58 @@ two cores, and the client four. The run without the flush was not repeated.
 
 These power losses tear no 4 KiB block and keep `O_DIRECT` writes, so only the buffered runs test the
 flush, and only the simulator tests torn writes.
+
+## Version 0.2.0
+
+The check was again extended from the user documentation by someone who changed no product code. Unlike the first
+time, that person also read the diffs of the product's tests, to review every check that had changed.
+
+### Decisions
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Several clients of one volume | Each guest is a process that takes requests through a pipe, and the parent records the times | All recorded clients were one process, and so one session: the old audit could not see a fault of per-client fencing. A clock in each guest would need synchronizing. |
+| Ordering their writes | A version is the guest's rank and then a counter, and `volume attach` gives a new rank | The sweep needs a total order per sector, and fences provide exactly that. |
+| When `EPERM` is legal | Only after a later guest has begun to write, or an attach has begun | Allowing it during the whole scenario would accept a fence of the rightful writer. |
+| Accepted losses | A scratch volume with the exact expected content | A history that loses writes on purpose is not linearizable. |
+| The p99 of untouched volumes | Judged by phase, and not applicable if two periods without a fault differ by 20% | A fixed verdict on shared cores measures the neighbors. |
+
+The new checks were first run on `f22f599`, where they must fail. Fenced writes succeeded (4,617 violations), a deleted
+volume's client wrote the next volume of its name, discarded writes returned, a growing volume took servers to 1% free, and one
+client added 917 MiB to a gateway. `lose_blocks`, `salvage_volume`, `rebuild_without_servers`, `lose_racks`, `interrupt_imports`,
+`migrate_tls_guests`, `migrate_guests_during_rebuild` and `isolate_tail_from_servers` have no such run.
+
+### What it found
+
+**After a rebuild, a config outage stalled healthy volumes again.** The leader ran each volume's first change after a
+rebuild itself, however much later that came. Three of 16 volumes stalled for the whole outage when it began during
+rebalancing, in two runs of two. `29dd4a9` delegates that change too.
+
+**The status said `ok` while writes waited.** After a restart of the whole cluster, the writes of two volumes resumed up to 1.3 s
+after the status had become `ok`. It happened once, on `ff23bf6`. The cause is not established.
+
+### Mistakes in the check
+
+- `lose_servers_without_space` waited until no grant was active. The scrub now runs beside blocked recovery, so it
+  waited forever. It now waits until no space is reserved and at most the scrub's share of the budget is granted.
+- The first memory check passed on `f22f599`, because it read holes, whose replies have no payload.
+- A fence that did not outlast `volume confirm` was reported against a commit that had fixed it. The binary was stale: it was
+  `f7f83dc`. That run now shows that the check can fail.
+
+### Runs before the final code
+
+On one 32-core virtual machine with a load average of 30 to 85 from other work, in tmpfs unless a row says disk. Every run is counted.
+
+| Commit | Runs | Requests | Faults | Verdict |
+|---|---|---|---|---|
+| `95ac95c` | 10 with the earlier and the first new scenarios, one after an upgrade | 852,212 | 369 | Pass |
+| `95ac95c` | The upgrade and 11 scenarios, on disk | 101,830 | 52 | Pass |
+| `95ac95c` | `lose_servers_without_space` | | | Stopped: the mistake above |
+| `95ac95c` | Two with a config outage after a rebuild | | | **Fail**: the stall; stopped by hand |
+| `f7f83dc` | 7, including that sequence | 582,194 | 285 | Pass |
+| `f7f83dc` | `confirm_old_disk` with a fenced guest, and three variants | | | Fails, as it must |
+| `ff23bf6` | 3 with attachments and revoked leases | 693,787 | 169 | Pass |
+| `ff23bf6` | Rollbacks, old disks and imports | 103,375 | 54 | **Fail**: the early `ok`. All other checks pass |
+| `dffa8e1` | 2 with crashes and `storage.map_memory = 32K`, one on disk | 543,345 | 115 | Pass |
+| `dffa8e1` | A fence after a lone old disk whose two peers were wiped | 4,341 | 12 | Pass, without the timing checks |
+| `d5a4286` | 3 with the new failure detection, drains and paced rejoins | 377,430 | 55 | Pass |

@@ -54,6 +54,10 @@ The cost is one lease exchange per gateway instead of one per volume, which diff
 the rule first (`spec/leases.pml`). The simulator's I3 check now allows a reply from an old epoch only to a client that has
 confirmed, and requires of every reply that its server received a lease for that client from every other member.
 
+At `d5a4286` the seeds catch a lease that is shared between clients (seed 2), no wait at all (887) and a revocation that counts
+without its confirmation (2,022). In 4,000 seeds they do not catch a gateway that confirms and still accepts a reply: it would
+have to miss the new epoch while another gateway writes. Spin finds that mistake, and a unit test of the gateway covers the code.
+
 ## The waits behind the lease wait
 
 Each became visible only when the one before it was gone.

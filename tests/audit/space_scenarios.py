@@ -43,14 +43,14 @@ def fill_volume(run: AuditRun, volume: Any) -> bool:
 
 
 @contextlib.contextmanager
-def create_fillers(run: AuditRun) -> Iterator[Callable[[float], Any]]:
+def create_fillers(run: AuditRun, prefix: str = "filler") -> Iterator[Callable[[float], Any]]:
     """Yield a function that creates a volume sized as a share of one server's capacity."""
     cluster = run.cluster
     capacity_bytes = cluster.get_json("server", "list")[0]["capacity_bytes"]
     names: list[str] = []
 
     def create_filler(capacity_fraction: float) -> Any:
-        names.append(f"filler{len(names)}")
+        names.append(f"{prefix}{len(names)}")
         cluster.run_command("volume", "create", names[-1],
                             "--size", int(capacity_bytes * capacity_fraction))
         return cluster.get_json("volume", "show", names[-1])

@@ -2,6 +2,7 @@
 
 import os
 import re
+import secrets
 import signal
 import subprocess
 import time
@@ -48,7 +49,8 @@ def stop_reading_replies(run: AuditRun) -> None:
     """Send large reads to one volume and take no reply. The other volumes must not notice."""
     pid = run.cluster.get_pids()[run.writer_gateway]
     uri = run.cluster.nodes[run.writer_gateway]["nbd_uri"]
-    with create_fillers(run) as create_filler:
+    # After a close without NBD_CMD_DISC, this process would never reach another volume of the name.
+    with create_fillers(run, f"stalled{secrets.token_hex(4)}-") as create_filler:
         volume = create_filler(1 / 4)
         # The reply for a hole has no payload.
         fill_volume(run, volume)

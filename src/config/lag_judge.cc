@@ -17,11 +17,11 @@ namespace {
 // The tolerance is a multiple of the usual longest latency, within these fractions of the failure
 // timeout.
 constexpr int kUsualLatencyFactor = 3;
-constexpr int kMinToleranceDivisor = 40;
+constexpr int kMinToleranceDivisor = 25;
 constexpr int kMaxToleranceDivisor = 2;
 constexpr int kUnmeasuredToleranceDivisor = 4;  // For a zone with too few requests to measure.
 // In failure timeouts.
-constexpr int kUnmeasuredVerdictDelay = 2;
+constexpr int kUnmeasuredVerdictDelay = 3;
 constexpr int kMaxThreshold = 8;
 
 constexpr int kNoiseFactor = 3;
@@ -297,13 +297,13 @@ void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evide
     set_slow(server, false);
     return;
   }
-  if (server.is_slow || is_excused_by_load(server) ||
-      (server.lag < threshold && !server.is_tested)) {
+  // A tested server is probed far more than others, so a lower threshold would keep it out.
+  if (server.is_slow || is_excused_by_load(server) || server.lag < threshold) {
     return;
   }
   // Without a measured tolerance, only time shows whether the rest of the zone lags too.
   server.lag_start_time = std::min(server.lag_start_time, now);
-  if (!is_tolerance_measured_ && !server.is_tested &&
+  if (!is_tolerance_measured_ &&
       now - server.lag_start_time < kUnmeasuredVerdictDelay * zone_.failure_timeout) {
     return;
   }

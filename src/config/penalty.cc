@@ -16,12 +16,14 @@ constexpr double kMaxFailurePenalty = 32;
 constexpr double kMaxPenalty = 64;
 constexpr double kOneSecondPenalty = 8;  // A hold-down grows with the square of the penalty.
 constexpr Duration kPenaltyMemory = 180s;
+// Of timely probes, before a slow server returns. In a longer one, any server has a late probe.
+constexpr Duration kMaxTestDuration = 4s;
 
-void extend_hold_down(const Zone& zone, ServerState& server) {
+void extend_hold_down(const Zone& zone, ServerState& server, Duration limit = Duration::max()) {
   const double ratio = server.penalty / kOneSecondPenalty;
   server.is_held_down = true;
-  server.hold_down_end =
-      std::max(server.hold_down_end, zone.get_time() + from_seconds(ratio * ratio));
+  server.hold_down_end = std::max(server.hold_down_end,
+                                  zone.get_time() + std::min(from_seconds(ratio * ratio), limit));
 }
 
 }  // namespace
@@ -53,7 +55,7 @@ void hold_down_if_flapping(Zone& zone, ServerState& server) {
 void update_penalty(Zone& zone, ServerState& server, Duration elapsed) {
   if (server.is_slow && is_commandable(server)) {
     server.penalty = std::min(server.penalty + to_seconds(elapsed), kMaxPenalty);
-    extend_hold_down(zone, server);
+    extend_hold_down(zone, server, kMaxTestDuration);
   } else if (!server.is_held_down) {
     server.penalty *= std::exp(-to_seconds(elapsed) / to_seconds(kPenaltyMemory));
   } else if (zone.get_time() >= server.hold_down_end) {

@@ -131,7 +131,7 @@ void PeerMonitor::handle_message(NodeId sender, MessageType type, const Buffer& 
   peer.message_time = now;
   peer.silence_start.reset();
   peer.is_closed = false;
-  if (type == MessageType::kPong && body.size() == 0 && peer.probe_start) {
+  if (type == MessageType::kPong && body.empty() && peer.probe_start) {
     finish_probe(peer, now);
     report_changes(now);
   }

@@ -93,7 +93,9 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
 void add_holders_to_merge(const Zone& zone, const Volume& volume, ReplicaList& members,
                           std::span<const NodeId> excluded) {
   ReplicaList holders = select_replicas(volume, [&](const Replica& replica) {
-    return is_joinable(zone, replica) && !volume.is_join_deferred(replica) &&
+    // Also a held-down one, since the volume may serve no reads without it.
+    return replica.role == ReplicaRole::kRetained && zone.is_present(replica) &&
+           zone.now >= replica.exclusion_end && !volume.is_join_deferred(replica) &&
            !contains(members, replica) &&
            std::ranges::count(excluded, zone.get_server(replica.server).view.id) == 0;
   });

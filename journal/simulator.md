@@ -243,3 +243,12 @@ already sending heartbeats. The leader took the server for unreachable and seale
 took effect within 0.3 s. An outage during a change that the leader runs is a documented stall, and I7 assumes that
 no fault is in progress, so the scenario was wrong. The real transport closes the connections of an earlier
 process as soon as its successor connects, so that late report cannot reach a real leader.
+
+## Mutations at `13c4eef`
+
+The seeds caught 33 of 34 mutations, the last by seed 1,833. `leaving_member_forgets_decision` passed seeds 1 to
+4,000, although seed 923 had caught it at `d712349`. More seeds were not tried. `sim_cluster_test` fails on it with a
+violation of I1.
+
+Three entries stopped matching the source within an hour, each through an unrelated edit, so a test now checks the
+match on every run.

@@ -67,13 +67,13 @@ void SyntheticMap::supply_page(std::uint64_t offset, const Buffer& block) const 
   }
 }
 
-// Returns about `count` overwrites. Their density rises linearly with the block number, as it does
-// when the merge cursor is at the end of the volume. Each uses the free location after its block's.
+// Returns about `count` overwrites. Their density falls linearly with the block number, as it does
+// when the merge cursor is at block 0. Each uses the free location after its block's.
 std::vector<MapEntry> SyntheticMap::make_overlay(VolumeId volume, std::uint64_t count) const {
   std::vector<MapEntry> entries;
   const std::uint64_t start = volume * volume_blocks_;
   for (std::uint64_t index = 0, block = 0; index < count; ++index) {
-    const double fraction = std::sqrt(static_cast<double>(index) / static_cast<double>(count));
+    const double fraction = 1 - std::sqrt(static_cast<double>(count - index) / static_cast<double>(count));
     block =
         std::max(block, static_cast<std::uint64_t>(fraction * static_cast<double>(volume_blocks_)));
     for (; block < volume_blocks_; ++block) {

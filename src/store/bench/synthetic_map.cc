@@ -73,7 +73,8 @@ std::vector<MapEntry> SyntheticMap::make_overlay(VolumeId volume, std::uint64_t 
   std::vector<MapEntry> entries;
   const std::uint64_t start = volume * volume_blocks_;
   for (std::uint64_t index = 0, block = 0; index < count; ++index) {
-    const double fraction = 1 - std::sqrt(static_cast<double>(count - index) / static_cast<double>(count));
+    const double fraction =
+        1 - std::sqrt(static_cast<double>(count - index) / static_cast<double>(count));
     block =
         std::max(block, static_cast<std::uint64_t>(fraction * static_cast<double>(volume_blocks_)));
     for (; block < volume_blocks_; ++block) {

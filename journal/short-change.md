@@ -31,6 +31,8 @@ With the new failure detection (`d5a4286`), which also contains the second chang
 | Crash | 50 | 375, 450, 402 | 9.7, 9.0, 8.9 | 8.5 | 392 | 23, 40, 37 |
 | Hang | 100 | 1,123, 1,287, 1,209 | 50, 46, 46 | 47 | 1,414 | 55, 53, 76 |
 
+At `0439e20` the simulated crash costs 9 to 10 ms and the hang 67 to 71 ms.
+
 In two of the three drills the crashed server's return missed its target of 1.5x, with 1.88x and 1.62x. The simulator shows
 1.0x, and the machine was saturated by other work; the cause was not isolated.
 

@@ -22,7 +22,8 @@ DRILL_OPTIONS = (
     "--baseline", "5s", "--tail", "1s", "--keep",
     "--victims", "storage-48",  # So that nearly every volume counts as untouched.
     "--set", "recovery.zone_bandwidth=20M")
-LOG_PATTERNS = {"evictions": "cannot reach its", "flapping": "is flapping",
+LOG_PATTERNS = {"evictions": "cannot reach its", "flapping": "has failed repeatedly",
+                "slow": "later than those of other servers",
                 "timeouts": "is unreachable", "drains": "is drained"}
 INTERVAL_SECONDS = 10
 

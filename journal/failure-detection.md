@@ -77,7 +77,7 @@ verdict in an 80 s drill. The floor is 40 ms, which leaves a margin to the 100 m
   accused the middle: 7 of 2,500 seeds. Members now probe all others, and a lag adds up only against a reference.
 - The zone's noise was computed after subtracting each observer's own lag. When every link failed, the lags cancelled, and links were blamed.
 - A held-down server was convicted again at half the threshold, to keep a marginal one out. It is probed far more than any other, so a
-  flush of 276 ms every few seconds kept it out for good: 13 of 200,000 seeds. It now gets the same test as the others, and needs at most 4 s of timely probes.
+  flush of 276 ms every few seconds kept it out for good. 13 of 200,000 seeds did not heal or finish, of which one was traced. It now gets the same test as the others, and needs at most 4 s of timely probes.
 
 ## Still open
 

@@ -77,19 +77,20 @@ the name again.
 The leader now resolves the name once, and the request can carry the volume's id, which the command looks up
 first. Other commands that take a name, such as `volume delete`, still apply a retry to whichever volume has it.
 
-## A deposed leader answers a lookup
+## A deposed leader answered a lookup
 
-This fault is open, and `docs/nbd.md` states it. In seed 112215 of 95ac95c, and 21704, 150150 and 174348 of
-38b8ac8, a new leader deleted a volume and reused its name while a gateway still asked the old one. The gateway
-distrusts only followers, so a new client got the deleted volume.
+In seed 112215 of 95ac95c, and 21704, 150150 and 174348 of 38b8ac8, a new leader deleted a volume and reused its
+name while a gateway still asked the old one. The gateway distrusted only followers, so a new client got the
+deleted volume's size and `EIO`.
 
 | Option | Outcome |
 |---|---|
 | Always ask the chain | Rejected: a stalled volume could not be opened by its name, although its requests would only wait. |
 | A commit per lookup | Rejected: a mass start would wait for etcd, and so would everything else in the gateway's request. |
 | Trust a leader that still hears its peers | Rejected: they may be as stale as it is. |
-| A lease from the last commit, as for recovery grants | Preferred. |
+| A lease from the last commit, as for recovery grants | Chosen. |
 
-A commit that succeeds proves that no successor was elected before it started. The leader would confirm lookups
-for 1 s from then, and a new leader would reuse no name for 2 s. Without the lease the leader would mark its
-answer and start a commit, and the gateway would treat that answer as a follower's.
+A commit that succeeds proves that no successor was elected before it started. The leader confirms lookups for
+1 s from then, and a new leader reuses no name for 2 s. Without the lease the leader still answers at once, but
+marks the answer and starts a commit. The gateway treats that answer as a follower's: it asks the chain, and the
+leader again every 50 ms. The first open after an idle second thus costs one more round trip to the chain.

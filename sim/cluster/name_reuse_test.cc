@@ -55,5 +55,20 @@ TEST_F(NameReuseTest, AttachThatWaitsForItsGatewayDoesNotFenceTheNextVolume) {
   expect_new_guest_to_write();
 }
 
+TEST_F(NameReuseTest, DeposedLeaderDoesNotGiveANewClientTheDeletedVolume) {
+  const std::vector<NodeId> chain = start_with_volume();
+  const NodeId leader = cluster_->get_metadata_cluster().get_leader();
+  // It keeps its gateways and the servers outside the chain, so it does not yield.
+  std::vector<NodeId> unreachable_nodes = cluster_->list_nodes(Role::kConfig);
+  unreachable_nodes.insert(unreachable_nodes.end(), chain.begin(), chain.end());
+  unreachable_nodes.push_back(kMetadataNode);
+  for (const NodeId node : unreachable_nodes) {
+    cluster_->get_network().partition(leader, node);
+  }
+  cluster_->get_metadata_cluster().depose_leader();
+  reuse_name(kSecondGateway);
+  expect_new_guest_to_write();
+}
+
 }  // namespace
 }  // namespace catena::sim

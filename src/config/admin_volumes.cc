@@ -134,8 +134,7 @@ class VolumeCreation {
   // Asks about every name, so that their waits overlap.
   Result<bool> check_reserved_names() {
     bool are_released = true;
-    for (std::uint64_t index = 0; !zone_.reserved_names.empty() && index < names_.get_size();
-         ++index) {
+    for (std::uint64_t index = 0; index < names_.get_size(); ++index) {
       CATENA_ASSIGN_OR_RETURN(const bool is_released,
                               is_name_released(zone_, names_.get_name(index), start_time_));
       are_released = are_released && is_released;

@@ -71,6 +71,11 @@ void reserve_name(Zone& zone, VolumeState& volume) {
 }
 
 Result<bool> is_name_released(Zone& zone, const std::string& name, TimePoint start_time) {
+  // A deposed leader may still confirm lookups of the old volume. The factor covers clock drift.
+  if (zone.term > 1 && zone.get_time() < zone.start_time + (2 * kAuthorityDuration) &&
+      zone.deleted_names.contains(name)) {
+    return false;
+  }
   const auto entry = zone.reserved_names.find(name);
   if (entry == zone.reserved_names.end()) {
     return true;

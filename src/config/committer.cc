@@ -78,6 +78,14 @@ void Committer::call_after_commit(Callback callback) {
   commit_task_.schedule();
 }
 
+bool Committer::renew_authority() {
+  const TimePoint now = loop_.get_time();
+  if (may_commit_ && now + kAuthorityDuration / 2 > authority_end_time_) {
+    write_cluster();
+  }
+  return now < authority_end_time_;
+}
+
 void Committer::enqueue(MetadataChange change, CommitPriority priority) {
   has_prompt_change_ =
       priority == CommitPriority::kPrompt || (has_prompt_change_ && !queue_.empty());
@@ -143,7 +151,7 @@ void Committer::commit_batch() {
 
 void Committer::finish_commit(std::uint64_t change_count) {
   may_commit_ = true;
-  commit_start_time_ = TimePoint::max();
+  authority_end_time_ = std::exchange(commit_start_time_, TimePoint::max()) + kAuthorityDuration;
   commit_task_.schedule();
   listener_(std::move(committing_batch_));
   while (!barriers_.empty() && barriers_.front().change_count <= change_count) {

@@ -17,6 +17,10 @@ namespace catena::config {
 // A kBackground change waits up to 100 ms for others. So does a chain change that follows it.
 enum class CommitPriority : std::uint8_t { kBackground, kPrompt };
 
+// A successful commit proves that no successor was elected before its start. The leader relies on
+// that for this long, and its successor waits for it where that matters.
+inline constexpr Duration kAuthorityDuration = 1s;
+
 // Group commit for one leadership. Changes are committed in the order in which their keys were
 // first queued, with one commit in flight. A queued change is replaced by a later one to its key.
 class Committer {
@@ -46,6 +50,10 @@ class Committer {
   // there are none, which confirms the leadership.
   void call_after_commit(Callback callback);
 
+  // Returns whether a successful commit started within kAuthorityDuration. Queues a commit if less
+  // than half of that time is left.
+  bool renew_authority();
+
   [[nodiscard]] std::size_t get_queue_length() const { return queue_.size(); }
   // Returns whether the commit in flight is overdue.
   [[nodiscard]] bool is_stalled() const;
@@ -69,6 +77,7 @@ class Committer {
   absl::flat_hash_map<std::string, MetadataChange*> queued_changes_;
   MetadataBatch committing_batch_;
   TimePoint commit_start_time_ = TimePoint::max();  // Of the commit in flight.
+  TimePoint authority_end_time_ = TimePoint::min();
   TimePoint next_background_time_ = TimePoint::min();
   bool has_prompt_change_ = false;  // Since the queue was last empty.
   std::deque<Barrier> barriers_;

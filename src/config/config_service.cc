@@ -331,7 +331,9 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         gateways_.reject_request(entry.sender, entry.body.request_id(), shed_request());
         return 0;
       }
-      return gateways_.answer_request(entry.sender, entry.body);
+      const bool is_leadership_unconfirmed =
+          !entry.body.lookup_names().empty() && !(leader_ && leader_->renew_authority());
+      return gateways_.answer_request(entry.sender, entry.body, is_leadership_unconfirmed);
     });
     if (!reports_.empty() || !registrations_.empty() || !gateway_requests_.empty()) {
       lane_task_.schedule();

@@ -14,7 +14,8 @@ constexpr std::size_t kMaxListingScanCount = 4096;
 
 }  // namespace
 
-std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::GatewayRequest& request) {
+std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::GatewayRequest& request,
+                                             bool is_leadership_unconfirmed) {
   Gateway& entry = gateways_[gateway];
   if (entry.subscription_id == 0) {
     entry.subscription_id = loop_.get_random() | 1U;
@@ -37,6 +38,7 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
   entry.credentials_revision = request.credentials_revision();
   add_credentials(entry, update.message);
   update.message.set_request_id(request.request_id());
+  update.message.set_is_leadership_unconfirmed(is_leadership_unconfirmed);
   send_update(gateway, update);
   return listed_count + request.lookup_names_size() + request.subscriptions_size() +
          update.message.credentials().credentials_size();

@@ -23,7 +23,8 @@ class GatewayDirectory {
       : loop_(loop), transport_(transport), state_(state) {}
 
   // Returns the number of records that it read.
-  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request);
+  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request,
+                             bool is_leadership_unconfirmed);
   void reject_request(NodeId gateway, std::uint64_t request_id, Duration retry_after);
   void remove_gateway(NodeId gateway);
 

@@ -46,6 +46,7 @@ class Leader {
     accounting_.handle_report(gateway, std::move(report));
     return zone_.guests.get_report_interval();
   }
+  bool renew_authority() { return zone_.committer.renew_authority(); }
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);
   void handle_connection_closed(NodeId server);

@@ -24,7 +24,7 @@ namespace catena::config {
 inline constexpr Epoch kEpochsPerTerm = 1'000'000;
 
 // A leader sends grants for this long after the start of its last successful commit.
-inline constexpr Duration kGrantAuthorityDuration = 1s;
+inline constexpr Duration kGrantAuthorityDuration = kAuthorityDuration;
 
 inline constexpr std::string_view kDefaultTenant = "default";  // Exists without a record.
 

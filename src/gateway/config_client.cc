@@ -305,15 +305,15 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
       count_probe("gateway.subscriptions_lost");
       resubscribe();
     }
+    const bool is_current = leader_ == replica_ && !reply.is_leadership_unconfirmed();
     for (const proto::Volume& volume : reply.volumes()) {
       if (!volume.is_deleted()) {
-        finish_lookups(volume.spec().name(), leader_ == replica_ ? Status() : make_timeout_error(),
-                       now);
+        finish_lookups(volume.spec().name(), is_current ? Status() : make_timeout_error(), now);
       }
     }
     for (const std::string& name : reply.unknown_names()) {
       finish_lookups(name, make_error(ErrorCode::kNotFound, "volume does not exist"),
-                     leader_ == replica_ ? now : now - kFollowerLag);
+                     is_current ? now : now - kFollowerLag);
     }
     continue_listing(reply);
   }

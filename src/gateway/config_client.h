@@ -31,7 +31,8 @@ class ConfigClient {
     virtual void collect_activity(Duration interval, proto::GuestReport& report) = 0;
   };
 
-  // A follower may still know a deleted volume under a name that has been reused.
+  // A follower may still know a deleted volume under a name that has been reused. A leader that has
+  // not confirmed its leadership counts as one.
   enum class FollowerAnswer : std::uint8_t { kIsUnavailable, kIsIgnored };
 
   // Fails with kNotFound, or with kUnavailable on a timeout.

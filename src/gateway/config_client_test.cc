@@ -32,6 +32,15 @@ TEST_F(ConfigClientTest, FollowerThatLacksANewVolumeIsAskedAgain) {
   EXPECT_TRUE(find_volume("new"));
 }
 
+TEST_F(ConfigClientTest, LookupWaitsUntilTheLeadershipIsConfirmed) {
+  is_leadership_unconfirmed_ = true;
+  EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kUnavailable);
+
+  Timer confirmation_timer(world_.get_loop());
+  confirmation_timer.start(300ms, [this] { is_leadership_unconfirmed_ = false; });
+  EXPECT_TRUE(find_volume("disk"));
+}
+
 TEST_F(ConfigClientTest, OnlyCachedVolumesAreFoundDuringAnOutage) {
   ASSERT_TRUE(find_volume("disk"));
   silent_replicas_ = {kFirstReplica, kSecondReplica};

@@ -134,6 +134,7 @@ class GatewayFixture : public testing::Test {
     update.set_request_id(request.request_id());
     update.set_leader(std::to_underlying(replica == isolated_replica_ ? NodeId::kNone : leader_));
     update.set_subscription_id(subscription_id_);
+    update.set_is_leadership_unconfirmed(is_leadership_unconfirmed_);
     for (const std::string& name : request.lookup_names()) {
       if (name == record_.spec().name()) {
         *update.add_volumes() = record_;
@@ -251,6 +252,7 @@ class GatewayFixture : public testing::Test {
   proto::Volume record_;
   NodeId leader_ = kFirstReplica;
   NodeId isolated_replica_ = NodeId::kNone;  // It knows no leader.
+  bool is_leadership_unconfirmed_ = false;
   std::uint64_t subscription_id_ = 1;
   std::set<NodeId> silent_replicas_;
   std::vector<std::pair<NodeId, proto::GatewayRequest>> config_requests_;

@@ -56,6 +56,10 @@ forecast's horizon, which covers the lag between reports. And the destination mu
 quantity: 10% less usage, or half the growth. Ignoring forecasts while the zone's median server grows was considered and
 rejected, because it would also stop the moves to an idle 40% of the zone.
 
+The forecast had also entered the cost of placing a new volume, which gave ENOSPC in a zone that was 60% full. New
+volumes add no growth until they are written, so a whole batch went to the servers that had grown least. Three batches
+of 33 volumes on 12 servers left 8 to 9, then 14 to 18, then 18 to 38 replicas on each. Only copies use the forecast now.
+
 ## Not built
 
 - A new leader drops the partial copies of moves in progress. Recording moves would keep them, at the price of a commit

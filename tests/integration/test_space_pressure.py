@@ -112,3 +112,14 @@ def test_zone_that_fills_evenly_has_no_write_error(make_cluster, volume_bandwidt
                               "--uri", cluster.get_node("gateway-1")["nbd_uri"],
                               "--duration", "10ms", "--rate", 10)
     assert report["no_space_errors"] == 0
+
+
+def test_batches_of_new_volumes_spread_while_earlier_ones_grow(make_cluster):
+    cluster = make_cluster(servers=12, racks=4, capacity="8M",
+                           settings={"recovery.rebalance": "false"})
+    for prefix in "abc":
+        cluster.run("volume", "create", prefix, "--size", "1G", "--count", 33)
+        cluster.run("bench", prefix, "--count", 33, "--working-set", "196K", "--prefill",
+                    "--uri", cluster.get_node("gateway-1")["nbd_uri"],
+                    "--duration", "10ms", "--rate", 10)
+    assert cluster.get_status()["space"]["lowest_free_fraction"] > 0.1

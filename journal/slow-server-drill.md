@@ -45,5 +45,6 @@ the budget in one window. The capture holds 1.01 to 1.02 times the bytes that th
 requests. Where the budget binds, the highest window was 90 to 91% of it. A wrong guess: retransmissions after a cut, and
 the requests of many tiny catch-ups, would push it over 100%.
 
-The class is set by the code under test, so the check also fails if it captures less than the servers counted. On
+The class is set by the code under test, so the check also fails if it captures less than the destinations received.
+The first version compared with the bytes sent, and failed at 0.98x when cuts discarded the sockets' buffers. On
 separate machines the budget still rests on the counters.

@@ -223,13 +223,13 @@ void check_budgets(const DrillRecord& record, Checks& checks) {
   const double rack = divide(observed.traffic.rack_peak, budgets.rack_bandwidth());
   const double server = divide(observed.traffic.server_peak, budgets.server_bandwidth());
   const std::optional<double> captured_bytes = observed.traffic.captured_bytes;
-  const double counted_bytes = observed.traffic.sum_bytes(0, observed.statuses.back().seconds + 1);
+  const double counted_bytes = observed.traffic.received_bytes;
   const std::string method =
       captured_bytes
-          ? fmt::format("captured packets, which hold {:.2f}x the bytes that servers count",
+          ? fmt::format("captured packets, which hold {:.2f}x the bytes that servers received",
                         divide(*captured_bytes, counted_bytes))
           : "the servers' counters";
-  // A capture that lacks counted bytes has not seen all of the recovery traffic.
+  // A capture that lacks received bytes has not seen all of the recovery traffic.
   checks.push_back(
       {"budget", "Recovery stays within its budgets in every 1 s window",
        fmt::format("zone {:.1f}% of {}/s, rack {:.1f}%, server {:.1f}%, by {}", 100 * zone,

@@ -158,7 +158,11 @@ std::vector<Violation> list_violations() {
       {"budget", [](auto& record) { ++record.observations.traffic.zone_peak; }},
       {"budget", [](auto& record) { ++record.observations.traffic.rack_peak; }},
       {"budget", [](auto& record) { ++record.observations.traffic.server_peak; }},
-      {"budget", [](auto& record) { record.observations.traffic.captured_bytes = 9499; }},
+      {"budget",
+       [](auto& record) {
+         record.observations.traffic.received_bytes = 9500;
+         record.observations.traffic.captured_bytes = 9499;
+       }},
       {"budget_use", [](auto& record) { record.heals[0].period.end_seconds += 1; }},
       {"free_space", [](auto& record) { record.observations.lowest_free_fraction = 0.049; }},
       {"free_space", [](auto& record) { record.audit->lowest_free_fraction = 0.049; }},

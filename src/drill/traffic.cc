@@ -131,6 +131,8 @@ Traffic TrafficRecorder::summarize() const {
       traffic.rack_peak = std::max(traffic.rack_peak, find_peak(bins));
       if (direction == 0) {
         add_bins(traffic.zone_bytes, bins);
+      } else {
+        traffic.received_bytes = std::accumulate(bins.begin(), bins.end(), traffic.received_bytes);
       }
     }
   }

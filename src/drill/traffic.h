@@ -25,6 +25,7 @@ struct Traffic {
   double server_peak = 0;
   // Present if the peaks come from captured packets instead of the servers' counters.
   std::optional<double> captured_bytes;
+  double received_bytes = 0;  // By the counters. Less than was sent if connections broke.
 };
 
 struct CapturedPacket {

@@ -164,8 +164,8 @@ Placement::Cost Placement::get_cost(const Server& server, const PlacementRequest
   // New volumes add no growth until they are written. A forecast would therefore send all of one
   // batch to the servers that the previous batch spared.
   const double growth_bytes = request.volume != nullptr ? server.get_growth_bytes(zone_.now) : 0;
-  double load = server.get_usage(growth_bytes) +
-                (kMemberRatioCost * zone_.get_member_ratio(server));
+  double load =
+      server.get_usage(growth_bytes) + (kMemberRatioCost * zone_.get_member_ratio(server));
   for (const ServerIndex index : request.peers) {
     const Server& peer = zone_.get_server(index);
     const double fullness =

@@ -1,7 +1,6 @@
 """Media damage in the store files of several servers."""
 
 import json
-import mmap
 import os
 import struct
 from pathlib import Path
@@ -20,10 +19,9 @@ def get_store_path(cluster, server):
 
 def find_offsets(store_path, pattern):
     offsets = []
-    with open(store_path, "rb") as file:
-        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as store:
-            while (offset := store.find(pattern, offsets[-1] + 1 if offsets else 0)) >= 0:
-                offsets.append(offset)
+    store = store_path.read_bytes()  # mmap.find of Python 3.11.2 can read past the mapping.
+    while (offset := store.find(pattern, offsets[-1] + 1 if offsets else 0)) >= 0:
+        offsets.append(offset)
     return offsets
 
 

@@ -285,6 +285,8 @@ after the status had become `ok`. It happened once, on `ff23bf6`. The cause is n
 - The first memory check passed on `f22f599`, because it read holes, whose replies have no payload.
 - A fence that did not outlast `volume confirm` was reported against a commit that had fixed it. The binary was stale: it was
   `f7f83dc`. That run now shows that the check can fail.
+- `stop_reading_replies` closed its sockets without a disconnect, so the next scenario's volume of the same name gave that
+  process `EIO`, as documented. Its volume now has a name of its own.
 
 ### Runs before the final code
 
@@ -303,3 +305,25 @@ On one 32-core virtual machine with a load average of 30 to 85 from other work, 
 | `dffa8e1` | 2 with crashes and `storage.map_memory = 32K`, one on disk | 543,345 | 115 | Pass |
 | `dffa8e1` | A fence after a lone old disk whose two peers were wiped | 4,341 | 12 | Pass, without the timing checks |
 | `d5a4286` | 3 with the new failure detection, drains and paced rejoins | 377,430 | 55 | Pass |
+| `a7be2c5` | 4 with earlier scenarios | 862,282 | 186 | Pass |
+| `a7be2c5` | The upgrade, tenants and `measure_untouched_latency`, at a load average of 78 | 155,035 | 17 | **Fail**: the reused name above, and an untouched p99 of 1.22x in the outage. The onset had 0.50x, so noise exceeded the limit |
+| `a7be2c5` | The two scenarios of that name, corrected | 46,334 | 0 | Pass |
+| `4e01d16` | The nine runs of the next section, with seeds 91 to 99 | 1,733,494 | 357 | Pass |
+
+### The whole check on `673fc6b`
+
+Nine runs side by side, with `--rate 1000` and the seeds 101 to 109, at a load average of about 40. Eight used tmpfs and together ran 57
+scenarios once each: all but `roll_back_cluster` and `measure_untouched_latency`. The ninth repeated eight of them on disk. That
+one and one other began with the upgrade from `f22f599`.
+
+| | Result |
+|---|---|
+| Verdict | All nine pass |
+| Requests; faults | 1,776,675; 329 |
+| Wrong reads, fenced writes that succeeded, unexpected errors, leaks, missed heal deadlines | 0 |
+| Highest use of a budget, on the network | 92.2% |
+| Lowest free space | 8.1% |
+| Slowest answer of the config leader; of any replica during faults of the config service | 0.34 s; 1.56 s |
+
+There was no run on separate machines, so no real power loss tested this version's store. Each scenario ran only once or twice
+on this commit, which can miss a rare interleaving.

@@ -48,3 +48,21 @@ the requests of many tiny catch-ups, would push it over 100%.
 The class is set by the code under test, so the check also fails if it captures less than the destinations received.
 The first version compared with the bytes sent, and failed at 0.98x when cuts discarded the sockets' buffers. On
 separate machines the budget still rests on the counters.
+
+## What the drill measured on the way
+
+Three runs each on one machine, and one on separate ones. `docs/slow-servers.md` has the last figures.
+
+| Commit | Crash | Hang | Hang on separate machines |
+|---|---|---|---|
+| `f22f599` | 281 to 407 ms | 1.6 to 1.7 s | 1.1 s |
+| `38b8ac8`: leases are revoked, and two fixed waits are gone | 182 to 212 ms | 1.4 to 1.7 s | |
+| `d5a4286`: probes, with a tolerance of at least 25 ms | 16 to 33 ms | 49 to 57 ms | 155 ms |
+| `673fc6b`: at least 40 ms | 17 to 30 ms | 70 to 76 ms | 1.1 s |
+
+The last hang on separate machines took as long as the heartbeat timeout, and so did one of the three local runs with
+lost inbound packets. The cause was not found. At `d5a4286`, 314 volumes had not healed 30 s after the last fault on separate
+machines; after `0439e20` all did.
+
+A power loss of 4 of the 10 hosts for 22 s (`61b8c92`, one run) showed what the verdict by phase adds. The untouched p99 was
+0.98x in the onset, 1.19x in the outage and 1.36x in the heal, while the pooled write p99 of 1.19x would have passed.

@@ -78,7 +78,7 @@ learns nothing from the code under test.
 
 ## Open: replicas that are emptied without discarded writes
 
-About ten of a million seeds violate I5 at `776126b`, for example 50031, 56402, 310231 and 962050. In the traces that were
+Nine of a million seeds violate I5 at `776126b`, for example 50031, 56402, 310231 and 962050. In the traces that were
 read, the replica had prepared an epoch that was later abandoned. A change that only might be a rollback was recorded, and
 the replica was emptied although the checker knew of no discarded write. One member was full each time, so these seeds lost
 no write. They do lose a copy that a merge could have needed. The rule must tell an epoch that served I/O from one that was

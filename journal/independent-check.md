@@ -327,3 +327,11 @@ one and one other began with the upgrade from `f22f599`.
 
 There was no run on separate machines, so no real power loss tested this version's store. Each scenario ran only once or twice
 on this commit, which can miss a rare interleaving.
+
+`measure_untouched_latency` then ran alone on the idle machine, once, in tmpfs at 1,500 requests/s. It passes: against a baseline
+p99 of 1.7 ms, the onset had 0.96x, the outage 0.92x and the heal 0.98x. That is one failed server of eight under a light load,
+and says nothing about a storm at peak.
+
+`5032f44` afterwards changed the placement of new volumes. On `776126b`, which includes it, three runs repeated the six scenarios
+`lose_servers_without_space`, `grow_thin_volume`, `fail_full_servers`, `lose_racks`, `overlap_faults` and `reuse_volume_name`, with
+161,259 requests and 24 faults. All pass.

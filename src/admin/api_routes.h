@@ -12,6 +12,7 @@
 // OpenAPI description all derive.
 namespace catena {
 
+inline constexpr const char* kRevisionHeader = "catena-as-of-revision";
 inline constexpr const char* kJsonMediaType = "application/json";
 // A client that accepts this type gets a successful response as a serialized admin::Response.
 inline constexpr const char* kProtobufMediaType = "application/x-protobuf";

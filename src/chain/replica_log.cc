@@ -123,7 +123,8 @@ void ReplicaLog::set_prepared_epoch(Epoch epoch, Epoch previous_epoch) {
 
 LogPosition ReplicaLog::get_position() const {
   return {.prepared_epoch = get_prepared_epoch(),
-          .known_epoch = std::max(get_previous_epoch(), get_activation().epoch()),
+          .known_epoch =
+              get_known_epoch(get_previous_epoch(), get_activation().epoch(), metadata_.decision()),
           .commit_index = commit_index_};
 }
 

@@ -25,7 +25,9 @@ enum class Injection : std::uint8_t {
   kPause,
   kLink,
   kLeaderLink,            // The link fault hits the leader, and the server is killed.
-  kLeaderLinkToSurvivors  // The same, but only towards the other members of the busiest chain.
+  kEtcdLeaderLink,        // The same for the host of etcd's leader.
+  kLeaderLinkToSurvivors  // As kLeaderLink, but only towards the other members of the busiest
+                          // chain.
 };
 
 struct ServerFaultType {

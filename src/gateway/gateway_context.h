@@ -4,7 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "gateway/backlog_pacer.h"
+#include "flow/backlog_queue.h"
 #include "gateway/client_store.h"
 #include "gateway/server_monitor.h"
 #include "io/event_loop.h"
@@ -26,7 +26,8 @@ struct GatewayContext {
   ClientStore& client_store;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
-  BacklogPacer backlog_pacer{loop};
+  CreditController flow{loop.get_time()};
+  BacklogQueue backlogs{loop, flow};
   GatewayStatistics statistics;
 };
 

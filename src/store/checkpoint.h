@@ -78,7 +78,4 @@ class CheckpointWriter {
   bool is_writing_ = false;
 };
 
-// Restores `state` from a checkpoint, which may be empty.
-Status restore_checkpoint(StoreState& state, const Buffer& checkpoint);
-
 }  // namespace catena

@@ -1,0 +1,1 @@
+catena_add_component(flow DEPENDS catena_wire TEST_DEPENDS catena_sim_runtime)

@@ -3,7 +3,7 @@
 BUILD_PACKAGES := g++ cmake ninja-build pkgconf protobuf-compiler libprotobuf-dev libabsl-dev \
 	libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libspdlog-dev \
 	libssl-dev libtomlplusplus-dev liburing-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev \
-	libxxhash-dev zlib1g-dev $(if $(filter x86_64,$(shell uname -m)),libipsec-mb-dev)
+	libxxhash-dev zlib1g-dev
 RUN_PACKAGES := etcd-server libmimalloc2.0 qemu-utils
 LINT_PACKAGES := git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck
 TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist python3-libnbd \

@@ -215,7 +215,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="on the file system to measure")
     parser.add_argument("--keep", action="store_true",
-                        help="leave the prepared Catena and Ceph clusters there, and reuse them")
+                        help="leave the prepared Catena clusters in the directory, and reuse them")
     parser.add_argument("--cases", nargs="+", choices=CASES, metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float,
@@ -227,7 +227,6 @@ def parse_arguments() -> argparse.Namespace:
                         help="pause between measurements to keep the average of disk writes below "
                              "this, for a disk that slows down when its cache is full")
     arguments = parser.parse_args()
-    arguments.directory = arguments.directory.resolve()  # qemu-nbd needs an absolute socket path.
     arguments.cases = arguments.cases or (SMALL_CASES if arguments.small else REAL_SIZE_CASES)
     arguments.seconds = arguments.seconds or (5 if arguments.small else 60)
     if not arguments.small and any(name.startswith("quiet-beside") for name in arguments.cases):

@@ -8,7 +8,6 @@ import argparse
 import contextlib
 import dataclasses
 import functools
-import operator
 import os
 import statistics
 import subprocess
@@ -26,7 +25,6 @@ from systems import (DEFAULT_BINARY, MIB, VOLUME_NAMES, NbdLoad, Workload, enter
 NORMAL_NAMES = tuple(f"normal{index}" for index in range(16))
 NORMAL_SIZE_MIB = 16
 ALL_NAMES = (*VOLUME_NAMES, *NORMAL_NAMES)
-REFERENCE_FACTOR = 0.5  # The length of a measurement that is only the denominator of a ratio.
 REQUEST_COST_BYTES = 4096  # A request's share of a resource, besides its bytes.
 
 BULK = Workload(VOLUME_NAMES[:1], depth=16, sizes="1m", is_sequential=True)
@@ -47,7 +45,6 @@ class Target:
     """A running system that has the volumes ALL_NAMES."""
     uris: dict[str, str]  # By volume.
     command: list[object]  # Runs `catena` against the cluster; empty for Ceph.
-    tls_twin: "Target | None" = None  # The same cluster with TLS between its nodes.
 
     def start_load(self, workload: Workload, seconds: float, *arguments: str) -> NbdLoad:
         return NbdLoad([self.uris[name] for name in workload.volumes], workload, seconds,
@@ -56,12 +53,10 @@ class Target:
     def prefill(self) -> None:
         self.start_load(Workload(ALL_NAMES, rate=1, warmup_seconds=0), 0.1, "--prefill",
                         "--skip-read-back").wait_for_report()
-        if self.tls_twin:
-            self.tls_twin.prefill()
 
-    def list_epochs(self) -> list[int]:
-        return [run_json(*self.command, "volume", "show", name)["epoch"]
-                for name in ALL_NAMES if self.command]
+    def count_chain_changes(self) -> int:
+        return sum(int(run_json(*self.command, "volume", "show", name)["epoch"])
+                   for name in ALL_NAMES) if self.command else 0
 
     @contextlib.contextmanager
     def time_status_requests(self) -> Iterator[list[float]]:
@@ -84,12 +79,6 @@ class Target:
             thread.join()
 
 
-def count_connection_timeouts() -> int:
-    """Returns how many TCP connections of this network namespace the kernel has given up."""
-    names, values = map(str.split, Path("/proc/net/netstat").read_text().splitlines()[:2])
-    return int(values[names.index("TCPAbortOnTimeout")])
-
-
 def get_total(report: Report, key: str) -> float:
     return float(report["total"]["all"][key])
 
@@ -99,7 +88,6 @@ class Round:
 
     def __init__(self, target: Target, arguments: argparse.Namespace) -> None:
         self.target = target
-        self.arguments = arguments
         self.seconds: float = arguments.seconds
         self.mixed_rate: float = arguments.mixed_rate
         self.normal = Workload(NORMAL_NAMES, depth=16, rate=arguments.normal_rate, skew=0.99,
@@ -114,13 +102,9 @@ class Round:
             load.process.terminate()
         return [load.wait_for_report() for load in loads]
 
-    def measure_reference(self, workload: Workload, key: str) -> float:
-        return get_total(self.run_loads(workload, seconds_factor=REFERENCE_FACTOR)[0], key)
-
     @functools.cached_property
     def normal_p99_us(self) -> float:
-        """Read it before any bulk load, after which a disk may stall for seconds."""
-        return self.measure_reference(self.normal, "p99_us")
+        return get_total(self.run_loads(self.normal)[0], "p99_us")
 
     @functools.cached_property
     def peak_rate(self) -> float:
@@ -131,8 +115,8 @@ class Round:
                 "normal_p99_ratio": get_total(report, "p99_us") / baseline_us}
 
     def measure_bulk(self, workload: Workload) -> Figures:
+        alone = get_total(self.run_loads(workload)[0], "mib_per_second")
         baseline_us = self.normal_p99_us
-        alone = self.measure_reference(workload, "mib_per_second")
         bulk, normal = self.run_loads(workload, self.normal)
         beside = get_total(bulk, "mib_per_second")
         return {"alone_mib_s": alone, "beside_mib_s": beside, "kept_percent": 100 * beside / alone,
@@ -142,19 +126,14 @@ class Round:
         return self.measure_bulk(BULK)
 
     def measure_bulk_read(self) -> Figures:
+        self.target.prefill()
         return self.measure_bulk(dataclasses.replace(BULK, read_fraction=1))
 
-    def measure_tls(self) -> Figures:
-        figures: Figures = {}
-        if self.target.tls_twin is None:
-            return figures
-        for name, fraction in (("write", 0), ("read", 1)):
-            workload = dataclasses.replace(BULK, read_fraction=fraction)
-            plain = self.measure_reference(workload, "mib_per_second")
-            [report] = Round(self.target.tls_twin, self.arguments).run_loads(workload)
-            figures[f"{name}_mib_s"] = get_total(report, "mib_per_second")
-            figures[f"{name}_percent_of_plain"] = 100 * figures[f"{name}_mib_s"] / plain
-        return figures
+    def measure_bulk_alone(self) -> Figures:
+        reports = [self.run_loads(dataclasses.replace(BULK, read_fraction=fraction))[0]
+                   for fraction in (0, 1)]
+        return {"write_mib_s": get_total(reports[0], "mib_per_second"),
+                "read_mib_s": get_total(reports[1], "mib_per_second")}
 
     def measure_mixed(self) -> Figures:
         [report] = self.run_loads(dataclasses.replace(MIXED, rate=self.mixed_rate))
@@ -174,18 +153,14 @@ class Round:
 
     def measure_all_bulk(self) -> Figures:
         baseline_us = self.normal_p99_us
-        epochs = self.target.list_epochs()
-        timeout_count = -count_connection_timeouts()
+        change_count = -self.target.count_chain_changes()
         with self.target.time_status_requests() as status_seconds:
             bulk, normal = self.run_loads(dataclasses.replace(BULK, volumes=VOLUME_NAMES),
                                           self.normal)
-        final_epochs = self.target.list_epochs()
-        config_figures = {"changed_chains": sum(map(operator.ne, epochs, final_epochs)),
-                          "longest_status_s": max(status_seconds)}
         return {"mib_s": get_total(bulk, "mib_per_second"),
                 "longest_request_s": get_total(bulk, "max_us") / 1e6,
-                "connection_timeouts": timeout_count + count_connection_timeouts(),
-                **(config_figures if self.target.command else {}),
+                "chain_changes": change_count + self.target.count_chain_changes(),
+                "longest_status_s": max(status_seconds),
                 **self.describe_normal_load(baseline_us, normal)}
 
     def measure_overload(self) -> Figures:
@@ -203,15 +178,14 @@ class Round:
 
 
 CASES = ("bulk_write", "bulk_read", "mixed", "neighbours", "all_bulk", "overload", "small_writes",
-         "tls")
+         "bulk_alone")
 
 
 def spread_volumes(uris: list[str]) -> dict[str, str]:
     return {name: uris[index % len(uris)] for index, name in enumerate(ALL_NAMES)}
 
 
-def start_target(stack: contextlib.ExitStack, specification: str, directory: Path,
-                 needs_tls_twin: bool = False) -> Target:
+def start_target(stack: contextlib.ExitStack, specification: str, directory: Path) -> Target:
     if specification == "ceph":
         environment = {**os.environ, **stack.enter_context(start_ceph(directory)).environment}
         for name in NORMAL_NAMES:
@@ -228,9 +202,6 @@ def start_target(stack: contextlib.ExitStack, specification: str, directory: Pat
                     "--count", len(NORMAL_NAMES))
         target = Target(spread_volumes(list(cluster.get_system().uris)),
                         [binary, "--cluster", directory / "cluster.toml"])
-        if needs_tls_twin:
-            target.tls_twin = start_target(stack, f"{specification},force_tls=true",
-                                           directory.with_suffix(".tls"))
     return target
 
 
@@ -239,7 +210,7 @@ def format_cell(values: list[float]) -> str:
         return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
 
     if len(values) < 2:
-        return "".join(map(format_number, values)) or "not applicable"
+        return "".join(map(format_number, values))
     return "{} ({} to {})".format(
         *map(format_number, (statistics.median(values), min(values), max(values))))
 
@@ -253,7 +224,7 @@ def parse_arguments() -> argparse.Namespace:
                              "normal15, whose data is destroyed")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"),
                         help="on the file system to measure; needs about 12 GiB per system")
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES, metavar="CASE",
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=CASES[:-1], metavar="CASE",
                         help=", ".join(CASES))
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=30, help="length of one measurement")
@@ -276,7 +247,7 @@ def main() -> None:
     results: dict[tuple[str, str], dict[str, list[float]]] = {}
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
-        targets = {name: start_target(stack, name, directory / str(index), "tls" in arguments.cases)
+        targets = {name: start_target(stack, name, directory / str(index))
                    for index, name in enumerate(arguments.systems)}
         for target in list(targets.values()) * arguments.prefills:
             target.prefill()
@@ -293,7 +264,7 @@ def main() -> None:
                     for key, value in figures.items():
                         results.setdefault((case, key), {}).setdefault(name, []).append(value)
     rows = [["Case", "Figure", *targets], ["---"] * (len(targets) + 2)]
-    rows += [[*key, *(format_cell(values.get(name, [])) for name in targets)]
+    rows += [[*key, *(format_cell(values[name]) for name in targets)]
              for key, values in results.items()]
     print("\n".join(f"| {' | '.join(row)} |" for row in rows))
 

@@ -15,8 +15,6 @@ CASES = {
     "durable 64 KiB write, 6 writers": f"--rw=randwrite --bs=64k --sync=dsync {JOBS}",
     "durable 256 KiB write, 6 writers": f"--rw=randwrite --bs=256k --sync=dsync {JOBS}",
     "durable 2 MiB write, 6 writers": f"--rw=randwrite --bs=2m --sync=dsync {JOBS}",
-    "4 KiB write without flush, 3 x depth 64": "--rw=randwrite --bs=4k --iodepth=64 --numjobs=3",
-    "8 KiB write without flush, 3 x depth 64": "--rw=randwrite --bs=8k --iodepth=64 --numjobs=3",
     "4 KiB read, 6 x depth 32": f"--rw=randread --bs=4k --iodepth=32 {JOBS}",
     "1 MiB read, 6 x depth 4": f"--rw=randread --bs=1m --iodepth=4 {JOBS}",
 }

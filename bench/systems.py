@@ -332,8 +332,7 @@ def start_ceph(directory: Path, condition: Condition = Condition()) -> Iterator[
     script = Path(__file__).with_name("ceph-cluster.sh")
     # About the size of a Catena store. BlueStore aborts if its metadata has less space.
     osd_size_mib = condition.capacity_mib + (2048 if condition.is_aged else 0)
-    command = "start" if (directory / "ceph.conf").exists() else "up"
-    run_program(script, command, directory, condition.server_count,
+    run_program(script, "up", directory, condition.server_count,
                 env={**os.environ, "IMAGE_COUNT": str(condition.volume_count),
                      "IMAGE_SIZE_MIB": str(condition.volume_size_mib),
                      "OSD_SIZE_MIB": str(osd_size_mib)})
@@ -349,7 +348,7 @@ def start_ceph(directory: Path, condition: Condition = Condition()) -> Iterator[
                         {"CEPH_CONF": str(directory / "ceph.conf")},
                         volumes=condition.list_volumes(), export=export_images)
     finally:
-        run_program(script, "stop", directory)
+        run_program(script, "down", directory)
 
 
 @contextlib.contextmanager

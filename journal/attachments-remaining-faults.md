@@ -74,7 +74,8 @@ next volume of that name, whose writer it fenced. The checker was right. The req
 through a leader change, or had waited in the leader for its gateway to connect, after which the leader resolved
 the name again.
 
-The leader now resolves the name once. Retries are covered for all commands by a [pinned revision](name-pins.md).
+The leader now resolves the name once, and the request can carry the volume's id, which the command looks up
+first. Other commands that take a name, such as `volume delete`, still apply a retry to whichever volume has it.
 
 ## A deposed leader answered a lookup
 

@@ -76,24 +76,10 @@ A tenth of the simulator's seeds with four or more servers start with one of fiv
 is a copy of the volume's checker, taken when the old disk was, so it expects exactly the writes that remain and
 learns nothing from the code under test.
 
-## Replicas that were emptied without discarded writes
+## Open: replicas that are emptied without discarded writes
 
-Nine of a million seeds violated I5 at `776126b`. A change that only might be a rollback was recorded, and a replica was
-emptied later, beside one full member. The claim above, that the rule has no false positive, was wrong in two ways.
-
-| Seeds | Cause | Fix |
-|---|---|---|
-| 50031, 244780, 310231, 370149, 742922, 837777, 973041 | A joining replica passed the check and skipped to the base index, which lies above the rollback's. Its fetch of the remaining records was interrupted, so it kept its old prepared epoch with a new commit index | It stores the Prepare's previous epoch before it skips. A replica that knows of the rollback's epoch counts as checked |
-| 56402, 962050 | A replica activated a head's decision that the leader then skipped. That looked like an epoch that a rebuild had missed | An activation that rests only on a decision is not a known epoch |
-
-The second fix is safe because a head's change seals every member and discards no suffix. Its log extends each old
-member's, so the commit index alone shows a discarded write. The first guess, that all nine needed a distinction between
-epochs with and without I/O, was wrong: no such state is needed.
-
-Requiring two full members before a replica is emptied was rejected. It hides the wrong verdict, and in a zone of three
-servers a confirmed volume would never get its second copy.
-
-The Spin model now interrupts a Prepare, and asserts that no replica is divergent unless a commit was discarded. It finds
-both old rules as seeded mistakes, and no violation in 2.4 million states of the new one. It does not model a rebuild.
-All nine seeds passed with the fix, but the added metadata write changes the history of the first seven, so only the last
-two, which ran unchanged up to the violation, are evidence.
+Nine of a million seeds violate I5 at `776126b`, for example 50031, 56402, 310231 and 962050. In the traces that were
+read, the replica had prepared an epoch that was later abandoned. A change that only might be a rollback was recorded, and
+the replica was emptied although the checker knew of no discarded write. One member was full each time, so these seeds lost
+no write. They do lose a copy that a merge could have needed. The rule must tell an epoch that served I/O from one that was
+only prepared or decided, which needs the Spin model first.

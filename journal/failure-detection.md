@@ -1,6 +1,7 @@
 # Finding slow and hung servers by probes
 
-This replaces the rules of `config-failure-detection.md` and `slow-servers.md`, except those for heartbeats.
+This replaces the rules of `config-failure-detection.md` and `slow-servers.md`, except those for heartbeats, failed links
+and unanswered commands.
 
 ## Problem
 
@@ -17,7 +18,7 @@ extensions, a slow-disk rule with its own rate limit, two hold-downs, and a drai
 | The statistic | The last round trip; a decaying sum of the excess over the other peers | The sum. Pauses of 20 ms and a disk with 5 ms never reach a threshold in one sample |
 | The threshold | A constant; a multiple of the gateways' usual longest latency | The multiple, with a floor of `failure_timeout` / 25. The floor is an absolute latency, which the design wanted to avoid; the sweep shows why it is needed |
 | Who leaves when | Every chain at the verdict; each chain at its next request | At its next request. The leader pushes the slow servers to the gateways |
-| Two members, or two and a temporary third | | Two members. `slow-member-replacement.md` compares them. The price is the `below_three` column: 5 to 29% of the volume-seconds from the onset on, in a zone of ten hosts |
+| Two members, or two and a temporary third | | Two members. The second design was not built, so there is no comparison. The price is the `below_three` column: 5 to 29% of the volume-seconds from the onset on, in a zone of ten hosts |
 
 ## Each change's gain
 
@@ -80,6 +81,9 @@ verdict in an 80 s drill. The floor is 40 ms, which leaves a margin to the 100 m
 
 ## Still open
 
-[detection-on-real-hosts.md](detection-on-real-hosts.md) continues this entry.
-
+- A host that returns from a cut rejoins while some of its data connections seem to be in TCP's backoff: its peers still report lags of a second.
+  The servers are convicted again, and a few chains stall meanwhile. The test before a return uses three other servers, not the chain's own connections.
+- A chain with two slow members keeps one, because the scheduler waits for the other instead of making a new copy. Of the six servers on two
+  slow hosts, the last was convicted only after 3.6 s.
+- A leader does not yield when it cannot reach a stalled chain's survivors or move payloads.
 - Load excuses a lag only if it has risen within about a second.

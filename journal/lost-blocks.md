@@ -114,37 +114,7 @@ Reading the traces showed one more gap. Two members with undetected damage count
 replica could be deleted while the third member still had to ask it. It now stays until no full member has it as a
 source.
 
-## A delete order that outlived its reason
+## Open: one unexpected EIO
 
-Seed 964572 at `673fc6b` got EIO for a block that one disk still had. A move had just ended when all servers lost
-power and were damaged. The leader, which knew of neither, committed the order to delete the fourth copy. After the
-restart all three members reported damage, and 0.3 s later the leader resent that order. The planner keeps a retained
-replica that a damaged member has to ask, but an order was never reconsidered. The window is as long as the server's
-absence, so it can be days.
-
-An order now carries the replica's entry of the retained list and the number of damaged blocks that the members had
-reported. If that number rises, the entry returns to the list and the planner decides again. Withdrawing on any damage
-would loop for a volume with a block that is lost for good. Damage that nobody has found when the order arrives
-still costs the block; only a scrub before every deletion would prevent that.
-
-## What a lost page did not hold
-
-A page that was lost on every copy made its never-written blocks EIO, and the last page all blocks up to 16 TiB.
-
-| Option | Why not |
-|---|---|
-| Clip at the volume's size | Wrong after a resize, see above |
-| The highest written block of each replica | Does nothing for a sparse page, or after `mkfs` has trimmed the whole volume |
-| An exact list of each page's blocks in the directory | Up to 816 bytes of memory per page |
-| 8 bytes per page: its last data block, 31 bits for slices up to there, and whether it has tombstones | Built in `26dea78` at 10 MB per TB, and reverted |
-
-Blocks outside the occupied slices became tombstones: of version 0 if the page had none, and merged ones in a complete
-replica. An incomplete replica cannot bound a tombstone's version, so it lost the whole range.
-
-That passed 80,000 seeds, but seed 50052 of `55eb90c` read zeros from a written block. The page was found damaged during
-the last batch of a backfill, and that batch's block was not installed. The trace fits this explanation, which was not
-confirmed separately: the install saw a lost entry of a higher version, then the replica became complete, and the same
-page then stood for tombstones. Three more seeds in 200,000 got EIO for blocks that the checker had found readable.
-
-The change was reverted. It traded an error on never-written blocks, after damage to every copy, for a wrong read after
-damage to one. A second attempt must fix a page's substitute once, when the damage is found.
+Seed 964572 at `673fc6b` gets EIO from a read that the checker expects to succeed, about a second after many map pages of
+its volume were damaged. It is not diagnosed. The seed passes at `776126b`, which changed only placement, so that is no fix.

@@ -1,6 +1,6 @@
 # The leader's work in a mass fault
 
-**Status: options 1 and 3 below are not built. [A poll of the servers](cut-detection.md) replaced option 2.**
+**Status: measured and designed. None of the speed changes below is built.**
 
 ## Problem
 

@@ -133,31 +133,3 @@ that counted as load, so the threshold now follows the number of servers.
   rises steeply with it.
 - **Shorter scheduler slices** (`sched_setattr`, 0.1 or 0.5 ms instead of 2.8 ms) lowered the p99 by up to a
   fifth, for a gateway beside busy processes and for 300 servers. That is within the noise, so it was not kept.
-
-## A fixed rate replaces the controller
-
-Under load the controller stayed near its floor, so a heal took 33 to 44 s. Rejoins now start at four a second for each
-server, and each returning server's are spread over 5 s. `c71fb81` has the controller. All figures below are simulated,
-one run each. **The untouched p99 and the heal time with this rate are not measured on separate machines or capped links.**
-
-The flow model of 900 servers heals a 90 s cut and a restart of 44% in 14 s each; with 600,000 volumes, in 37 and 46 s.
-
-| Change, cumulative (`catena_rejoin_cost`, with background traffic) | Packets per rejoin |
-|---|---|
-| Before | 38.8 |
-| The fixed rate, which batches less than an idle zone's full speed | 41.4 |
-| The probe seals the joining server and skips the successor; the log travels with the Prepare; fewer statuses | 34.4 |
-| The tail's first commit completes the chain without probes (measured together with the credit of `c418789`) | 28.7 |
-
-The target of 8 is missed. With 64 neighbors, only two or three rejoining volumes share a pair of servers, so batching by
-pair is estimated at under 2x. Reaching 8 needs shared chains. `GrantEstimator` was not examined.
-
-**The two slow points of the sweep were a feedback loop.** Recovery and the rebalancing after it made servers lag, they
-were dropped as slow, and that caused more rejoins. With the fixed rate alone, the point at 60% load had not healed after
-40 s. With moves at a quarter of the rate, and the verdicts of `523317f`, it healed in 14 s. At `4aa4133` all 30 points
-return to normal latency within 14 s and heal within 18 s. The reflex policy leaves 3 unhealed, but is faster at most
-others, because the volumes are tiny. Moves for space keep the full rate: a test of a filling zone got ENOSPC once without it.
-
-Open: recovery's load can still earn a verdict of slowness. Seeds 60027, 68714, 100292, 112064, 145926 and 167811 violate
-I9 at `4aa4133`: one of two overloaded servers is judged slow at the unmeasured tolerance of 250 ms. An untested guess is
-that too few probes reach the other for the two to count as noise.

@@ -57,7 +57,7 @@ Commit `be8508f`, on a busy machine. The counts do not depend on that; the times
 
 ## What was built
 
-The first two options, without a new format version. The entry cache [followed later](#the-entry-cache).
+The first two options, without a new format version. The entry cache was not built.
 
 | Scaled condition, per write | Page reads, uniform | Zipf | Bytes per byte, uniform | Zipf |
 |---|---|---|---|---|
@@ -68,7 +68,7 @@ The first two options, without a new format version. The entry cache [followed l
 These are single runs with 256 writes in flight and `--skip-data`. The write requests stayed at 0.58 to 0.59, so a
 uniform write went from 1.25 disk requests to 0.59.
 
-With real data and 4 GiB (`store_bench --capacity 4819M --fill 0.85 --volumes 1 --cache-pages 600`), `3b89860` and
+With real data and 4 GiB ([the command](../docs/store-performance.md#a-block-map-larger-than-its-cache)), `3b89860` and
 `bad9921` ran alternately on a machine without other work. Its host withheld CPU time in the last three of the six runs.
 
 | Run | Commit | CPU time withheld, s | Uniform writes/s | Zipf writes/s | p99 at 20,000 writes/s, ms |
@@ -124,69 +124,3 @@ in the checkpoint. The cursor's position should be stored too, since it returns 
   (`6e2aa8f`). Scans also skipped such a page by its version, so a scrub never found the damage (`a7be2c5`).
 - The crash test applied an install to its model only after the event that completed it. A read in the same event
   correctly saw the new content and failed the test (`79c7dc8`).
-
-## The entry cache
-
-| Option | Judgement |
-|---|---|
-| A set-associative table of fixed size | Not built. Half a million misses touch all of its memory, so it would displace two thirds of the page cache while nearly empty. Trims would need a scan. |
-| A B-tree of entries | Not built. About 18 bytes per entry would miss about 20%, which is the target itself. |
-| Sorted buckets of 2,048 block numbers, 10 bytes per entry, a clock with use counts (`0564ccc`) | Kept. Memory follows the content, so the page cache shrinks only by what is really cached. |
-
-With 10 GiB, 1,500 pages of map memory and 256 Zipf reads in flight, `store_bench` needed 1.07, 0.99, 0.98 and 0.95 disk reads per
-read in four successive millions. Values below 1 come from concurrent reads of one block sharing a request. The earlier 1.51 had
-64 in flight, so the two are not exactly comparable. Without any sharing, the unit test requires a miss rate below 20%.
-Uniform reads still cost 1.77, which is why Vitastor, whose map is all in memory, equals Catena there.
-
-## Restart
-
-With 22 million deferred entries, 1/64 of a full store, a restart with an empty log took 6.1 to 6.4 s on a busy machine under perf.
-Page faults were about 30% of that, and replaying the overlay 43%, including its share of them. The limit of 4 Mi therefore stays.
-
-`8fbe8b7` restores the checkpoint in windows of 16 MiB while the next is read, and decodes entry arrays with one copy. That removes
-a buffer of 550 MB. **No gain in time is established**: 3.05 to 3.18 s against 2.95 to 3.21 s in alternating runs. The newer
-program also restores a larger directory, with each page's occupancy, and the two changes were not measured separately.
-
-## Memory growth
-
-The growth that was seen after 210 s was the page cache filling, which takes 11 minutes at 1,333 writes/s. A slower growth of about
-140 bytes per write followed and looked like a leak. It is not one: over 5 million writes the allocated heap stayed between 3,495 and
-3,501 MiB, and the resident memory levelled off at 3,700 to 3,724 MiB after 3 million. The run with reads had not levelled off after 30
-minutes, and did not record the allocated heap. A run that fills the entry cache of a full server is still owed.
-
-## Bytes per lone write
-
-The 3.35 above came from a run without a complete checkpoint cycle. Over a whole cycle it is 3.97: 0.92 for the log's header block,
-1 for the inline copy, 1 for the data, about 0.18 for checkpoints and the rest for map pages. The synthetic entries are evenly spaced,
-which is the worst case; random ones would give an estimated 0.69 pages. The unexplained reads had a cause in the benchmark, which supplied no
-synthetic pages to a read of several, so that each was repeated singly (`034c7e8`).
-
-| Option | Bytes saved | Cost |
-|---|---|---|
-| No inline copy | 1.2, measured | See below |
-| A header of 512 bytes | 0.8, nominally | A device with 4 KiB sectors writes the whole block anyway |
-| Header and data adjacent in the data area | At most about 0.45, computed | Each write needs two adjacent free blocks, and an aged store produces 0.47 such pairs per write |
-| Defer 1/64 at every size | About 0.35, computed | The restart time |
-
-One aged store of 4 GiB on its own disk, three alternating runs:
-
-| | Inline (kept) | `--inline-blocks 0` |
-|---|---|---|
-| Bytes per byte at 1,333 writes/s | 3.41 to 3.43 | 2.16 to 2.21 |
-| Flushes per write | 0.95 | 1.8 |
-| p50, µs | 251, 210, 241 | 243, 294, 290 |
-| p99, µs | 1,179, 548, 1,015 | 622, 761, 3,833 |
-| p50 at depth 1, µs | 169, 165, 151 | 186, 198, 161 |
-
-Dropping the inline copy would bring a full store to about 3, for 10 to 20% more median latency and twice the flushes. Latency is the
-main job, and 21 MB/s is a quarter of a drive write per day, so the copy stays and the target is missed.
-
-## On a running cluster
-
-[The tables](../docs/performance.md#full-aged-stores) show 1.7 times the rate of `f22f599`, where the counts of requests
-suggested over 2. No profile was taken. The servers used 75 µs of CPU per write, 0.7 cores each, on a machine of 8 cores whose host withheld
-CPU time, so the disk may not have been the limit. One write took 1.4 s, and one open-loop round had a p99 of 71 ms. Neither was traced.
-
-The run on 32 cores with Ceph gave no figure: its monitor did not answer after the prepared cluster was restarted. The file system had about 5% free,
-which is the monitor's default limit, and the script now lowers that. The cause was not confirmed. Vitastor aborted in its compaction with
-a volume of 64 MiB and the default metadata reserve, and ran with 2.5 GiB and a larger one.

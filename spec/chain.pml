@@ -13,8 +13,7 @@
  * - With MAX_DELEGATIONS 1, the head may run one change, concurrently with any later proposal. The
  *   config service adopts its decision at any time, or never unless a seal report carries it.
  * - With MAX_ROLLBACKS 1, the operator may confirm a lone witness while the other members are down.
- *   The writes that it lacks then no longer count as committed or acknowledged. A Prepare may then
- *   also be interrupted after it has raised the commit index.
+ *   The writes that it lacks then no longer count as committed or acknowledged.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
  */
@@ -29,7 +28,6 @@
 
 typedef Replica {
   byte prepared_epoch;
-  byte previous_epoch;        /* Of the last Prepare that it began; 0 without MAX_ROLLBACKS. */
   byte commit_index;
   byte last_index;
   bool has_decision;
@@ -64,7 +62,6 @@ byte active_members = INITIAL_MEMBERS;
 byte active_last_index;
 byte new_disks;               /* Members whose disk identity changed. */
 byte rollback_epoch;
-byte rollback_previous_epoch;
 byte rollback_last_index;
 
 /* The leader's proposal. */
@@ -103,7 +100,6 @@ Delegation delegation;
 /* History and bounds, which the protocol does not read. */
 byte committed_records[MAX_INDEX];
 byte acknowledged_index;
-bool has_discarded_commit;
 byte restart_count;
 byte disk_fault_count;
 
@@ -119,26 +115,16 @@ hidden byte is_readable;
   (servers[server].active_epoch == (epoch) && servers[server].sealed_epoch <= (epoch))
 #define IS_DECISION_PENDING(server) \
   (servers[server].replica.has_decision && delegation.previous_epoch == active_epoch)
-#ifdef MISTAKE_DECIDED_EPOCH_COUNTS_AS_COMMITTED
-#define KNOWN_EPOCH(server) \
-  (servers[server].replica.has_decision -> servers[server].replica.prepared_epoch \
-                                         : servers[server].replica.previous_epoch)
-#else
-#define KNOWN_EPOCH(server) servers[server].replica.previous_epoch
-#endif
 #ifdef MISTAKE_DIVERGENT_REPLICA_TRUSTED
 #define IS_DIVERGENT(server) false
 #else
 #define IS_DIVERGENT(server) \
   (servers[server].replica.prepared_epoch < rollback_epoch && \
-   KNOWN_EPOCH(server) < rollback_epoch && \
-   (KNOWN_EPOCH(server) > rollback_previous_epoch || \
-    servers[server].replica.commit_index > rollback_last_index))
+   servers[server].replica.commit_index > rollback_last_index)
 #endif
 
 inline copy_replica(destination, origin) {
   destination.prepared_epoch = origin.prepared_epoch;
-  destination.previous_epoch = origin.previous_epoch;
   destination.commit_index = origin.commit_index;
   destination.last_index = origin.last_index;
   destination.has_decision = origin.has_decision;
@@ -189,7 +175,6 @@ inline restart_process() {
 
 inline delete_replica(server) {
   servers[server].replica.prepared_epoch = 0;
-  servers[server].replica.previous_epoch = 0;
   servers[server].replica.commit_index = 0;
   servers[server].replica.has_decision = false;
   truncate_log(servers[server].replica, 0);
@@ -304,7 +289,7 @@ inline handle_seal() {
   fi
 }
 
-inline begin_prepare(old_epoch, new_base) {
+inline prepare_replica(new_epoch, old_epoch, new_base, new_last, log_source) {
 #if MAX_DISK_FAULTS > 0
   copy_replica(SELF.old_replica, MINE);
 #endif
@@ -318,14 +303,7 @@ inline begin_prepare(old_epoch, new_base) {
 #endif
   :: else
   fi;
-#if MAX_ROLLBACKS > 0 && !defined(MISTAKE_INTERRUPTED_PREPARE_FORGETS_CHECK)
-  MINE.previous_epoch = old_epoch;
-#endif
-  commit_through(new_base)
-}
-
-inline prepare_replica(new_epoch, old_epoch, new_base, new_last, log_source) {
-  begin_prepare(old_epoch, new_base);
+  commit_through(new_base);
   FOR_INDEXES(j) {
     if
     :: j > new_base && j <= new_last -> RECORD(MINE, j) = RECORD(servers[log_source].replica, j)
@@ -467,12 +445,6 @@ end:
        handle_prepare()
      }
   :: d_step {
-       rollback_epoch != 0 && phase == PREPARING && SELF.sealed_epoch == proposed_epoch &&
-       CONTAINS(proposed_members & ~prepared_servers, self) ->
-       begin_prepare(active_epoch, base_index);
-       sync_store()
-     }
-  :: d_step {
        SELF.active_epoch == 0 && MINE.prepared_epoch == active_epoch &&
        SELF.sealed_epoch == active_epoch && SELF.first_prepared_epoch != 0 ->
        handle_activation()
@@ -581,9 +553,7 @@ inline adopt_decision() {
 
 inline record_rollback() {
   rollback_epoch = proposed_epoch;
-  rollback_previous_epoch = active_epoch;
   rollback_last_index = last_index;
-  has_discarded_commit = (last_index < MAX_INDEX -> committed_records[last_index] != 0 : false);
   acknowledged_index = (acknowledged_index > last_index -> last_index : acknowledged_index);
   FOR_INDEXES(i) { committed_records[i - 1] = (i > last_index -> 0 : committed_records[i - 1]) }
   FOR_SERVERS(i) {
@@ -683,8 +653,7 @@ end:
      }
   :: d_step {
        MAX_ROLLBACKS > 0 && rollback_epoch == 0 && phase == SEALING &&
-       (proposed_members & ~sealed_servers) == 0 && witnesses != 0 && !HAS_WITNESSES &&
-       !is_decision_reported ->
+       (proposed_members & ~sealed_servers) == 0 && witnesses != 0 && !HAS_WITNESSES ->
        is_confirmed = true;
        phase = PREPARING
      }
@@ -734,15 +703,10 @@ inline check_readers() {
   }
 }
 
-/* I5: no replica is emptied unless a rollback has discarded a committed record. */
-inline check_divergence() {
-  FOR_SERVERS(j) { assert(has_discarded_commit || !IS_DIVERGENT(j)) }
-}
-
 proctype monitor() {
 end:
   do
-  :: d_step { check_holders(); check_readers(); check_divergence(); skip }
+  :: d_step { check_holders(); check_readers(); skip }
   od
 }
 

@@ -71,13 +71,6 @@ groups:
         annotations:
           summary: "{{ $labels.server }} in {{ $labels.rack }} is unreachable or held down."
           runbook: docs/runbook.md#catenaserverdown
-      - alert: CatenaServerSlow
-        expr: max by (server, rack) (max_over_time(catena_server_lag_seconds[1m])) > 0
-        for: 90s
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.server }} in {{ $labels.rack }} answers {{ $value | humanizeDuration }} later than other servers."
-          runbook: docs/runbook.md#catenaserverslow
       - alert: CatenaDiskFailed
         expr: max by (server, rack) (catena_server_state{state="disk_failed"}) == 1
         labels: {severity: warning}

@@ -18,8 +18,6 @@ tests:
       - {series: catena_volumes_with_lost_blocks, values: 1x10}
       - {series: catena_recovery_heal_deadline_timestamp_seconds, values: 120x10}
       - {series: 'catena_server_state{server="storage-1", rack="r", state="unreachable", mode="active"}', values: 1x10}
-      - {series: 'catena_server_lag_seconds{server="storage-2", rack="r"}', values: 0.2x10}
-      - {series: 'catena_server_lag_seconds{server="storage-3", rack="r"}', values: 0x10}
       - {series: 'catena_node_info{node="gateway-1"}', values: 1 1 stale}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -30,5 +28,4 @@ tests:
           - {labels: '{alertname="CatenaHealDeadlineMissed"}', value: 1}
           - {labels: '{alertname="CatenaNoConfigLeader"}', value: 1}
           - {labels: '{alertname="CatenaServerDown"}', value: 1}
-          - {labels: '{alertname="CatenaServerSlow"}', value: 1}
           - {labels: '{alertname="CatenaVolumesUnavailable"}', value: 1}

@@ -8,6 +8,3 @@ target_link_libraries(catena_rejoin_cost PRIVATE catena_sim_capacity CLI11::CLI1
 
 add_executable(catena_storm_sim storm_main.cc)
 target_link_libraries(catena_storm_sim PRIVATE catena_sim_capacity CLI11::CLI11)
-
-add_executable(catena_sharing_sim sharing_main.cc)
-target_link_libraries(catena_sharing_sim PRIVATE catena_sim_capacity CLI11::CLI11)

@@ -41,10 +41,6 @@ TEST(CapacityTest, DiskServesOneRequestPerChannel) {
   EXPECT_NEAR(completed_count, 50, 5);
 }
 
-const Scenario& find_scenario(std::string_view name) {
-  return *std::ranges::find(list_scenarios(), name, &Scenario::name);
-}
-
 ExperimentResult run_small_zone(std::string_view name, Duration failure_timeout) {
   const ExperimentOptions options{.zone = {.server_count = 8,
                                            .servers_per_host = 1,
@@ -53,7 +49,7 @@ ExperimentResult run_small_zone(std::string_view name, Duration failure_timeout)
                                   .load = {.volumes_per_server = 4, .requests_per_server = 300},
                                   .fault_seconds = 3,
                                   .heal_seconds = 4};
-  return run_experiment(find_scenario(name), options);
+  return run_experiment(*std::ranges::find(list_scenarios(), name, &Scenario::name), options);
 }
 
 class GrayFaultTest : public ::testing::TestWithParam<std::string_view> {};
@@ -78,43 +74,6 @@ TEST_P(NoVerdictTest, NoChainChanges) {
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, NoVerdictTest,
                          ::testing::Values("hot-volume", "paused-gateway", "paused-leader"));
-
-TEST(OverloadTest, SaturatedZoneChangesNoChain) {
-  const ExperimentResult result =
-      run_experiment(find_scenario("overload"),
-                     {.zone = {.server_count = 4, .servers_per_host = 1, .servers_per_gateway = 2},
-                      .load = {.volumes_per_server = 16},
-                      .fault_seconds = 3,
-                      .heal_seconds = 2});
-  EXPECT_GT(result.fault_ratio, 10);
-  EXPECT_EQ(result.redundancy.change_count, 0);
-}
-
-// Two hosts may be slow at once, so 30% are a mass fault only from ten hosts on.
-ExperimentResult run_ten_hosts(std::string_view name) {
-  return run_experiment(
-      find_scenario(name),
-      {.zone = {.server_count = 10, .servers_per_host = 1, .servers_per_gateway = 5},
-       .load = {.volumes_per_server = 8, .requests_per_server = 300},
-       .fault_seconds = 12,
-       .heal_seconds = 1});
-}
-
-TEST(MassBlipTest, NoChainChanges) {
-  EXPECT_EQ(run_ten_hosts("mass-blip").redundancy.change_count, 0);
-}
-
-class ConfigHostFaultTest : public ::testing::TestWithParam<std::string_view> {};
-
-TEST_P(ConfigHostFaultTest, RequestsResumeBeforeTheFaultEnds) {
-  const ExperimentResult result = run_small_zone(GetParam(), 1s);
-  EXPECT_LT(result.longest_request, 2500ms);
-  EXPECT_EQ(result.unfinished_request_count, 0);
-}
-
-INSTANTIATE_TEST_SUITE_P(Scenarios, ConfigHostFaultTest,
-                         ::testing::Values("leader-partial-cut", "leader-large-packets",
-                                           "leader-loss", "leader-no-send"));
 
 class FailureTimeoutTest : public ::testing::TestWithParam<Duration> {};
 

@@ -51,7 +51,7 @@ void ObservedStore::discard_uncommitted(VolumeId volume) {
 }
 
 void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
-                            Completion<InstallResult> completion) {
+                            Completion<void> completion) {
   const SpaceUsage usage = get_space_usage();
   // The repair of the one block that a guest waits for is not background work.
   const bool is_for_guest = batch.covered_versions && max_allocated_blocks == 1;
@@ -64,7 +64,11 @@ void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max
 }
 
 void ObservedStore::sync(Callback callback) {
-  store_->sync(report_durable_records(std::move(callback)));
+  store_->sync(report_durable_records(std::nullopt, std::move(callback)));
+}
+
+void ObservedStore::sync_volume(VolumeId volume, Callback callback) {
+  store_->sync_volume(volume, report_durable_records(volume, std::move(callback)));
 }
 
 std::uint64_t ObservedStore::count_uncommitted_blocks(VolumeId volume) const {
@@ -77,13 +81,19 @@ std::uint64_t ObservedStore::count_uncommitted_blocks(VolumeId volume) const {
   return count;
 }
 
-// Returns a callback that reports the records appended so far, and then runs `callback`.
-Callback ObservedStore::report_durable_records(Callback callback) {
-  return [this, append_count = append_count_, callback = std::move(callback)]() mutable {
+// Returns a callback that reports the records appended so far, to `volume` or else to any, and then
+// runs `callback`. A record stays listed until then, because a later sync_volume may finish first.
+Callback ObservedStore::report_durable_records(std::optional<VolumeId> volume, Callback callback) {
+  return [this, volume, append_count = append_count_, callback = std::move(callback)]() mutable {
     for (auto entry = unsynced_records_.begin();
          entry != unsynced_records_.end() && entry->first < append_count;) {
-      monitor_.handle_durable_record(server_, entry->second.second);
-      entry = unsynced_records_.erase(entry);
+      if (const auto& [record_volume, record] = entry->second;
+          !volume || record_volume == *volume) {
+        monitor_.handle_durable_record(server_, record);
+        entry = unsynced_records_.erase(entry);
+      } else {
+        ++entry;
+      }
     }
     callback();
   };

@@ -23,8 +23,9 @@ class ObservedStore final : public Store {
   void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) override;
   void discard_uncommitted(VolumeId volume) override;
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
-               Completion<InstallResult> completion) override;
+               Completion<void> completion) override;
   void sync(Callback callback) override;
+  void sync_volume(VolumeId volume, Callback callback) override;
 
   [[nodiscard]] std::uint64_t count_uncommitted_blocks(VolumeId volume) const;
 
@@ -54,7 +55,7 @@ class ObservedStore final : public Store {
   }
 
  private:
-  Callback report_durable_records(Callback callback);
+  Callback report_durable_records(std::optional<VolumeId> volume, Callback callback);
 
   std::unique_ptr<Store> store_;
   NodeId server_;

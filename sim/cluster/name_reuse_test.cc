@@ -17,26 +17,6 @@ class NameReuseTest : public ScenarioTest {
     workload_->wait_until_idle("name reuse");
   }
 
-  admin::Request pin_request(const std::string& text) {
-    admin::Request request = parse_admin_request(text);
-    request.set_as_of_revision(
-        execute_admin_request(*cluster_, parse_admin_request("get_revision {}"))
-            ->revision()
-            .revision());
-    return request;
-  }
-
-  void expect_success(const std::string& text) {
-    EXPECT_TRUE(execute_admin_request(*cluster_, pin_request(text))) << text;
-  }
-
-  void expect_outdated(const admin::Request& request) {
-    const Result<admin::Response> response = execute_admin_request(*cluster_, request);
-    ASSERT_FALSE(response) << request.ShortDebugString();
-    EXPECT_TRUE(response.error().message.contains("after the request's revision"))
-        << response.error().message;
-  }
-
   void expect_new_guest_to_write() {
     get_guest(1).write(kFirstBlock);
     workload_->wait_until_idle("write");
@@ -44,60 +24,16 @@ class NameReuseTest : public ScenarioTest {
   }
 };
 
-TEST_F(NameReuseTest, DelayedRequestsDoNotReachTheNextVolume) {
+TEST_F(NameReuseTest, RepeatedAttachDoesNotFenceTheNextVolume) {
   start_with_volume();
-  const std::vector requests{
-      pin_request("delete_volume { name: 'v1' force: true }"),
-      pin_request("update_volume { name: 'v1' read_only: true }"),
-      pin_request("attach_volume { name: 'v1' gateway: 'gateway-0' }"),
-      pin_request("confirm_witness { name: 'v1' server: 'storage-1' }"),
-      pin_request("salvage_volume { name: 'v1' accept_loss: true force: true }")};
-  const admin::Request range_deletion =
-      pin_request("delete_volume { name: 'v' count: 2 force: true }");
-  reuse_name(kSecondGateway);
-  for (const admin::Request& request : requests) {
-    expect_outdated(request);
-  }
-  EXPECT_FALSE(execute_admin_request(*cluster_, range_deletion));
-  expect_new_guest_to_write();
-}
-
-TEST_F(NameReuseTest, RepeatedCreationSucceedsButDoesNotUndoADeletion) {
-  start_with_volume();
-  for (const auto& [creation, deletion] :
-       {std::pair("create_volume { name: 'a' size_bytes: 4096 request_id: 7 }",
-                  "delete_volume { name: 'a' }"),
-        std::pair("set_tenant { name: 'a' }", "delete_tenant { name: 'a' }")}) {
-    const admin::Request request = pin_request(creation);
-    EXPECT_TRUE(execute_admin_request(*cluster_, request));
-    EXPECT_TRUE(execute_admin_request(*cluster_, request));
-    expect_success(deletion);
-    expect_outdated(request);
-    expect_success(creation);
-  }
-}
-
-TEST_F(NameReuseTest, DelayedRequestsDoNotReachTheNextTenant) {
-  start_with_volume();
-  expect_success("set_tenant { name: 'a' }");
-  const std::vector requests{
-      pin_request("delete_tenant { name: 'a' }"),
-      pin_request("set_tenant { name: 'a' quota_bytes: 1 }"),
-      pin_request("add_credential { tenant: 'a' identity: 'alice' }"),
-      pin_request("create_volume { name: 'b' size_bytes: 4096 tenant: 'a' }")};
-  expect_success("delete_tenant { name: 'a' }");
-  expect_success("set_tenant { name: 'a' }");
-  for (const admin::Request& request : requests) {
-    expect_outdated(request);
-  }
-}
-
-TEST_F(NameReuseTest, DelayedRemovalDoesNotReachAReadmittedServer) {
-  start_with_volume();
-  const admin::Request request = pin_request("remove_server { server: 'storage-1' force: true }");
+  const admin::Request request =
+      parse_admin_request("attach_volume { name: 'v1' gateway: 'gateway-0' volume_id: 1 }");
   ASSERT_TRUE(execute_admin_request(*cluster_, request));
-  expect_success("add_server { server: 'storage-1' }");
-  expect_outdated(request);
+  reuse_name(kSecondGateway);
+  const Result<admin::Response> response = execute_admin_request(*cluster_, request);
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kNotFound);
+  expect_new_guest_to_write();
 }
 
 TEST_F(NameReuseTest, AttachThatWaitsForItsGatewayDoesNotFenceTheNextVolume) {

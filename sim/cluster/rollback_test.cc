@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
-#include "wire/chain.pb.h"
 
 namespace catena::sim {
 namespace {
@@ -70,42 +68,6 @@ TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
   check_healing();
 }
 
-// The monitor of I5 fails if the replica is emptied.
-TEST_F(RollbackTest, ReplicaThatAloneActivatedASkippedEpochIsNotEmptied) {
-  const NodeId returning_server = start_with_volume().back();
-  cluster_->stop_node(returning_server, StopMode::kPowerLoss);
-  complete_write(kFirstBlock);
-  const std::vector<NodeId> chain = get_chain();
-  cluster_->start_node(returning_server);
-  wait_for_message([&](const Message& message) {
-    return message.type == MessageType::kChangeRequest && message.receiver == returning_server &&
-           parse_body<proto::ChangeRequest>(message).has_activation();
-  });
-  for (const NodeId config : cluster_->list_nodes(Role::kConfig)) {
-    cluster_->get_network().partition(chain[0], config);
-    cluster_->get_network().partition(returning_server, config);
-  }
-  cluster_->stop_node(chain[1], StopMode::kPowerLoss);
-  wait_for_message([&](const Message& message) {
-    return message.type == MessageType::kChangeReply && message.sender == returning_server;
-  });
-  cluster_->stop_node(returning_server, StopMode::kPowerLoss);
-  cluster_->stop_node(chain[0], StopMode::kPowerLoss);
-  cluster_->start_node(chain[1]);
-  cluster_->get_network().heal();
-  get_guest().write(kFirstBlock);
-  world_.run_for(15s);
-  ASSERT_TRUE(
-      execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", chain[1])));
-  workload_->wait_until_idle("write");
-
-  cluster_->start_node(returning_server);
-  world_.run_for(30s);
-  EXPECT_EQ(std::ranges::count(get_chain(), returning_server), 1);
-  start_servers();
-  check_healing();
-}
-
 TEST_F(RollbackTest, FirstChangeAfterARebuildNeedsNoConfigService) {
   start_cluster({});
   const MetadataBatch backup = cluster_->get_metadata_cluster().make_snapshot();
@@ -117,7 +79,7 @@ TEST_F(RollbackTest, FirstChangeAfterARebuildNeedsNoConfigService) {
   world_.run_for(10s);
 
   start_drain(get_chain().front());
-  wait_for_message([](const Message& message) { return message.type == MessageType::kLogReply; });
+  wait_for_message([](const Message& message) { return message.type == MessageType::kLogRequest; });
   stop_config_service();
   get_guest().queue_operations(20);
   workload_->wait_until_idle("I7", 2s);

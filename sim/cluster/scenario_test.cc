@@ -196,35 +196,6 @@ TEST_F(ScenarioTest, OnlyFullMemberRepairsDamagedBlocksFromRetainedReplicas) {
   EXPECT_EQ(survivor.server->get_metrics().repaired_block_count, 10);
 }
 
-TEST_F(ScenarioTest, DamageOnEveryMemberWithdrawsAPendingDeleteOrder) {
-  const NodeId absent_server = start_with_volume()[0];
-  world_.run_for(1s);
-  cluster_->stop_node(absent_server, StopMode::kCrash);
-  ASSERT_TRUE(world_.run_until(
-      [&] { return !cluster_->get_metadata().find_volume(1)->volume().delete_orders().empty(); },
-      60min));
-  for (const NodeId server : get_chain()) {
-    Node& member = cluster_->get_node(server);
-    for (const std::uint64_t offset : member.image.list_written_offsets(
-             {member.geometry.get_data_offset(), member.image.get_size()})) {
-      member.image.flip_bit(offset);
-    }
-  }
-  const auto count_volumes_with_lost_blocks = [&] {
-    return get_cluster_status(*cluster_).volumes().with_lost_blocks();
-  };
-  ASSERT_TRUE(execute_admin_request(
-      *cluster_,
-      parse_admin_request("set_setting { key: 'recovery.scrub_interval' value: '20s' }")));
-  world_.run_for(60s);
-  ASSERT_EQ(count_volumes_with_lost_blocks(), 1);
-
-  cluster_->start_node(absent_server);
-  world_.run_for(60s);
-  EXPECT_EQ(count_volumes_with_lost_blocks(), 0);
-  check_healing();
-}
-
 TEST_F(ScenarioTest, ActivationWithOneFullMemberWithdrawsAPendingDeleteOrder) {
   const NodeId absent_server =
       start_with_volume({.server_count = 5, .rack_count = 5, .replace_delay = 1s})[0];

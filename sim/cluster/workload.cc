@@ -19,26 +19,9 @@ Workload::Workload(Cluster& cluster) : cluster_(cluster) {
 
 Workload::~Workload() { cluster_.set_gateway_observer(nullptr); }
 
-void Workload::submit_pinned_request(const std::string& name, const std::string& text,
-                                     std::function<void(bool)> completion) {
-  admin::Request request = parse_admin_request(text);
-  request.set_as_of_revision(cluster_.get_metadata().get_cluster().revision());
-  requests_by_name_[name].push_back(request);
-  submit_request(std::move(request), std::move(completion));
-}
-
-void Workload::replay_requests(const std::vector<admin::Request>& requests) {
-  for (const admin::Request& request : requests) {
-    submit_request(request, [request](bool is_ok) {
-      require(!is_ok, "the delayed request '{}' reached a later volume",
-              request.ShortDebugString());
-    });
-  }
-}
-
-void Workload::submit_request(admin::Request request, std::function<void(bool)> completion) {
+void Workload::submit_request(const std::string& text, std::function<void(bool)> completion) {
   ++pending_request_count_;
-  submit_admin_request(cluster_, std::move(request),
+  submit_admin_request(cluster_, parse_admin_request(text),
                        [this, completion = std::move(completion)](const auto& response) {
                          --pending_request_count_;
                          completion(response.has_value());
@@ -56,16 +39,10 @@ void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gate
   GuestVolume& volume = volumes_.emplace_back(
       VolumeChecker(fmt::format("v{}", number), size / kSectorSize), std::move(expected_errors));
   volume.name = reused_name.empty() ? volume.checker.get_name() : reused_name;
-  std::vector<admin::Request> earlier_requests = std::exchange(requests_by_name_[volume.name], {});
-  submit_pinned_request(
-      volume.name,
+  submit_request(
       fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}", volume.name, size,
                   number),
-      [this, &volume, gateways = std::move(gateways), mix,
-       earlier_requests = std::move(earlier_requests)](bool is_created) {
-        if (is_created) {
-          replay_requests(earlier_requests);
-        }
+      [this, &volume, gateways = std::move(gateways), mix](bool is_created) {
         volume.id = is_created ? cluster_.get_metadata().get_volume_names().at(volume.name) : 0;
         for (const NodeId gateway : is_created ? gateways : std::vector<NodeId>()) {
           guests_.emplace_back(cluster_.get_world(), cluster_.get_node(gateway), volume, mix)
@@ -82,8 +59,7 @@ void Workload::delete_volume(GuestVolume& volume, std::function<void()> callback
       std::exchange(volume.is_deletion_pending, true)) {
     return;
   }
-  submit_pinned_request(
-      volume.name,
+  submit_request(
       fmt::format("delete_volume {{ name: '{}' force: true }}", record->volume().spec().name()),
       [&volume, callback = std::move(callback)](bool is_deleted) {
         volume.is_deletion_pending = false;
@@ -109,10 +85,9 @@ void Workload::attach_volume(Guest& guest) {
       other.start_attach();
     }
   }
-  submit_pinned_request(
-      volume.name,
-      fmt::format("attach_volume {{ name: '{}' gateway: '{}' }}", volume.name, guest.get_gateway()),
-      [candidates](bool) { std::ranges::for_each(candidates, &Guest::finish_attach); });
+  submit_request(fmt::format("attach_volume {{ name: '{}' gateway: '{}' volume_id: {} }}",
+                             volume.name, guest.get_gateway(), volume.id),
+                 [candidates](bool) { std::ranges::for_each(candidates, &Guest::finish_attach); });
 }
 
 std::uint64_t Workload::get_success_count() const {

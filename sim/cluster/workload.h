@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <set>
 #include <string>
 
@@ -40,16 +39,11 @@ class Workload {
   void read_volumes();
 
  private:
-  void submit_pinned_request(const std::string& name, const std::string& text,
-                             std::function<void(bool is_ok)> completion);
-  // Delivers copies of a deleted volume's requests after its name was reused. Each must fail.
-  void replay_requests(const std::vector<admin::Request>& requests);
-  void submit_request(admin::Request request, std::function<void(bool is_ok)> completion);
+  void submit_request(const std::string& text, std::function<void(bool is_ok)> completion);
 
   Cluster& cluster_;
   std::deque<GuestVolume> volumes_;
   std::deque<Guest> guests_;
-  std::map<std::string, std::vector<admin::Request>> requests_by_name_;
   int pending_request_count_ = 0;
 };
 

@@ -79,23 +79,9 @@ Result<admin::Response> AdminClient::call(admin::Request request, Duration timeo
   if (request.has_create_volume() && request.create_volume().request_id() == 0) {
     request.mutable_create_volume()->set_request_id(get_random());
   }
-  if (HttpRequest encoded = encode_request(request); encoded.method == "GET") {
-    return send_query(std::move(encoded), timeout, timeout);
-  }
-  CATENA_RETURN_IF_ERROR(pin_names(request, timeout));
-  return send_change(encode_request(request), timeout);
-}
-
-Status AdminClient::pin_names(admin::Request& request, Duration timeout) {
-  admin::Request query;
-  query.mutable_get_revision();
-  AdminResult response = send_query(encode_request(query), timeout, timeout);
-  if (response) {
-    request.set_as_of_revision(response->revision().revision());
-  } else if (response.error().code != ErrorCode::kNotFound) {  // Version 0.1.0 lacks the query.
-    return std::unexpected(std::move(response.error()));
-  }
-  return {};
+  HttpRequest encoded = encode_request(request);
+  return encoded.method == "GET" ? send_query(std::move(encoded), timeout, timeout)
+                                 : send_change(encoded, timeout);
 }
 
 Result<admin::Response> AdminClient::read(admin::Request request, Duration timeout) {

@@ -24,7 +24,6 @@ class AdminClient {
   // `timeout`. A repeated attempt does not fail because an earlier one took effect. Gives up early
   // if every replica keeps refusing connections. kUnavailable means that the request had no effect,
   // and kTimeout that it may have had one. A request that only reads is hedged; see HedgedQuery.
-  // A change first reads the revision to which it pins its names, with a `timeout` of its own.
   Result<admin::Response> call(admin::Request request, Duration timeout = kDefaultTimeout);
 
   // As `call`, but a request that only reads takes a stale answer after 1.5 s, or fails then if
@@ -40,7 +39,6 @@ class AdminClient {
   AdminClient(HttpClient http, const ClusterConfig& cluster, std::string token);
 
   [[nodiscard]] HttpRequest encode_request(const admin::Request& request) const;
-  Status pin_names(admin::Request& request, Duration timeout);
   AdminResult send_query(HttpRequest request, Duration stale_delay, Duration timeout);
   AdminResult send_change(const HttpRequest& request, Duration timeout);
 

@@ -24,12 +24,6 @@ class AdminClientTest : public testing::Test {
                                           std::optional<Duration> /*stale_timeout*/,
                                           ApiHandler::OutcomeCallback callback) mutable {
       const std::lock_guard lock(mutex_);
-      if (request.has_get_revision()) {
-        admin::Response response;
-        response.mutable_revision()->set_revision(++revision_);
-        callback({response});
-        return;
-      }
       requests_.push_back(std::move(request));
       callback(outcomes.front());
       if (outcomes.size() > 1) {
@@ -77,7 +71,6 @@ class AdminClientTest : public testing::Test {
   std::filesystem::path token_file_ = tls_.add_file("replica.token", kToken);
   admin::Request request_;
   std::mutex mutex_;
-  std::uint64_t revision_ = 0;
   std::vector<admin::Request> requests_;
   std::vector<std::unique_ptr<HttpServer>> servers_;
   std::vector<HttpServer::Responder> responders_;
@@ -137,18 +130,6 @@ TEST_F(AdminClientTest, RepeatsACreationWithTheSameRequestId) {
   ASSERT_EQ(requests.size(), 2);
   EXPECT_NE(requests[0].create_volume().request_id(), 0);
   EXPECT_EQ(requests[0].create_volume().request_id(), requests[1].create_volume().request_id());
-}
-
-TEST_F(AdminClientTest, RepeatsAChangeWithTheRevisionOfItsFirstAttempt) {
-  AdminClient client = create_client({start_replica({make_failure(ErrorCode::kTimeout), {}})});
-  request_.mutable_delete_volume()->set_name("disk");
-  EXPECT_TRUE(client.call(request_));
-  EXPECT_TRUE(client.call(request_));
-  const auto has_revision = [](std::uint64_t revision) {
-    return testing::Property(&admin::Request::as_of_revision, revision);
-  };
-  EXPECT_THAT(get_requests(),
-              testing::ElementsAre(has_revision(1), has_revision(1), has_revision(2)));
 }
 
 TEST_F(AdminClientTest, DeletionIgnoresNotFoundOnlyAfterAnAmbiguousAttempt) {

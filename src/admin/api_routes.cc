@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <google/protobuf/util/json_util.h>
 
@@ -20,8 +19,6 @@ namespace {
 
 constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"GET", "/v1/status", "get_status", "status", "Get the state of the cluster"},
-    {"GET", "/v1/revision", "get_revision", "revision",
-     "Get the revision to which a change pins its names"},
     {"GET", "/v1/top", "list_top", "top_list",
      "List the volumes, tenants or servers with the highest load"},
     {"GET", "/v1/usage", "list_usage", "usage_list", "List each tenant's usage"},
@@ -168,21 +165,6 @@ Result<admin::Request> build_request(const ApiRoute& route, const Json& fields) 
   return request;
 }
 
-Status decode_revision_header(const HttpRequest& request, admin::Request& decoded) {
-  const auto header = request.headers.find(kRevisionHeader);
-  if (header == request.headers.end()) {
-    return {};
-  }
-  std::uint64_t revision = 0;
-  if (!absl::SimpleAtoi(header->second, &revision)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "header {} is {}, expected a non-negative integer", kRevisionHeader,
-                      format_json(header->second));
-  }
-  decoded.set_as_of_revision(revision);
-  return {};
-}
-
 }  // namespace
 
 std::span<const ApiRoute> get_api_routes() { return kRoutes; }
@@ -195,9 +177,6 @@ HttpRequest encode_api_request(const admin::Request& request) {
 
   Json fields = convert_selected_field(request);
   HttpRequest encoded{std::string(route->method), "", {{"accept", kProtobufMediaType}}};
-  if (request.has_as_of_revision()) {
-    encoded.headers[kRevisionHeader] = std::to_string(request.as_of_revision());
-  }
   for (const std::string& segment : split_text(route->path.substr(1), '/')) {
     encoded.target += '/';
     if (segment.starts_with('{')) {
@@ -230,9 +209,7 @@ Result<admin::Request> decode_api_request(const HttpRequest& request) {
     if (path_fields) {
       CATENA_ASSIGN_OR_RETURN(Json fields, parse_fields(target.second, request.body));
       fields.update(*path_fields);
-      CATENA_ASSIGN_OR_RETURN(admin::Request decoded, build_request(route, fields));
-      CATENA_RETURN_IF_ERROR(decode_revision_header(request, decoded));
-      return decoded;
+      return build_request(route, fields);
     }
   }
   return make_error(ErrorCode::kNotFound, "no such operation: {} {}", request.method, target.first);

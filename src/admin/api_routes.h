@@ -12,7 +12,6 @@
 // OpenAPI description all derive.
 namespace catena {
 
-inline constexpr const char* kRevisionHeader = "catena-as-of-revision";
 inline constexpr const char* kJsonMediaType = "application/json";
 // A client that accepts this type gets a successful response as a serialized admin::Response.
 inline constexpr const char* kProtobufMediaType = "application/x-protobuf";

@@ -29,7 +29,7 @@ void fill_fields(google::protobuf::Message& message) {
 }
 
 TEST(ApiRoutesTest, EveryOperationSurvivesEncodingWithEmptyAndAwkwardFields) {
-  const auto& descriptor = *admin::Request::descriptor()->FindOneofByName("operation");
+  const auto& descriptor = *admin::Request::descriptor();
   ASSERT_EQ(descriptor.field_count(), get_api_routes().size());
   for (int index = 0; index < 2 * descriptor.field_count(); ++index) {
     admin::Request request;
@@ -37,7 +37,6 @@ TEST(ApiRoutesTest, EveryOperationSurvivesEncodingWithEmptyAndAwkwardFields) {
         admin::Request::GetReflection()->MutableMessage(&request, descriptor.field(index / 2));
     if (index % 2 == 1) {
       fill_fields(*operation);
-      request.set_as_of_revision(index);
     }
     const Result<admin::Request> decoded = decode_api_request(encode_api_request(request));
     ASSERT_TRUE(decoded) << decoded.error().message;
@@ -55,7 +54,6 @@ TEST(ApiRoutesTest, BadRequestNamesTheCause) {
       {{"POST", "/v1/volumes", {}, R"({"size": 1})"}, "size"},
       {{"POST", "/v1/volumes", {}, R"({"size_bytes": -1})"}, "-1"},
       {{"POST", "/v1/volumes", {}, R"({"size_bytes": 1.5})"}, "1.5"},
-      {{"DELETE", "/v1/volumes/a", {{kRevisionHeader, "-1"}}}, kRevisionHeader},
       {{"POST", "/v1/volumes", {}, "{"}, "JSON"},
       {{"POST",
         "/v1/volumes",

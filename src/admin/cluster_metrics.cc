@@ -66,9 +66,6 @@ void write_server_metrics(const ClusterStatus& status, MetricsWriter& writer) {
     writer.add_gauge("server_capacity_bytes", "Capacity of a server.", server.capacity_bytes(),
                      labels);
     writer.add_gauge("server_used_bytes", "Live data on a server.", server.used_bytes(), labels);
-    writer.add_gauge("server_lag_seconds",
-                     "By how much a slow server answers later than the others.",
-                     server.lag_seconds(), labels);
     writer.add_counter("server_repaired_blocks_total", "Damaged blocks that a server repaired.",
                        server.repaired_block_count(), labels);
   }

@@ -98,12 +98,6 @@ Json describe_route(const ApiRoute& route, Json& schemas) {
       body_fields[name] = schema;
     }
   }
-  if (route.method != "GET") {
-    operation["parameters"].push_back({{"name", kRevisionHeader},
-                                       {"in", "header"},
-                                       {"required", false},
-                                       {"schema", {{"type", "integer"}}}});
-  }
   if (!body_fields.empty()) {
     operation["requestBody"]["content"] = wrap_content(
         {{"type", "object"}, {"additionalProperties", false}, {"properties", body_fields}});

@@ -14,9 +14,14 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kRequestTimeout = 1s;
 
-std::string describe_etcd_state(const Result<EtcdMemberStatus>& status) {
+std::string poll_etcd_member(EtcdClient& client, const ConfigReplica& replica) {
+  client.select_member(replica.etcd_client_address);
+  const Result<EtcdMemberStatus> status = client.get_member_status();
   if (!status || status->leader_id == 0) {
     return "unavailable";
+  }
+  if (status->member_id == status->leader_id) {
+    promote_learners(client);
   }
   if (status->has_alarm) {
     return "alarm";
@@ -60,13 +65,7 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
       state.set_reachable(
           admin_api.send(replica.admin_address, {"GET", "/v1/status"}, kRequestTimeout)
               .has_value());
-      etcd.select_member(replica.etcd_client_address);
-      const Result<EtcdMemberStatus> member = etcd.get_member_status();
-      state.set_etcd_state(describe_etcd_state(member));
-      state.set_etcd_leader(member && member->member_id == member->leader_id);
-      if (state.etcd_leader()) {
-        promote_learners(etcd);
-      }
+      state.set_etcd_state(poll_etcd_member(etcd, replica));
       if (state.etcd_state() == "voter") {
         if (Status status = check_replica_not_moved(config_, etcd); !status) {
           moved_callback_(std::move(status));

@@ -15,7 +15,6 @@
 #include "config/config_service.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_store.h"
-#include "etcd/raft_leader_monitor.h"
 #include "etcd/run_etcd.h"
 #include "io/threaded_transport.h"
 #include "metrics/metrics_server.h"
@@ -199,7 +198,6 @@ Status run_config(const NodeConfig& config) {
     });
   };
   CATENA_ASSIGN_OR_RETURN(const auto monitor, ReplicaMonitor::start(config, stop_with_error));
-  CATENA_ASSIGN_OR_RETURN(const std::jthread raft_monitor, start_raft_leader_monitor(config));
   const AdminBackend backend{config, *loop, *store, service, *monitor};
   CATENA_ASSIGN_OR_RETURN(const auto api, start_admin_api(backend));
   const auto collect = [&](MetricsWriter& writer) { backend.collect_metrics(writer); };

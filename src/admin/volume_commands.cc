@@ -223,8 +223,16 @@ void add_attach_command(CLI::App& group) {
   auto* attach = command.request->mutable_attach_volume();
   command.add_argument("name", attach->mutable_name(), kNameHelp);
   command.add_argument("gateway,--gateway", attach->mutable_gateway(), "For example gateway-1");
-  command.set_printer([=](const auto&, const auto&) {
-    fmt::print("Volume {} now belongs to {}\n", attach->name(), attach->gateway());
+  command.set_action([=](const CommandContext& context, admin::Request& request) -> Status {
+    // With the id, a retry cannot fence the writer of a later volume of that name.
+    admin::Request query;
+    query.mutable_show_volume()->set_name(attach->name());
+    CATENA_ASSIGN_OR_RETURN(const admin::Response shown, context.client.call(query));
+    attach->set_volume_id(shown.volume().id());
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+    context.report(response,
+                   fmt::format("Volume {} now belongs to {}", attach->name(), attach->gateway()));
+    return {};
   });
 }
 

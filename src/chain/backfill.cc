@@ -130,7 +130,7 @@ void Backfill::handle_installed(std::uint64_t copied_bytes) {
                               fetched_batches_.front().next_block};
   fetched_batches_.pop_front();
   get_log().advance_cursor(cursor, copied_bytes);
-  get_context().store.sync(get_lifetime().guard([this] {
+  get_context().store.sync_volume(get_log().get_volume(), get_lifetime().guard([this] {
     --unsynced_batch_count_;
     fetch_next_batch();
   }));

@@ -105,9 +105,8 @@ void BlockRepairer::install(std::uint64_t block, FetchedBlocks fetched) {
   }
   // A block that has lost its location gets space like the write of a guest.
   const bool has_space = context_.ledger.get_available_blocks(SpaceLimit::kAllocation) != 0;
-  context_.store.install(
-      log_.get_volume(), std::move(batch), has_space ? 1 : 0,
-      lifetime_.guard([this, block](const Result<InstallResult>&) { verify(block); }));
+  context_.store.install(log_.get_volume(), std::move(batch), has_space ? 1 : 0,
+                         lifetime_.guard([this, block](const Status&) { verify(block); }));
 }
 
 void BlockRepairer::verify(std::uint64_t block) {

@@ -81,7 +81,7 @@ BlockServer::ReplyLimits::ReplyLimits(std::uint64_t max_bytes)
 BlockServer::BlockServer(ChainContext& context, ReplicaLookup find_replica)
     : context_(context),
       find_replica_(std::move(find_replica)),
-      window_(context.loop, context.transport, context.flow, [this] { send_waiting_replies(); }),
+      window_(context.loop, context.transport, [this] { send_waiting_replies(); }),
       unprobed_bucket_(kUnprobedBytesPerSecond, kUnprobedBurstBytes, context.loop.get_time()) {}
 
 void BlockServer::handle_grant(const proto::Grant& grant) {
@@ -133,16 +133,6 @@ void BlockServer::handle_request(NodeId sender, proto::BlockRequest request) {
   }
 }
 
-void BlockServer::handle_probe(NodeId sender, MessageType type, const Buffer& body) {
-  const auto probe = parse_protobuf<proto::BackfillProbe>(body);
-  if (probe && type == MessageType::kBackfillProbeReply) {
-    window_.handle_probe_reply(sender, *probe);
-  } else if (probe) {
-    context_.store.sync(
-        lifetime_.guard([this, sender, echo = *probe] { window_.answer_probe(sender, echo); }));
-  }
-}
-
 BlockServer::Stream& BlockServer::get_stream(std::uint64_t grant_id) {
   auto [entry, is_new] = streams_.try_emplace(grant_id, context_.loop, context_.loop.get_time());
   if (is_new) {
@@ -152,49 +142,20 @@ BlockServer::Stream& BlockServer::get_stream(std::uint64_t grant_id) {
   return entry->second;
 }
 
-void BlockServer::serve(Stream& stream, Request request, bool should_read_ahead) {
+void BlockServer::serve(Stream& stream, Request request) {
   const proto::Grant& grant = *stream.grant;
   if (request.sender != NodeId{grant.destination()} ||
       request.message.volume_id() != grant.volume_id()) {
     return;
   }
-  const ReplyLimits limits = get_reply_limits(grant);
+  stream.request_lifetime.reset();
   stream.send_timer.cancel();
-  stream.load = std::exchange(stream.read_ahead, nullptr);
-  if (!stream.load || stream.load->encoded_request != request.message.SerializeAsString()) {
-    if (stream.load) {  // A wrong prediction has cost disk requests too.
-      stream.bucket.consume(static_cast<double>(limits.block_count * kBlockSize),
-                            context_.loop.get_time());
-    }
-    stream.load = start_load(stream, request, limits);
-  }
-  const std::uint64_t predicted_block = request.message.first_block() + limits.block_count;
-  if (should_read_ahead && request.message.max_continuation_count() != 0 &&
-      predicted_block < request.message.end_block()) {
-    count_probe("chain.block_reply_read_ahead");
-    stream.read_ahead =
-        start_load(stream, make_continuation(std::move(request), predicted_block), limits);
-  }
-  stream.reply = std::exchange(stream.load->reply, std::nullopt);
-  if (stream.reply) {
-    send_when_allowed(stream);
-  }
-}
-
-std::unique_ptr<BlockServer::Load> BlockServer::start_load(Stream& stream, Request request,
-                                                           ReplyLimits limits) {
-  auto load = std::make_unique<Load>();
-  load->encoded_request = request.message.SerializeAsString();
-  auto handle_reply = [this, &stream, loading = load.get()](Reply reply) {
-    if (loading == stream.load.get()) {
-      stream.reply = std::move(reply);
-      send_when_allowed(stream);
-    } else {
-      loading->reply = std::move(reply);
-    }
-  };
-  load_reply(std::move(request), limits, load->lifetime.guard(handle_reply));
-  return load;
+  stream.reply.reset();
+  load_reply(std::move(request), get_reply_limits(grant),
+             stream.request_lifetime.guard([this, &stream](Reply reply) {
+               stream.reply = std::move(reply);
+               send_when_allowed(stream);
+             }));
 }
 
 // A guest's message waits for at most one reply, so a reply is no larger than the window or the
@@ -204,8 +165,8 @@ BlockServer::ReplyLimits BlockServer::get_reply_limits(const proto::Grant& grant
   const auto get_burst = [&](std::uint64_t bytes_per_second) {
     return get_grant_burst_bytes(std::min(bytes_per_second, rate), grant.preferred_burst_bytes());
   };
-  return ReplyLimits(std::clamp(window_.get_size(NodeId{grant.destination()}),
-                                get_burst(2 * get_required_rate(grant)), get_burst(rate)));
+  return ReplyLimits(
+      std::clamp(window_.get_size(), get_burst(2 * get_required_rate(grant)), get_burst(rate)));
 }
 
 void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback callback) {
@@ -219,8 +180,7 @@ void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback 
   ScanRequest scan{.range = {request.message.first_block(), request.message.end_block()},
                    .versions = decode_intervals(request.message.versions()),
                    .max_block_count = limits.block_count,
-                   .include_data = !request.message.omit_data(),
-                   .max_page_read_count = limits.block_count};
+                   .include_data = !request.message.omit_data()};
   if (request.message.omit_data() && request.message.omit_data_extents()) {
     scan.max_block_count = kMaxBatchExtentCount;
   }
@@ -283,18 +243,8 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
     encoded.set_kind(std::to_underlying(extent.kind));
   }
   reply.blocks = std::move(result->batch.blocks);
-  reply.page_read_count = result->page_read_count;
-  reply.is_dense = reply.data_block_count == kMaxTransferBlockCount &&
-                   result->next_block == request.message.first_block() + kMaxTransferBlockCount;
   add_continuation(reply, std::move(request));
   callback(std::move(reply));
-}
-
-BlockServer::Request BlockServer::make_continuation(Request request, std::uint64_t first_block) {
-  request.message.set_max_continuation_count(request.message.max_continuation_count() - 1);
-  request.message.set_first_block(first_block);
-  request.is_continuation = true;
-  return request;
 }
 
 void BlockServer::add_continuation(Reply& reply, Request request) {
@@ -303,9 +253,12 @@ void BlockServer::add_continuation(Reply& reply, Request request) {
       reply.message.covered_versions().empty()) {
     return;
   }
+  message.set_max_continuation_count(message.max_continuation_count() - 1);
+  message.set_first_block(reply.message.next_block());
   *message.mutable_versions() = reply.message.covered_versions();
+  request.is_continuation = true;
   reply.message.set_has_continuation(true);
-  reply.continuation = make_continuation(std::move(request), reply.message.next_block());
+  reply.continuation = std::move(request);
 }
 
 void BlockServer::send_when_allowed(Stream& stream) {
@@ -317,13 +270,11 @@ void BlockServer::send_when_allowed(Stream& stream) {
   // A reply without data is charged for the blocks that the scrubbing destination will read.
   const auto cost =
       static_cast<double>((stream.reply->data_block_count * (kBlockSize + kChecksumSize)) +
-                          (stream.reply->page_read_count * kBlockSize) + sizeof(std::uint32_t) +
-                          stream.reply->message.ByteSizeLong());
+                          sizeof(std::uint32_t) + stream.reply->message.ByteSizeLong());
   const double tokens = std::min(cost, get_burst_bytes(grant));
   Duration delay = stream.bucket.get_delay(tokens, now);
-  if (delay == 0ns && !window_.is_open(NodeId{grant.destination()})) {
-    delay =
-        std::min(stream.required_bucket.get_delay(tokens, now), BackgroundCredit::kPollInterval);
+  if (delay == 0ns && !window_.is_open()) {
+    delay = stream.required_bucket.get_delay(tokens, now);
   }
   if (delay > 0ns) {
     stream.send_timer.start(delay, [this, &stream] { send_when_allowed(stream); });
@@ -341,13 +292,13 @@ void BlockServer::send_when_allowed(Stream& stream) {
   }
   if (reply.continuation) {
     count_probe("chain.block_reply_continued");
-    serve(stream, std::move(*reply.continuation), reply.is_dense);
+    serve(stream, std::move(*reply.continuation));
   }
 }
 
 void BlockServer::send_waiting_replies() {
   auto entry = streams_.upper_bound(last_window_grant_id_);
-  for (std::size_t count = 0; count < streams_.size(); ++count, ++entry) {
+  for (std::size_t count = 0; count < streams_.size() && window_.is_open(); ++count, ++entry) {
     if (entry == streams_.end()) {
       entry = streams_.begin();
     }

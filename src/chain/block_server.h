@@ -2,22 +2,19 @@
 
 #include <functional>
 #include <map>
-#include <memory>
 #include <optional>
-#include <string>
 
 #include "base/lifetime.h"
 #include "base/token_bucket.h"
+#include "chain/backfill_window.h"
 #include "chain/replica.h"
-#include "flow/background_credit.h"
 #include "wire/chain.pb.h"
 
 namespace catena {
 
 // Sends committed blocks to other servers. This is the only sender of background bytes, and it
 // sends them only under an unexpired grant and at that grant's rate. The optional part of that rate
-// also needs BackgroundCredit. A map page that it reads costs as much as a block, so the rate
-// bounds its disk requests too.
+// also needs room in the BackfillWindow.
 class BlockServer {
  public:
   using ReplicaLookup = std::move_only_function<Replica*(VolumeId)>;
@@ -26,8 +23,7 @@ class BlockServer {
 
   void handle_grant(const proto::Grant& grant);  // Of which this server is the source.
   void handle_request(NodeId sender, proto::BlockRequest request);
-  // `type` is kBackfillProbe or kBackfillProbeReply.
-  void handle_probe(NodeId sender, MessageType type, const Buffer& body);
+  [[nodiscard]] BackfillWindow& get_window() { return window_; }
 
  private:
   struct Request {
@@ -41,9 +37,7 @@ class BlockServer {
     NodeId receiver = NodeId::kNone;
     proto::BlockReply message;
     BlockData blocks;
-    std::uint64_t data_block_count = 0;  // In the extents, also if `blocks` is omitted.
-    std::uint64_t page_read_count = 0;
-    bool is_dense = false;  // It has the most blocks that a reply can have, without a gap.
+    std::uint64_t data_block_count = 0;   // In the extents, also if `blocks` is omitted.
     std::optional<Request> continuation;  // To serve when this reply is sent.
   };
 
@@ -54,13 +48,6 @@ class BlockServer {
     std::uint32_t block_count;
     std::size_t interval_count;
     std::size_t extent_count;
-  };
-
-  // Destroying it abandons the load.
-  struct Load {
-    std::string encoded_request;
-    std::optional<Reply> reply;  // Loaded before its predecessor was sent.
-    Lifetime lifetime;
   };
 
   // One grant, or a request that arrived before its grant. It serves one request at a time.
@@ -75,16 +62,13 @@ class BlockServer {
     TokenBucket required_bucket;  // Fills at the rate without its optional part.
     Timer expiry_timer;
     Timer send_timer;
-    std::unique_ptr<Load> load;
-    std::unique_ptr<Load> read_ahead;  // Of the predicted continuation.
+    Lifetime request_lifetime;
   };
 
   using ReplyCallback = std::move_only_function<void(Reply)>;
 
   Stream& get_stream(std::uint64_t grant_id);
-  void serve(Stream& stream, Request request, bool should_read_ahead = false);
-  std::unique_ptr<Load> start_load(Stream& stream, Request request, ReplyLimits limits);
-  static Request make_continuation(Request request, std::uint64_t first_block);
+  void serve(Stream& stream, Request request);
   void load_reply(Request request, ReplyLimits limits, ReplyCallback callback);
   void handle_scan(Request request, ReplyLimits limits, IntervalSet covered_versions,
                    Result<ScanResult> result, ReplyCallback callback);
@@ -97,7 +81,7 @@ class BlockServer {
   ChainContext& context_;
   ReplicaLookup find_replica_;
   std::map<std::uint64_t, Stream> streams_;
-  BackgroundCredit window_;
+  BackfillWindow window_;
   TokenBucket unprobed_bucket_;
   std::uint64_t last_window_grant_id_ = 0;  // The streams take turns in the window.
   Lifetime lifetime_;

@@ -69,10 +69,6 @@ void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer paylo
     request.reply_server = context_.self;
   }
   last_writer_ = request.gateway;
-  if (!replicator_.has_credit(0) && !is_ticking_) {
-    replicator_.probe_chain();  // The tail's first commit may have been lost.
-  }
-  replicator_.set_load_report(request.load);
   if (!is_map_full()) {
     sequencer_->handle_request(sender, request, std::move(payload));
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "chain/log_transfer.h"
 #include "wire/codec.h"
 #include "wire/volume_record.h"
 
@@ -19,8 +18,8 @@ constexpr int kMaxTimeoutCount = 8;
 
 }  // namespace
 
-ChangeRunner::ChangeRunner(ChainContext& context, ReplicaLog& log, proto::DelegatedChange change,
-                           NodeId writer, LocalHandler local_handler)
+ChangeRunner::ChangeRunner(ChainContext& context, const ReplicaLog& log,
+                           proto::DelegatedChange change, NodeId writer, LocalHandler local_handler)
     : context_(context),
       log_(log),
       writer_(writer),
@@ -49,7 +48,7 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
   Participant& participant = *coordinator_.find_participant(sender);
   const bool is_done =
       reply.result() == proto::ChangeReply::DONE &&
-      (!reply.has_seal() ||
+      (step_ != Request::SEAL ||
        coordinator_.handle_seal_report(participant, reply.seal(), context_.loop.get_time()));
   if (is_done || (step_ == Request::ACTIVATE && !participant.was_member)) {
     if (step_ == Request::PREPARE) {
@@ -88,14 +87,8 @@ void ChangeRunner::reject_joining_servers() {
 }
 
 bool ChangeRunner::takes_part(const Participant& participant) const {
-  if (step_ == Request::PROBE) {
-    // The chain does not work anyway unless the head reaches its successor.
-    return participant.server != NodeId{record_.members(1).server()};
-  }
-  if (step_ == Request::SEAL) {
-    return !participant.report;
-  }
-  return coordinator_.is_member(participant) != (step_ == Request::RECORD);
+  return step_ <= Request::SEAL ||
+         coordinator_.is_member(participant) != (step_ == Request::RECORD);
 }
 
 proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) const {
@@ -105,7 +98,6 @@ proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) 
   request.set_step(step_);
   request.set_incarnation(participant.incarnation);
   if (step_ == Request::PROBE && !participant.was_member) {
-    *request.mutable_seal() = coordinator_.make_seal(participant);
     for (const Participant& peer : coordinator_.get_members()) {
       if (&peer != &participant) {
         *request.add_peers() = peer.member;
@@ -169,30 +161,12 @@ void ChangeRunner::send_requests() {
     if (!awaited_servers_.contains(participant.server)) {
       continue;
     }
-    const Request request = make_request(participant);
     if (participant.server == context_.self) {
-      local_handler_(request);
-      continue;
+      local_handler_(make_request(participant));
+    } else {
+      send_protobuf(context_.transport, participant.server, Lane::kData,
+                    MessageType::kChangeRequest, make_request(participant));
     }
-    send_protobuf(context_.transport, participant.server, Lane::kData, MessageType::kChangeRequest,
-                  request);
-    if (request.has_prepare() && timeout_count_ == 0) {
-      send_log(participant, request.prepare());
-    }
-  }
-}
-
-// Answers the first log request of `participant` in advance, in the packet of `prepare`.
-void ChangeRunner::send_log(const Participant& participant, const proto::Prepare& prepare) {
-  const LogIndex index = get_usable_index(participant.report.value().status(), record_.epoch());
-  if (NodeId{prepare.source()} == context_.self && index < prepare.last_index()) {
-    serve_log_request(context_.transport, participant.server,
-                      {.volume = log_.get_volume(),
-                       .epoch = prepare.epoch(),
-                       .base_index = prepare.base_index(),
-                       .first_index = index + 1,
-                       .last_index = prepare.last_index()},
-                      log_);
   }
 }
 

@@ -22,8 +22,8 @@ class ChangeRunner {
 
   // `local_handler` receives the requests to this server. `writer` is the gateway that is told the
   // new chain, or kNone.
-  ChangeRunner(ChainContext& context, ReplicaLog& log, proto::DelegatedChange change, NodeId writer,
-               LocalHandler local_handler);
+  ChangeRunner(ChainContext& context, const ReplicaLog& log, proto::DelegatedChange change,
+               NodeId writer, LocalHandler local_handler);
   ChangeRunner(const ChangeRunner&) = delete;
   ChangeRunner& operator=(const ChangeRunner&) = delete;
   ~ChangeRunner() = default;
@@ -45,12 +45,11 @@ class ChangeRunner {
   void start_step(Step step);
   void finish_step();
   void send_requests();
-  void send_log(const Participant& participant, const proto::Prepare& prepare);
   void handle_timeout();
   void handle_join_failure(NodeId server, bool is_out_of_space);
 
   ChainContext& context_;
-  ReplicaLog& log_;
+  const ReplicaLog& log_;
   NodeId writer_;
   LocalHandler local_handler_;
   proto::Volume record_;  // Of the previous epoch.

@@ -6,9 +6,9 @@
 #include "base/latency_histogram.h"
 #include "chain/block_client.h"
 #include "chain/commit_queue.h"
+#include "chain/contention_monitor.h"
 #include "chain/forwarding_policy.h"
 #include "chain/space_ledger.h"
-#include "flow/credit_controller.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "store/store.h"
@@ -56,7 +56,7 @@ struct ChainContext {
   BlockClient block_client{loop, transport};
   CommitQueue commit_queue{loop, transport};
   ForwardingPolicy forwarding{forward_after_sync};
-  CreditController flow{start_time};
+  ContentionMonitor contention;
   ChainMetrics metrics;
   std::uint64_t status_sequence = 0;
   // Between two retries of one stalled chain. It grows with the number of stalled chains, which

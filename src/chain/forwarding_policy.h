@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/clock.h"
 
@@ -36,7 +37,10 @@ class ForwardingPolicy {
   void record_round_trip(Duration duration) {
     score_ = std::clamp(
         score_ + (duration > last_sync_duration_.value_or(Duration::max()) ? 1 : -1), 0, kMaxScore);
+    hop_latency_ = duration + last_sync_duration_.value_or(0ns);
   }
+  // Returns the last round trip plus a sync, or 0 if it has been taken.
+  Duration take_hop_latency() { return std::exchange(hop_latency_, 0ns); }
 
  private:
   static constexpr std::uint64_t kMaxHeldRecordCount = 4;
@@ -46,6 +50,7 @@ class ForwardingPolicy {
   bool is_forced_;
   int score_ = 0;
   std::optional<Duration> last_sync_duration_;
+  Duration hop_latency_{};
   TimePoint next_sample_time_ = TimePoint::min();
 };
 

@@ -3,7 +3,6 @@
 #include <limits>
 
 #include "base/probe.h"
-#include "wire/grant.h"
 
 namespace catena {
 namespace {
@@ -20,9 +19,7 @@ GrantedTask::GrantedTask(ChainContext& context, ReplicaLog& log, proto::Grant gr
       grant_(std::move(grant)),
       on_end_(std::move(on_end)),
       reservation_(context.ledger),
-      expiry_timer_(context.loop),
-      disk_bucket_(0, 0, context.loop.get_time()),
-      disk_timer_(context.loop) {}
+      expiry_timer_(context.loop) {}
 
 void GrantedTask::start() {
   if (!reservation_.try_reserve(count_blocks(grant_.reserve_bytes()),
@@ -33,7 +30,6 @@ void GrantedTask::start() {
   }
   context_.transport.set_address(NodeId{grant_.source()}, grant_.source_address());
   renew(grant_);
-  disk_bucket_.fill();
   if (state_ == proto::GrantReport::RUNNING) {
     run();
   }
@@ -45,10 +41,6 @@ void GrantedTask::renew(const proto::Grant& grant) {
     end(proto::GrantReport::FAILED);
   } else if (state_ == proto::GrantReport::RUNNING) {
     grant_.set_bytes_per_second(grant.bytes_per_second());
-    disk_bucket_.set_rate(static_cast<double>(grant.bytes_per_second()),
-                          static_cast<double>(get_grant_burst_bytes(grant.bytes_per_second(),
-                                                                    grant.preferred_burst_bytes())),
-                          context_.loop.get_time());
     expiry_timer_.start(std::max(remaining, 0ns), [this] {
       count_probe("chain.grant_expired");
       end(proto::GrantReport::FAILED);
@@ -73,7 +65,7 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
   query.grant_id = grant_.id();
   const Duration timeout =
       kMinFetchTimeout +
-      from_seconds(4.0 * kBlockSize / static_cast<double>(grant_.bytes_per_second()));
+      from_seconds(2.0 * kBlockSize / static_cast<double>(grant_.bytes_per_second()));
   auto handle_result = [this, query, attempt_count,
                         callback = std::move(callback)](Result<FetchedBlocks> fetched) mutable {
     if (fetched) {
@@ -108,31 +100,18 @@ void GrantedTask::install(BlockBatch batch, Callback callback) {
   context_.store.install(log_.get_volume(), std::move(batch),
                          context_.ledger.get_available_blocks(SpaceLimit::kRecovery),
                          lifetime_.guard([this, block_count, callback = std::move(callback)](
-                                             const Result<InstallResult>& result) mutable {
-                           if (result) {
+                                             const Status& status) mutable {
+                           if (status) {
                              copied_bytes_ += block_count * kBlockSize;
                              reservation_.release(block_count);
-                             charge_disk_work(block_count, result->page_read_count,
-                                              std::move(callback));
-                           } else if (result.error().code == ErrorCode::kNoSpace) {
+                             callback();
+                           } else if (status.error().code == ErrorCode::kNoSpace) {
                              count_probe("chain.copy_stopped_at_reserve");
                              handle_reserve_reached();
                            } else {
                              end(proto::GrantReport::FAILED);
                            }
                          }));
-}
-
-void GrantedTask::charge_disk_work(std::uint64_t block_count, std::uint64_t page_count,
-                                   Callback callback) {
-  const TimePoint now = context_.loop.get_time();
-  disk_bucket_.consume(static_cast<double>((block_count + page_count) * kBlockSize), now);
-  if (const Duration delay = disk_bucket_.get_delay(0, now); delay > 0ns) {
-    count_probe("chain.destination_disk_paced");
-    disk_timer_.start(delay, lifetime_.guard(std::move(callback)));
-  } else {
-    callback();
-  }
 }
 
 }  // namespace catena

@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "base/lifetime.h"
-#include "base/token_bucket.h"
 #include "chain/context.h"
 #include "chain/replica_log.h"
 
@@ -14,8 +13,7 @@ inline TimePoint get_expiry(const proto::Grant& grant) {
   return TimePoint(Duration(static_cast<Duration::rep>(grant.expiry_clock_ns())));
 }
 
-// The destination's side of one grant. It pulls blocks, whose rate the source enforces. Its own
-// disk gets at most one block or map page per block of that rate.
+// The destination's side of one grant. It pulls blocks; the source enforces the rate.
 class GrantedTask {
  public:
   using State = proto::GrantReport::State;
@@ -44,8 +42,6 @@ class GrantedTask {
              int attempt_count = 1);
   // Never takes free space below the reserve. A batch that only replaces blocks needs none.
   void install(BlockBatch batch, Callback callback);
-  // Charges work of the local disk to the grant, and runs `callback` when its rate has covered it.
-  void charge_disk_work(std::uint64_t block_count, std::uint64_t page_count, Callback callback);
 
   [[nodiscard]] const proto::Grant& get_grant() const { return grant_; }
   [[nodiscard]] ChainContext& get_context() const { return context_; }
@@ -61,8 +57,6 @@ class GrantedTask {
   std::uint64_t copied_bytes_ = 0;
   RecoveryReservation reservation_;
   Timer expiry_timer_;
-  TokenBucket disk_bucket_;
-  Timer disk_timer_;
   Lifetime lifetime_;
 };
 

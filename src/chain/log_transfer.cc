@@ -51,8 +51,7 @@ LogFetcher::LogFetcher(ChainContext& context, ReplicaLog& log, proto::Prepare pr
       completion_(std::move(completion)),
       timer_(context.loop) {
   context_.transport.set_address(NodeId{prepare_.source()}, prepare_.source_address());
-  // A head sends the first reply unasked, directly after the Prepare.
-  timer_.start(0ns, [this] { send_request(); });
+  send_request();
 }
 
 void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body) {
@@ -65,10 +64,6 @@ void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body)
   }
   const LogIndex previous_last_index = log_.get_last_index();
   if (previous_last_index < prepare_.base_index()) {
-    if (!prepare_.rollbacks().empty()) {
-      // The commit index may now pass a rollback's last index, and the Prepare may never complete.
-      log_.set_prepared_epoch(log_.get_prepared_epoch(), prepare_.previous_epoch());
-    }
     log_.skip_to(prepare_.base_index(), *sessions);
   }
   const SpaceLimit limit =

@@ -50,7 +50,6 @@ void load_range_map(Store& store, VolumeId volume, Interval range,
                  return;
                }
                std::ranges::copy(result->batch.extents, std::back_inserter(map.extents));
-               map.page_read_count += result->page_read_count;
                if (result->next_block == range.end) {
                  completion(std::move(map));
                } else {

@@ -14,7 +14,6 @@ void truncate_batch(BlockBatch& batch, std::size_t count);
 // The committed extents of a range of blocks, in ascending order.
 struct RangeMap {
   std::vector<Extent> extents;
-  std::uint64_t page_read_count = 0;  // By load_range_map.
 
   [[nodiscard]] IntervalSet get_allocated_blocks() const {
     return select_blocks(extents, ExtentKind::kData);

@@ -35,6 +35,7 @@ class Reader {
     ReplyStatus status = ReplyStatus::kOk;
     std::uint64_t block_count = 0;
     BlockData payload;
+    Contention contention = Contention::kNone;
   };
 
   using ClientKey = std::pair<NodeId, std::uint64_t>;  // The gateway and the client id.

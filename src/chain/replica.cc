@@ -216,25 +216,16 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
                         const Status& status) { send_change_reply(sender, epoch, step, status); };
   switch (request.step()) {
     case proto::ChangeRequest::PROBE:
-      if (request.has_seal()) {
-        apply_seal(request.seal());
-      }
       answer_probe(sender, request, kMaxConnectionPollCount);
       return;
     case proto::ChangeRequest::SEAL:
       apply_seal(request.seal());
       break;
     case proto::ChangeRequest::PREPARE:
-      apply_prepare(request.prepare(),
-                    [this, send_reply,
-                     previous_epoch = request.prepare().previous_epoch()](const Status& status) {
-                      // The old members report only their activations. A joining server's may be
-                      // slow.
-                      if (!log_ || log_->get_activation().epoch() != previous_epoch) {
-                        context_.host.report_status(volume_);
-                      }
-                      send_reply(status);
-                    });
+      apply_prepare(request.prepare(), [this, send_reply](const Status& status) {
+        context_.host.report_status(volume_);
+        send_reply(status);
+      });
       return;
     case proto::ChangeRequest::RECORD:
       if (log_ && request.epoch() == sealed_epoch_) {
@@ -395,8 +386,9 @@ proto::ReplicaStatus Replica::make_status() {
     }
     status.set_record_revision(log_->get_activation().revision());
     status.set_attachment_sequence(counters.attachment_sequence);
-    status.set_fence_generation(counters.writer_generation);
-    status.set_has_fenced_session(log_->get_sessions().has_fenced_session());
+    if (log_->get_sessions().has_fenced_session()) {
+      status.set_fence_generation(counters.writer_generation);
+    }
     for (const NodeId gateway : log_->get_sessions().list_attached_gateways()) {
       status.add_session_gateways(std::to_underlying(gateway));
     }
@@ -502,7 +494,7 @@ void Replica::send_change_reply(NodeId head, Epoch epoch, proto::ChangeRequest::
   } else if (step == proto::ChangeRequest::PREPARE && epoch != get_prepared_epoch()) {
     reply.set_result(has_error(status, ErrorCode::kNoSpace) ? proto::ChangeReply::OUT_OF_SPACE
                                                             : proto::ChangeReply::FAILED);
-  } else if (step <= proto::ChangeRequest::SEAL && epoch == sealed_epoch_) {
+  } else if (step == proto::ChangeRequest::SEAL) {
     *reply.mutable_seal() = make_seal_report(epoch);
   } else if (log_) {
     reply.set_is_full(log_->is_full());

@@ -123,8 +123,7 @@ void ReplicaLog::set_prepared_epoch(Epoch epoch, Epoch previous_epoch) {
 
 LogPosition ReplicaLog::get_position() const {
   return {.prepared_epoch = get_prepared_epoch(),
-          .known_epoch =
-              get_known_epoch(get_previous_epoch(), get_activation().epoch(), metadata_.decision()),
+          .known_epoch = std::max(get_previous_epoch(), get_activation().epoch()),
           .commit_index = commit_index_};
 }
 

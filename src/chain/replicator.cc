@@ -49,10 +49,9 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
   probe_number_ = std::max(probe_number_, progress.probe_number);
   predecessor_durable_index_ = std::max(predecessor_durable_index_, progress.durable_index);
   awaited_index_ = std::max(awaited_index_, progress.awaited_index);
-  predecessor_flow_credit_ = progress.flow_credit;
+  predecessor_contention_ = progress.contention;
 
   if (record && record->index == log_.get_last_index() + 1) {
-    set_load_report(progress.load);
     append(std::move(*record));
   }
   if (progress.last_index > log_.get_last_index()) {
@@ -114,8 +113,8 @@ void Replicator::append(Record record) {
   context_.metrics.appended_bytes += record.blocks.data.size();
   credit_.consume(record.blocks.get_block_count());
   credit_minimum_ = 0;
-  record_request(appended_load_, record.blocks.get_block_count(), context_.loop.get_time());
-  appended_load_.latency_10us = 0;
+  largest_unsynced_block_count_ =
+      std::max<std::uint64_t>(largest_unsynced_block_count_, record.blocks.get_block_count());
   log_.append(std::move(record));
   if (position_.is_head() && needs_prompt_commit(log_.get_records().back())) {
     awaited_index_ = log_.get_last_index();
@@ -170,8 +169,7 @@ Progress Replicator::make_progress() const {
           .credit_minimum = credit_minimum_,
           .probe_number = probe_number_,
           .resend_count = resend_count_,
-          .load = forwarded_load_,
-          .flow_credit = get_flow_credit()};
+          .contention = get_contention()};
 }
 
 bool Replicator::is_temporary() const {
@@ -212,21 +210,25 @@ void Replicator::start_credit_round(std::uint32_t round) {
 void Replicator::start_sync() {
   syncing_index_ = log_.get_last_index();
   const TimePoint start_time = context_.loop.get_time();
-  context_.store.sync(lifetime_.guard([this, index = syncing_index_, start_time] {
-    const TimePoint now = context_.loop.get_time();
-    context_.metrics.sync_latencies.add_latency(now - start_time);
-    context_.forwarding.record_sync(now - start_time);
-    local_durable_index_ = index;
-    schedule_flush();
-  }));
+  const std::uint64_t block_count = std::exchange(largest_unsynced_block_count_, 0);
+  if (block_count != 0) {
+    record_request(block_count, start_time);
+  }
+  context_.store.sync_volume(
+      position_.volume, lifetime_.guard([this, index = syncing_index_, block_count, start_time] {
+        const TimePoint now = context_.loop.get_time();
+        context_.contention.record_sync(block_count * kBlockSize, now - start_time, now);
+        context_.metrics.sync_latencies.add_latency(now - start_time);
+        context_.forwarding.record_sync(now - start_time);
+        local_contention_ = context_.contention.get_contention(now - start_time, now);
+        local_durable_index_ = index;
+        schedule_flush();
+      }));
 }
 
 bool Replicator::forward_new_records() {
-  // Forwarding after the sync saves one small message, which is worthless for a large record.
-  const bool is_large = forwarded_index_ < log_.get_last_index() &&
-                        log_.get_records().back().blocks.data.size() >= kMinFlowCredit;
   const LogIndex last_index =
-      !is_large && context_.forwarding.forwards_after_sync(log_.get_last_index() - forwarded_index_)
+      context_.forwarding.forwards_after_sync(log_.get_last_index() - forwarded_index_)
           ? local_durable_index_
           : log_.get_last_index();
   if (forwarded_index_ >= last_index) {
@@ -241,7 +243,6 @@ bool Replicator::forward_new_records() {
 
 void Replicator::forward(const Record& record) {
   AppendHeader header{make_progress(), make_record_header(record)};
-  forwarded_load_.latency_10us = 0;
   header.progress.last_index = record.index;
   sent_durable_index_ = header.progress.durable_index;
   context_.transport.send(position_.get_successor(), Lane::kData, MessageType::kAppend,
@@ -258,7 +259,7 @@ void Replicator::commit_through(LogIndex index) {
     }
     if (const RecordTag tag = get_tag(record); tag.reply_server == context_.self) {
       WriteReply reply = make_write_reply(position_.volume, position_.epoch, tag, ReplyStatus::kOk);
-      reply.flow_credit = get_flow_credit();
+      reply.contention = get_contention();
       context_.transport.send(tag.gateway, Lane::kData, MessageType::kWriteReply,
                               get_object_bytes(reply));
     }

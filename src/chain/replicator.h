@@ -38,16 +38,13 @@ class Replicator {
   }
   // Returns whether this member lacks the space for the credit that the head asks for.
   [[nodiscard]] bool is_short_of_space() const { return refill_timer_.is_running(); }
-  // Tells the server's CreditController of a read or write of this volume.
-  void record_request(LoadReport load, std::uint64_t block_count, TimePoint now) {
-    context_.flow.record_request(meter_state_, load, get_request_cost(block_count * kBlockSize),
-                                 now);
+  // Tells the server's ContentionMonitor of a read or write of this volume.
+  void record_request(std::uint64_t block_count, TimePoint now) {
+    context_.contention.record_request(block_count * kBlockSize, last_large_request_time_, now);
   }
 
   // The remaining functions are for the head.
 
-  // `load` applies to the records that are appended from now on.
-  void set_load_report(LoadReport load) { appended_load_ = forwarded_load_ = load; }
   // Persists and forwards the next record. Requires has_credit for its data blocks.
   void append(Record record);
   // Returns whether every member is active and has reserved space for `block_count` more blocks.
@@ -69,8 +66,8 @@ class Replicator {
   enum class CommitNeed : std::uint8_t { kNone, kDelayable, kUrgent };
 
   [[nodiscard]] Progress make_progress() const;
-  [[nodiscard]] FlowCredit get_flow_credit() const {
-    return get_lower_credit(context_.flow.get_volume_credit(), predecessor_flow_credit_);
+  [[nodiscard]] Contention get_contention() const {
+    return std::max(local_contention_, predecessor_contention_);
   }
   [[nodiscard]] bool is_temporary() const;
   [[nodiscard]] std::uint64_t get_remaining_credit() const;
@@ -102,11 +99,10 @@ class Replicator {
   LogIndex awaited_index_ = 0;  // The last record whose commit this or an earlier member needs.
   std::multimap<LogIndex, Callback> commit_waiters_;
 
-  LoadMeter::VolumeState meter_state_;
-  // Each loses its latency sample when it is first used.
-  LoadReport appended_load_;
-  LoadReport forwarded_load_;
-  FlowCredit predecessor_flow_credit_;
+  std::uint64_t largest_unsynced_block_count_ = 0;
+  TimePoint last_large_request_time_ = TimePoint::min();
+  Contention local_contention_ = Contention::kNone;
+  Contention predecessor_contention_ = Contention::kNone;
 
   std::optional<TimePoint> sample_time_;  // Of the probe that measures a round trip.
   std::uint16_t resend_count_ = 0;
@@ -123,8 +119,7 @@ class Replicator {
   Backoff refill_backoff_{1ms, 100ms};
 
   bool is_flush_scheduled_ = false;
-  bool must_probe_successor_ = false;
-  // The tail's first commit travels to the head, and tells it that the chain is complete.
+  bool must_probe_successor_ = true;
   CommitNeed commit_need_ = CommitNeed::kUrgent;
   Lifetime lifetime_;
 };

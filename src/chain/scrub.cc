@@ -58,10 +58,7 @@ void Scrub::verify_blocks(std::move_only_function<void(const RangeMap&)> callbac
     intact_blocks.remove_all(damaged_blocks);
     get_log().remove_damaged_blocks(intact_blocks);
     record_damage(get_context(), get_log(), damaged_blocks);
-    charge_disk_work(map->get_allocated_blocks().count_values(), map->page_read_count,
-                     [callback = std::move(callback), verified_map = *map]() mutable {
-                       callback(verified_map);
-                     });
+    callback(*map);
   };
   load_range_map(get_context().store, get_log().get_volume(), range_,
                  get_lifetime().guard(std::move(handle_map)), true);

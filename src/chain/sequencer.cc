@@ -190,7 +190,7 @@ void Sequencer::answer_duplicate(const QueuedRequest& queued) {
   replicator_.wait_for_commit(
       is_committed ? 0 : log_.get_last_index(),
       [&transport = context_.transport, sender = queued.sender, request = queued.request,
-       generation = session == nullptr ? 0 : sessions_.encode_generation(session->generation)] {
+       generation = session == nullptr ? 0 : session->generation] {
         send_write_reply(transport, sender, request, ReplyStatus::kOk, generation);
       });
 }
@@ -256,9 +256,11 @@ void Sequencer::append(Record record, const RecordTag& tag) {
 
 void Sequencer::append_attachment() {
   const proto::VolumeSpec& spec = log_.get_activation().spec();
-  if (const auto tag = sessions_.make_fence_tag(spec.fence()); tag && replicator_.has_credit(0)) {
+  if (spec.fence().generation() > sessions_.get_counters().writer_generation &&
+      replicator_.has_credit(0)) {
     count_probe("chain.fence_restored");
-    append({}, *tag);
+    append({},
+           sessions_.make_fence_tag(spec.fence().generation(), spec.fence().attachment_sequence()));
   }
   if (spec.attachment_sequence() <= sessions_.get_counters().attachment_sequence ||
       !replicator_.has_credit(0)) {

@@ -77,7 +77,7 @@ RecordTag SessionTable::make_session_tag(const WriteRequest& request) const {
   if (request.operation == Operation::kOpenSession) {
     const SessionClaim claim = get_session_claim(request);
     tag.client = claim.client;
-    tag.watermark = encode_generation(choose_generation(strip_shard(request.gateway), claim));
+    tag.watermark = choose_generation(strip_shard(request.gateway), claim);
   } else if (const Session* session = find_session(request.session_token)) {
     tag.watermark = session->generation;
   }
@@ -89,21 +89,18 @@ std::uint32_t SessionTable::choose_generation(NodeId gateway, const SessionClaim
   if (own == nullptr && claim.generation == 0 && claim.may_adopt != 0) {
     own = find_client(gateway, 0);
   }
-  // A claim above the version is from a discarded history, and keeps its rank within that history.
-  const std::uint32_t new_generation = std::max(counters_.version, claim.generation) + 1;
-  if (own == nullptr && claim.generation == 0) {
+  const std::uint32_t new_generation = counters_.version + 1;
+  // A generation above the version is from a history that an operator has discarded.
+  if (own == nullptr && (claim.generation == 0 || claim.generation > counters_.version)) {
     return new_generation;
   }
-  // The claim is the higher one if a rollback has undone a renewal.
-  const std::uint32_t generation =
-      own == nullptr || (own->generation != 0 && own->generation < claim.generation)
-          ? claim.generation
-          : own->generation;
+  const std::uint32_t generation = own == nullptr ? claim.generation : own->generation;
   const auto has_other_session = [&](auto predicate) {
     return std::ranges::any_of(
         sessions_, [&](const Session& session) { return &session != own && predicate(session); });
   };
-  if ((claim.renewal == Renewal::kIfUnfenced && !is_fenced(generation)) ||
+  if (claim.renewal == Renewal::kAlways ||
+      (claim.renewal == Renewal::kIfUnfenced && !is_fenced(generation)) ||
       (claim.renewal == Renewal::kIfUnused &&
        !has_other_session([this](const Session& session) { return !is_fenced(session); }))) {
     return new_generation;
@@ -127,15 +124,10 @@ RecordTag SessionTable::make_attach_tag(NodeId gateway, std::uint64_t sequence) 
   return tag;
 }
 
-std::optional<RecordTag> SessionTable::make_fence_tag(const proto::Fence& fence) const {
-  if (fence.generation() <= counters_.writer_generation &&
-      fence.min_session_version() <= counters_.version) {
-    return std::nullopt;
-  }
-  return RecordTag{
-      .request_number = std::max(fence.attachment_sequence(), counters_.attachment_sequence),
-      .watermark = (std::uint64_t{fence.min_session_version()} << 32U) | fence.generation(),
-      .operation = Operation::kAttachSession};
+RecordTag SessionTable::make_fence_tag(std::uint32_t generation, std::uint64_t sequence) const {
+  return {.request_number = std::max(sequence, counters_.attachment_sequence),
+          .watermark = generation,
+          .operation = Operation::kAttachSession};
 }
 
 bool SessionTable::has_fenced_session() const {
@@ -198,8 +190,8 @@ void SessionTable::apply_write(const RecordTag& tag) {
 }
 
 void SessionTable::apply_open(const RecordTag& tag) {
+  ++counters_.version;
   auto generation = static_cast<std::uint32_t>(tag.watermark);
-  counters_.version = std::max(counters_.version + 1, tag.client == 0 ? 0 : generation);
   std::erase_if(sessions_, [&](const Session& session) {  // One that the client has adopted.
     return tag.client != 0 && session.client == 0 && session.generation == generation;
   });
@@ -216,11 +208,8 @@ void SessionTable::apply_open(const RecordTag& tag) {
 void SessionTable::apply_attach(const RecordTag& tag) {
   counters_.attachment_sequence = tag.request_number;
   const auto restored_generation = static_cast<std::uint32_t>(tag.watermark);
-  const auto min_version = static_cast<std::uint32_t>(tag.watermark >> 32U);
-  counters_.version = std::max({counters_.version + 1, restored_generation, min_version});
-  counters_.writer_generation = tag.watermark == 0
-                                    ? counters_.version
-                                    : std::max(counters_.writer_generation, restored_generation);
+  counters_.version = std::max(counters_.version + 1, restored_generation);
+  counters_.writer_generation = restored_generation == 0 ? counters_.version : restored_generation;
   if (tag.gateway != NodeId::kNone) {
     get_or_add_session(tag.gateway, tag.client).generation = counters_.version;
   }

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "chain/record.h"
-#include "wire/volume.pb.h"
 
 namespace catena {
 
@@ -53,12 +52,8 @@ class SessionTable {
   [[nodiscard]] RecordTag make_session_tag(const WriteRequest& request) const;
   // Fences every session but the newest of `gateway`.
   [[nodiscard]] RecordTag make_attach_tag(NodeId gateway, std::uint64_t sequence) const;
-  // Restores `fence`. Returns nullopt if this table is not behind it.
-  [[nodiscard]] std::optional<RecordTag> make_fence_tag(const proto::Fence& fence) const;
-  // Returns `generation` as WriteReply::session_version reports it.
-  [[nodiscard]] std::uint64_t encode_generation(std::uint32_t generation) const {
-    return generation | (is_fenced(generation) ? kFencedSessionFlag : 0);
-  }
+  // Fences the sessions below `generation`, and counts the attachments through `sequence` as done.
+  [[nodiscard]] RecordTag make_fence_tag(std::uint32_t generation, std::uint64_t sequence) const;
 
   [[nodiscard]] const Session* find_session(std::uint64_t token) const;
   [[nodiscard]] bool is_fenced(const Session& session) const {

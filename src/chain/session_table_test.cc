@@ -67,11 +67,7 @@ TEST_F(SessionTableTest, RestoredFenceSparesTheWriterThatARollbackHasForgotten) 
   open_session(0, 100);
   apply(make_write(100, 1, 0));
 
-  proto::Fence fence;
-  fence.set_generation(7);
-  fence.set_attachment_sequence(3);
-  apply(table_.make_fence_tag(fence).value());
-  EXPECT_FALSE(table_.make_fence_tag(fence));
+  apply(table_.make_fence_tag(7, 3));
   EXPECT_EQ(table_.get_counters().attachment_sequence, 3);
   EXPECT_EQ(open_session(1, 200, {.client = 1, .generation = 7}), 7);
   open_session(2, 300, {.client = 1, .generation = 6});
@@ -79,23 +75,6 @@ TEST_F(SessionTableTest, RestoredFenceSparesTheWriterThatARollbackHasForgotten) 
   EXPECT_FALSE(is_fenced(200));
   EXPECT_TRUE(is_fenced(300));
   EXPECT_GT(open_session(3, 400), 7);
-}
-
-TEST_F(SessionTableTest, SessionsOfADiscardedHistoryKeepTheirOrder) {
-  open_session(1, 200, {.client = 1, .generation = 6});
-  apply(make_write(200, 1, 0));
-  open_session(0, 100, {.client = 1, .generation = 5});
-  EXPECT_TRUE(is_fenced(100));
-}
-
-TEST_F(SessionTableTest, NewSessionFencesThoseOfADiscardedHistory) {
-  proto::Fence fence;
-  fence.set_min_session_version(1000);
-  apply(table_.make_fence_tag(fence).value());
-  open_session(1, 200);
-  apply(make_write(200, 1, 0));
-  open_session(0, 100, {.client = 1, .generation = 5});
-  EXPECT_TRUE(is_fenced(100));
 }
 
 TEST_F(SessionTableTest, RequestNumberIsNotConfusedWithTheOneAWindowEarlier) {

@@ -8,7 +8,6 @@
 #include "config/admin_volumes.h"
 #include "config/guest_accounting.h"
 #include "config/incomplete_volumes.h"
-#include "config/name_pin.h"
 #include "config/salvage.h"
 
 namespace catena::config {
@@ -67,11 +66,6 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
       return answer_from_committed_state(zone_, request);
     case admin::Request::kGetStatus:
       return get_status(zone_, request.get_status());
-    case admin::Request::kGetRevision: {
-      admin::Response response;
-      response.mutable_revision()->set_revision(zone_.committed.get_cluster().revision());
-      return response;
-    }
     default:
       return std::nullopt;
   }
@@ -95,15 +89,13 @@ Status AdminDispatcher::admit_change() {
 }
 
 Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
-  const NamePin pin(zone_, request);
-  CATENA_RETURN_IF_ERROR(pin.check_request(zone_, request));
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
-      return start_volume_creation(zone_, request.create_volume(), pin);
+      return start_volume_creation(zone_, request.create_volume());
     case admin::Request::kUpdateVolume:
       return start_volume_update(zone_, request.update_volume());
     case admin::Request::kDeleteVolume:
-      return start_volume_deletion(zone_, request.delete_volume(), pin);
+      return start_volume_deletion(zone_, request.delete_volume());
     case admin::Request::kAttachVolume:
       return start_volume_attachment(zone_, detector_, request.attach_volume());
     case admin::Request::kSalvageVolume:

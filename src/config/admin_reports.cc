@@ -332,10 +332,6 @@ admin::ServerInfo describe_server(Zone& zone, const proto::ServerRecord& record,
   info.set_received_recovery_bytes(heartbeat.received_recovery_bytes());
   info.set_clock_ns(heartbeat.clock_ns());
   info.set_repaired_block_count(heartbeat.repaired_block_count());
-  if (server.is_held_down && is_commandable(server)) {
-    info.set_hold_down_reason(server.hold_down_reason);
-    info.set_lag_seconds(server.is_slow ? to_seconds(server.lag) : 0);
-  }
   info.set_inactive_chain_count(server.inactive_chain_count);
   if (server.liveness != Liveness::kReachable) {
     info.set_unreachable_seconds(to_seconds(zone.get_time() - server.liveness_time));

@@ -80,9 +80,6 @@ AdminResult add_server(Zone& zone, const admin::AddServerRequest& request) {
   if (!server.is_registered && !request.row().empty()) {
     server.record.set_row(request.row());
   }
-  if (server.record.mode() != proto::ServerRecord::ACTIVE) {
-    server.record.set_readmission_revision(zone.committer.allocate_revision());
-  }
   return set_mode(zone, server, proto::ServerRecord::ACTIVE);
 }
 

@@ -8,7 +8,6 @@
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
-#include "config/name_pin.h"
 
 namespace catena::config {
 namespace {
@@ -150,7 +149,6 @@ AdminResult delete_tenant(Zone& zone, const admin::TenantName& request) {
                       quote_text(request.name()), tenant->volume_count);
   }
   revoke_all_credentials(zone, tenant->record);
-  record_deleted_tenant(zone, request.name());
   zone.tenants.erase(request.name());
   zone.committer.erase(make_tenant_key(request.name()));
   return make_empty_response();

@@ -11,7 +11,6 @@
 #include "config/admin_tenants.h"
 #include "config/attachments.h"
 #include "config/chain_planner.h"
-#include "config/fences.h"
 #include "config/incomplete_volumes.h"
 #include "config/urgent_change.h"
 #include "config/volume_controller.h"
@@ -25,7 +24,8 @@ constexpr std::size_t kMaxVolumesInProgress = 4096;
 constexpr Duration kProgressTimeout = 8s;
 // A longer creation is answered with kTimeout, and continues when the client repeats it.
 constexpr Duration kAttemptTimeout = 10s;
-constexpr Duration kDeliveryTimeout = 1s;  // For members and gateways to catch up.
+constexpr Duration kGatewayDiscoveryTime = 2s;  // After its start or an election.
+constexpr Duration kDeliveryTimeout = 1s;       // For members and gateways to catch up.
 
 // The names that a request with `name` and `count` refers to.
 struct NameRange {
@@ -68,11 +68,10 @@ void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeSt
 
 class VolumeCreation {
  public:
-  VolumeCreation(Zone& zone, admin::CreateVolumeRequest request, NameRange names, NamePin pin)
+  VolumeCreation(Zone& zone, admin::CreateVolumeRequest request, NameRange names)
       : zone_(zone),
         request_(std::move(request)),
         names_(std::move(names)),
-        pin_(pin),
         start_time_(zone.get_time()) {}
 
   // Refuses a request that would fail halfway.
@@ -147,7 +146,6 @@ class VolumeCreation {
   Result<VolumeId> find_own_volume(const std::string& name) {
     const auto named = zone_.volume_names.find(name);
     if (named == zone_.volume_names.end()) {
-      CATENA_RETURN_IF_ERROR(pin_.check_volume_creation(zone_, name));
       return 0;
     }
     if (request_.request_id() == 0 ||
@@ -161,7 +159,6 @@ class VolumeCreation {
     if (Result<VolumeId> own = find_own_volume(name); !own || *own != 0) {
       return own;
     }
-    CATENA_RETURN_IF_ERROR(pin_.check_tenant(zone_, request_.tenant()));
     CATENA_RETURN_IF_ERROR(check_quota(zone_, request_.tenant(), request_.size_bytes()));
     proto::Volume record;
     CATENA_RETURN_IF_ERROR(place_new_volume(zone_, record));
@@ -181,7 +178,6 @@ class VolumeCreation {
     VolumeState& volume = zone_.add_volume(spec.id());
     *volume.record.mutable_volume() = std::move(record);
     volume.record.set_create_request_id(request_.request_id());
-    volume.record.set_creation_revision(zone_.committer.allocate_revision());
     zone_.list_volume(volume);
     zone_.write_volume(volume);
     return volume.id;
@@ -208,7 +204,6 @@ class VolumeCreation {
   Zone& zone_;
   admin::CreateVolumeRequest request_;
   NameRange names_;
-  NamePin pin_;
   bool are_names_released_ = false;
   std::uint64_t next_index_ = 0;
   std::deque<VolumeId> pending_;
@@ -285,8 +280,7 @@ Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, cons
 
 }  // namespace
 
-Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request,
-                                             NamePin pin) {
+Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request) {
   CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
@@ -300,17 +294,15 @@ Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequ
                         "incomplete=true has count={} request_id={}, expected 0 and nonzero",
                         request.count(), request.request_id());
     }
-    CATENA_RETURN_IF_ERROR(
-        prepare_incomplete_volume(zone, request.name(), request.request_id(), pin));
+    CATENA_RETURN_IF_ERROR(prepare_incomplete_volume(zone, request.name(), request.request_id()));
     names.name = make_incomplete_name(request.name(), request.request_id());
   }
-  VolumeCreation creation(zone, std::move(request), std::move(names), pin);
+  VolumeCreation creation(zone, std::move(request), std::move(names));
   CATENA_RETURN_IF_ERROR(creation.validate());
   return creation;
 }
 
-Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request,
-                                             NamePin pin) {
+Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request) {
   CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
   if (!request.force() && zone.term > 1 &&
       zone.get_time() - zone.start_time < kGatewayDiscoveryTime) {
@@ -321,12 +313,11 @@ Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequ
   for (std::uint64_t index = 0; index < names.get_size(); ++index) {
     // Missing names are skipped, so that an interrupted request can be repeated.
     if (const auto named = zone.volume_names.find(names.get_name(index));
-        named != zone.volume_names.end() && pin.includes_volume(zone.get_volume(named->second))) {
+        named != zone.volume_names.end()) {
       ids.push_back(named->second);
     }
   }
   if (ids.empty()) {
-    CATENA_RETURN_IF_ERROR(pin.check_volume(zone, names.get_name(0)));
     return std::unexpected(find_named_volume(zone, names.get_name(0)).error());
   }
   admin::Response response;
@@ -392,7 +383,7 @@ Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& dete
                                                const admin::AttachVolumeRequest& request) {
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
   // The name may be reused while this request waits for the gateway.
-  const VolumeId id = volume->id;
+  const VolumeId id = request.volume_id() == 0 ? volume->id : request.volume_id();
   CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(request.gateway()));
   if (get_role(gateway) != Role::kGateway) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);

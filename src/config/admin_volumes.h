@@ -2,17 +2,14 @@
 
 #include "config/admin_operation.h"
 #include "config/failure_detector.h"
-#include "config/name_pin.h"
 #include "config/zone.h"
 
 // The operator requests that change volumes.
 
 namespace catena::config {
 
-Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request,
-                                             NamePin pin);
-Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request,
-                                             NamePin pin);
+Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request);
+Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request);
 Result<AdminOperation> start_volume_update(Zone& zone, const admin::UpdateVolumeRequest& request);
 Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,
                                                const admin::AttachVolumeRequest& request);

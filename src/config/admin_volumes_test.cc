@@ -27,7 +27,7 @@ class VolumeCreationTest : public ZoneFixture {
     request.set_name(name);
     request.set_count(count);
     request.set_size_bytes(kMiB);
-    AdminOperation operation = start_volume_creation(zone_, request, NamePin(zone_, {})).value();
+    AdminOperation operation = start_volume_creation(zone_, request).value();
     EXPECT_FALSE(operation());
     return operation;
   }

@@ -7,7 +7,6 @@
 #include "base/probe.h"
 #include "config/admin_operation.h"
 #include "config/incomplete_volumes.h"
-#include "config/name_pin.h"
 
 namespace catena::config {
 namespace {
@@ -16,7 +15,7 @@ constexpr Duration kReleaseTimeout = 5s;
 
 }  // namespace
 
-void apply_session_report(VolumeState& volume, const proto::ReplicaStatus& status) {
+void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaStatus& status) {
   const std::pair position(status.activated_epoch(), status.commit_index());
   if (position < volume.session_position) {
     return;
@@ -25,6 +24,16 @@ void apply_session_report(VolumeState& volume, const proto::ReplicaStatus& statu
   volume.session_gateways.clear();
   for (const std::uint32_t gateway : status.session_gateways()) {
     volume.session_gateways.push_back(NodeId{gateway});
+  }
+  // A replica of an earlier epoch may hold a history that a rollback has discarded.
+  proto::Volume& record = *volume.record.mutable_volume();
+  if (status.fence_generation() > record.spec().fence().generation() &&
+      status.activated_epoch() >= record.epoch() && !record.is_deleted()) {
+    count_probe("config.fence_recorded");
+    proto::Fence& fence = *record.mutable_spec()->mutable_fence();
+    fence.set_generation(status.fence_generation());
+    fence.set_attachment_sequence(status.attachment_sequence());
+    zone.write_volume(volume);
   }
 }
 
@@ -41,11 +50,11 @@ std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& 
 void reserve_name(Zone& zone, VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   if (!is_incomplete_name(record.spec().name())) {
-    proto::NameRecord name;
+    proto::NameRecord& name = zone.deleted_names[record.spec().name()];
     name.set_tenant(record.spec().tenant());
     name.set_tenant_id(record.spec().tenant_id());
     *name.mutable_history() = record.spec().name_history();
-    record_deleted_name(zone, record.spec().name(), std::move(name));
+    zone.committer.write(make_name_key(record.spec().name()), name);
   }
   if (record.epoch() == 0) {
     return;

@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "base/probe.h"
-#include "config/zone.h"
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
 #include "sim/cluster/workload.h"
@@ -104,57 +102,6 @@ TEST(AutomaticDrainTest, SlowServerLeavesStalledChainsBeforeItsDataIsCopied) {
   const admin::ClusterStatus::Volumes volumes = zone.get_status().volumes();
   EXPECT_GT(volumes.by_copy_count(2), 0);
   EXPECT_EQ(volumes.by_copy_count(0) + volumes.by_copy_count(1), 0);
-}
-
-TEST(AutomaticDrainTest, ChainOfTwoSlowServersGetsAReplacementAndKeepsTwoCopies) {
-  SlowZone zone({.server_count = 10, .rack_count = 10}, 60);
-  const auto& members = zone.get_cluster().get_metadata().find_volume(1)->volume().members();
-  const std::vector slow_servers{NodeId{members[0].server()}, NodeId{members[1].server()}};
-  const auto shared_count = std::ranges::count_if(
-      zone.get_cluster().get_metadata().get_volumes(), [&](const auto& entry) {
-        return std::ranges::all_of(slow_servers, [&](NodeId server) {
-          return config::find_member(entry.second.volume(), server) != nullptr;
-        });
-      });
-  for (int interval = 0; interval < 40; ++interval) {
-    zone.run_load(kLoadInterval, slow_servers);
-    const admin::ClusterStatus::Volumes volumes = zone.get_status().volumes();
-    ASSERT_EQ(volumes.by_copy_count(0) + volumes.by_copy_count(1), 0);
-  }
-  EXPECT_EQ(zone.run_load(5s, slow_servers), 0);
-  EXPECT_EQ(zone.get_draining_count(), 0);
-  EXPECT_EQ(zone.get_status().recovery().new_copies_started(), shared_count);
-}
-
-TEST(AutomaticDrainTest, ServerListHasTheEvidenceAgainstOnlyTheSlowServer) {
-  SlowZone zone({.server_count = 8, .rack_count = 4});
-  zone.run_load(8s, {get_server(0)});
-  const auto response =
-      execute_admin_request(zone.get_cluster(), parse_admin_request("list_servers {}"));
-  ASSERT_TRUE(response);
-  ASSERT_EQ(response->server_list().servers_size(), 8);
-  for (const admin::ServerInfo& server : response->server_list().servers()) {
-    const bool is_slow = server.id() == format_node_id(get_server(0));
-    EXPECT_EQ(server.lag_seconds() > 0, is_slow) << server.id();
-    EXPECT_EQ(server.hold_down_reason().contains("later than"), is_slow) << server.id();
-  }
-}
-
-// The durations include those for which the verdict would fall due while the lag decays.
-TEST(AutomaticDrainTest, ServerWhoseSlownessHasEndedGetsNoVerdict) {
-  int verdict_count = 0;
-  for (int interval_count = 3; interval_count <= 12; ++interval_count) {
-    SlowZone zone({.server_count = 8, .rack_count = 4});
-    const std::uint64_t initial_count = get_probe_counts()["config.slow_server_found"];
-    zone.run_load(interval_count * kLoadInterval, {get_server(0)});
-    zone.run_load(kLoadInterval, {});  // The reports of the last pause arrive.
-    const std::uint64_t count = get_probe_counts()["config.slow_server_found"];
-    zone.run_load(5s, {});
-    EXPECT_EQ(get_probe_counts()["config.slow_server_found"], count) << interval_count;
-    verdict_count += static_cast<int>(count != initial_count);
-  }
-  EXPECT_GT(verdict_count, 0);
-  EXPECT_LT(verdict_count, 10);
 }
 
 TEST(AutomaticDrainTest, SlownessOfManyServersDrainsAndEvictsNone) {

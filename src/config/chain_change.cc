@@ -7,8 +7,6 @@
 #include <tuple>
 
 #include "base/probe.h"
-#include "config/fences.h"
-#include "config/penalty.h"
 #include "config/retry_policy.h"
 #include "config/rollback_policy.h"
 #include "config/salvage.h"
@@ -154,12 +152,6 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
     reconcile_salvage(zone, volume);
   } else if (coordinator.reconcile()) {
     change.data_loss = find_possible_data_loss(zone, volume);
-    // Only a gateway may still know a fence that this change discards.
-    const Duration discovery_delay = zone.start_time + kGatewayDiscoveryTime - zone.get_time();
-    if (change.data_loss && discovery_delay > 0ns) {
-      abandon_change(zone, volume, discovery_delay);
-      return false;
-    }
   }
   if (coordinator.get_log()) {
     change.phase_start_time = zone.get_time();
@@ -175,8 +167,8 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
 }
 
 // Returns whether the change waits for a server that sends heartbeats but makes no progress while
-// another one does, and then avoids that server. The probes decide whether it is at fault.
-bool avoid_unresponsive_servers(Zone& zone, const FailureDetector& detector, VolumeState& volume) {
+// another one does, and then avoids that server.
+bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeState& volume) {
   const ChainChange& change = *volume.change;
   const TimePoint now = zone.get_time();
   const Duration timeout =
@@ -196,28 +188,9 @@ bool avoid_unresponsive_servers(Zone& zone, const FailureDetector& detector, Vol
   }
   for (const NodeId server : unresponsive) {
     avoid_server(zone, volume, server);
-    start_test(zone, zone.get_server(server), "it does not answer commands");
+    detector.evict_server(zone.get_server(server), "it does not answer commands");
   }
   return true;
-}
-
-// Only the members of an active chain probe each other unasked.
-void test_member_links(FailureDetector& detector, const ChainChange& change, ServerState& server,
-                       bool is_joining) {
-  LagJudge& judge = detector.get_lag_judge();
-  const ServerList silent_peers =
-      judge.get_silent_links().list_peers(server.id, judge.get_link_timeout());
-  const bool is_temporary =
-      std::ranges::find(change.members, server.id, &PlannedMember::server)->is_temporary;
-  for (const PlannedMember& member : change.members) {
-    if (member.server != server.id) {
-      judge.test_link(server.id, member.server);
-    }
-    // Otherwise each attempt to add it would stall a working chain again.
-    if (is_joining && !is_temporary && std::ranges::count(silent_peers, member.server) != 0) {
-      detector.evict_server(server, "it cannot reach its chain neighbors");
-    }
-  }
 }
 
 void commit_activation(Zone& zone, VolumeState& volume) {
@@ -226,7 +199,7 @@ void commit_activation(Zone& zone, VolumeState& volume) {
   volume.is_sealed = false;
   finish_change(zone, volume, volume.change->coordinator.make_decision());
   if (rollback) {
-    record_rollback(zone, volume, *rollback, data_loss);
+    record_rollback(volume, *rollback, data_loss);
   }
   zone.write_volume_for_members(volume);
 }
@@ -237,13 +210,6 @@ bool can_start_change(const Zone& zone, const VolumeState& volume) {
   return is_between_changes(volume.phase) && !volume.decision &&
          zone.get_time() >= volume.retry_time && !zone.needs_new_term &&
          !zone.unknown_volumes.contains(volume.id);
-}
-
-bool has_new_slow_member(const Zone& zone, const ChainChange& change) {
-  return std::ranges::any_of(change.members, [&](const PlannedMember& member) {
-    const ServerState& server = zone.get_server(member.server);
-    return server.is_slow && server.verdict_time > change.phase_start_time;
-  });
 }
 
 void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
@@ -290,9 +256,6 @@ void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) 
       count_probe("config.lease_wait");
       zone.queue.push_at(volume, lease_expiry);
     }
-  } else if (is_stalled(volume, now) && has_new_slow_member(zone, change)) {
-    count_probe("config.change_lost_slow_member");
-    abandon_change(zone, volume, 0ns);
   } else if (avoid_unresponsive_servers(zone, detector, volume) ||
              has_phase_timed_out(zone, change, kAbandonFactor * zone.failure_timeout)) {
     count_probe("config.change_timed_out");
@@ -339,7 +302,14 @@ void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& v
   count_probe("config.prepare_failed");
   const bool is_joining = find_member(volume.record.volume(), server.id) == nullptr;
   if (unreachable_source != NodeId::kNone) {
-    test_member_links(detector, *volume.change, server, is_joining);
+    detector.handle_link_failure(server.id, unreachable_source);
+    // Otherwise each attempt to add it would stall a working chain again.
+    if (is_joining &&
+        !std::ranges::find(volume.change->members, server.id, &PlannedMember::server)
+             ->is_temporary &&
+        std::ranges::count(detector.list_unlinked_servers(server.id), unreachable_source) != 0) {
+      detector.evict_server(server, "it cannot reach its chain neighbors");
+    }
   }
   if (is_out_of_space) {
     zone.blockers[volume.id] = {fmt::format("{} has no space for the replica", server.id),

@@ -10,8 +10,6 @@ namespace catena::config {
 
 // Returns whether the last activation is committed and no change runs or has just failed.
 bool can_start_change(const Zone& zone, const VolumeState& volume);
-// Returns whether a member has become slow during the current phase, which voids the plan.
-bool has_new_slow_member(const Zone& zone, const ChainChange& change);
 // Requires can_start_change, and at least two `members`, all commandable.
 void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members);
 // Takes the running change as far as the reports allow, or abandons it.

@@ -13,9 +13,6 @@ namespace {
 constexpr int kStatusDelayFactor = 2;
 constexpr int kUnexplainedStallFactor = 10;
 constexpr int kHangFactor = 3;
-// A stall of this fraction of the failure timeout is attributed to an unreachable member.
-constexpr int kStallDivisor = 3;
-constexpr int kCutStallDivisor = 8;  // A gateway's first report suffices.
 
 // The members of the last active epoch, as a change would find them.
 struct ChainSurvey {
@@ -25,22 +22,10 @@ struct ChainSurvey {
   bool is_broken = false;  // It serves no I/O until it changes.
 };
 
-// A new leader has not heard `server` yet, and the reporters of the stall cannot reach it either.
-bool is_presumed_dead(const Zone& zone, const VolumeState& volume, NodeId server) {
-  return zone.get_server(server).heartbeat.incarnation() == 0 &&
-         is_stalled(volume, zone.get_time()) &&
-         std::ranges::count(volume.stall.suspects, server) != 0;
-}
-
 ChainSurvey survey_chain(const Zone& zone, const VolumeState& volume) {
   ChainSurvey survey{.is_broken = volume.is_sealed};
-  bool has_presumed_member = false;
   for (const proto::Member& member : volume.record.volume().members()) {
-    MemberState state = get_member_state(zone, volume, member);
-    if (state == MemberState::kUnknown && is_presumed_dead(zone, volume, NodeId{member.server()})) {
-      state = MemberState::kUnreachable;
-      has_presumed_member = true;
-    }
+    const MemberState state = get_member_state(zone, volume, member);
     survey.has_unknown_member |= state == MemberState::kUnknown;
     survey.is_broken |= state == MemberState::kInactive || state == MemberState::kLost;
     if (state == MemberState::kUnreachable) {
@@ -49,8 +34,6 @@ ChainSurvey survey_chain(const Zone& zone, const VolumeState& volume) {
       survey.survivors.push_back(NodeId{member.server()});
     }
   }
-  // A presumption never makes a temporary member necessary.
-  survey.has_unknown_member |= has_presumed_member && survey.survivors.size() < kMinMemberCount;
   return survey;
 }
 
@@ -128,13 +111,10 @@ bool drop_faulty_members(const Zone& zone, const VolumeState& volume, ServerList
 bool is_stalled_by_unreachable_member(const Zone& zone, const VolumeState& volume,
                                       const ChainSurvey& survey) {
   return std::ranges::any_of(survey.unreachable, [&](NodeId server) {
-    const Duration min_duration =
-        zone.options.failure_timeout /
-        (zone.get_server(server).is_cut_off ? kCutStallDivisor : kStallDivisor);
     return std::ranges::count(volume.stall.suspects, server) != 0 ||
            (zone.get_server(server).is_slow &&
             has_two_other_copies(volume, survey.survivors, server)) ||
-           volume.stall.report_time - volume.stall.start_time >= min_duration;
+           volume.stall.report_time - volume.stall.start_time >= zone.options.failure_timeout / 3;
   });
 }
 
@@ -347,22 +327,6 @@ ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
     plan.members = keep_members(volume, survey.survivors);
   }
   return plan;
-}
-
-bool is_awaited_by_stalled_chain(const Zone& zone, NodeId id) {
-  const auto entry = zone.servers.find(id);
-  if (entry == zone.servers.end() || entry->second.liveness != Liveness::kUnreachable) {
-    return false;
-  }
-  return std::ranges::any_of(entry->second.volumes, [&](VolumeId volume_id) {
-    if (!zone.blockers.contains(volume_id)) {
-      return false;
-    }
-    const VolumeState& volume = zone.get_volume(volume_id);
-    const proto::Member* member = find_member(volume.record.volume(), id);
-    return member != nullptr && !is_disk_lost(entry->second, member->disk_id()) &&
-           is_stalled(volume, zone.get_time());
-  });
 }
 
 bool has_pending_handover(const Zone& zone, const ServerState& server) {

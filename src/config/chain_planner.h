@@ -41,9 +41,6 @@ ServerList list_stall_suspects(const Zone& zone, const VolumeState& volume);
 // Returns the member without which `servers` cannot serve I/O, or kNone.
 NodeId find_required_member(const VolumeState& volume, const ServerList& servers);
 
-// Returns whether server `id` is an unreachable member of a stalled chain that cannot change.
-bool is_awaited_by_stalled_chain(const Zone& zone, NodeId id);
-
 // Returns whether the stopping `server` should keep running, to leave one of its chains first.
 bool has_pending_handover(const Zone& zone, const ServerState& server);
 

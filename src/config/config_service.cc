@@ -49,7 +49,6 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         store_(store),
         options_(std::move(options)),
         gateways_(loop, transport, committed_),
-        reachability_(transport, options_.peers),
         lane_task_(loop, [this] { serve_lanes(); }),
         resignation_timer_(loop),
         peer_task_(loop, ReachabilityMonitor::kCheckInterval, [this] { check_peers(); }) {
@@ -172,9 +171,6 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       if (const auto status = parse_protobuf<proto::PeerStatus>(body)) {
         handle_peer_status(sender, *status);
       }
-    } else if (role == Role::kConfig &&
-               (type == MessageType::kPing || type == MessageType::kPong)) {
-      reachability_.handle_probe_message(sender, type);
     }
   }
 
@@ -184,10 +180,6 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       if (sender == leader_id_) {
         status_.set_leader_clock_ns(status.leader_clock_ns());
       }
-      return;
-    }
-    if (status.has_yielded()) {
-      store_.suspect_leader(sender);
       return;
     }
     if (!leader_) {
@@ -215,7 +207,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       gateways_.remove_gateway(peer);
     } else if (leader_) {
       leader_->handle_connection_closed(peer);
-    } else if (peer == leader_id_ && lane == Lane::kControl) {
+    } else if (peer == leader_id_) {
       store_.suspect_leader(peer);
     }
   }
@@ -251,11 +243,10 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     }
     if (leader_) {
       leader_->handle_gateway_stalls(request->stalled_volumes());
-      leader_->handle_gateway_fences(*request);
     } else if (!request->stalled_volumes().empty()) {
       proto::PeerStatus status = status_;
       *status.mutable_stalled_volumes() = request->stalled_volumes();
-      send_peer_status(status, Lane::kBulk);
+      send_peer_status(status);
     }
     const std::size_t byte_count = body.size() - take_guest_report(sender, *request);
     const std::uint64_t request_id = request->request_id();
@@ -361,7 +352,6 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     status_.clear_leader_clock_ns();
     gateways_.publish_leader(leader);
     if (leader != NodeId::kNone) {
-      successor_id_ = NodeId::kNone;
       report_succession(std::exchange(last_leader_id_, leader));
     }
   }
@@ -386,37 +376,22 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
 
   void check_peers() {
     const TimePoint now = loop_.get_time();
-    reachability_.fill_status(leader_id_, now, status_);
-    send_peer_status(status_, Lane::kControl);
-    if (leader_) {
-      check_leadership(now);
-    }
-    // It is repeated, because a commit that the successor sees later renews its trust.
-    if (successor_id_ != NodeId::kNone) {
-      proto::PeerStatus status;
-      status.set_has_yielded(true);
-      send_protobuf(transport_, successor_id_, Lane::kControl, MessageType::kConfigPeer, status);
-    }
-    reachability_.send_probes();
-  }
-
-  void check_leadership(TimePoint now) {
-    const auto handover = reachability_.check_leadership(
-        !committed_.get_servers().empty(),
-        [this](NodeId server) { return leader_->is_server_awaited(server); }, now);
-    if (handover) {
+    status_.set_heard_server_count(reachability_.count_heard_servers(now));
+    send_peer_status(status_);
+    const bool expects_peers = !options_.peers.empty() && !committed_.get_servers().empty();
+    if (leader_ && reachability_.should_yield(expects_peers, now)) {
       count_probe("config.leadership_yielded");
-      spdlog::warn("{} yields the leadership: {}", options_.self, handover->reason);
+      spdlog::warn("{} yields the leadership: it hears only server_count={}", options_.self,
+                   status_.heard_server_count());
       resign(kYieldDuration);
       set_leader(NodeId::kNone);
-      successor_id_ = handover->successor;
     }
   }
 
   // Also keeps a connection to the leader, whose closing starts an election at once.
-  void send_peer_status(const proto::PeerStatus& status, Lane lane) {
+  void send_peer_status(const proto::PeerStatus& status) {
     if (leader_id_ != NodeId::kNone && !leader_) {
-      send_protobuf(transport_, leader_id_, lane, MessageType::kConfigPeer, status);
+      send_protobuf(transport_, leader_id_, Lane::kControl, MessageType::kConfigPeer, status);
     }
   }
 
@@ -432,7 +407,6 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   ReachabilityMonitor reachability_;
   NodeId leader_id_ = NodeId::kNone;
   NodeId last_leader_id_ = NodeId::kNone;  // Kept while no leader is known.
-  NodeId successor_id_ = NodeId::kNone;    // Set from a yield until a leader is known.
 
   RequestLane<Buffer> reports_{kMaxServerLaneBytes, kMaxBytesPerServer};
   RequestLane<Buffer> registrations_{kMaxServerLaneBytes, kMaxBytesPerServer};

@@ -237,23 +237,10 @@ TEST_P(CutOffLeaderTest, LeaderThatCanCommitButHearsNoServerYields) {
 
 INSTANTIATE_TEST_SUITE_P(AlsoFromItsPeers, CutOffLeaderTest, ::testing::Bool());
 
-TEST_F(ConfigServiceTest, LeaderYieldsOnlyWhenAChainWaitsForServersThatItCannotReach) {
-  const NodeId leader = get_leader();
-  get_network().partition(leader, chain_[1]);
-  get_network().partition(leader, chain_[2]);
-  run_load(5s);
-  EXPECT_EQ(get_leader(), leader);
-  cluster_.stop_node(chain_[0], StopMode::kCrash);
-  EXPECT_LT(run_load(5s), 3s);
-  EXPECT_NE(get_leader(), leader);
-}
-
 TEST_F(ConfigServiceTest, LeaderWithoutTheStoreLearnsOfItsSuccessorFromTheFollowers) {
   const NodeId leader = get_leader();
   const std::uint64_t initial_count = get_probe_counts()["config.successor_reported"];
   get_network().partition(leader, kMetadataNode);
-  // Otherwise a periodic commit may fail first, which ends the leadership without any report.
-  cluster_.get_metadata_cluster().depose_leader();
   world_.run_for(2s);
   cluster_.stop_node(chain_[0], StopMode::kCrash);
   EXPECT_LT(run_load(10s), 700ms);

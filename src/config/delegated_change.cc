@@ -58,16 +58,6 @@ bool has_lost_participant(Zone& zone, const ChainChange& change) {
       });
 }
 
-// The head would wait for that member, and no urgent change could start meanwhile.
-bool is_stalled_by_silent_member(const Zone& zone, const SilentLinks& links,
-                                 const VolumeState& volume) {
-  return is_stalled(volume, zone.get_time()) &&
-         std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
-           const ServerState& server = zone.get_server(NodeId{member.server()});
-           return server.is_slow && !links.list_peers(server.id, zone.failure_timeout).empty();
-         });
-}
-
 // Returns the members of `decision` whose last status predates it.
 ServerList list_outdated_members(const VolumeState& volume, const proto::ChainDecision& decision) {
   ServerList servers;
@@ -101,8 +91,7 @@ void start_background_change(Zone& zone, VolumeState& volume, const PlannedChain
 void advance_delegated_change(Zone& zone, const FailureDetector& detector, VolumeState& volume) {
   const ChainChange& change = *volume.change;
   const Duration timeout = (kTakeoverFactor * zone.failure_timeout) + detector.get_noise_delay();
-  if (has_lost_participant(zone, change) || has_new_slow_member(zone, change) ||
-      is_stalled_by_silent_member(zone, detector.get_lag_judge().get_silent_links(), volume)) {
+  if (has_lost_participant(zone, change)) {
     // Sealing is left to a stall report, because the members may still reach each other.
     count_probe("config.delegated_change_lost_participant");
     send_delegation(zone, volume, true);
@@ -157,7 +146,7 @@ void adopt_decision(Zone& zone, VolumeState& volume) {
     rollback.set_epoch(decision->epoch());
     rollback.set_previous_epoch(decision->previous_epoch());
     rollback.set_last_index(decision->base_index());
-    record_rollback(zone, volume, rollback, std::nullopt);
+    record_rollback(volume, rollback, std::nullopt);
     zone.write_volume_for_members(volume);
     return;
   }

@@ -3,11 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
+#include <tuple>
 #include <vector>
 
 #include "base/median.h"
 #include "base/probe.h"
-#include "config/chain_change.h"
 #include "config/dropped_replicas.h"
 #include "config/penalty.h"
 
@@ -21,6 +22,7 @@ constexpr int kMaxHeartbeatDelay = 4;
 constexpr int kHeartbeatDelayFactor = 4;
 constexpr double kHeartbeatDelayDecay = 1 - (1.0 / 28);  // For each heartbeat.
 
+constexpr Duration kLinkFailureMemory = 10s;  // Affects the choice of servers for this long.
 constexpr Duration kAvoidanceDuration = 3s;
 constexpr Duration kStallEvaluationInterval = 200ms;
 constexpr double kRepeatedEvaluationsPerSecond = 5000;
@@ -44,6 +46,10 @@ Duration get_median_heartbeat_delay(const Zone& zone) {
   return find_median(std::move(delays));
 }
 
+bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
+  return now - link.confirmation_time < age;
+}
+
 }  // namespace
 
 FailureDetector::FailureDetector(Zone& zone)
@@ -61,11 +67,6 @@ void FailureDetector::check_servers(Duration delay) {
                           (kHeartbeatDelayFactor * heartbeat_delay_);
   const TimePoint now = zone_.get_time();
   const Duration elapsed = now - std::exchange(check_time_, now);
-  for (const NodeId id : cut_detector_.find_cut_off_servers(delay)) {
-    ServerState& server = zone_.get_server(id);
-    server.is_cut_off = true;
-    set_liveness(server, Liveness::kUnreachable);
-  }
   // The timeouts of one fault are a heartbeat interval apart. Without a common verdict, the first
   // changes would choose members that are about to time out, and would have to be repeated.
   const bool has_timeout = std::ranges::any_of(zone_.servers, [&](const auto& entry) {
@@ -109,8 +110,6 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
   if (server.liveness == Liveness::kReachable) {
     record_heartbeat_delay(server, heartbeat.response_delay_ns(), zone_.options.failure_timeout);
   }
-  cut_detector_.handle_heartbeat(server.id);
-  server.is_cut_off = false;
   lag_judge_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
@@ -161,6 +160,9 @@ void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
   if (liveness == Liveness::kUnreachable) {
     spdlog::info("{} is unreachable: {}", server.id,
                  server.is_connection_closed ? "connection closed" : "timeout");
+    for (const auto& [peer, link] : std::exchange(server.link_failures, {})) {
+      zone_.get_server(peer).link_failures.erase(server.id);
+    }
   } else {
     lag_judge_.forget_server(server);
   }
@@ -171,7 +173,7 @@ void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
 }
 
 void FailureDetector::evict_server(ServerState& server, std::string reason) {
-  if (!server.is_penalized) {
+  if (!server.is_held_down) {
     count_probe("config.server_evicted");
     penalize_server(zone_, server, kEvictionPenalty, std::move(reason));
   }
@@ -212,12 +214,14 @@ void FailureDetector::handle_stall_report(NodeId reporter, VolumeState& volume,
       stall.evaluation_time = now;
     }
   }
+  if (is_from_member) {
+    update_links(reporter, volume, report);
+  }
   if (report.is_out_of_space() && is_from_member) {
     count_probe("config.member_out_of_space");
     avoid_server(zone_, volume, reporter);
   }
-  if ((!volume.change || has_new_slow_member(zone_, *volume.change)) &&
-      now >= stall.evaluation_time && admit_evaluation(volume, now)) {
+  if (!volume.change && now >= stall.evaluation_time && admit_evaluation(volume, now)) {
     stall.evaluation_time = now + kStallEvaluationInterval;
     zone_.queue.push(volume);
   }
@@ -236,8 +240,81 @@ bool FailureDetector::admit_evaluation(const VolumeState& volume, TimePoint now)
          evaluation_tokens_.try_consume(1, now);
 }
 
+void FailureDetector::update_links(NodeId reporter, const VolumeState& volume,
+                                   const proto::StalledVolume& report) {
+  auto& link_failures = zone_.get_server(reporter).link_failures;
+  for (const proto::Member& member : volume.record.volume().members()) {
+    const NodeId peer{member.server()};
+    const auto link = link_failures.find(peer);
+    if (std::ranges::count(report.unreachable_servers(), member.server()) != 0) {
+      handle_link_failure(reporter, peer);
+    } else if (!volume.is_sealed && link != link_failures.end() &&
+               link->second.last_reporter == reporter) {
+      // A link that answers at times is overloaded (I9), so its next failure starts from zero. The
+      // members of a sealed chain do not monitor each other.
+      link->second.last_report_time = kDistantPast;
+      zone_.get_server(peer).link_failures[reporter] = link->second;
+    }
+  }
+}
+
+void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
+  ServerState& first = zone_.get_server(reporter);
+  ServerState& second = zone_.get_server(peer);
+  if (reporter == peer || !is_commandable(first) || !is_commandable(second)) {
+    return;
+  }
+  const TimePoint now = zone_.get_time();
+  const Duration timeout = zone_.failure_timeout;
+  LinkFailure& link = first.link_failures[peer];
+  if (now - link.last_report_time > 4 * timeout) {
+    link.first_report_time = now;
+  }
+  link.last_report_time = now;
+  link.last_reporter = reporter;
+  // A peer that has crashed answers no probe either, and sends no further heartbeat.
+  if (link.confirmation_time >= link.first_report_time ||
+      second.heartbeat_time > link.first_report_time + timeout + get_noise_delay()) {
+    link.confirmation_time = now;
+  }
+  second.link_failures[reporter] = link;
+}
+
+NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> servers,
+                                                   NodeId required) {
+  const TimePoint now = zone_.get_time();
+  NodeId worst = NodeId::kNone;
+  std::tuple<int, int, std::int64_t, bool> worst_rank;
+  for (const NodeId server : servers) {
+    int chain_count = 0;
+    int zone_count = 0;
+    bool is_accused = false;  // A server that hears nobody would have reported several links.
+    for (const auto& [peer, link] : zone_.get_server(server).link_failures) {
+      chain_count += static_cast<int>(is_recent(link, now, 2 * zone_.failure_timeout) &&
+                                      std::ranges::count(servers, peer) != 0);
+      zone_count += static_cast<int>(is_recent(link, now, kLinkFailureMemory));
+      is_accused |= link.last_reporter == peer && is_recent(link, now, kLinkFailureMemory);
+    }
+    // Otherwise the two ends of a link would take turns, each with its own short hold-downs.
+    const std::int64_t eviction_count =
+        std::llround(zone_.get_server(server).penalty / (kEvictionPenalty + 1));
+    if (const std::tuple rank(chain_count, zone_count, eviction_count, is_accused);
+        server != required && chain_count != 0 && rank >= worst_rank) {
+      worst = server;
+      worst_rank = rank;
+    }
+  }
+  return worst;
+}
+
 ServerList FailureDetector::list_unlinked_servers(NodeId server) const {
-  return lag_judge_.get_silent_links().list_peers(server, zone_.failure_timeout);
+  ServerList peers;
+  for (const auto& [peer, link] : zone_.get_server(server).link_failures) {
+    if (is_recent(link, zone_.get_time(), kLinkFailureMemory)) {
+      peers.push_back(peer);
+    }
+  }
+  return peers;
 }
 
 void avoid_server(Zone& zone, VolumeState& volume, NodeId server) {

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <span>
+
 #include "base/token_bucket.h"
-#include "config/cut_detector.h"
 #include "config/lag_judge.h"
 #include "config/zone.h"
 
@@ -22,12 +23,16 @@ class FailureDetector {
   // `reporter` is a server, or kNone for a gateway or an operator request.
   void handle_stall_report(NodeId reporter, VolumeState& volume,
                            const proto::StalledVolume& report);
+  // Takes effect once it has been repeated for the failure timeout and the noise delay.
+  void handle_link_failure(NodeId reporter, NodeId peer);
   LagJudge& get_lag_judge() { return lag_judge_; }
-  [[nodiscard]] const LagJudge& get_lag_judge() const { return lag_judge_; }
   // Returns how much longer than usual a reachable server may be silent, because much of the zone
   // has lagged recently (I9).
   [[nodiscard]] Duration get_noise_delay() const { return lag_judge_.get_noise_delay(); }
 
+  // Returns the one of `servers` whose removal best repairs the failed links among them, or kNone
+  // if there are none. Never returns `required`. Later servers are preferred.
+  [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers, NodeId required);
   // Returns the servers that recently could not reach `server`, or that it could not reach.
   [[nodiscard]] ServerList list_unlinked_servers(NodeId server) const;
 
@@ -38,10 +43,10 @@ class FailureDetector {
   void set_liveness(ServerState& server, Liveness liveness);
   [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
   bool admit_evaluation(const VolumeState& volume, TimePoint now);
+  void update_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
 
   Zone& zone_;
   LagJudge lag_judge_;
-  CutDetector cut_detector_{zone_};
   TimePoint check_time_;
   Duration recent_delay_{};
   Duration heartbeat_delay_{};  // The median of the servers' peaks.

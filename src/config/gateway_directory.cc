@@ -57,7 +57,7 @@ void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayR
     }
   }
   for (const auto& subscription : request.subscriptions()) {
-    subscribe(gateway, subscription.volume_id()).fence_generation = subscription.fence_generation();
+    subscribe(gateway, subscription.volume_id());
     add_volume(gateway, subscription.volume_id(), subscription.revision(), update);
   }
   for (const VolumeId volume : request.attached_volume_ids()) {
@@ -139,16 +139,6 @@ std::vector<NodeId> GatewayDirectory::get_attached_gateways(VolumeId volume) con
     }
   }
   return attached;
-}
-
-std::uint32_t GatewayDirectory::get_fence_generation(VolumeId volume) const {
-  std::uint32_t generation = 0;
-  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
-    for (const Subscriber& subscriber : entry->second) {
-      generation = std::max(generation, subscriber.fence_generation);
-    }
-  }
-  return generation;
 }
 
 GatewayDirectory::Subscriber& GatewayDirectory::subscribe(NodeId gateway, VolumeId volume) {

@@ -41,8 +41,6 @@ class GatewayDirectory {
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
   // Returns the gateways that have an NBD client of `volume`, without their shards.
   [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
-  // Returns the highest Subscription::fence_generation among the subscribers of `volume`.
-  [[nodiscard]] std::uint32_t get_fence_generation(VolumeId volume) const;
 
  private:
   struct Gateway {
@@ -53,7 +51,6 @@ class GatewayDirectory {
   struct Subscriber {
     NodeId gateway;
     bool is_attached = false;
-    std::uint32_t fence_generation = 0;
   };
 
   // A GatewayUpdate whose `volumes` are serialized as they are added, which saves their copies.

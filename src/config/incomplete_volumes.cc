@@ -28,14 +28,13 @@ std::string make_incomplete_name(std::string_view final_name, std::uint64_t requ
 bool is_incomplete_name(std::string_view name) { return name.contains(kIncompleteMarker); }
 
 Status prepare_incomplete_volume(Zone& zone, const std::string& final_name,
-                                 std::uint64_t request_id, NamePin pin) {
+                                 std::uint64_t request_id) {
   CATENA_RETURN_IF_ERROR(check_name_free(zone, final_name));
   const std::string prefix = final_name + std::string(kIncompleteMarker);
   std::vector<VolumeId> abandoned_ids;
   for (auto named = zone.volume_names.lower_bound(prefix);
        named != zone.volume_names.end() && named->first.starts_with(prefix); ++named) {
     if (named->first != make_incomplete_name(final_name, request_id) &&
-        pin.includes_volume(zone.get_volume(named->second)) &&
         zone.gateways.get_attached_gateways(named->second).empty()) {
       abandoned_ids.push_back(named->second);
     }

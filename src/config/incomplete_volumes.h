@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "config/admin_operation.h"
-#include "config/name_pin.h"
 #include "config/zone.h"
 
 // A volume that is being filled, for example by an import, has a temporary name that no request can
@@ -19,7 +18,7 @@ bool is_incomplete_name(std::string_view name);
 // Fails if `final_name` is taken. Otherwise deletes the unattached incomplete volumes that requests
 // other than `request_id` created for it.
 Status prepare_incomplete_volume(Zone& zone, const std::string& final_name,
-                                 std::uint64_t request_id, NamePin pin);
+                                 std::uint64_t request_id);
 // Gives the incomplete volume its final name.
 AdminResult complete_volume(Zone& zone, const admin::VolumeName& request);
 

@@ -8,7 +8,6 @@
 #include "config/attachments.h"
 #include "config/chain_change.h"
 #include "config/delegated_change.h"
-#include "config/fences.h"
 #include "config/host_groups.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
@@ -90,8 +89,7 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   } else if (status.sequence() < replica->sequence) {
     return volume;
   }
-  apply_session_report(*volume, status);
-  apply_member_fence(zone, *volume, status);
+  apply_session_report(zone, *volume, status);
   const ReplicaState previous = *replica;
   *replica = {.server = server.id,
               .is_full = status.gaps().empty(),

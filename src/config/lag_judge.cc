@@ -23,7 +23,6 @@ constexpr int kUnmeasuredToleranceDivisor = 4;  // For a zone with too few reque
 // In failure timeouts.
 constexpr int kUnmeasuredVerdictDelay = 3;
 constexpr int kMaxThreshold = 8;
-constexpr int kLinkTimeout = 2;  // A dead server has missed its heartbeats by then.
 
 constexpr int kNoiseFactor = 3;
 constexpr Duration kNoiseMemory = 7s;
@@ -53,10 +52,6 @@ double get_decay(Duration elapsed, Duration memory) {
 
 Duration to_duration(std::uint64_t nanoseconds) {
   return Duration(std::min<std::uint64_t>(nanoseconds, Duration(24h).count()));
-}
-
-std::string get_host_name(const ServerState& server) {
-  return server.host_group.empty() ? format_node_id(server.id) : server.host_group;
 }
 
 void describe_server(const ServerState& server, proto::Member& member) {
@@ -126,19 +121,6 @@ void LagJudge::forget_server(ServerState& server) {
                    [&](const proto::PeerLag& peer) { return NodeId{peer.server()} == server.id; });
   }
   set_slow(server, false);
-  // After a cut, its other connections are still in their backoffs when the first one works.
-  start_test(zone_, server, "it is being tested after an outage");
-}
-
-void LagJudge::test_link(NodeId observer, NodeId peer) {
-  link_test_end_times_[{observer, peer}] = zone_.get_time() + (2 * get_link_timeout());
-}
-
-Duration LagJudge::get_link_timeout() const {
-  // The links of a congested network recover one by one, and the last is no more faulty.
-  const bool is_congested = zone_.get_time() - widespread_silence_time_ < kNoiseMemory;
-  return ((kLinkTimeout + (is_congested ? kMaxThreshold : 0)) * zone_.failure_timeout) +
-         get_noise_delay();
 }
 
 void LagJudge::judge_servers() {
@@ -150,7 +132,6 @@ void LagJudge::judge_servers() {
     survey_time_ = now;
     update_domains();
     update_tolerance();
-    update_silent_links();
   }
   const EvidenceMap uncorrected_evidence = collect_evidence({});
   update_noise(uncorrected_evidence);
@@ -159,11 +140,6 @@ void LagJudge::judge_servers() {
   for (auto& [id, server] : zone_.servers) {
     const auto entry = evidence_map.find(id);
     const Evidence evidence = entry == evidence_map.end() ? Evidence() : entry->second;
-    if (evidence.second.lag < server.lag) {
-      recovering_servers_.insert(id);
-    } else if (evidence.second.lag > server.lag) {
-      recovering_servers_.erase(id);
-    }
     server.lag = evidence.second.lag;
     if (is_commandable(server)) {
       judge_reachable_server(server, evidence);
@@ -274,36 +250,6 @@ LagJudge::EvidenceMap LagJudge::collect_evidence(const EvidenceMap& observer_evi
   return evidence;
 }
 
-void LagJudge::update_silent_links() {
-  const auto is_heard = [this](NodeId id) {
-    const auto server = zone_.servers.find(id);
-    return server != zone_.servers.end() && is_commandable(server->second);
-  };
-  silent_links_ = {};
-  // The ends of links that share no domain. Each such link needs a faulty domain of its own.
-  absl::btree_set<NodeId> matched_domains;
-  for (const auto& [observer, observation] : observations_) {
-    for (const proto::PeerLag& lag : observation.report.peers()) {
-      const NodeId peer{lag.server()};
-      if (lag.silence_ns() != 0 && is_heard(observer) && is_heard(peer)) {
-        if (!matched_domains.contains(get_domain(observer)) &&
-            !matched_domains.contains(get_domain(peer))) {
-          matched_domains.insert({get_domain(observer), get_domain(peer)});
-        }
-        // The outage of either end explains the earlier part of the silence.
-        const TimePoint return_time = std::max(zone_.get_server(observer).liveness_time,
-                                               zone_.get_server(peer).liveness_time);
-        silent_links_.add_link(
-            observer, peer,
-            std::min(to_duration(lag.silence_ns()), observation.time - return_time));
-      }
-    }
-  }
-  if (matched_domains.size() > 2 * max_slow_domain_count_) {
-    widespread_silence_time_ = zone_.get_time();
-  }
-}
-
 void LagJudge::update_noise(const EvidenceMap& evidence) {
   absl::btree_map<NodeId, Duration> domain_lags;
   for (const auto& [id, entry] : evidence) {
@@ -361,11 +307,6 @@ void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evide
       now - server.lag_start_time < kUnmeasuredVerdictDelay * zone_.failure_timeout) {
     return;
   }
-  // A lag decays for seconds after its cause has ended. A verdict would then seal working chains,
-  // which a config outage would leave stalled (I7).
-  if (recovering_servers_.contains(server.id)) {
-    return;
-  }
   count_probe("config.slow_server_found");
   server.is_tested = true;
   penalize_server(zone_, server, kSlownessPenalty,
@@ -404,33 +345,17 @@ void LagJudge::set_slow(ServerState& server, bool is_slow) {
     return;
   }
   slow_servers_.push_back(server.id);
-  server.verdict_time = zone_.get_time();
   zone_.handle_server_change(server);
 }
 
 // A server that has left its chains gets no requests, so others test it until it may return.
 void LagJudge::assign_testers() {
   test_orders_.clear();
-  absl::erase_if(link_test_end_times_,
-                 [this](const auto& entry) { return zone_.get_time() >= entry.second; });
-  for (const auto& [link, end_time] : link_test_end_times_) {
-    describe_server(zone_.get_server(link.second),
-                    *test_orders_[link.first].add_reference_servers());
-  }
-  // The other servers of their hosts probably share the fault.
-  absl::btree_set<std::string> slow_hosts;
-  for (const NodeId id : slow_servers_) {
-    if (const ServerState& server = zone_.get_server(id); is_commandable(server)) {
-      slow_hosts.insert(get_host_name(server));
-    }
-  }
   std::vector<const ServerState*> candidates;
   std::vector<const ServerState*> tested_servers;
   for (const auto& [id, server] : zone_.servers) {
-    const bool is_tested =
-        server.is_tested || (!slow_hosts.empty() && slow_hosts.contains(get_host_name(server)));
-    if (is_commandable(server) && (is_tested || !server.is_held_down)) {
-      (is_tested ? tested_servers : candidates).push_back(&server);
+    if (is_commandable(server) && (server.is_tested || !server.is_held_down)) {
+      (server.is_tested ? tested_servers : candidates).push_back(&server);
     }
   }
   for (const ServerState* tested : tested_servers) {

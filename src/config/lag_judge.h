@@ -1,11 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <vector>
 
-#include "config/silent_links.h"
 #include "config/zone.h"
 #include "wire/health.pb.h"
 
@@ -21,16 +19,11 @@ class LagJudge {
   void handle_report(NodeId observer, proto::HealthReport report);
   // Call it before `heartbeat` replaces that of `server`.
   void record_work(ServerState& server, const proto::Heartbeat& heartbeat) const;
-  // Discards the evidence against a server whose outage has ended, and has it tested.
+  // Discards the evidence against a server whose outage has ended.
   void forget_server(ServerState& server);
   // Call it periodically; reports cause further calls.
   void judge_servers();
-  // Has `observer` probe `peer` for a few seconds, although no request waits between them.
-  void test_link(NodeId observer, NodeId peer);
 
-  [[nodiscard]] const SilentLinks& get_silent_links() const { return silent_links_; }
-  // Returns the silence after which one end of a link is penalized.
-  [[nodiscard]] Duration get_link_timeout() const;
   [[nodiscard]] proto::HealthPolicy make_policy(NodeId observer) const;
   // Returns how much the zone's recent lag adds to every verdict on a reachable server.
   [[nodiscard]] Duration get_noise_delay() const { return get_threshold() - tolerance_; }
@@ -59,7 +52,6 @@ class LagJudge {
   [[nodiscard]] NodeId get_domain(NodeId node) const;
   void update_tolerance();
   [[nodiscard]] EvidenceMap collect_evidence(const EvidenceMap& observer_evidence) const;
-  void update_silent_links();
   void update_noise(const EvidenceMap& evidence);
   [[nodiscard]] Duration get_threshold() const;
   [[nodiscard]] bool is_outage_small() const;
@@ -84,12 +76,8 @@ class LagJudge {
   TimePoint noise_time_;
 
   std::vector<NodeId> slow_servers_;
-  absl::btree_set<NodeId> recovering_servers_;  // The last change of their lag was a decrease.
   bool has_new_verdict_ = false;
   absl::btree_map<NodeId, proto::HealthPolicy> test_orders_;  // By the server that probes.
-  absl::btree_map<std::pair<NodeId, NodeId>, TimePoint> link_test_end_times_;
-  SilentLinks silent_links_;
-  TimePoint widespread_silence_time_ = kDistantPast;
   TimePoint next_judgment_time_ = kDistantPast;
   Timer judgment_timer_;
 };

@@ -8,7 +8,6 @@
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
 #include "config/dropped_replicas.h"
-#include "config/fences.h"
 #include "config/inventory.h"
 #include "config/volume_controller.h"
 #include "config/volume_prefetch.h"
@@ -16,6 +15,7 @@
 namespace catena::config {
 namespace {
 
+constexpr Duration kSmallRequestMemory = 400ms;  // More than a heartbeat interval.
 // A leader that has found no rollback in this time refuses a rebuild.
 constexpr Duration kRollbackDetectionTime = 3s;
 constexpr Duration kMaxScheduleDelay = 250ms;
@@ -74,6 +74,13 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
       server.liveness != Liveness::kUnreachable) {
     return reply;
   }
+  if (heartbeat.has_small_requests()) {
+    small_request_time_ = zone_.get_time();
+  }
+  if (heartbeat.hop_latency_ns() != 0) {
+    zone_.scheduler.add_latency_sample(Duration(heartbeat.hop_latency_ns()));
+  }
+  reply.set_zone_has_small_requests(small_request_time_ > zone_.get_time() - kSmallRequestMemory);
   google::protobuf::RepeatedPtrField<proto::StalledVolume> stalls;
   stalls.Swap(heartbeat.mutable_stalled_volumes());
   detector_.handle_heartbeat(server, std::move(heartbeat));
@@ -131,12 +138,6 @@ void Leader::handle_gateway_stalls(
   handle_stalls(NodeId::kNone, stalls);
 }
 
-void Leader::handle_gateway_fences(const proto::GatewayRequest& request) {
-  if (zone_.phase == LeaderPhase::kActive) {
-    apply_gateway_fences(zone_, request);
-  }
-}
-
 void Leader::handle_stalls(NodeId reporter,
                            const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
   for_each_prefetched(stalls, &proto::StalledVolume::volume_id,
@@ -158,10 +159,6 @@ void Leader::handle_connection_closed(NodeId server) {
   if (const auto entry = zone_.servers.find(server); entry != zone_.servers.end()) {
     detector_.handle_connection_closed(entry->second);
   }
-}
-
-bool Leader::is_server_awaited(NodeId server) const {
-  return is_awaited_by_stalled_chain(zone_, server);
 }
 
 void Leader::handle_admin_request(const admin::Request& request, AdminCallback callback) {

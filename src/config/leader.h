@@ -50,9 +50,6 @@ class Leader {
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);
   void handle_connection_closed(NodeId server);
-  // Returns whether I/O waits because this leader cannot hear `server`.
-  [[nodiscard]] bool is_server_awaited(NodeId server) const;
-  void handle_gateway_fences(const proto::GatewayRequest& request);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
 
  private:
@@ -81,6 +78,7 @@ class Leader {
   bool has_heard_all_servers_ = false;  // Or has waited long enough for them.
   std::unique_ptr<Rebuild> rebuild_;
   AdminDispatcher admin_;
+  TimePoint small_request_time_ = TimePoint::min();  // When a heartbeat last reported any.
   TimePoint schedule_time_ = kDistantPast;
   TimePoint tick_time_;
   PeriodicTask tick_task_;

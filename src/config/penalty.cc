@@ -18,7 +18,6 @@ constexpr double kOneSecondPenalty = 8;  // A hold-down grows with the square of
 constexpr Duration kPenaltyMemory = 180s;
 // Of timely probes, before a slow server returns. In a longer one, any server has a late probe.
 constexpr Duration kMaxTestDuration = 4s;
-constexpr Duration kReturnTestDuration = 1s;  // The longest connection backoff of a Transport.
 
 void extend_hold_down(const Zone& zone, ServerState& server, Duration limit = Duration::max()) {
   const double ratio = server.penalty / kOneSecondPenalty;
@@ -30,8 +29,7 @@ void extend_hold_down(const Zone& zone, ServerState& server, Duration limit = Du
 }  // namespace
 
 void penalize_server(Zone& zone, ServerState& server, double amount, std::string reason) {
-  if (!server.is_held_down || (amount > 0 && !server.is_penalized)) {
-    server.is_penalized = amount > 0;
+  if (!server.is_held_down) {
     server.penalty = std::min(server.penalty + amount, kMaxPenalty);
     spdlog::info("{} joins no chain for now, with penalty={:.0f}: {}", server.id, server.penalty,
                  reason);
@@ -54,12 +52,6 @@ void hold_down_if_flapping(Zone& zone, ServerState& server) {
   }
 }
 
-void start_test(Zone& zone, ServerState& server, std::string reason) {
-  penalize_server(zone, server, 0, std::move(reason));
-  server.is_tested = true;
-  server.hold_down_end = std::max(server.hold_down_end, zone.get_time() + kReturnTestDuration);
-}
-
 void update_penalty(Zone& zone, ServerState& server, Duration elapsed) {
   if (server.is_slow && is_commandable(server)) {
     server.penalty = std::min(server.penalty + to_seconds(elapsed), kMaxPenalty);
@@ -68,7 +60,6 @@ void update_penalty(Zone& zone, ServerState& server, Duration elapsed) {
     server.penalty *= std::exp(-to_seconds(elapsed) / to_seconds(kPenaltyMemory));
   } else if (zone.get_time() >= server.hold_down_end) {
     server.is_held_down = false;
-    server.is_penalized = false;
     server.is_tested = false;
     zone.handle_server_change(server);
   }

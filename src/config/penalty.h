@@ -19,8 +19,6 @@ void penalize_server(Zone& zone, ServerState& server, double amount, std::string
 void penalize_failure(ServerState& server);
 // Holds down a server that returns from one of several recent failures.
 void hold_down_if_flapping(Zone& zone, ServerState& server);
-// Briefly holds `server` down without a penalty, while other servers probe it.
-void start_test(Zone& zone, ServerState& server, std::string reason);
 // Lets the penalty grow or decay for `elapsed`, and ends the hold-down when it is due.
 void update_penalty(Zone& zone, ServerState& server, Duration elapsed);
 

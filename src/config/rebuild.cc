@@ -227,7 +227,6 @@ void Rebuild::write_state() {
   cluster.set_term(highest_term_ + kTermMargin);
   cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);
   cluster.set_credentials_revision(cluster.revision());
-  cluster.set_rebuild_revision(cluster.revision());
   for (const auto& [id, server] : zone_.servers) {
     zone_.committer.write(make_server_key(id), server.record);
   }

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "config/fences.h"
 #include "wire/rollback.h"
 
 namespace catena::config {
@@ -35,7 +34,7 @@ proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, N
   return loss;
 }
 
-void record_rollback(const Zone& zone, VolumeState& volume, const proto::Rollback& rollback,
+void record_rollback(VolumeState& volume, const proto::Rollback& rollback,
                      const std::optional<proto::DataLoss>& data_loss) {
   count_probe("config.rollback_recorded");
   proto::Volume& record = *volume.record.mutable_volume();
@@ -44,7 +43,6 @@ void record_rollback(const Zone& zone, VolumeState& volume, const proto::Rollbac
   for (proto::RetainedReplica& retained : *record.mutable_retained()) {
     retained.set_base_index(std::min(retained.base_index(), rollback.last_index()));
   }
-  preserve_fences(zone, volume);
   volume.record.clear_is_rebuilt();
   if (data_loss) {
     *record.mutable_data_loss() = *data_loss;

@@ -15,14 +15,10 @@ constexpr Duration kPlanRetryDelay = 500ms;
 // Has the next change avoid the members that are reachable but keep a stalled chain from working.
 void evict_faulty_members(Zone& zone, FailureDetector& detector, VolumeState& volume) {
   ServerList members = list_stall_suspects(zone, volume);
-  const LagJudge& judge = detector.get_lag_judge();
-  const Duration timeout = judge.get_link_timeout();
-  while (!members.empty()) {
-    const NodeId id = judge.get_silent_links().find_faulty_end(
-        zone, members, find_required_member(volume, members), timeout);
-    // A link is probed only during a stall, so an earlier silence may have ended unnoticed.
-    if (id == NodeId::kNone || (volume.stall.report_time - volume.stall.start_time < timeout &&
-                                !zone.get_server(id).is_penalized)) {
+  for (;;) {
+    const NodeId id =
+        detector.find_half_connected_server(members, find_required_member(volume, members));
+    if (id == NodeId::kNone) {
       return;
     }
     count_probe("config.half_connected_member_evicted");

@@ -41,39 +41,10 @@ Audience update_member(Zone& zone, const VolumeState& volume, proto::Member& mem
   return is_full && has_same_address ? Audience::kGateways : Audience::kMembers;
 }
 
-std::uint64_t count_damaged_blocks(const Zone& zone, const VolumeState& volume) {
-  std::uint64_t block_count = 0;
-  const VolumeDamage damage = zone.scheduler.describe_damage(volume.id);
-  for (const auto& [server, blocks] : damage.members) {
-    block_count += blocks.count_values();
-  }
-  return block_count;
-}
-
-// An order may wait long for its server. If the members find more damage meanwhile, its replica may
-// have the only intact copy of a block, so it is retained again. Returns whether any was.
-bool retain_repair_sources(const Zone& zone, VolumeState& volume) {
-  proto::Volume& record = *volume.record.mutable_volume();
-  erase_elements(*volume.record.mutable_revocable_deletions(), [&](const auto& deletion) {
-    return !has_delete_order(record, NodeId{deletion.retained().server()});
-  });
-  for (const auto& deletion : volume.record.revocable_deletions()) {
-    if (count_damaged_blocks(zone, volume) > deletion.damaged_block_count()) {
-      count_probe("config.repair_source_retained");
-      *record.add_retained() = deletion.retained();
-    }
-  }
-  return erase_elements(*record.mutable_delete_orders(), [&](const proto::DeleteOrder& order) {
-    return find_retained(record, NodeId{order.server()}) != nullptr;
-  });
-}
-
-// Returns whether it changed the record.
-bool update_other_replicas(Zone& zone, VolumeState& volume) {
-  proto::Volume& record = *volume.record.mutable_volume();
-  const bool has_added_retained = retain_repair_sources(zone, volume);
+// Returns whether it changed `record`.
+bool update_other_replicas(Zone& zone, proto::Volume& record) {
   if (!has_two_full_members(record)) {
-    return withdraw_delete_orders(record) || has_added_retained;
+    return withdraw_delete_orders(record);
   }
   const bool has_erased_retained =
       erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
@@ -83,7 +54,7 @@ bool update_other_replicas(Zone& zone, VolumeState& volume) {
   return erase_elements(
              *record.mutable_delete_orders(),
              [&](const proto::DeleteOrder& order) { return is_removed(zone, order.server()); }) ||
-         has_added_retained || has_erased_retained;
+         has_erased_retained;
 }
 
 void update_record(Zone& zone, VolumeState& volume) {
@@ -92,7 +63,7 @@ void update_record(Zone& zone, VolumeState& volume) {
   for (proto::Member& member : *record.mutable_members()) {
     audience = std::max(audience, update_member(zone, volume, member));
   }
-  const bool has_other_change = update_other_replicas(zone, volume);
+  const bool has_other_change = update_other_replicas(zone, record);
   if (audience == Audience::kMembers) {
     zone.write_volume_for_members(volume);
   } else if (has_other_change || audience == Audience::kGateways) {
@@ -256,18 +227,10 @@ void order_replica_deletion(Zone& zone, VolumeState& volume, NodeId server) {
     zone.scheduler.update_volume(record);
     return;
   }
-  add_delete_order(record, server, get_highest_epoch(zone, volume));
-  erase_elements(*volume.record.mutable_revocable_deletions(), [&](const auto& deletion) {
-    return NodeId{deletion.retained().server()} == server;
-  });
-  if (const proto::RetainedReplica* retained = find_retained(record, server)) {
-    auto& deletion = *volume.record.add_revocable_deletions();
-    *deletion.mutable_retained() = *retained;
-    deletion.set_damaged_block_count(count_damaged_blocks(zone, volume));
-  }
   erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
     return NodeId{retained.server()} == server;
   });
+  add_delete_order(record, server, get_highest_epoch(zone, volume));
   zone.write_volume(volume, CommitPriority::kBackground);
 }
 

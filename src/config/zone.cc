@@ -7,7 +7,6 @@
 #include "base/probe.h"
 #include "config/host_groups.h"
 #include "config/incomplete_volumes.h"
-#include "config/penalty.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
 
@@ -260,8 +259,7 @@ void Zone::publish_server(const ServerState& server) {
                            .is_lost = is_disk_lost(server, record.disk_id()),
                            .is_draining = record.mode() == proto::ServerRecord::DRAINING,
                            .is_in_maintenance = record.mode() == proto::ServerRecord::MAINTENANCE,
-                           .is_held_down = server.is_held_down || server.heartbeat.is_stopping(),
-                           .is_slow = server.is_tested && server.penalty >= 2 * kSlownessPenalty},
+                           .is_held_down = server.is_held_down || server.heartbeat.is_stopping()},
                           get_time());
 }
 

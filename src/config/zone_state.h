@@ -35,6 +35,14 @@ enum class Liveness : std::uint8_t {
   kUnreachable,
 };
 
+// Reports that two servers cannot reach each other although the leader hears both.
+struct LinkFailure {
+  NodeId last_reporter = NodeId::kNone;
+  TimePoint first_report_time = kDistantPast;
+  TimePoint last_report_time = kDistantPast;
+  TimePoint confirmation_time = kDistantPast;  // The last report that found the failure lasting.
+};
+
 struct ServerState {
   NodeId id = NodeId::kNone;
   proto::ServerRecord record;
@@ -48,7 +56,6 @@ struct ServerState {
   bool is_inventory_stale = false;  // Registered, and asked to register again.
   std::uint64_t sent_revision = 0;  // With the last commands of this leader; 0 before the first.
   bool is_connection_closed = false;
-  bool is_cut_off = false;  // From a verdict of the CutDetector until its next heartbeat.
 
   Liveness liveness = Liveness::kUnreachable;
   TimePoint liveness_time = kDistantPast;  // When `liveness` last changed.
@@ -56,13 +63,13 @@ struct ServerState {
   TimePoint report_time = kDistantPast;
   TimePoint failure_time = kDistantPast;
   Duration peak_heartbeat_delay{0};  // To the leader and back. It decays.
+  std::map<NodeId, LinkFailure> link_failures;
 
   // See lag_judge.h.
   Duration lag{0};
   TimePoint lag_start_time = kNever;
-  TimePoint verdict_time = kDistantPast;  // When it last became slow.
   bool is_slow = false;    // It leaves each chain that has requests and two other copies.
-  bool is_tested = false;  // Other servers probe it until its hold-down ends.
+  bool is_tested = false;  // It is held down after it was slow.
   double work_rate = 0;    // Of Heartbeat.work_count, per second.
   double usual_work_rate = 0;
   TimePoint excuse_time = kDistantPast;  // When its work last explained its lag.
@@ -71,7 +78,6 @@ struct ServerState {
   // See penalty.h.
   double penalty = 0;
   bool is_held_down = false;
-  bool is_penalized = false;  // The current hold-down has added to the penalty.
   TimePoint hold_down_end = kDistantPast;
   std::string hold_down_reason;
   std::string_view drain_blocker;
@@ -159,7 +165,6 @@ struct VolumeState {
 
   std::pair<Epoch, LogIndex> session_position;  // Of the replica that reported `session_gateways`.
   absl::InlinedVector<NodeId, 2> session_gateways;
-  std::uint32_t fence_generation = 0;  // The highest that was reported in this term.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};

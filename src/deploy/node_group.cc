@@ -64,6 +64,14 @@ Status check_resources(const LocalNode& node) {
   return create_private_directory(node.log_file.parent_path());
 }
 
+void send_signal(std::span<const LocalNode> nodes, int signal_number) {
+  for (const LocalNode& node : nodes) {
+    if (const std::optional<pid_t> pid = node.find_pid()) {
+      kill(*pid, signal_number);
+    }
+  }
+}
+
 // Returns the first node for which `condition` is still false after `timeout`, or else null.
 const LocalNode* wait_for_each(std::span<const LocalNode> nodes, Duration timeout,
                                const std::function<bool(const LocalNode&)>& condition) {
@@ -192,14 +200,6 @@ Status wait_until_listening(std::span<const LocalNode> nodes, Duration timeout) 
                       format_duration(timeout), late_node->log_file.string());
   }
   return {};
-}
-
-void send_signal(std::span<const LocalNode> nodes, int signal_number) {
-  for (const LocalNode& node : nodes) {
-    if (const std::optional<pid_t> pid = node.find_pid()) {
-      kill(*pid, signal_number);
-    }
-  }
 }
 
 Status stop_nodes(std::span<const LocalNode> nodes, Duration grace_period) {

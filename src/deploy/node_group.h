@@ -47,8 +47,6 @@ Result<std::vector<LocalNode>> start_nodes(std::span<const LocalNode> nodes);
 Status check_nodes_running(std::span<const LocalNode> nodes);
 // Waits until all of `nodes` accept connections. Fails with kTimeout, or as check_nodes_running.
 Status wait_until_listening(std::span<const LocalNode> nodes, Duration timeout);
-// Skips those of `nodes` that are stopped.
-void send_signal(std::span<const LocalNode> nodes, int signal_number);
 // Sends SIGTERM and, after `grace_period`, SIGKILL. Returns when all of `nodes` have ended.
 Status stop_nodes(std::span<const LocalNode> nodes, Duration grace_period);
 

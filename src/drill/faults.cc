@@ -36,6 +36,12 @@ std::vector<std::string> list_addresses(std::span<const LocalNode> nodes) {
   return addresses;
 }
 
+void send_signal(const LocalNode& node, int signal_number) {
+  if (const auto pid = node.find_pid()) {
+    kill(*pid, signal_number);
+  }
+}
+
 }  // namespace
 
 // An etcd member does not connect from its own address, so it is also stopped.
@@ -74,7 +80,9 @@ Status FaultInjector::restart_nodes(const NodeNames& names) {
 
 Status FaultInjector::signal_nodes(const NodeNames& names, int signal_number) {
   CATENA_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, find_nodes(names));
-  send_signal(nodes, signal_number);
+  for (const LocalNode& node : nodes) {
+    send_signal(node, signal_number);
+  }
   return {};
 }
 
@@ -104,7 +112,7 @@ Result<std::vector<LocalNode>> FaultInjector::find_nodes(const NodeNames& names)
 void FaultInjector::signal_etcd_members(int signal_number) const {
   for (const LocalNode& node : partitioned_nodes_) {
     if (node.role == "etcd") {
-      send_signal({&node, 1}, signal_number);
+      send_signal(node, signal_number);
     }
   }
 }

@@ -28,14 +28,7 @@ Result<Target> choose_target(Drill& drill, const ServerFaultType& type, const st
   }
   CATENA_ASSIGN_OR_RETURN(const admin::ClusterStatus status, drill.get_status());
   Target target{server, status.config().leader()};
-  if (type.injection == Injection::kEtcdLeaderLink) {
-    const auto& replicas = status.config().replicas();
-    const auto leader = std::ranges::find_if(replicas, &admin::ClusterStatus::Replica::etcd_leader);
-    if (leader == replicas.end()) {
-      return make_error(ErrorCode::kUnavailable, "fault '{}' found no leader of etcd", type.name);
-    }
-    target.link_node = leader->id();
-  } else if (type.injection == Injection::kLeaderLinkToSurvivors) {
+  if (type.injection == Injection::kLeaderLinkToSurvivors) {
     admin::Request request;
     request.mutable_show_volume()->set_name(std::string(kLoadPrefix) + "0");
     CATENA_ASSIGN_OR_RETURN(const admin::Response response, drill.get_client().call(request));

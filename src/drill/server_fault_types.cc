@@ -41,11 +41,6 @@ constexpr auto kTypes = std::to_array<ServerFaultType>({
      kConfig,
      kLeaderLink,
      {kSmallPacketsOnly, kSmallPacketsOnly}},
-    {"etcd-large-packets",
-     "Crash, and the host of etcd's leader loses packets over 1,400 bytes",
-     kConfig,
-     kEtcdLeaderLink,
-     {kSmallPacketsOnly, kSmallPacketsOnly}},
 });
 
 }  // namespace

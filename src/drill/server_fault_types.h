@@ -25,9 +25,7 @@ enum class Injection : std::uint8_t {
   kPause,
   kLink,
   kLeaderLink,            // The link fault hits the leader, and the server is killed.
-  kEtcdLeaderLink,        // The same for the host of etcd's leader.
-  kLeaderLinkToSurvivors  // As kLeaderLink, but only towards the other members of the busiest
-                          // chain.
+  kLeaderLinkToSurvivors  // The same, but only towards the other members of the busiest chain.
 };
 
 struct ServerFaultType {

@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "base/assign_or_return.h"
-#include "etcd/raft_message.pb.h"
 
 namespace catena {
 namespace {
@@ -18,8 +17,6 @@ using Json = nlohmann::json;
 constexpr Duration kMembershipTimeout = 2s;
 constexpr Duration kPeerTimeout = 1s;
 constexpr unsigned kHttpOk = 200;
-constexpr unsigned kHttpNoContent = 204;
-constexpr std::size_t kPaddingSize = 4096;
 
 // The gateway omits a field that has its default value, so a missing field is not an error.
 const Json& get_field(const Json& object, const char* name) {
@@ -267,44 +264,12 @@ Status EtcdClient::remove_member(std::uint64_t member_id) {
                             kMembershipTimeout));
 }
 
-Result<EtcdMemberStatus> EtcdClient::get_member_status(Duration timeout) {
+Result<EtcdMemberStatus> EtcdClient::get_member_status() {
   CATENA_ASSIGN_OR_RETURN(const Json response,
-                          parse_response(post("/v3/maintenance/status", "{}", timeout)));
+                          parse_response(post("/v3/maintenance/status", "{}", kPeerTimeout)));
   return EtcdMemberStatus{get_integer(get_field(response, "header"), "member_id"),
-                          get_integer(response, "leader"),
-                          get_field(response, "isLearner") == true,
-                          !get_field(response, "errors").empty(),
-                          get_integer(get_field(response, "header"), "cluster_id"),
-                          get_integer(response, "raftTerm"),
-                          get_integer(response, "raftIndex"),
-                          get_string(response, "version")};
-}
-
-Status EtcdClient::exchange_payloads(Duration timeout) {
-  const HttpRequest request{"GET", "/metrics", {{"x-padding", std::string(kPaddingSize, 'x')}}};
-  CATENA_RETURN_IF_ERROR(http_.send(addresses_.front(), request, timeout));
-  return {};
-}
-
-Status EtcdClient::start_raft_election(const std::string& peer_address,
-                                       const EtcdMemberStatus& status) {
-  proto::RaftMessage message;
-  message.set_type(proto::RaftMessage::TIMEOUT_NOW);
-  message.set_recipient(status.member_id);
-  message.set_sender(status.leader_id);
-  message.set_term(status.term);
-  const HttpRequest request{"POST",
-                            "/raft",
-                            {{"x-etcd-cluster-id", fmt::format("{:x}", status.cluster_id)},
-                             {"x-server-version", status.version}},
-                            message.SerializeAsString()};
-  CATENA_ASSIGN_OR_RETURN(const HttpResponse response,
-                          http_.send(peer_address, request, kPeerTimeout));
-  if (response.status != kHttpNoContent) {
-    return make_error(ErrorCode::kUnavailable, "etcd: {} answered /raft with status {}: {:.200}",
-                      peer_address, response.status, response.body);
-  }
-  return {};
+                          get_integer(response, "leader"), get_field(response, "isLearner") == true,
+                          !get_field(response, "errors").empty()};
 }
 
 Status EtcdClient::move_raft_leader(std::uint64_t member_id) {

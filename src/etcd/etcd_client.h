@@ -41,10 +41,6 @@ struct EtcdMemberStatus {
   std::uint64_t leader_id = 0;  // The Raft leader, or 0 if there is none.
   bool is_learner = false;
   bool has_alarm = false;  // For example because the store exceeds its quota.
-  std::uint64_t cluster_id = 0;
-  std::uint64_t term = 0;
-  std::uint64_t commit_index = 0;
-  std::string version;
 };
 
 // Holds if `key` has `value` or, if that is absent, was last changed at `mod_revision`.
@@ -94,14 +90,9 @@ class EtcdClient {
   Status add_learner(const std::string& peer_url);
   Status promote_learner(std::uint64_t member_id);
   Status remove_member(std::uint64_t member_id);
-  Result<EtcdMemberStatus> get_member_status(Duration timeout = 1s);
-  // Sends and receives several full packets. It involves neither Raft nor the disk.
-  Status exchange_payloads(Duration timeout);
+  Result<EtcdMemberStatus> get_member_status();
   // Must be sent to the Raft leader.
   Status move_raft_leader(std::uint64_t member_id);
-  // Makes the member at `peer_address` campaign although it hears a leader, unless the term of its
-  // `status` has ended. Unlike move_raft_leader, it needs nothing from that leader.
-  Status start_raft_election(const std::string& peer_address, const EtcdMemberStatus& status);
 
   // Directs the next call to the member at `client_address`.
   void select_member(const std::string& client_address);

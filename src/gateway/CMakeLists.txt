@@ -1,1 +1,1 @@
-catena_add_component(gateway DEPENDS catena_flow catena_health TEST_DEPENDS catena_sim_runtime)
+catena_add_component(gateway DEPENDS catena_health TEST_DEPENDS catena_sim_runtime)

@@ -1,7 +1,6 @@
 #include "gateway/client_table.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "base/checksum.h"
 #include "base/probe.h"
@@ -14,12 +13,6 @@ using proto::ClientRecord;
 
 // How often the process of a client without a connection is looked for.
 constexpr Duration kProcessCheckInterval = 250ms;
-// How long the first write of an ambiguous connection waits for the source of a migration to exit.
-// It is well below a guest's I/O timeout of 30 s.
-constexpr Duration kHandoverTimeout = 10s;
-constexpr Duration kRenewalInterval = 100ms;
-// It is fenced once any later session has written.
-constexpr std::uint32_t kOldestGeneration = 1;
 
 bool is_anonymous(const ClientIdentity& identity) { return identity.process().empty(); }
 bool is_pinned(const ClientIdentity& identity) { return identity.pinned_volume_id() != 0; }
@@ -62,7 +55,6 @@ ClientSession::ClientSession(GatewayContext& context, const proto::Volume& volum
                    {.client = record.id(),
                     .generation = record.generation(),
                     .may_adopt = record.identity().may_predate_gateway() ? 1U : 0U}),
-      renewal_timer(context.loop),
       process_timer(context.loop) {}
 
 bool ClientTable::is_bound(const ClientIdentity& identity) const {
@@ -90,7 +82,6 @@ void ClientTable::restore_session(const ClientRecord& record) {
   count_probe("gateway.session_restored");
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, record);
   session.is_interrupted = session.was_interrupted = record.state() == ClientRecord::ATTACHED;
-  config_.report_fence(record.volume().id(), record.fence_generation());
   watch_process(session, 0ns);
 }
 
@@ -154,23 +145,8 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
   });
   const bool has_predecessor = predecessor != sessions_.end();
   record.set_generation(has_predecessor ? predecessor->record.generation() : 0);
-  // It may also be a released client whose session another connection has resumed. If that one has
-  // not written since, it may be the live client with its twin's fenced session.
-  const auto has_session = [&](auto predicate) {
-    return std::ranges::any_of(sessions_, [&](const ClientSession& session) {
-      return is_session_of(session, identity) && std::invoke(predicate, session);
-    });
-  };
-  const bool may_be_released =
-      has_session([](const ClientSession& session) { return session.record.was_released(); });
-  if (may_be_released) {
-    record.set_is_ambiguous(!has_session(&ClientSession::is_unconfirmed));
-    record.set_generation(kOldestGeneration);
-  }
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, std::move(record));
-  if (session.record.is_ambiguous()) {
-    session.write_window.request_renewal(Renewal::kIfUnused);
-  } else if (has_predecessor && !may_be_released) {
+  if (has_predecessor) {
     session.write_window.request_renewal(Renewal::kIfUnfenced);
   }
   save_session(session);
@@ -180,9 +156,9 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
 void ClientTable::resume_session(ClientSession& session, const ClientIdentity& identity) {
   ClientRecord& record = session.record;
   const std::string previous = record.SerializeAsString();
-  if (is_released(session) && (is_anonymous(identity) || !is_pinned(identity))) {
-    session.write_window.request_renewal(Renewal::kIfUnused);
-    record.set_is_ambiguous(is_anonymous(identity));
+  if (is_released(session) && !is_pinned(identity)) {
+    session.write_window.request_renewal(is_anonymous(identity) ? Renewal::kAlways
+                                                                : Renewal::kIfUnused);
   }
   const bool was_read_only = record.volume().is_read_only();
   const bool is_only_connection = session.connection_count == 0;
@@ -219,50 +195,21 @@ void ClientTable::remove_connection(ClientSession& session, Departure departure)
   watch_process(session, kProcessCheckInterval);
 }
 
-// Without NBD_CMD_DISC the client may still run. One record stands for all such clients of an
-// anonymous identity: it binds their plain name and makes their later connections ambiguous.
+// Without NBD_CMD_DISC the client may still run. An anonymous one then needs a record only to bind
+// its plain name, and one record does that for all clients of its identity.
 void ClientTable::end_session(ClientSession& session, Departure departure) {
   ClientRecord& record = session.record;
   bool may_return = departure != Departure::kDisconnected || record.was_released();
   if (may_return && is_anonymous(record.identity())) {
-    may_return = std::ranges::none_of(sessions_, [&](const ClientSession& other) {
-      return &other != &session && other.record.was_released() &&
-             is_session_of(other, record.identity());
-    });
+    may_return = !is_pinned(record.identity()) &&
+                 std::ranges::none_of(sessions_, [&](const ClientSession& other) {
+                   return &other != &session && other.record.was_released() &&
+                          is_session_of(other, record.identity());
+                 });
     record.set_was_released(may_return);
   }
   session.is_interrupted = session.is_unconfirmed = false;
   set_state(session, may_return ? ClientRecord::RELEASED : ClientRecord::ENDED);
-}
-
-// A proxy's orderly close looks like the exit of a killed client. The next connection may thus be a
-// fenced writer or the target of a migration, and may write only once no other client can.
-void ClientTable::resolve_ambiguity(ClientSession& session) {
-  if (session.waiting_writes.empty() || !session.write_window.is_open() ||
-      session.renewal_timer.is_running()) {
-    return;
-  }
-  if (session.write_window.was_opened_fenced() &&
-      context_.loop.get_time() < session.waiting_writes.front().arrival_time + kHandoverTimeout) {
-    count_probe("gateway.handover_awaited");
-    session.renewal_timer.start(kRenewalInterval, [this, &session] {
-      session.write_window.request_renewal(Renewal::kIfUnused);
-      handler_.dispatch_requests();
-    });
-    return;
-  }
-  session.record.set_is_ambiguous(false);
-  save_session(session);
-}
-
-// No request waits for this save, because the chain has the fence unless it is rolled back.
-void ClientTable::update_fence(ClientSession& session) {
-  const std::uint32_t generation = session.write_window.get_fence_generation();
-  if (generation > session.record.fence_generation()) {
-    session.record.set_fence_generation(generation);
-    context_.client_store.save_record(session.record, [] {});
-    config_.report_fence(volume_.spec().id(), generation);
-  }
 }
 
 void ClientTable::set_state(ClientSession& session, ClientRecord::State state) {
@@ -299,14 +246,6 @@ void ClientTable::update_sessions() {
     if (session.record.generation() != session.write_window.get_generation()) {
       session.record.set_generation(session.write_window.get_generation());
       save_session(session);
-    }
-    update_fence(session);
-    if (session.record.is_ambiguous()) {
-      resolve_ambiguity(session);
-    }
-    if (volume_.is_deleted() && is_released(session) && session.record.was_released() &&
-        is_pinned(session.record.identity())) {
-      set_state(session, ClientRecord::ENDED);  // It has no name to bind and no fence to keep.
     }
     if (!volume_.is_deleted() && session.is_saved()) {
       session.write_window.update_session(get_goal(session));

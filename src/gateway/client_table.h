@@ -4,7 +4,6 @@
 
 #include "base/lifetime.h"
 #include "gateway/client_record.pb.h"
-#include "gateway/config_client.h"
 #include "gateway/write_window.h"
 
 namespace catena {
@@ -21,7 +20,7 @@ struct ClientSession {
 
   proto::ClientRecord record;
   WriteWindow write_window;
-  GuestRequestList waiting_writes;  // A request may have fragments in the window.
+  GuestRequestList waiting_writes;  // The first request may have fragments in the window.
   GuestRequestList held_reads;      // Until is_saved.
 
   std::size_t connection_count = 0;
@@ -34,8 +33,6 @@ struct ClientSession {
   // Set while an anonymous connection has resumed the session and has not written. It may belong to
   // another program than the one that is expected, so its disconnect does not end the session.
   bool is_unconfirmed = false;
-  // While the first write of an ambiguous connection waits for the other clients to leave.
-  Timer renewal_timer;
   Timer process_timer;
   Lifetime lifetime;
 };
@@ -50,13 +47,8 @@ enum class Departure : std::uint8_t {
 // when a session ends, and keeps the ClientStore up to date.
 class ClientTable {
  public:
-  ClientTable(GatewayContext& context, const proto::Volume& volume, RequestWindow::Handler& handler,
-              ConfigClient& config)
-      : context_(context),
-        volume_(volume),
-        handler_(handler),
-        config_(config),
-        removal_timer_(context.loop) {}
+  ClientTable(GatewayContext& context, const proto::Volume& volume, RequestWindow::Handler& handler)
+      : context_(context), volume_(volume), handler_(handler), removal_timer_(context.loop) {}
 
   // Oldest first. No session is removed inside a call of this class.
   std::list<ClientSession>& get_sessions() { return sessions_; }
@@ -77,8 +69,6 @@ class ClientTable {
   ClientSession& add_session(const proto::ClientIdentity& identity);
   void resume_session(ClientSession& session, const proto::ClientIdentity& identity);
   void end_session(ClientSession& session, Departure departure);
-  void resolve_ambiguity(ClientSession& session);
-  void update_fence(ClientSession& session);
   void set_state(ClientSession& session, proto::ClientRecord::State state);
   void save_session(ClientSession& session);
   void watch_process(ClientSession& session, Duration delay);
@@ -88,7 +78,6 @@ class ClientTable {
   GatewayContext& context_;
   const proto::Volume& volume_;
   RequestWindow::Handler& handler_;
-  ConfigClient& config_;
   std::list<ClientSession> sessions_;
   Timer removal_timer_;
 };

@@ -84,15 +84,6 @@ void ConfigClient::set_attached(VolumeId volume, bool is_attached) {
   schedule_request();
 }
 
-void ConfigClient::report_fence(VolumeId volume, std::uint32_t generation) {
-  const auto entry = subscriptions_.find(volume);
-  if (entry != subscriptions_.end() && generation > entry->second.fence_generation) {
-    entry->second.fence_generation = generation;
-    changed_volumes_.insert(volume);
-    schedule_request();
-  }
-}
-
 void ConfigClient::report_stall(proto::StalledVolume report) {
   const VolumeId volume = report.volume_id();
   stall_reports_[volume] = std::move(report);
@@ -216,7 +207,6 @@ void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
     auto& subscription = *request.add_subscriptions();
     subscription.set_volume_id(volume);
     subscription.set_revision(entry->second.revision);
-    subscription.set_fence_generation(entry->second.fence_generation);
     if (entry->second.is_attached) {
       request.add_attached_volume_ids(volume);
     } else {

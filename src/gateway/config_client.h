@@ -52,8 +52,6 @@ class ConfigClient {
   void subscribe(VolumeId volume, std::uint64_t revision);
   void unsubscribe(VolumeId volume);
   void set_attached(VolumeId volume, bool is_attached);
-  // Ignores a `generation` that is not above the previous one.
-  void report_fence(VolumeId volume, std::uint32_t generation);
   // A report is sent at most once; the caller repeats it for as long as the stall lasts.
   void report_stall(proto::StalledVolume report);
   // Drops `report` unless this gateway is connected to the leader.
@@ -68,7 +66,6 @@ class ConfigClient {
   struct Subscription {
     std::uint64_t revision = 0;
     bool is_attached = false;
-    std::uint32_t fence_generation = 0;
   };
   struct Lookup {
     TimePoint start_time;

@@ -4,7 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "flow/backlog_queue.h"
+#include "gateway/backlog_pacer.h"
 #include "gateway/client_store.h"
 #include "gateway/server_monitor.h"
 #include "io/event_loop.h"
@@ -26,8 +26,7 @@ struct GatewayContext {
   ClientStore& client_store;
   NodeId node;
   Buffer zeroes;  // As long as the largest fragment.
-  CreditController flow{loop.get_time()};
-  BacklogQueue backlogs{loop, flow};
+  BacklogPacer backlog_pacer{loop};
   GatewayStatistics statistics;
 };
 

@@ -199,7 +199,7 @@ class GatewayFixture : public testing::Test {
                            .gateway = write.gateway,
                            .operation = write.operation,
                            .status = status,
-                           .flow_credit = flow_credit_,
+                           .contention = contention_,
                            .session_version = session_version};
     transport_.handler->handle_message(write.reply_server, Lane::kData, MessageType::kWriteReply,
                                        Buffer::copy_from(get_object_bytes(reply)));
@@ -257,7 +257,7 @@ class GatewayFixture : public testing::Test {
   std::set<NodeId> silent_replicas_;
   std::vector<std::pair<NodeId, proto::GatewayRequest>> config_requests_;
   std::vector<IoResult> results_;
-  FlowCredit flow_credit_;  // Reported in write replies.
+  Contention contention_ = Contention::kNone;  // Reported in write replies.
 };
 
 }  // namespace catena

@@ -3,17 +3,16 @@
 #include <algorithm>
 
 #include "base/block.h"
-#include "flow/volume_credit.h"
 
 namespace catena {
 namespace {
 
 std::uint64_t round_down_to_block(std::uint64_t offset) { return offset - (offset % kBlockSize); }
 
-std::uint64_t find_fragment_end(const GuestRequest& request, std::uint64_t max_transfer_size) {
+std::uint64_t find_fragment_end(const GuestRequest& request) {
   const auto [begin, end] = request.remaining_range;
   const std::uint64_t block_begin = round_down_to_block(begin);
-  const std::uint64_t transfer_end = block_begin + max_transfer_size;
+  const std::uint64_t transfer_end = block_begin + (kMaxTransferBlockCount * kBlockSize);
   if (!request.is_write()) {
     return request.kind == RequestKind::kRead ? std::min(end, transfer_end) : end;
   }
@@ -26,10 +25,8 @@ std::uint64_t find_fragment_end(const GuestRequest& request, std::uint64_t max_t
 
 }  // namespace
 
-Fragment take_fragment(GuestRequestList::iterator request, std::uint64_t max_transfer_size,
-                       const Buffer& zeroes) {
-  const Interval range{request->remaining_range.begin,
-                       find_fragment_end(*request, max_transfer_size)};
+Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes) {
+  const Interval range{request->remaining_range.begin, find_fragment_end(*request)};
   const std::uint64_t length = range.end - range.begin;
   request->remaining_range.begin = range.end;
   Fragment fragment{request, request->fragment_count++, request->kind, range};
@@ -43,19 +40,6 @@ Fragment take_fragment(GuestRequestList::iterator request, std::uint64_t max_tra
     request->result.data.emplace_back();
   }
   return fragment;
-}
-
-GuestRequestList::iterator find_overtaking_request(GuestRequestList& waiting) {
-  const auto request =
-      std::ranges::find_if(waiting, is_small_request, &GuestRequest::transfer_size);
-  if (request == waiting.end() || request->is_first_write) {
-    return waiting.end();
-  }
-  const auto must_precede = [range = request->remaining_range](const GuestRequest& earlier) {
-    return (earlier.is_first_write && earlier.fragment_count == 0) ||
-           (earlier.remaining_range.begin < range.end && range.begin < earlier.remaining_range.end);
-  };
-  return std::any_of(waiting.begin(), request, must_precede) ? waiting.end() : request;
 }
 
 }  // namespace catena

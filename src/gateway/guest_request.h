@@ -58,12 +58,6 @@ struct Fragment {
 
 // Removes the next fragment from `request`: whole blocks, or for a write the sectors of one partial
 // block. A partial block of a kZero request becomes a write whose data comes from `zeroes`.
-// `max_transfer_size` is a multiple of kBlockSize.
-Fragment take_fragment(GuestRequestList::iterator request, std::uint64_t max_transfer_size,
-                       const Buffer& zeroes);
-
-// Returns the first small request of `waiting` if it may start before the large ones in front of
-// it, and otherwise waiting.end().
-GuestRequestList::iterator find_overtaking_request(GuestRequestList& waiting);
+Fragment take_fragment(GuestRequestList::iterator request, const Buffer& zeroes);
 
 }  // namespace catena

@@ -21,7 +21,7 @@ ReadWindow::ReadWindow(GatewayContext& context, const proto::Volume& volume, Han
       client_id_(context.loop.get_random()) {}
 
 bool ReadWindow::can_admit(const GuestRequest& request) const {
-  return entries_.size() < kRequestWindow && has_credit(request);
+  return entries_.size() < kRequestWindow && has_byte_capacity(request);
 }
 
 std::uint32_t ReadWindow::get_readable_members() const {
@@ -53,8 +53,7 @@ void ReadWindow::send_entry(std::uint64_t number, const Entry& entry) {
       .block_count = blocks.end - blocks.begin,
       .kind = fragment.kind == RequestKind::kRead ? ReadKind::kData : ReadKind::kAllocation,
       .max_interval_count = fragment.request->max_range_count,
-      .client_id = client_id_,
-      .load = entry.load};
+      .client_id = client_id_};
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kReadRequest,
                           get_object_bytes(request));
 }
@@ -79,8 +78,7 @@ void ReadWindow::handle_reply(NodeId sender, const ReadReply& reply, Buffer payl
       (fragment.kind == RequestKind::kRead
            ? store_data(fragment, std::move(payload))
            : store_allocation(fragment, reply.block_count, std::move(payload)))) {
-    handler_.get_credit().set_chain_credit(false, reply.flow_credit);
-    finish_entry(position, IoStatus::kOk);
+    finish_entry(position, IoStatus::kOk, reply.contention);
   } else {
     handle_damage(position, sender);
   }

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
-#include "base/arithmetic.h"
 #include "base/block.h"
 #include "base/probe.h"
 
 namespace catena {
 namespace {
+
+constexpr std::uint64_t kMaxTransferBytes = 4 * kMiB;
 
 // The timeout follows the observed latency, so that overload causes no resends.
 constexpr Duration kMinTimeout = 300ms;
@@ -32,16 +33,13 @@ constexpr std::size_t kSmallPayloadSize = 32 * kKiB;
 constexpr std::size_t kShortQueueBytes = 512 * kKiB;
 constexpr std::size_t kLongQueueBytes = 4 * kMiB;
 
-std::uint64_t get_cost(const std::optional<Fragment>& fragment) {
-  return get_request_cost(fragment ? fragment->get_transfer_size() : 0);
-}
-
 }  // namespace
 
 RequestWindow::RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler)
     : context_(context),
       volume_(volume),
       handler_(handler),
+      pause_timer_(context.loop),
       recovery_time_(TimePoint::min()),
       next_probe_time_(TimePoint::min()),
       probe_backoff_(kMinTimeout, 1s),
@@ -63,15 +61,19 @@ bool RequestWindow::is_new_to_chain(const Entry& entry) const {
   return entry.send_count == 0 || entry.epoch != volume_.epoch();
 }
 
-// An empty window always admits, because another window may hold the credit during a stall.
-bool RequestWindow::has_credit(const GuestRequest& request) const {
-  return handler_.get_credit().try_admit(request.is_write(), request.transfer_size) || is_empty();
+bool RequestWindow::has_byte_capacity(const GuestRequest& request) const {
+  const bool is_large = is_large_transfer(get_transfer_size(request.kind, request.remaining_range));
+  return transfer_bytes_ < kMaxTransferBytes &&
+         (!is_large || (congestion_window_.has_capacity() && !pause_timer_.is_running()));
 }
 
 void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> fragment,
                               TimePoint now) {
-  if (fragment) {
-    handler_.get_credit().add_fragment(fragment->request->transfer_size, get_cost(fragment));
+  const std::uint64_t byte_count = fragment ? fragment->get_transfer_size() : 0;
+  transfer_bytes_ += byte_count;
+  context_.backlog_pacer.record_request(byte_count, now < backlog_end_time_, now);
+  if (is_large_transfer(byte_count)) {
+    congestion_window_.add_transfer(byte_count);
   }
   transmit_entry(*entries_.emplace_hint(entries_.end(), number, Entry{std::move(fragment), now}),
                  now);
@@ -101,7 +103,7 @@ void RequestWindow::rotate_route(TimePoint now) {
 
 void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
   auto& [number, entry] = item;
-  if (now < backlog_end_time_ && turn_credit_ == 0) {
+  if (now < backlog_end_time_ && !has_turn_) {
     entry.state = State::kQueued;
     request_turn(now);
     return;
@@ -123,13 +125,10 @@ void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
     return;
   }
   queue_backoff_.reset();
-  const std::uint64_t cost = get_cost(entry.fragment);
-  entry.load = handler_.get_credit().take_report(cost, now);
-  if (turn_credit_ != 0) {
+  if (has_turn_) {
     entry.start_time = is_new_to_chain(entry) ? now : entry.start_time;
-    entry.load = {};  // A backlog takes no share from the heavy volumes.
-    entry.backlog_id = context_.backlogs.add_message(route->server, cost, now);
-    turn_credit_ = subtract_saturating(turn_credit_, cost);
+    context_.backlog_pacer.record_message(entry.fragment ? entry.fragment->get_transfer_size() : 0,
+                                          now);
   }
   context_.statistics.resent_message_count += entry.send_count == 0 ? 0 : 1;
   ++entry.send_count;
@@ -167,16 +166,16 @@ void RequestWindow::request_turn(TimePoint now) {
   if (!turn_timer_.is_running()) {
     count_probe("gateway.backlog_paced");
     turn_timer_.start(std::min(backlog_end_time_ - now, kMaxTurnDelay), [this] { take_turn(); });
-    context_.backlogs.request_turn(turn_lifetime_.guard([this] { take_turn(); }));
+    context_.backlog_pacer.request_turn(turn_lifetime_.guard([this] { take_turn(); }));
   }
 }
 
 void RequestWindow::take_turn() {
   turn_timer_.cancel();
   turn_lifetime_.reset();
-  turn_credit_ = BacklogQueue::kTurnCost;
+  has_turn_ = true;
   transmit_all(State::kQueued);
-  turn_credit_ = 0;
+  has_turn_ = false;
 }
 
 void RequestWindow::handle_new_epoch() {
@@ -282,18 +281,30 @@ void RequestWindow::record_answer(const Entry& entry) {
     // The route was only slow, and the others are longer.
     route_index_ = 0;
   }
-  if (entry.backlog_id != 0) {
-    context_.backlogs.remove_message(entry.backlog_id);
-  } else if (entry.send_count == 1 && entry.fragment) {
-    handler_.get_credit().record_latency(entry.fragment->request->transfer_size, latency,
-                                         entry.start_time + latency);
+  if (entry.start_time >= backlog_end_time_) {
+    context_.backlog_pacer.record_latency(std::min(latency, kMinPacedStall));
   }
   is_interrupted_ = false;
   refusal_round_count_ = 0;
   refusal_backoff_.reset();
 }
 
-void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status) {
+void RequestWindow::finish_large_transfer(std::uint64_t byte_count, TimePoint start_time,
+                                          IoStatus status, Contention contention) {
+  congestion_window_.remove_transfer(byte_count);
+  if (status != IoStatus::kOk) {
+    return;
+  }
+  const TimePoint now = context_.loop.get_time();
+  congestion_window_.handle_feedback(contention, byte_count, now - start_time, now);
+  if (const Duration pause = congestion_window_.get_pause(); pause > 0ns) {
+    count_probe("gateway.large_transfer_paused");
+    pause_timer_.start(pause, [this] { handler_.dispatch_requests(); });
+  }
+}
+
+void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
+                                 Contention contention) {
   const auto node = entries_.extract(position);
   const Entry& entry = node.mapped();
   record_answer(entry);
@@ -301,8 +312,11 @@ void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status) {
     transmit_all(State::kRefused);
   }
   if (entry.fragment) {
-    handler_.get_credit().remove_fragment(entry.fragment->request->transfer_size,
-                                          get_cost(entry.fragment));
+    const std::uint64_t byte_count = entry.fragment->get_transfer_size();
+    transfer_bytes_ -= byte_count;
+    if (is_large_transfer(byte_count)) {
+      finish_large_transfer(byte_count, entry.start_time, status, contention);
+    }
     handler_.finish_fragment(*entry.fragment, status);
   }
 }

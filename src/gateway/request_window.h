@@ -6,7 +6,7 @@
 
 #include "base/backoff.h"
 #include "base/lifetime.h"
-#include "flow/volume_credit.h"
+#include "gateway/congestion_window.h"
 #include "gateway/gateway_context.h"
 #include "gateway/guest_request.h"
 #include "wire/volume.pb.h"
@@ -23,8 +23,8 @@ class RequestWindow {
     virtual ~Handler() = default;
     // The fragment has left the window.
     virtual void finish_fragment(const Fragment& fragment, IoStatus status) = 0;
+    // Also called when a pause between large transfers has ended.
     virtual void dispatch_requests() = 0;
-    virtual VolumeCredit& get_credit() = 0;
   };
 
   RequestWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler);
@@ -58,9 +58,7 @@ class RequestWindow {
     TimePoint start_time;
     TimePoint send_time;
     Route route;
-    Epoch epoch = 0;               // To which it was last sent.
-    std::uint64_t backlog_id = 0;  // In the BacklogQueue.
-    LoadReport load;
+    Epoch epoch = 0;  // To which it was last sent.
     std::uint32_t send_count = 0;
     std::uint32_t excluded_members = 0;  // Bit i excludes member i of the current epoch.
     State state = State::kQueued;
@@ -73,17 +71,17 @@ class RequestWindow {
   [[nodiscard]] virtual int get_route_count() const = 0;
   virtual void send_entry(std::uint64_t number, const Entry& entry) = 0;
 
-  [[nodiscard]] bool has_credit(const GuestRequest& request) const;
+  [[nodiscard]] bool has_byte_capacity(const GuestRequest& request) const;
   void add_entry(std::uint64_t number, std::optional<Fragment> fragment, TimePoint now);
   // Sends the entry, or queues it if the transport's queue is long.
   void transmit_entry(EntryMap::value_type& item, TimePoint now);
   void refuse_entry(Entry& entry, Duration retry_after);
   // Removes an entry that has its final reply, and passes its fragment to the handler.
-  void finish_entry(EntryMap::iterator position, IoStatus status);
+  void finish_entry(EntryMap::iterator position, IoStatus status,
+                    Contention contention = Contention::kNone);
 
   GatewayContext& context_;
   const proto::Volume& volume_;
-  Handler& handler_;
   EntryMap entries_;
 
  private:
@@ -97,6 +95,13 @@ class RequestWindow {
   void take_turn();
   void retry_refused_entries();
   void record_answer(const Entry& entry);
+  void finish_large_transfer(std::uint64_t byte_count, TimePoint start_time, IoStatus status,
+                             Contention contention);
+
+  Handler& handler_;
+  std::uint64_t transfer_bytes_ = 0;
+  CongestionWindow congestion_window_;
+  Timer pause_timer_;
 
   int route_index_ = 0;
   TimePoint route_expiry_time_;  // The preferred route is then tried again.
@@ -116,10 +121,10 @@ class RequestWindow {
   Backoff queue_backoff_;
   Timer queue_timer_;
 
-  // Until then, messages are sent only in turns of the BacklogQueue.
+  // Until then, messages are sent only in turns of the BacklogPacer.
   TimePoint backlog_end_time_ = TimePoint::min();
-  std::uint64_t turn_credit_ = 0;  // What the running turn may still send.
-  Timer turn_timer_;               // Runs while a turn is awaited, and bounds the wait.
+  bool has_turn_ = false;
+  Timer turn_timer_;  // Runs while a turn is awaited, and bounds the wait.
   Lifetime turn_lifetime_;
 };
 

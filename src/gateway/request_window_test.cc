@@ -61,49 +61,34 @@ TEST_F(RequestWindowTest, NewEpochResendsEverythingAtOnce) {
   EXPECT_THAT(get_statuses(), ElementsAre(IoStatus::kOk, IoStatus::kFenced));
 }
 
-// The gateway has learned a normal latency of 50 ms, at a rate that needs little credit.
-class BacklogTest : public RequestWindowTest {
- protected:
-  BacklogTest() {
-    for (int count = 0; count < 20; ++count) {
-      write_blocks(*attachment_, 1);
-      run_for(50ms);
-      reply_to(take_write());
-    }
-  }
-
-  void change_chain_after(Duration stall) {
-    run_for(stall);
-    take_writes();
-    set_chain({kMiddle, kTail});
-    push_record();
-  }
-};
-
-TEST_F(BacklogTest, BacklogOfAStallNeedsCreditForTwiceItsDuration) {
+TEST_F(RequestWindowTest, BacklogOfAStallIsPacedForTwiceItsDuration) {
   write_blocks(*attachment_, 20);
-  change_chain_after(200ms);
-  for (const int expected_count : {8, 8, 4}) {
-    run_for(5ms);
-    const auto writes = take_writes();
-    EXPECT_THAT(writes, SizeIs(expected_count));
-    for (const SentWrite& write : writes) {
-      reply_to(write);
-    }
-  }
-  run_for(400ms);
+  run_for(200ms);
+  take_writes();
+  set_chain({kMiddle, kTail});
+  push_record();
+  run_for(5ms);
+  EXPECT_THAT(take_writes(), SizeIs(20));
+
+  write_blocks(*attachment_, 1);
+  run_for(20ms);
+  EXPECT_THAT(take_writes(), IsEmpty());
+  run_for(60ms);
+  EXPECT_THAT(take_writes(), SizeIs(1));
+
+  run_for(320ms);
+  take_writes();
   write_blocks(*attachment_, 20);
   EXPECT_THAT(take_writes(), SizeIs(20));
 }
 
-TEST_F(BacklogTest, WaitForATurnIsNotReportedAsAStall) {
-  write_blocks(*attachment_, 9);
-  change_chain_after(280ms);
+TEST_F(RequestWindowTest, WaitForATurnIsNotReportedAsAStall) {
+  write_blocks(*attachment_, 1);
+  run_for(280ms);
+  take_writes();
+  set_chain({kMiddle, kTail});
+  push_record();
   take_stall_reports();
-  run_for(120ms);
-  for (const SentWrite& write : take_writes()) {
-    reply_to(write);
-  }
   run_for(120ms);
   EXPECT_THAT(take_writes(), SizeIs(1));
   EXPECT_THAT(take_stall_reports(), IsEmpty());

@@ -25,7 +25,7 @@ VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
       detach_time_(context.loop.get_time()),
       cancellation_timer_(context.loop),
       read_window_(context, record_, *this),
-      clients_(context, record_, *this, config),
+      clients_(context, record_, *this),
       rate_timer_(context.loop) {
   set_member_addresses();
   rate_limiter_.set_limits(get_spec(), detach_time_);
@@ -139,7 +139,6 @@ void VolumeClient::start_probe() {
     }
     start_probe();
   };
-  credit_.add_request(0, context_.loop.get_time());
   waiting_reads_.push_back({.kind = RequestKind::kQueryAllocation,
                             .remaining_range = {0, kSectorSize},
                             .is_probe = true,
@@ -189,12 +188,8 @@ void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
       }
     }
   }
-  cancelled_requests_.remove_if([&](const GuestRequest& request) {
-    if (request.attachment == attachment) {
-      credit_.remove_request(request.transfer_size, context_.loop.get_time());
-    }
-    return request.attachment == attachment;
-  });
+  cancelled_requests_.remove_if(
+      [&](const GuestRequest& request) { return request.attachment == attachment; });
   for (GuestRequest& request : sent_requests_) {
     if (request.attachment != attachment) {
       continue;
@@ -226,7 +221,6 @@ void VolumeClient::submit_request(GuestRequest request) {
   const IoStatus status = validate_request(request);
   request.arrival_time = context_.loop.get_time();
   request.transfer_size = get_transfer_size(request.kind, request.remaining_range);
-  credit_.add_request(request.transfer_size, request.arrival_time);
   ClientSession& session = request.attachment->get_session();
   GuestRequestList& reads = session.is_saved() ? waiting_reads_ : session.held_reads;
   GuestRequestList& waiting = request.is_write() ? session.waiting_writes : reads;
@@ -271,22 +265,15 @@ void VolumeClient::dispatch_requests() {
 bool VolumeClient::dispatch_write() {
   return std::ranges::any_of(
       std::views::reverse(clients_.get_sessions()), [this](ClientSession& session) {
-        return session.is_saved() && !session.record.is_ambiguous() &&
+        return session.is_saved() &&
                dispatch_fragment(session.waiting_writes, session.write_window);
       });
 }
 
 template <typename Window>
 bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) {
-  if (waiting.empty()) {
+  if (waiting.empty() || !window.can_admit(waiting.front())) {
     return false;
-  }
-  auto request = waiting.begin();
-  if (!window.can_admit(*request)) {
-    request = find_overtaking_request(waiting);
-    if (request == waiting.end() || !window.can_admit(*request)) {
-      return false;
-    }
   }
   const TimePoint now = context_.loop.get_time();
   if (const Duration delay = rate_limiter_.get_delay(now); delay > 0ns) {
@@ -294,8 +281,8 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
     rate_timer_.start(delay, [this] { dispatch_requests(); });
     return false;
   }
-  Fragment fragment =
-      take_fragment(request, credit_.get_fragment_size(request->is_write()), context_.zeroes);
+  const auto request = waiting.begin();
+  Fragment fragment = take_fragment(request, context_.zeroes);
   rate_limiter_.consume(fragment.index == 0 ? 1 : 0, fragment.get_transfer_size(), now);
   if (!request->has_remaining_range()) {
     sent_requests_.splice(sent_requests_.end(), waiting, request);
@@ -340,13 +327,11 @@ void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
 void VolumeClient::complete_request(GuestRequestList& list, GuestRequestList::iterator request) {
   GuestRequestList finished;
   finished.splice(finished.end(), list, request);
-  const TimePoint now = context_.loop.get_time();
-  credit_.remove_request(request->transfer_size, now);
   if (request->attachment != nullptr) {
     request->attachment->handle_request_finished();
     if (request->kind != RequestKind::kQueryAllocation) {
-      meter_.add_request(request->is_write(), request->transfer_size, now - request->arrival_time,
-                         request->result.status);
+      meter_.add_request(request->is_write(), request->transfer_size,
+                         context_.loop.get_time() - request->arrival_time, request->result.status);
     }
   }
   if (request->attachment != nullptr || request->is_probe) {

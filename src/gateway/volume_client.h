@@ -64,7 +64,6 @@ class VolumeClient final : private RequestWindow::Handler {
   [[nodiscard]] IoStatus validate_request(const GuestRequest& request) const;
   // Sends as many fragments as the windows and the rate limits allow.
   void dispatch_requests() override;
-  VolumeCredit& get_credit() override { return credit_; }
   bool dispatch_write();
   template <typename Window>
   bool dispatch_fragment(GuestRequestList& waiting, Window& window);
@@ -91,11 +90,10 @@ class VolumeClient final : private RequestWindow::Handler {
   bool is_attached_ = false;
   TimePoint detach_time_;
 
-  GuestRequestList waiting_reads_;  // A request may have fragments in the window.
+  GuestRequestList waiting_reads_;  // The first request may have fragments in the window.
   GuestRequestList sent_requests_;
   GuestRequestList cancelled_requests_;
   Timer cancellation_timer_;
-  VolumeCredit credit_{context_.flow};
   ReadWindow read_window_;
   ClientTable clients_;
 

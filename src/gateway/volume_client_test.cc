@@ -164,32 +164,24 @@ TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
   EXPECT_EQ(take_write().request_number, kRequestWindow + 1);
 }
 
-TEST_F(VolumeClientTest, LargeWriteFollowsTheCreditOfItsChain) {
+TEST_F(VolumeClientTest, LargeWritesYieldOnlyWhileServersReportContention) {
   const auto attachment = attach_with_session();
   attachment->write(0, make_data(16 * kMiB), record_result());
-  const auto answer_writes = [&](const std::vector<SentWrite>& writes, std::uint16_t credit_kib) {
-    flow_credit_ = {credit_kib, credit_kib};
-    for (const SentWrite& write : writes) {
-      reply_to(write);
-    }
-    return take_writes();
-  };
-  auto writes = answer_writes(take_writes(), 128);
-  ASSERT_THAT(writes, SizeIs(4));
-  EXPECT_EQ(writes.back().length, 32 * kKiB);
-  writes = answer_writes(writes, 1024);
-  ASSERT_THAT(writes, SizeIs(4));
-  EXPECT_EQ(writes.back().length, 256 * kKiB);
-}
+  const std::vector<SentWrite> first_writes = take_writes();
+  EXPECT_THAT(first_writes, SizeIs(16));
+  run_for(1ms);
 
-TEST_F(VolumeClientTest, SmallWriteOvertakesOnlyLargeOnesThatItDoesNotOverlap) {
-  const auto attachment = attach_with_session();
-  attachment->write(kMiB, make_data(8 * kMiB), record_result());
-  take_writes();
-  attachment->write(0, make_data(kBlockSize), record_result());
-  EXPECT_EQ(take_write().offset, 0);
-  attachment->write(8 * kMiB, make_data(kBlockSize), record_result());
+  contention_ = Contention::kCongested;
+  for (const SentWrite& write : first_writes) {
+    reply_to(write);
+  }
   EXPECT_THAT(take_writes(), IsEmpty());
+  run_for(20ms);
+  const SentWrite only_write = take_write();
+
+  contention_ = Contention::kNone;
+  reply_to(only_write);
+  EXPECT_THAT(take_writes(), SizeIs(16));
 }
 
 TEST_F(VolumeClientTest, AllocationQueryPassesItsRangeLimitToTheServer) {

@@ -32,12 +32,13 @@ void WriteWindow::update_session(SessionGoal goal) {
   if (!is_empty() || goal == SessionGoal::kUnchanged) {
     return;
   }
+  const bool is_open = session_state_ == SessionState::kOpen;
   if (goal == SessionGoal::kOpen) {
-    if (!is_open()) {
+    if (!is_open || requested_renewal_ != Renewal::kNever) {
       claim_.renewal = std::exchange(requested_renewal_, Renewal::kNever);
       open_session();
     }
-  } else if (session_state_ == SessionState::kOpen) {
+  } else if (is_open) {
     session_state_ = SessionState::kClosing;
     add_entry(kSessionRequestNumber, std::nullopt, context_.loop.get_time());
   } else if (session_state_ == SessionState::kUnknown) {
@@ -65,12 +66,12 @@ bool WriteWindow::can_admit(const GuestRequest& request) const {
   if (request.is_first_write && request.fragment_count == 0 && !is_empty()) {
     return false;
   }
-  if (!is_open()) {
+  if (session_state_ != SessionState::kOpen || requested_renewal_ != Renewal::kNever) {
     return false;
   }
   const std::uint64_t watermark = get_watermark();
   return watermark >= drain_number_ && last_number_ - watermark < kRequestWindow &&
-         has_credit(request);
+         has_byte_capacity(request);
 }
 
 // The preferred route enters at the head and returns from the tail. Each other route enters at and
@@ -111,8 +112,7 @@ void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
                        .gateway = context_.node,
                        .reply_server = entry.route.reply_server,
                        .operation = get_operation(entry),
-                       .session_version = session_version_,
-                       .load = entry.load};
+                       .session_version = session_version_};
   if (request.operation == Operation::kOpenSession) {
     set_session_claim(request, claim_);
   }
@@ -150,18 +150,12 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     refuse_entry(entry, std::chrono::milliseconds(reply.retry_after_ms));
     return;
   }
-  if (*status == IoStatus::kOk || (*status == IoStatus::kFenced && !has_void_generation_)) {
-    fence_generation_ = claim_.generation + (*status == IoStatus::kFenced ? 1 : 0);
-  }
   if (*status != IoStatus::kOk && entry.send_count > 1) {
     // Another copy of the failed write may still be in transit. Later writes must carry a watermark
     // that rejects it, or it could overwrite them.
     drain_number_ = std::max(drain_number_, reply.request_number);
   }
-  if (*status == IoStatus::kOk && entry.send_count == 1) {
-    handler_.get_credit().set_chain_credit(true, reply.flow_credit);
-  }
-  finish_entry(position, *status);
+  finish_entry(position, *status, reply.contention);
 }
 
 void WriteWindow::handle_session_reply(EntryMap::iterator position, const WriteReply& reply) {
@@ -173,10 +167,9 @@ void WriteWindow::handle_session_reply(EntryMap::iterator position, const WriteR
     position->second.send_count = 0;
     transmit_entry(*position, context_.loop.get_time());
   } else if (reply.status == ReplyStatus::kOk) {
-    const auto generation = static_cast<std::uint32_t>(reply.session_version);
-    has_void_generation_ = generation == 0;
-    claim_.generation = has_void_generation_ ? claim_.generation : generation;
-    was_opened_fenced_ = (reply.session_version & kFencedSessionFlag) != 0;
+    if (reply.session_version != 0) {
+      claim_.generation = static_cast<std::uint32_t>(reply.session_version);
+    }
     claim_.renewal = Renewal::kNever;
     session_state_ = is_opening ? SessionState::kOpen : SessionState::kClosed;
     finish_entry(position, IoStatus::kOk);

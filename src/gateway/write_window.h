@@ -22,13 +22,6 @@ class WriteWindow final : public RequestWindow {
   [[nodiscard]] bool is_closed() const { return session_state_ == SessionState::kClosed; }
   // Returns the generation that the chain has last reported, or else that of the initial claim.
   [[nodiscard]] std::uint32_t get_generation() const { return claim_.generation; }
-  // See ClientRecord::fence_generation.
-  [[nodiscard]] std::uint32_t get_fence_generation() const { return fence_generation_; }
-  // Returns whether the session is open and no renewal is pending.
-  [[nodiscard]] bool is_open() const {
-    return session_state_ == SessionState::kOpen && requested_renewal_ == Renewal::kNever;
-  }
-  [[nodiscard]] bool was_opened_fenced() const { return was_opened_fenced_; }
   [[nodiscard]] std::uint64_t get_token() const { return session_token_; }
 
   // Holds new writes until every write that is in the window now has finished.
@@ -57,9 +50,6 @@ class WriteWindow final : public RequestWindow {
   SessionClaim claim_;
   SessionState session_state_ = SessionState::kUnknown;
   Renewal requested_renewal_ = Renewal::kNever;
-  bool was_opened_fenced_ = false;
-  bool has_void_generation_ = false;  // The chain has assigned 0 instead of the claimed generation.
-  std::uint32_t fence_generation_ = 0;
   std::uint32_t session_version_ = 0;
   std::uint64_t session_token_ = 0;
   std::uint64_t last_number_ = 0;

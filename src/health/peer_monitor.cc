@@ -25,8 +25,6 @@ constexpr Duration kLagMemory = 1s;
 constexpr int kMaxPastLag = 4;
 constexpr int kConnectionAllowance = 4;
 constexpr int kMaxProbeInterval = 2;
-// One probe multiplies the past lag by at most this, so the verdict on a single pause ends with it.
-constexpr int kMaxLagGrowthFactor = 4;
 
 // A caller's interest lasts this long. A silent peer is remembered for longer, because a new
 // request must not wait for it again.
@@ -48,7 +46,6 @@ PeerMonitor::PeerMonitor(EventLoop& loop, Transport& transport, Duration silence
       payload_(Buffer::allocate(kProbeSize)),
       probe_tokens_(kProbesPerSecond, kProbeBurst, loop.get_time()),
       start_time_(loop.get_time()),
-      decay_time_(start_time_),
       tick_timer_(loop) {
   std::ranges::fill(payload_.get_bytes(), std::byte{0});
   probe_tokens_.fill();
@@ -80,7 +77,6 @@ Duration PeerMonitor::get_running_time() const {
 
 PeerMonitor::Peer& PeerMonitor::get_peer(NodeId server) {
   if (!tick_timer_.is_running()) {
-    decay_time_ = loop_.get_time();
     start_timer();
   }
   const Duration now = get_running_time();
@@ -172,10 +168,8 @@ void PeerMonitor::handle_tick() {
     const bool has_answered = !peer.is_closed && !peer.probe_start;
     return now - peer.request_time > (has_answered ? 2 * kRequestLifetime : kSilentPeerLifetime);
   });
-  // The leader requires a lag to last for some real time. If it decayed only in running time, an
-  // overloaded observer would report one late probe for that long.
-  const Duration elapsed = loop_.get_time() - std::exchange(decay_time_, loop_.get_time());
-  const double decay = std::exp(-to_seconds(elapsed) / to_seconds(kLagMemory));
+  const double decay =
+      std::exp(-to_seconds(now - std::exchange(decay_time_, now)) / to_seconds(kLagMemory));
   update_reference(now);
   for (auto& [server, peer] : peers_) {
     peer.past_lag = from_seconds(to_seconds(peer.past_lag) * decay);
@@ -230,8 +224,7 @@ void PeerMonitor::finish_probe(Peer& peer, Duration now) {
     // Without another peer to compare with, only a single long wait is evidence.
     if (reference_round_trip_ > 0ns) {
       peer.past_lag =
-          std::min({peer.past_lag + get_excess_wait(peer, now), kMaxPastLag * tolerance_,
-                    (kMaxLagGrowthFactor * peer.past_lag) + (tolerance_ / kTicksPerTolerance)});
+          std::min(peer.past_lag + get_excess_wait(peer, now), kMaxPastLag * tolerance_);
     }
   }
   peer.probe_start.reset();
@@ -282,8 +275,7 @@ void PeerMonitor::report_changes(Duration now) {
   bool has_growth = false;
   for (const auto& [server, peer] : peers_) {
     const Duration lag = get_lag(peer, now);
-    lagging_count += static_cast<int>(lag >= tolerance_ / kTicksPerTolerance || peer.is_closed ||
-                                      is_silent(peer, now));
+    lagging_count += static_cast<int>(lag >= tolerance_ / kTicksPerTolerance || peer.is_closed);
     has_growth |= lag >= std::max(tolerance_ / 2, peer.reported_lag * 3 / 2) ||
                   (lag >= tolerance_ && peer.reported_lag < tolerance_);
   }
@@ -298,31 +290,21 @@ void PeerMonitor::report_changes(Duration now) {
 
 void PeerMonitor::send_report() {
   report_time_ = get_running_time();
-  std::vector<proto::PeerLag> late_peers;
-  std::vector<proto::PeerLag> unreachable_peers;
+  std::vector<proto::PeerLag> lags;
   for (auto& [server, peer] : peers_) {
     peer.reported_lag = get_lag(peer, report_time_);
-    const bool is_late = !is_unreachable(server);
-    if (is_late && peer.reported_lag < tolerance_ / kTicksPerTolerance) {
-      continue;
-    }
-    proto::PeerLag& lag = (is_late ? late_peers : unreachable_peers).emplace_back();
-    lag.set_server(std::to_underlying(server));
-    lag.set_lag_ns(peer.reported_lag.count());
-    lag.set_is_closed(peer.is_closed);
-    if (!is_late) {
-      lag.set_silence_ns((report_time_ - peer.silence_start.value_or(report_time_)).count());
+    if (peer.reported_lag >= tolerance_ / kTicksPerTolerance || peer.is_closed) {
+      proto::PeerLag& lag = lags.emplace_back();
+      lag.set_server(std::to_underlying(server));
+      lag.set_lag_ns(peer.reported_lag.count());
+      lag.set_is_closed(peer.is_closed);
     }
   }
-  std::ranges::stable_sort(late_peers, std::greater(), &proto::PeerLag::lag_ns);
-  // The servers of an earlier fault must not hide a new one.
-  std::ranges::stable_sort(unreachable_peers, {}, &proto::PeerLag::silence_ns);
+  std::ranges::stable_sort(lags, std::greater(), &proto::PeerLag::lag_ns);
+  lags.resize(std::min(lags.size(), kMaxReportedPeerCount));
   proto::HealthReport report;
-  for (auto* lags : {&late_peers, &unreachable_peers}) {
-    lags->resize(std::min(lags->size(), kMaxReportedPeerCount));
-    report.mutable_peers()->Add(lags->begin(), lags->end());
-  }
-  has_reported_peers_ = !report.peers().empty();
+  report.mutable_peers()->Add(lags.begin(), lags.end());
+  has_reported_peers_ = !lags.empty();
   reporter_(std::move(report));
 }
 

@@ -90,7 +90,7 @@ class PeerMonitor {
   const TimePoint start_time_;
   TimePoint tick_time_ = TimePoint::max();  // When the next tick is due.
   Duration lost_time_{};                    // The sum of the ticks' delays.
-  TimePoint decay_time_;
+  Duration decay_time_{};
   Duration report_time_ = Duration::min() / 2;
   bool has_reported_peers_ = false;
   Timer tick_timer_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "io/socket.h"
-#include "io/vector_aes.h"
 
 namespace catena {
 namespace {
@@ -14,6 +13,8 @@ constexpr Duration kConnectTimeout = 2s;
 constexpr Duration kHandshakeTimeout = 10s;
 // A client that awaits the server's hello sends nothing, so it would miss that the server gave up.
 constexpr Duration kHandshakeKeepaliveDelay = 1s;
+// Short, because TCP's retransmission backoff would otherwise outlast a healed partition.
+constexpr Duration kDeadPeerTimeout = 3s;
 
 constexpr std::string_view kPskIdentity = "catena";
 
@@ -29,7 +30,7 @@ unsigned copy_psk(SSL* ssl, unsigned char* destination, unsigned capacity) {
 // TLS 1.3 with a pre-shared key and ephemeral Diffie-Hellman, which is OpenSSL's default mode.
 SSL_CTX* get_tls_context() {
   static SSL_CTX* const kContext = [] {
-    SSL_CTX* context = SSL_CTX_new_ex(get_vector_aes_context(), kVectorAesQuery, TLS_method());
+    SSL_CTX* context = SSL_CTX_new(TLS_method());
     CATENA_CHECK(context != nullptr, "{}", make_tls_error("SSL_CTX_new").error().message);
     SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
@@ -57,8 +58,7 @@ PeerConnection::PeerConnection(UringLoop& loop, FileDescriptor socket,
     : handler_(handler),
       stream_(
           std::make_unique<Stream>(loop, std::move(socket), static_cast<StreamHandler&>(*this))),
-      timer_(loop),
-      tuner_(loop) {
+      timer_(loop) {
   set_dead_peer_timeout(stream_->get_socket(), kDeadPeerTimeout);
 }
 
@@ -83,20 +83,6 @@ void PeerConnection::close() {
   timer_.cancel();
   stream_.reset();
 }
-
-void PeerConnection::send_frame(FlowId flow, const FrameHeader& frame, ByteSpan header,
-                                const Buffer& first, const Buffer& second) {
-  scheduler_.send_frame(*stream_, flow, frame, header, first, second);
-  tune_socket(frame.body_size);
-}
-
-void PeerConnection::tune_socket(std::size_t frame_size) {
-  if (lane_ == Lane::kData) {
-    tuner_.record_frame(stream_->get_socket(), frame_size);
-  }
-}
-
-void PeerConnection::handle_output_sent() { scheduler_.release_frames(*stream_); }
 
 void PeerConnection::send_probe() {
   stream_->write_copy(get_object_bytes(FrameHeader{.type = kProbeFrameType}));
@@ -193,7 +179,6 @@ Status PeerConnection::read_frames() {
     }
     if (complete_frame->type != kProbeFrameType) {
       has_activity_ = true;
-      tune_socket(complete_frame->body.size());
       handler_.handle_frame(*this, std::move(*complete_frame));
     }
   }

@@ -3,9 +3,8 @@
 #include <memory>
 #include <optional>
 
-#include "io/frame_scheduler.h"
+#include "io/frame.h"
 #include "io/handshake.h"
-#include "io/socket_tuner.h"
 #include "io/stream.h"
 
 namespace catena {
@@ -34,13 +33,6 @@ class PeerConnection final : public std::enable_shared_from_this<PeerConnection>
   // Closes the socket. The handler is not called again.
   void close();
 
-  // These require an open, authenticated connection.
-  void send_frame(FlowId flow, const FrameHeader& frame, ByteSpan header, const Buffer& first,
-                  const Buffer& second);
-  [[nodiscard]] std::size_t get_queued_bytes() const {
-    return stream_->get_queued_bytes() + scheduler_.get_held_bytes();
-  }
-
   // Makes the connection fail soon if the peer closed it during a partition, which an idle
   // connection would otherwise not notice. Requires an open, authenticated connection.
   void send_probe();
@@ -56,9 +48,7 @@ class PeerConnection final : public std::enable_shared_from_this<PeerConnection>
 
  private:
   void handle_input() override;
-  void handle_output_sent() override;
   void handle_close(const Error& reason) override;
-  void tune_socket(std::size_t frame_size);
   void check_connected();
   void start_handshake_timer();
   Status read_handshake();
@@ -72,8 +62,6 @@ class PeerConnection final : public std::enable_shared_from_this<PeerConnection>
   std::unique_ptr<Handshake> handshake_;
   Timer timer_;
   FrameReader frame_reader_;
-  FrameScheduler scheduler_;
-  SocketTuner tuner_;
   NodeId peer_ = NodeId::kNone;
   Lane lane_ = Lane::kControl;
   bool has_activity_ = true;

@@ -195,20 +195,6 @@ void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
-void limit_unsent_bytes(const FileDescriptor& socket, std::size_t byte_count) {
-  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(byte_count));
-}
-
-std::optional<std::uint32_t> count_repaired_losses(const FileDescriptor& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
-      info.tcpi_retransmits != 0) {
-    return std::nullopt;
-  }
-  return info.tcpi_total_retrans - std::min(info.tcpi_retrans, info.tcpi_total_retrans);
-}
-
 void set_keepalive_delay(const FileDescriptor& socket, Duration delay) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(delay / 1s));
 }

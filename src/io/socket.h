@@ -55,11 +55,6 @@ inline constexpr Duration kIdleKeepaliveDelay = 20s;
 // Makes a TCP connection fail when its peer has acknowledged nothing for `timeout`. An idle
 // connection is probed after kIdleKeepaliveDelay. Has no effect on a Unix socket.
 void set_dead_peer_timeout(const FileDescriptor& socket, Duration timeout);
-// The socket accepts no more output while `byte_count` bytes wait for their first transmission.
-void limit_unsent_bytes(const FileDescriptor& socket, std::size_t byte_count);
-// Returns the connection's retransmitted segments, or nullopt while a retransmission timeout is
-// unanswered.
-std::optional<std::uint32_t> count_repaired_losses(const FileDescriptor& socket);
 // Replaces kIdleKeepaliveDelay. `delay` is a whole number of seconds.
 void set_keepalive_delay(const FileDescriptor& socket, Duration delay);
 

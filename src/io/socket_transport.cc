@@ -32,7 +32,7 @@ struct Link {
   Link(UringLoop& loop, NodeId peer, Lane lane) : peer(peer), lane(lane), timer(loop) {}
 
   [[nodiscard]] std::size_t get_queued_bytes() const {
-    return sender != nullptr ? sender->get_queued_bytes() : unsent.size();
+    return sender != nullptr ? sender->get_stream().get_queued_bytes() : unsent.size();
   }
 
   void close(ConnectionPointer& connection) {
@@ -98,7 +98,6 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
                   .credentials = options.credentials,
                   .incarnation = loop.get_random()},
         force_tls_(options.force_tls),
-        get_flow_(options.get_flow),
         log_budget_(kLogLinesPerSecond, kMaxLogBurst, TimePoint()),
         report_timer_(loop) {}
 
@@ -146,7 +145,11 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
       close_overflowed_link(link);
     } else if (link.sender != nullptr) {
       link.share_connection(identity_.node);
-      link.sender->send_frame(get_flow_(type, header), frame, header, first, second);
+      Stream& stream = link.sender->get_stream();
+      stream.write_copy(get_object_bytes(frame));
+      stream.write_copy(header);
+      stream.write(first);
+      stream.write(second);
     } else if (schedule_dial(link)) {
       link.unsent.append_copy(get_object_bytes(frame));
       link.unsent.append_copy(header);
@@ -370,7 +373,6 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
   UringLoop& loop_;
   NodeIdentity identity_;
   bool force_tls_;
-  decltype(SocketTransportOptions::get_flow) get_flow_;
   TransportHandler* handler_ = nullptr;
   std::optional<SocketAddress> source_address_;
   std::unique_ptr<Listener> listener_;

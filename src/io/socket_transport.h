@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "io/credentials.h"
-#include "io/frame_scheduler.h"
 #include "io/transport.h"
 #include "io/uring_loop.h"
 
@@ -21,10 +20,6 @@ struct SocketTransportOptions {
   // Encrypts loopback connections too. Off because they never leave the machine and TLS costs CPU
   // per byte. Turn it on to measure or test TLS on one machine (journal/node-authentication.md).
   bool force_tls = false;
-  // Relaxes the order of a connection: a message may overtake the large ones of another flow.
-  FlowId (*get_flow)(MessageType type, ByteSpan header) = [](MessageType, ByteSpan) {
-    return kDefaultFlow;
-  };
 };
 
 // The production Transport, over TCP.

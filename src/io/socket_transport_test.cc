@@ -107,29 +107,6 @@ TEST_P(SocketTransportTest, DeliversMessagesOfEverySizeInOrder) {
   EXPECT_THAT(gateway->messages, ElementsAre("reply"));
 }
 
-TEST_P(SocketTransportTest, SmallMessageOvertakesOnlyTheLargeOnesOfOtherFlows) {
-  const auto server = start_node(kFirstServer);
-  SocketTransportOptions options = make_options(kGateway);
-  options.get_flow = [](MessageType, ByteSpan header) { return static_cast<FlowId>(header[0]); };
-  const auto gateway = start_node(options);
-  gateway->set_address(kFirstServer, *server);
-  gateway->send(kFirstServer, "connect");
-  ASSERT_TRUE(wait_for_messages(*server, 1));
-  server->messages.clear();
-
-  const std::string padding(256 * kKiB, ' ');
-  for (const std::string& text : {"a1" + padding, "a2" + padding, "a3" + padding, std::string("a4"),
-                                  "b1" + padding, std::string("c1")}) {
-    gateway->send(kFirstServer, text);
-  }
-  EXPECT_GT(gateway->transport->get_queued_bytes(kFirstServer, Lane::kData), 4 * padding.size());
-  ASSERT_TRUE(wait_for_messages(*server, 6));
-  for (std::string& message : server->messages) {
-    message.resize(2);
-  }
-  EXPECT_THAT(server->messages, ElementsAre("a1", "c1", "a2", "b1", "a3", "a4"));
-}
-
 TEST_P(SocketTransportTest, SimultaneousDialsLoseNothing) {
   const auto first = start_node(kFirstServer);
   const auto second = start_node(kSecondServer);

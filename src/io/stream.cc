@@ -192,7 +192,7 @@ void Stream::discard_socket_input() {
 
 bool Stream::read_socket() {
   ByteQueue& input = connection_.input;
-  if (awaited_length_ >= kLargeInputSize && awaited_length_ > input.size()) {
+  if (!connection_.tls && awaited_length_ >= kLargeInputSize && awaited_length_ > input.size()) {
     return read_into_large_buffer();
   }
   const Buffer& buffer = get_receive_buffer();
@@ -207,17 +207,13 @@ bool Stream::read_socket() {
     return true;
   }
   const std::size_t previous_size = input.size();
-  finish_decryption(connection_.tls->decrypt(received, input, connection_.output));
-  return input.size() > previous_size;
-}
-
-void Stream::finish_decryption(Status status) {
-  if (!status) {
+  if (Status status = connection_.tls->decrypt(received, input, connection_.output); !status) {
     input_end_ = std::move(status.error());
   }
   if (get_queued_bytes() > 0) {
     schedule_flush();
   }
+  return input.size() > previous_size;
 }
 
 // Keeps the whole input as one segment at the start of large_buffer_.
@@ -231,20 +227,9 @@ bool Stream::read_into_large_buffer() {
   } else {
     input.discard(previous_size);
   }
-  std::span<std::byte> space = large_buffer_.get_bytes().subspan(previous_size);
-  if (!connection_.tls) {
-    input.append(large_buffer_.slice(0, previous_size + receive_bytes(space)));
-    return input.size() > previous_size;
-  }
-  // The plaintext beyond `space` is copied again, so only its last record is received with it.
-  const std::span<std::byte> records = get_receive_buffer().get_bytes().first(
-      std::min<std::size_t>(receive_size_, space.size() + SSL3_RT_MAX_PLAIN_LENGTH));
-  ByteQueue excess;
-  finish_decryption(connection_.tls->decrypt_into(records.first(receive_bytes(records)), space,
-                                                  excess, connection_.output));
-  input.append(large_buffer_.slice(0, large_buffer_.size() - space.size()));
-  input.append(excess.take(excess.size()));
-  return input.size() > previous_size;
+  const std::size_t length = receive_bytes(large_buffer_.get_bytes().subspan(previous_size));
+  input.append(large_buffer_.slice(0, previous_size + length));
+  return length > 0;
 }
 
 std::size_t Stream::receive_bytes(std::span<std::byte> destination) {

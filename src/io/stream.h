@@ -102,7 +102,6 @@ class Stream {
   // Each returns whether it added input.
   bool read_socket();
   bool read_into_large_buffer();
-  void finish_decryption(Status status);
   std::size_t receive_bytes(std::span<std::byte> destination);
   ByteQueue& get_write_queue();
   void schedule_flush();

@@ -89,21 +89,6 @@ Status TlsSession::decrypt(ByteSpan received, ByteQueue& plaintext, ByteQueue& o
   return result > 0 ? Status() : check_result(result);
 }
 
-Status TlsSession::decrypt_into(ByteSpan received, std::span<std::byte>& space,
-                                ByteQueue& plaintext, ByteQueue& output) {
-  start_call(output);
-  received_ = received;
-  while (!space.empty()) {
-    const int result = SSL_read(ssl_.get(), space.data(), static_cast<int>(space.size()));
-    if (result <= 0) {
-      received_ = {};
-      return check_result(result);
-    }
-    space = space.subspan(result);
-  }
-  return decrypt(received_, plaintext, output);
-}
-
 Status TlsSession::encrypt(ByteQueue& plaintext, ByteQueue& output) {
   if (has_failed_) {
     return {};

@@ -38,9 +38,6 @@ class TlsSession {
   // Consumes all of `received` and appends the decrypted bytes to `plaintext`. Also fails at
   // the peer's close_notify.
   Status decrypt(ByteSpan received, ByteQueue& plaintext, ByteQueue& output);
-  // The same, but first fills `space`, and removes the filled bytes from that span.
-  Status decrypt_into(ByteSpan received, std::span<std::byte>& space, ByteQueue& plaintext,
-                      ByteQueue& output);
   // Consumes all of `plaintext`, or nothing while the handshake is incomplete.
   Status encrypt(ByteQueue& plaintext, ByteQueue& output);
   // Sends close_notify, once. No plaintext may follow.

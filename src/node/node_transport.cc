@@ -2,12 +2,9 @@
 
 #include <absl/strings/str_split.h>
 
-#include <cstring>
-
 #include "base/assign_or_return.h"
 #include "base/file.h"
 #include "io/certificate_expiry.h"
-#include "wire/message_type.h"
 
 namespace catena {
 namespace {
@@ -22,18 +19,6 @@ Result<Credentials> parse_credentials(std::uint64_t cluster_id, const std::strin
     CATENA_ASSIGN_OR_RETURN(credentials.alternate_secret, parse_secret(lines.second));
   }
   return credentials;
-}
-
-// The messages that carry guest data, and Progress, which must follow its records, start with their
-// volume. The protocol needs no order between them and any other message.
-FlowId get_volume_flow(MessageType type, ByteSpan header) {
-  VolumeId volume = kDefaultFlow;
-  if ((type == MessageType::kWriteRequest || type == MessageType::kReadReply ||
-       type == MessageType::kAppend || type == MessageType::kProgress) &&
-      header.size() >= sizeof(volume)) {
-    std::memcpy(&volume, header.data(), sizeof(volume));
-  }
-  return volume;
 }
 
 }  // namespace
@@ -52,8 +37,7 @@ Result<std::unique_ptr<SocketTransport>> create_node_transport(UringLoop& loop,
       .node = make_node_id(get_role(config.id), get_number(config.id), shard),
       .credentials = *credentials,
       .address = config.listen_address.empty() ? config.source_host : config.listen_address,
-      .force_tls = config.force_tls,
-      .get_flow = get_volume_flow};
+      .force_tls = config.force_tls};
   CATENA_ASSIGN_OR_RETURN(auto transport, SocketTransport::create(loop, options));
   for (const ConfigReplica& replica : config.config_replicas) {
     transport->set_address(replica.id, replica.address);

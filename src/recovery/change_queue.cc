@@ -103,7 +103,7 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
     in_flight_window_bytes_ -= is_expired ? entry.second.window_bytes : 0;
     return is_expired;
   });
-  window_.update_rate();
+  window_.begin_round(is_limited_);
   if (!zone_.settings.is_paused && zone_.now >= next_admission_time_) {
     admit_new_copies();
   }
@@ -119,6 +119,7 @@ std::vector<ChainRequest> ChangeQueue::schedule() {
       }
     }
   }
+  is_limited_ = !has_capacity();
   return std::exchange(requests_, {});
 }
 
@@ -286,9 +287,7 @@ void ChangeQueue::request_change(Volume& volume, PlannedChain members, ChangeRea
   changes_.erase(volume.id);
   finish_change(volume.id);
   in_flight_[volume.id] = {.start_time = zone_.now};
-  // A move for space is as urgent as a copy.
-  window_.record_start(volume.copy_count >= kCopyCount && !volume.is_moving_for_space() &&
-                       (volume.has_move() || volume.needs_reordering()));
+  window_.record_start();
   zone_.set_changing(volume, true);
 }
 

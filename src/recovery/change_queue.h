@@ -21,13 +21,8 @@ namespace catena::recovery {
 // only shortly before there is bandwidth for it.
 class ChangeQueue {
  public:
-  ChangeQueue(Zone& zone, Placement& placement, HoldDown& hold_down, const CopyQueue& copies,
-              ChangeWindow& window)
-      : zone_(zone),
-        placement_(placement),
-        hold_down_(hold_down),
-        copies_(copies),
-        window_(window) {}
+  ChangeQueue(Zone& zone, Placement& placement, HoldDown& hold_down, const CopyQueue& copies)
+      : zone_(zone), placement_(placement), hold_down_(hold_down), copies_(copies) {}
 
   void update_volume(const Volume& volume, const VolumePlan& plan);
   void remove_volume(VolumeId id);
@@ -35,6 +30,7 @@ class ChangeQueue {
   void finish_change(VolumeId id);
   // Queues the blocked volumes for which a server may now have space.
   void retry_blocked_volumes();
+  void add_latency_sample(Duration latency) { window_.add_latency_sample(latency); }
   std::vector<ChainRequest> schedule();
 
   [[nodiscard]] const BlockedVolumes& get_blocked_volumes() const { return blocked_volumes_; }
@@ -64,8 +60,9 @@ class ChangeQueue {
   Placement& placement_;
   HoldDown& hold_down_;
   const CopyQueue& copies_;
-  ChangeWindow& window_;
 
+  ChangeWindow window_{zone_};
+  bool is_limited_ = false;  // The last call to schedule has used up the window.
   VolumeQueue changes_;
   VolumeQueue new_copies_;
   BlockedVolumes blocked_volumes_;

@@ -1,8 +1,7 @@
 #include "recovery/change_window.h"
 
 #include <algorithm>
-#include <cmath>
-#include <numbers>
+#include <limits>
 
 namespace catena::recovery {
 namespace {
@@ -13,11 +12,12 @@ constexpr double kRunningChangesPerServer = 4;
 // The longest that a change is expected to count as running.
 constexpr double kChangeSeconds = 1;
 
-// A server returns to its chains over this time for each replica, up to the maximum.
-constexpr Duration kRejoinInterval = 25ms;
-constexpr Duration kMaxReturnDuration = 5s;
-// A move or reordering restores no copy, so its change counts this many times.
-constexpr double kMoveCost = 4;
+// Changes per second. With 200 replicas on each server, every chain can change in under 6 s.
+constexpr double kMaxRatePerServer = 12;
+constexpr double kUnlimitedRate = std::numeric_limits<double>::infinity();
+// Per period of the GuestLatencyMonitor.
+constexpr double kIncreaseFactor = 1.25;
+constexpr double kDecreaseFactor = 0.5;
 // Covers the late calls of a busy leader.
 constexpr Duration kBurstDuration = 100ms;
 
@@ -32,25 +32,22 @@ double get_running_limit(const Zone& zone) {
              : std::min(kRunningChangesPerServer * get_server_count(zone), max_limit);
 }
 
-double get_start_rate(const Zone& zone) {
+double get_min_rate(const Zone& zone) {
   return static_cast<double>(zone.settings.chain_changes_per_minute) * get_server_count(zone) /
          to_seconds(1min);
 }
 
-// Returns a value in [0, 1). Multiples of an irrational number are spread evenly modulo 1.
-double get_pair_fraction(ServerIndex joining_server, ServerIndex head) {
-  return std::fmod((head * std::numbers::phi) + (joining_server * std::numbers::sqrt2), 1);
-}
-
 }  // namespace
 
-ChangeWindow::ChangeWindow(const Zone& zone) : zone_(zone), starts_(0, 0, zone.now) {
-  update_rate();
+ChangeWindow::ChangeWindow(const Zone& zone)
+    : zone_(zone),
+      rate_(kUnlimitedRate),
+      starts_(0, kMaxRatePerServer * kMinServerCount * to_seconds(kBurstDuration), zone.now) {
   starts_.fill();
 }
 
 double ChangeWindow::get_required_rate(const Zone& zone) {
-  return std::min(get_start_rate(zone), get_running_limit(zone) / kChangeSeconds);
+  return std::min(get_min_rate(zone), get_running_limit(zone) / kChangeSeconds);
 }
 
 bool ChangeWindow::has_capacity(std::size_t running_count) const {
@@ -61,40 +58,20 @@ bool ChangeWindow::may_run(std::size_t running_count) const {
   return static_cast<double>(running_count) < get_running_limit(zone_);
 }
 
-// Volumes with the same head and joining server get the same time, so that they form a batch.
-TimePoint ChangeWindow::get_rejoin_time(const Volume& volume, const ReplicaList& members) const {
-  TimePoint time = zone_.now;
-  if (volume.copy_count < kMinMemberCount || zone_.settings.is_reflex_enabled) {
-    return time;
+void ChangeWindow::begin_round(bool has_backlog) {
+  using Level = GuestLatencyMonitor::Level;
+  const std::optional<Level> level =
+      guest_latency_.finish_period(zone_.now, !has_backlog, zone_.get_servers().size());
+  if (level == Level::kNoLoad) {
+    rate_ = kUnlimitedRate;
+  } else if (level) {
+    // A rate that has not been used says nothing about its effect.
+    rate_ *= level == Level::kNormal && has_backlog ? kIncreaseFactor : kDecreaseFactor;
   }
-  for (const Replica* replica : members) {
-    const Server& server = zone_.get_server(replica->server);
-    const auto entry = return_times_.find(server.view.id);
-    if (!replica->is_member() && entry != return_times_.end()) {
-      const Duration duration =
-          std::min(kRejoinInterval * std::ssize(server.volumes), kMaxReturnDuration);
-      const double fraction = get_pair_fraction(server.index, volume.replicas.front().server);
-      time = std::max(time, entry->second + from_seconds(fraction * to_seconds(duration)));
-    }
-  }
-  return time;
-}
-
-void ChangeWindow::update_server(const ServerView& server) {
-  if (server.is_reachable && !server.is_held_down) {
-    return_times_.try_emplace(server.id, zone_.now);
-  } else {
-    return_times_.erase(server.id);
-  }
-}
-
-void ChangeWindow::record_start(bool is_move) {
-  starts_.consume(is_move ? kMoveCost : 1, zone_.now);
-}
-
-void ChangeWindow::update_rate() {
-  const double rate = get_start_rate(zone_);
-  starts_.set_rate(rate, std::max(rate * to_seconds(kBurstDuration), 1.0), zone_.now);
+  const double min_rate = get_min_rate(zone_);
+  const double max_rate = std::max(kMaxRatePerServer * get_server_count(zone_), min_rate);
+  rate_ = std::clamp(rate_, min_rate, max_rate);
+  starts_.set_rate(rate_, std::max(rate_ * to_seconds(kBurstDuration), 1.0), zone_.now);
 }
 
 }  // namespace catena::recovery

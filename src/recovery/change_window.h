@@ -1,38 +1,36 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 
 #include "base/token_bucket.h"
-#include "recovery/planner.h"
+#include "recovery/guest_latency.h"
 #include "recovery/zone.h"
 
 namespace catena::recovery {
 
 // Paces the changes of chains without waiting I/O, whose messages and syncs compete with guests'.
-// They start at a fixed rate, spread evenly over the servers (journal/recovery-pacing.md).
+// They start at the rate that the heal deadline assumes, and faster while the latency of guests'
+// writes stays normal (journal/recovery-pacing.md).
 class ChangeWindow {
  public:
   explicit ChangeWindow(const Zone& zone);
 
-  // Returns the changes per second that the heal deadline may assume.
+  // Returns the changes per second that finish however guests' latency develops.
   static double get_required_rate(const Zone& zone);
   // Returns whether a batch of changes may start. The rest of a batch needs only may_run.
   [[nodiscard]] bool has_capacity(std::size_t running_count) const;
   [[nodiscard]] bool may_run(std::size_t running_count) const;
-  // Returns the earliest time at which the retained replicas among `members` join `volume`.
-  [[nodiscard]] TimePoint get_rejoin_time(const Volume& volume, const ReplicaList& members) const;
 
-  void update_server(const ServerView& server);
-  // Call it before each round of starts.
-  void update_rate();
-  void record_start(bool is_move);
+  void add_latency_sample(Duration latency) { guest_latency_.add_sample(latency); }
+  // Call it before each round of starts. `has_backlog` means that changes wait for this window.
+  void begin_round(bool has_backlog);
+  void record_start() { starts_.consume(1, zone_.now); }
 
  private:
   const Zone& zone_;
+  GuestLatencyMonitor guest_latency_;
+  double rate_;  // Changes per second. Each round bounds it by the zone's size and settings.
   TokenBucket starts_;
-  absl::flat_hash_map<NodeId, TimePoint> return_times_;  // Of the servers that may join chains.
 };
 
 }  // namespace catena::recovery

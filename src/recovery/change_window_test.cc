@@ -2,84 +2,117 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
+#include <functional>
 
 namespace catena::recovery {
 namespace {
 
-constexpr std::uint32_t kServerCount = 100;
+constexpr int kServerCount = 100;
+constexpr double kRequiredRate = 125;
+constexpr double kMaxRate = 1200;
+constexpr Duration kRoundInterval = 20ms;
+constexpr int kSamplesPerRound = 8;
 
 class ChangeWindowTest : public testing::Test {
  protected:
+  // Returns the latency of guests at a rate of changes, or 0 if no guest writes.
+  using LatencyModel = std::function<Duration(double rate)>;
+
   ChangeWindowTest() {
-    for (std::uint32_t number = 0; number < kServerCount; ++number) {
+    for (std::uint32_t number = 1; number <= kServerCount; ++number) {
       zone_.update_server({.id = make_node_id(Role::kStorage, number)});
     }
   }
 
   // Returns the changes that start per second.
-  double measure_start_rate(bool is_move = false) {
-    constexpr Duration kDuration = 10s;
-    int count = 0;
-    for (const TimePoint end = zone_.now + kDuration; zone_.now < end; zone_.now += 20ms) {
-      for (window_.update_rate(); window_.has_capacity(0); ++count) {
-        window_.record_start(is_move);
+  double run_rounds(Duration duration, bool has_backlog, const LatencyModel& get_latency) {
+    int total_count = 0;
+    for (const TimePoint end = zone_.now + duration; zone_.now < end; zone_.now += kRoundInterval) {
+      int count = 0;
+      for (window_.begin_round(has_backlog); has_backlog && window_.has_capacity(0); ++count) {
+        window_.record_start();
       }
+      const Duration latency = get_latency(count / to_seconds(kRoundInterval));
+      for (int index = 0; index < kSamplesPerRound && latency > 0ns; ++index) {
+        window_.add_latency_sample(latency);
+      }
+      total_count += count;
     }
-    return count / to_seconds(kDuration);
+    return total_count / to_seconds(duration);
   }
 
-  // Returns the delay of server 0's rejoin of a chain with `head` and `copy_count` full members.
-  Duration get_rejoin_delay(ServerIndex head, std::uint8_t copy_count) {
-    Volume volume;
-    volume.copy_count = copy_count;
-    volume.replicas.resize(2);
-    volume.replicas[0].server = head;
-    volume.replicas[1].server = 0;
-    volume.replicas[1].role = ReplicaRole::kRetained;
-    return window_.get_rejoin_time(volume, {&volume.replicas[1]}) - zone_.now;
+  static LatencyModel make_constant(Duration latency) {
+    return [latency](double /*rate*/) { return latency; };
   }
 
   Zone zone_{{}, TimePoint()};
   ChangeWindow window_{zone_};
 };
 
-TEST_F(ChangeWindowTest, RateFollowsTheSettingAndTheServerCount) {
-  for (const int rate_per_server : {1, 4, 20}) {
-    zone_.settings.chain_changes_per_minute = 60UL * rate_per_server;
-    EXPECT_NEAR(measure_start_rate() / (rate_per_server * kServerCount), 1, 0.02);
+TEST_F(ChangeWindowTest, StartsAtTheHighestRateWithoutGuests) {
+  run_rounds(5s, false, make_constant(0ms));
+  EXPECT_NEAR(run_rounds(10s, true, make_constant(0ms)), kMaxRate, 15);
+}
+
+TEST_F(ChangeWindowTest, StartsAtTheRequiredRateAndAcceleratesWhileLatencyIsNormal) {
+  run_rounds(5s, false, make_constant(2ms));
+  EXPECT_LT(run_rounds(500ms, true, make_constant(2ms)), 2 * kRequiredRate);
+  run_rounds(3s, true, make_constant(2ms));
+  EXPECT_NEAR(run_rounds(10s, true, make_constant(2ms)), kMaxRate, 1);
+}
+
+TEST_F(ChangeWindowTest, KeepsTheRequiredRateHoweverLongLatencyIsElevated) {
+  run_rounds(5s, false, make_constant(2ms));
+  EXPECT_NEAR(run_rounds(300s, true, make_constant(3ms)), kRequiredRate, 1);
+  EXPECT_EQ(ChangeWindow::get_required_rate(zone_), kRequiredRate);
+
+  zone_.settings.chain_changes_per_minute = 6000;
+  EXPECT_NEAR(run_rounds(10s, true, make_constant(3ms)), 10'000, 20);
+}
+
+TEST_F(ChangeWindowTest, StaysBelowTheRateThatRaisesLatency) {
+  const auto get_latency = [](double rate) { return rate > 600 ? 10ms : 2ms; };
+  run_rounds(5s, false, get_latency);
+  const double rate = run_rounds(60s, true, get_latency);
+  EXPECT_GT(rate, 350);
+  EXPECT_LT(rate, 600);
+}
+
+TEST_F(ChangeWindowTest, KeepsTheRequiredRateWithoutABaseline) {
+  run_rounds(2s, true, make_constant(2ms));
+  run_rounds(2s, true, make_constant(2ms));
+  EXPECT_NEAR(run_rounds(10s, true, make_constant(2ms)), kRequiredRate, 1);
+}
+
+TEST_F(ChangeWindowTest, ShortDisturbanceDoesNotRaiseTheBaseline) {
+  run_rounds(20s, false, make_constant(2ms));
+  run_rounds(5s, false, make_constant(50ms));
+  EXPECT_NEAR(run_rounds(20s, true, make_constant(3ms)), kRequiredRate, 2);
+}
+
+TEST(SmallZoneChangeWindowTest, FewSamplesSufficeToKeepTheRequiredRate) {
+  Zone zone({}, TimePoint());
+  for (std::uint32_t number = 1; number <= 8; ++number) {
+    zone.update_server({.id = make_node_id(Role::kStorage, number)});
   }
+  ChangeWindow window(zone);
+  int start_count = 0;
+  for (; zone.now < TimePoint(20s); zone.now += 100ms) {
+    const bool has_backlog = zone.now >= TimePoint(10s);
+    window.add_latency_sample(has_backlog ? 6ms : 1ms);
+    for (window.begin_round(has_backlog); has_backlog && window.has_capacity(0); ++start_count) {
+      window.record_start();
+    }
+  }
+  EXPECT_NEAR(start_count, 500, 10);
 }
 
-TEST_F(ChangeWindowTest, MovesGetAQuarterOfTheRate) {
-  EXPECT_NEAR(measure_start_rate(true), 100, 2);
-}
-
-TEST_F(ChangeWindowTest, RunningChangesAreLimited) {
+TEST_F(ChangeWindowTest, LimitsRunningChangesByServerCountAndSetting) {
   EXPECT_TRUE(window_.has_capacity(399));
   EXPECT_FALSE(window_.has_capacity(400));
   zone_.settings.max_chain_changes = 8;
-  EXPECT_FALSE(window_.may_run(8));
+  EXPECT_FALSE(window_.has_capacity(8));
   EXPECT_EQ(ChangeWindow::get_required_rate(zone_), 8);
-}
-
-TEST_F(ChangeWindowTest, ServerReturnsEvenlyOverFiveSecondsExceptToVolumesWithOneCopy) {
-  Server& server = zone_.get_server(0);
-  for (VolumeId id = 1; id <= 1000; ++id) {
-    server.volumes.insert(server.volumes.end(), id);
-  }
-  window_.update_server({.id = server.view.id, .is_reachable = true, .is_held_down = true});
-  zone_.now += 1min;
-  window_.update_server({.id = server.view.id, .is_reachable = true});
-
-  std::array<int, 5> counts_by_second{};
-  for (ServerIndex head = 1; head < kServerCount; ++head) {
-    ++counts_by_second.at(get_rejoin_delay(head, 2) / 1s);
-    EXPECT_EQ(get_rejoin_delay(head, 1), 0s);
-  }
-  for (const int count : counts_by_second) {
-    EXPECT_NEAR(count, 20, 2);
-  }
 }
 
 }  // namespace

@@ -206,17 +206,6 @@ bool is_merge_stuck(const Zone& zone, const Volume& volume, const VolumePlan& pl
   return has_failed && uncovered.empty();
 }
 
-// Of two slow members only one can leave, so the other needs a replacement first. The one that has
-// left stays awaited: it displaces the new copy if it recovers earlier.
-bool needs_slow_member_replacement(const Zone& zone, const VolumePlan& plan) {
-  const auto is_slow = [&](const Replica* replica) {
-    const ServerView& view = zone.get_server(replica->server).view;
-    return view.is_reachable && view.is_slow;
-  };
-  return plan.targets.size() < kCopyCount && std::ranges::any_of(plan.awaited, is_slow) &&
-         std::ranges::any_of(plan.targets, is_slow);
-}
-
 std::size_t count_new_copies(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
   if (volume.copy_count == 0) {
     return is_merge_stuck(zone, volume, plan) ? 1 : 0;
@@ -234,8 +223,7 @@ std::size_t count_new_copies(const Zone& zone, const Volume& volume, const Volum
   // A replica is deleted only beside two full members.
   const bool needs_second_copy = is_single_copy_overdue || (volume.is_moving_for_space() &&
                                                             plan.targets.size() < kMinMemberCount);
-  return std::max<std::size_t>(
-      deficit, needs_second_copy || needs_slow_member_replacement(zone, plan) ? 1 : 0);
+  return std::max<std::size_t>(deficit, needs_second_copy ? 1 : 0);
 }
 
 // Implements the condition for deleting a replica of a live volume: two members of the active

@@ -101,8 +101,7 @@ class RecoveryScheduler::Implementation {
   recovery::Placement placement;
   recovery::HoldDown hold_down{zone};
   recovery::CopyQueue copies;
-  recovery::ChangeWindow change_window{zone};
-  recovery::ChangeQueue changes{zone, placement, hold_down, copies, change_window};
+  recovery::ChangeQueue changes{zone, placement, hold_down, copies};
   recovery::HealDeadline deadline{zone, hold_down, copies, changes.get_blocked_volumes()};
   absl::btree_set<VolumeId> damaged_volumes;
 
@@ -168,9 +167,6 @@ class RecoveryScheduler::Implementation {
                                                    const VolumePlan& plan) const {
     const auto retry = retries_.find(volume.id);
     const TimePoint time = retry != retries_.end() ? retry->second.time : zone.now;
-    if (plan.change == ChangeReason::kRejoin) {
-      return std::max(time, change_window.get_rejoin_time(volume, plan.members));
-    }
     return plan.change == ChangeReason::kReactivate
                ? std::max(time, volume.epoch_time + kActivationDelay)
                : time;
@@ -276,7 +272,10 @@ bool RecoveryScheduler::is_plain_retry_enabled() const {
 void RecoveryScheduler::update_server(const ServerView& server, TimePoint now) {
   implementation_->zone.now = now;
   implementation_->zone.update_server(server);
-  implementation_->change_window.update_server(server);
+}
+
+void RecoveryScheduler::add_latency_sample(Duration latency) {
+  implementation_->changes.add_latency_sample(latency);
 }
 
 void RecoveryScheduler::replace_inventory(

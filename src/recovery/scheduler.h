@@ -35,6 +35,8 @@ class RecoveryScheduler {
   // Adds or updates a server. Cheap enough for every heartbeat. A server that a volume names and
   // that was never reported counts as unreachable.
   void update_server(const ServerView& server, TimePoint now);
+  // Takes Heartbeat.hop_latency_ns.
+  void add_latency_sample(Duration latency);
   // Replaces all statuses of `server`. Call it on each registration, before update_server.
   void replace_inventory(NodeId server,
                          const google::protobuf::RepeatedPtrField<proto::ReplicaStatus>& replicas);

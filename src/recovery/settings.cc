@@ -49,7 +49,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"recovery.max_chain_changes", &RecoverySettings::max_chain_changes,
      "Most concurrent changes to chains that have no waiting I/O"},
     {"recovery.chain_changes_per_minute", &RecoverySettings::chain_changes_per_minute,
-     "Such changes for each server of the zone"},
+     "Such changes for each server of the zone, even if they raise the latency of guests"},
     {"recovery.max_neighbors", &RecoverySettings::max_neighbors,
      "Number of servers with which one server should share chains"},
     {"recovery.paused", &RecoverySettings::is_paused, "Stops all copies and scrubs"},

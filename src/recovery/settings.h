@@ -24,8 +24,8 @@ struct RecoverySettings {
   Duration scrub_interval = 14 * 24h;  // 0 disables the periodic scrub.
 
   std::uint64_t max_chain_changes = 4096;  // In flight, to chains without waiting I/O.
-  // Such changes for each server of the zone. With 200 replicas each, all chains need 17 s.
-  std::uint64_t chain_changes_per_minute = 240;
+  // Such changes for each server of the zone. More start while guests' latency stays normal.
+  std::uint64_t chain_changes_per_minute = 75;
   std::uint64_t max_neighbors = 64;
   bool is_paused = false;
   bool is_rebalance_enabled = true;

@@ -42,7 +42,6 @@ struct ServerView {
   bool is_draining = false;
   bool is_in_maintenance = false;  // Not replaced while unreachable, and gets no new replica.
   bool is_held_down = false;       // Flapping, slow or stopping: joins no chain for now.
-  bool is_slow = false;  // Held down for a slowness that has lasted for seconds, or has recurred.
 };
 
 struct PlannedMember {

@@ -15,8 +15,7 @@ namespace {
 
 auto get_state(const ServerView& view) {
   return std::tie(view.disk_id, view.is_reachable, view.is_lost, view.is_draining,
-                  view.is_in_maintenance, view.is_held_down, view.is_slow, view.row, view.rack,
-                  view.host);
+                  view.is_in_maintenance, view.is_held_down, view.row, view.rack, view.host);
 }
 
 std::uint64_t get_usable_capacity(const ServerView& view) {
@@ -28,7 +27,7 @@ void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
   replica.sequence = status.sequence();
   replica.prepared_epoch = status.prepared_epoch();
   replica.active_epoch = status.active_epoch();
-  replica.known_epoch = get_log_position(status).known_epoch;
+  replica.known_epoch = std::max(status.previous_epoch(), status.activated_epoch());
   replica.commit_index = status.commit_index();
   replica.used_bytes = status.used_bytes();
   replica.written_bytes = status.written_bytes();

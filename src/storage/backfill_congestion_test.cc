@@ -1,12 +1,92 @@
 #include <gtest/gtest.h>
 
+#include "chain/backfill_window.h"
 #include "storage/testing/scripted_chain.h"
 #include "wire/codec.h"
 
 namespace catena {
 namespace {
 
-// Every echo reports a credit of 0, so almost nothing is added to the required rate.
+// A window whose replies and probes cross one FIFO link.
+class BackfillWindowTest : public testing::Test {
+ protected:
+  BackfillWindowTest() {
+    network_.set_send_observer([this](const sim::Message& message) {
+      const TimePoint now = loop_.get_time();
+      const Duration delay = std::max<Duration>(link_free_time_ - now, 0ns);
+      link_free_time_ = now + delay + from_seconds(kReplyBytes / link_rate_);
+      longest_queue_ = std::max(longest_queue_, delay);
+      proto::BackfillProbe reply = parse_protobuf<proto::BackfillProbe>(message.body).value();
+      reply.set_is_disk_slow(is_receiver_slow_);
+      if (is_receiver_alive_) {
+        loop_.start_timer(link_free_time_ - now + kRoundTrip, [this, reply] {
+          window_.handle_message(receiver_, MessageType::kBackfillProbeReply,
+                                 Buffer::copy_from(to_bytes(reply.SerializeAsString())));
+        });
+      }
+    });
+  }
+
+  void send_replies() {
+    while (window_.is_open()) {
+      sent_bytes_ += kReplyBytes;
+      window_.record_reply(receiver_, kReplyBytes);
+    }
+  }
+
+  // Returns the share of the link that was used in one second, after one to adapt.
+  double measure_utilization() {
+    send_replies();
+    world_.run_for(1s);
+    sent_bytes_ = 0;
+    longest_queue_ = 0ns;
+    world_.run_for(1s);
+    return sent_bytes_ / link_rate_;
+  }
+
+  static constexpr double kReplyBytes = kBlockSize;
+  static constexpr Duration kRoundTrip = 1ms;
+
+  const NodeId receiver_ = ScriptedChain::get_node(1);
+  sim::World world_{1};
+  sim::Network network_{world_};
+  sim::Process process_{network_, ScriptedChain::get_node(0)};
+  EventLoop& loop_ = process_.get_loop();
+  BackfillWindow window_{loop_, process_.get_transport(), [this] { send_replies(); }};
+  double link_rate_ = 100.0 * kMiB;
+  bool is_receiver_slow_ = false;
+  bool is_receiver_alive_ = true;
+  TimePoint link_free_time_;
+  Duration longest_queue_{};
+  double sent_bytes_ = 0;
+};
+
+TEST_F(BackfillWindowTest, UsesTheLinkWithAShortQueueAlsoAfterItSlowsDown) {
+  EXPECT_GT(measure_utilization(), 0.9);
+  EXPECT_LT(longest_queue_, 2ms);
+  link_rate_ /= 10;
+  EXPECT_GT(measure_utilization(), 0.8);
+  EXPECT_LT(longest_queue_, 2ms);
+}
+
+TEST_F(BackfillWindowTest, YieldsToASlowDiskAtEitherEnd) {
+  is_receiver_slow_ = true;
+  EXPECT_LT(measure_utilization(), 0.01);
+  is_receiver_slow_ = false;
+  window_.set_disk_slow(true);
+  EXPECT_EQ(measure_utilization(), 0);
+  window_.set_disk_slow(false);
+  EXPECT_GT(measure_utilization(), 0.9);
+}
+
+TEST_F(BackfillWindowTest, ReopensAfterLostProbes) {
+  is_receiver_alive_ = false;
+  EXPECT_LT(measure_utilization(), 0.01);
+  is_receiver_alive_ = true;
+  EXPECT_GT(measure_utilization(), 0.9);
+}
+
+// Every probe is late, so the window adds almost nothing to the required rate.
 TEST(BackfillCongestionTest, CongestedSourceSendsAtTheRequiredRate) {
   constexpr std::uint64_t kRequiredRate = 512 * kKiB;
   constexpr std::uint64_t kBlockCount = 900;
@@ -19,12 +99,7 @@ TEST(BackfillCongestionTest, CongestedSourceSendsAtTheRequiredRate) {
   chain.change_chain({0, 1, 3});
   chain.get_network().set_send_observer([&](const sim::Message& message) {
     if (message.type == MessageType::kBackfillProbeReply) {
-      proto::BackfillProbe echo = parse_protobuf<proto::BackfillProbe>(message.body).value();
-      echo.clear_credit_bytes();
-      // Clears the value bits of the varint that follows the id and one tag.
-      for (std::byte& byte : message.body.get_bytes().subspan(echo.ByteSizeLong() + 1)) {
-        byte &= std::byte{0x80};
-      }
+      chain.get_network().get_options() = {10ms, 11ms};
     }
   });
 

@@ -6,11 +6,13 @@
 #include <utility>
 
 #include "wire/codec.h"
-#include "wire/heartbeat.h"
 
 namespace catena {
 namespace {
 
+constexpr int kHeartbeatsPerTimeout = 4;
+// Heartbeats also carry stall reports and free space, which a long failure timeout must not delay.
+constexpr Duration kMaxHeartbeatInterval = 250ms;
 constexpr Duration kEarlyHeartbeatInterval = 1s;
 // After this many intervals of silence from the leader, heartbeats go to every config replica.
 constexpr double kLeaderTimeoutIntervals = 2.4;
@@ -29,7 +31,8 @@ ConfigLink::ConfigLink(EventLoop& loop, Transport& transport, const StorageOptio
       options_(options),
       listener_(listener),
       incarnation_(loop.get_random() | 1U),
-      heartbeat_interval_(get_heartbeat_interval(options.failure_timeout)),
+      heartbeat_interval_(
+          std::min(options.failure_timeout / kHeartbeatsPerTimeout, kMaxHeartbeatInterval)),
       heartbeat_timer_(loop),
       registration_timer_(loop) {
   schedule_heartbeat(0ns);
@@ -123,13 +126,10 @@ void ConfigLink::send_to_leader(MessageType type, const google::protobuf::Messag
 bool ConfigLink::has_leader() const { return loop_.get_time() < leader_deadline_; }
 
 void ConfigLink::schedule_heartbeat(Duration delay) {
-  heartbeat_timer_.start(delay, [this, delay, due_time = loop_.get_time() + delay] {
+  heartbeat_timer_.start(delay, [this, due_time = loop_.get_time() + delay] {
     response_delay_ = std::max(response_delay_, loop_.get_time() - due_time);
     send_heartbeat();
-    // With random phases, a cut makes some heartbeats overdue at once.
-    schedule_heartbeat(delay > 0ns
-                           ? heartbeat_interval_
-                           : Duration(1 + (loop_.get_random() % heartbeat_interval_.count())));
+    schedule_heartbeat(heartbeat_interval_);
   });
 }
 

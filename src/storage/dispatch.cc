@@ -95,20 +95,6 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
   }
 }
 
-void dispatch_commit(ReplicaTable& table, NodeId sender, Buffer body) {
-  const auto commit = body.take_value<Commit>();
-  if (!commit) {
-    return;
-  }
-  if (ChainMember* member = find_member(table, *commit)) {
-    member->handle_commit(sender, *commit);
-  } else if (Replica* replica = find_activating_replica(table, *commit)) {
-    replica->hold_request([replica, sender, commit = *commit] {
-      replica->find_member(commit.epoch)->handle_commit(sender, commit);
-    });
-  }
-}
-
 void relay_write_reply(ReplicaTable& table, Buffer body) {
   if (const auto reply = body.take_value<WriteReply>();
       reply && get_role(reply->gateway) == Role::kGateway) {
@@ -137,7 +123,9 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
       });
       break;
     case MessageType::kCommit:
-      dispatch_commit(table, sender, std::move(body));
+      dispatch_to_member<Commit>(table, body, [&](ChainMember& member, const Commit& commit) {
+        member.handle_commit(sender, commit);
+      });
       break;
     case MessageType::kLeaseRequest:
       dispatch_to_replica<Lease>(table, body, [&](Replica& replica, const Lease& lease) {
@@ -178,7 +166,7 @@ void dispatch_peer_message(ReplicaTable& table, NodeId sender, MessageType type,
       break;
     case MessageType::kBackfillProbe:
     case MessageType::kBackfillProbeReply:
-      table.get_block_server().handle_probe(sender, type, body);
+      table.get_block_server().get_window().handle_message(sender, type, body);
       break;
     case MessageType::kWriteReply:
       relay_write_reply(table, std::move(body));

@@ -18,6 +18,7 @@ constexpr Duration kMaintenanceInterval = 5s;
 constexpr std::uint64_t kUsageReportDivisor = 100;
 // A transfer of this size costs about as much as one request.
 constexpr std::uint64_t kBytesPerWorkUnit = 16 * kKiB;
+constexpr Duration kSlowDiskDelay = 20ms;
 // The leader forgets a stall that is not reported for six heartbeats.
 constexpr std::size_t kHeartbeatsPerStallReport = 4;
 constexpr std::size_t kMinStallShare = 8;
@@ -157,9 +158,11 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
                            ((metrics.appended_bytes + metrics.read_bytes +
                              metrics.sent_recovery_bytes + metrics.received_recovery_bytes) /
                             kBytesPerWorkUnit));
+  heartbeat.set_hop_latency_ns(context_.forwarding.take_hop_latency().count());
   heartbeat.set_sent_recovery_bytes(context_.metrics.sent_recovery_bytes);
   heartbeat.set_received_recovery_bytes(context_.metrics.received_recovery_bytes);
   heartbeat.set_repaired_block_count(context_.metrics.repaired_block_count);
+  heartbeat.set_has_small_requests(context_.contention.has_small_requests(now));
   heartbeat.set_replica_count(stored_volumes_.size());
   heartbeat.set_inventory_digest(inventory_digest_);
   add_stall_reports(heartbeat, now);
@@ -168,6 +171,7 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   if (usage.used_blocks - reported_used_blocks_ > usage.capacity_blocks / kUsageReportDivisor) {
     report_usage();
   }
+  measure_disk_delay();
 }
 
 // With many stalls, each heartbeat reports the next share of them.
@@ -320,7 +324,7 @@ void ReplicaTable::handle_tick() {
 void ReplicaTable::exercise_disk(Callback callback) {
   is_metadata_dirty_ = true;
   store_metadata();
-  context_.store.sync(lifetime_.guard(std::move(callback)));
+  context_.store.sync_volume(kServerMetadataVolume, lifetime_.guard(std::move(callback)));
 }
 
 void ReplicaTable::store_metadata() {
@@ -349,6 +353,18 @@ void ReplicaTable::report_usage() {
       report_status(volume);
     }
   }
+}
+
+void ReplicaTable::measure_disk_delay() {
+  if (disk_probe_time_) {
+    return;
+  }
+  disk_probe_time_ = context_.loop.get_time();
+  context_.store.sync(lifetime_.guard([this] {
+    const TimePoint start_time = *std::exchange(disk_probe_time_, std::nullopt);
+    block_server_.get_window().set_disk_slow(context_.loop.get_time() - start_time >
+                                             kSlowDiskDelay);
+  }));
 }
 
 proto::SpaceStatus ReplicaTable::make_space_status() const {

@@ -57,6 +57,7 @@ class ReplicaTable final : public ReplicaHost {
   void store_metadata();
   void run_maintenance();
   void report_usage();
+  void measure_disk_delay();
   [[nodiscard]] proto::SpaceStatus make_space_status() const;
 
   ChainContext context_;
@@ -80,6 +81,7 @@ class ReplicaTable final : public ReplicaHost {
   VolumeId last_reported_stall_ = 0;
   Timer tick_timer_;
   Timer maintenance_timer_;
+  std::optional<TimePoint> disk_probe_time_;  // Set while the probing sync is unfinished.
   Lifetime lifetime_;
 };
 

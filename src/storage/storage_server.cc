@@ -104,6 +104,7 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
       config_link_.handle_heartbeat_reply(sender, *reply);
       revocation_relay_.add_revocations(reply->revocations());
       if (replicas_ && reply->is_leader()) {
+        replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
         replicas_->get_peer_monitor().set_policy(reply->health_policy());
       }
     }

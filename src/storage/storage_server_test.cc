@@ -63,18 +63,13 @@ TEST_F(StorageServerTest, WriteIsNotAcknowledgedBeforeTheHeadHasPersistedIt) {
   expect_block(2, 1, make_block(0));
 }
 
-TEST_F(StorageServerTest, CreditOfAHeavyVolumeFallsWhenReportedLatencyRises) {
-  const auto write_with_report = [&](LoadReport load) {
-    for (int count = 0; count < 20; ++count) {
-      WriteRequest request = make_request(Operation::kWrite, 0, kBlockSize);
-      request.load = load;
-      EXPECT_EQ(send_write(request, 'a', 2), ReplyStatus::kOk);
-      get_world().run_for(100ms);
-    }
-    return get_last_flow_credit().heavy_kib;
-  };
-  EXPECT_GE(write_with_report({.latency_10us = 100}), 512);
-  EXPECT_LE(write_with_report({.latency_10us = 2000, .level = LoadLevel::kHeavy}), 64);
+TEST_F(StorageServerTest, TailReportsTheCongestedDiskOfTheHead) {
+  ASSERT_EQ(send_write(make_request(Operation::kWrite, 0, kBlockSize), 'a', 2), ReplyStatus::kOk);
+  EXPECT_EQ(get_last_contention(), Contention::kShared);
+
+  get_disk(0).get_faults() = {.min_latency = 50ms, .max_latency = 60ms};
+  ASSERT_EQ(send_write(make_request(Operation::kWrite, 0, kBlockSize), 'b', 2), ReplyStatus::kOk);
+  EXPECT_EQ(get_last_contention(), Contention::kCongested);
 }
 
 TEST_F(StorageServerTest, RestartedServerDoesNotResumeItsEpoch) {

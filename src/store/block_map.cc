@@ -66,8 +66,7 @@ std::uint64_t BlockMap::look_up(Interval range, MapLookup& lookup) {
   for (std::uint64_t block = range.begin; block < end;) {
     if (lookup.remaining_steps == 0 ||
         lookup.entries.size() + lookup.allocated.get_intervals().size() >= lookup.max_entry_count ||
-        lookup.page_keys.size() >= lookup.max_page_count ||
-        lookup.missing_page_count >= lookup.max_missing_page_count) {
+        lookup.page_keys.size() >= lookup.max_page_count) {
       return block;
     }
     --lookup.remaining_steps;
@@ -105,9 +104,9 @@ std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
   }
   if (lookup.page_keys.empty() || lookup.page_keys.back() != page->first) {
     lookup.page_keys.push_back(page->first);
-    lookup.missing_page_count += summary.is_loaded() ? 0 : 1;
   }
   if (!summary.is_loaded()) {
+    lookup.needs_fetch = true;
     return range.end;
   }
   summary.cached->is_referenced = true;

@@ -75,16 +75,12 @@ struct MapLookup {
   // The lookup stops early when it has reached one of these limits.
   std::size_t max_entry_count = std::numeric_limits<std::size_t>::max();
   std::size_t max_page_count = std::numeric_limits<std::size_t>::max();
-  std::size_t max_missing_page_count = std::numeric_limits<std::size_t>::max();
   std::size_t remaining_steps = std::numeric_limits<std::size_t>::max();
 
   absl::InlinedVector<MapEntry, 4> entries;  // Clipped to the range, without holes.
   IntervalSet allocated;                     // Its intervals count towards max_entry_count.
   PageKeys page_keys;                        // The pages that the result depends on.
-  std::size_t missing_page_count = 0;        // Those of them that are not loaded.
-
-  // Returns whether the output is incomplete.
-  [[nodiscard]] bool needs_fetch() const { return missing_page_count != 0; }
+  bool needs_fetch = false;                  // If set, the output is incomplete.
 };
 
 // The committed blocks of one replica: pages that partition the block numbers, and an overlay of

@@ -10,9 +10,6 @@ namespace {
 
 constexpr std::size_t kMaxScanPageCount = 16;
 constexpr std::size_t kMaxScanStepCount = 4096;
-// Larger reads bypass the EntryCache. They are often sequential, and share a page among many
-// blocks.
-constexpr std::size_t kMaxCachedReadBlocks = 4;
 
 using MapEntries = absl::InlinedVector<MapEntry, 4>;
 
@@ -106,21 +103,16 @@ bool BlockReader::require_complete(BlockMap& map, const MapLookup& lookup,
     complete_later(state_.io, std::move(completion), std::unexpected(std::move(status.error())));
     return false;
   }
-  if (lookup.needs_fetch()) {
+  if (lookup.needs_fetch) {
     state_.cache.fetch(map, lookup.page_keys,
                        [retry = std::move(retry), completion = std::move(completion)](
                            const PageCache::Pins&) mutable { retry(std::move(completion)); });
   }
-  return !lookup.needs_fetch();
+  return !lookup.needs_fetch;
 }
 
 void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
                        Store::Completion<ReadResult> completion) {
-  if (const DataReferences blocks = find_cached_blocks(*map, range); !blocks.empty()) {
-    count_probe("store.entry_cache_hit");
-    load_range(range, blocks, std::move(completion));
-    return;
-  }
   MapLookup lookup;
   map->look_up(range, lookup);
   if (!require_complete(*map, lookup, completion,
@@ -133,35 +125,6 @@ void BlockReader::read(const std::shared_ptr<BlockMap>& map, Interval range,
                    ReadResult{.damaged_blocks = std::move(lost_blocks)});
     return;
   }
-  DataReferences blocks(range.end - range.begin);
-  const bool should_cache =
-      blocks.size() <= kMaxCachedReadBlocks && state_.maps.get_policy().is_map_larger_than_cache();
-  for (const MapEntry& entry : lookup.entries | std::views::filter(&MapEntry::is_data)) {
-    blocks[entry.get_begin() - range.begin] = entry.get_data_reference();
-    if (should_cache) {
-      state_.maps.get_entry_cache().insert(map->id, entry);
-    }
-  }
-  load_range(range, blocks, std::move(completion));
-}
-
-DataReferences BlockReader::find_cached_blocks(const BlockMap& map, Interval range) {
-  if (map.is_removed || range.end - range.begin > kMaxCachedReadBlocks) {
-    return {};
-  }
-  DataReferences blocks;
-  for (std::uint64_t block = range.begin; block < range.end; ++block) {
-    const std::optional<DataReference> data = state_.maps.get_entry_cache().find(map.id, block);
-    if (!data) {
-      return {};
-    }
-    blocks.push_back(*data);
-  }
-  return blocks;
-}
-
-void BlockReader::load_range(Interval range, const DataReferences& blocks,
-                             Store::Completion<ReadResult> completion) {
   auto finish = [range, completion = std::move(completion)](LoadedBlocks loaded) mutable {
     ReadResult result{std::move(loaded.blocks), {}, loaded.disk_request_count};
     for (const std::size_t index : loaded.damaged_indexes) {
@@ -169,6 +132,12 @@ void BlockReader::load_range(Interval range, const DataReferences& blocks,
     }
     completion(std::move(result));
   };
+  DataReferences blocks(range.end - range.begin);
+  for (const MapEntry& entry : lookup.entries) {
+    if (entry.is_data()) {
+      blocks[entry.get_begin() - range.begin] = entry.get_data_reference();
+    }
+  }
   blocks.size() == 1 ? load_single_block(blocks.front(), std::move(finish))
                      : load_blocks(state_, blocks, std::move(finish));
 }
@@ -193,26 +162,14 @@ void BlockReader::scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& 
   MapLookup lookup{.max_entry_count = std::clamp<std::size_t>(
                        request.max_block_count, kMaxPageEntries * 2, kMaxBatchExtentCount),
                    .max_page_count = kMaxScanPageCount,
-                   .max_missing_page_count = request.max_page_read_count,
                    .remaining_steps = kMaxScanStepCount};
   std::uint64_t next_block = request.range.end;
   if (!request.versions.empty()) {
     lookup.min_version = request.versions.get_intervals().front().begin;
     next_block = map->look_up(request.range, lookup);
   }
-  // The repetition ends with the loaded pages, so that it reads no further ones.
-  const auto repeat_scan = [this, map, request, next_block, page_count = lookup.missing_page_count](
-                               Store::Completion<ScanResult> done) {
-    ScanRequest loaded_part = request;
-    loaded_part.range.end = next_block;
-    scan(map, loaded_part, [page_count, done = std::move(done)](Result<ScanResult> result) mutable {
-      if (result) {
-        result->page_read_count += page_count;
-      }
-      done(std::move(result));
-    });
-  };
-  if (!require_complete(*map, lookup, completion, repeat_scan)) {
+  if (!require_complete(*map, lookup, completion,
+                        [this, map, request](auto done) { scan(map, request, std::move(done)); })) {
     return;
   }
   select_entries(lookup.entries, request, next_block);

@@ -34,10 +34,6 @@ class BlockReader {
   bool require_complete(BlockMap& map, const MapLookup& lookup,
                         Store::Completion<Value>& completion, Retry retry);
 
-  // Returns no block unless the EntryCache holds all of `range`.
-  DataReferences find_cached_blocks(const BlockMap& map, Interval range);
-  void load_range(Interval range, const DataReferences& blocks,
-                  Store::Completion<ReadResult> completion);
   // Like load_blocks, but joins a pending load of the same block.
   void load_single_block(DataReference block, LoadCallback callback);
 

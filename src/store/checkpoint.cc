@@ -17,11 +17,107 @@ constexpr std::uint64_t kLogBytesPerIncrementByte = 32;
 // A page from a deferred merge is unlikely to change again soon.
 constexpr std::uint64_t kMaxDirtyPagesWhileDeferring = 128;
 
+class CheckpointReader {
+ public:
+  explicit CheckpointReader(StoreState& state)
+      : state_(state),
+        geometry_(state.superblock.geometry),
+        mapped_(state.maps.get_mapped_blocks()),
+        page_locations_(geometry_.page_blocks) {}
+
+  bool restore_entry(LogEntry& entry) {
+    switch (entry.type) {
+      case EntryType::kPages:
+        return restore_pages(entry);
+      case EntryType::kMappedBlocks:
+        return restore_mapped_blocks(entry);
+      case EntryType::kExtraReferences:
+        return restore_extra_references(entry);
+      case EntryType::kSweepPending:
+        mapped_.request_sweep();
+        return true;
+      case EntryType::kPadding:
+        return true;
+      default:
+        return state_.replicas.replay(entry, geometry_.get_data_blocks());
+    }
+  }
+
+  void finish() {
+    state_.cache.start_allocating(std::move(page_locations_));
+    state_.releases.discard_open_batch();  // The allocator is built from the final state.
+  }
+
+ private:
+  bool restore_pages(LogEntry& entry) {
+    const auto found = state_.maps.get_maps().find(entry.key);
+    if (found == state_.maps.get_maps().end()) {
+      return false;
+    }
+    BlockMap& map = *found->second;
+    while (const auto record = entry.payload.take_value<PageRecord>()) {
+      const bool is_ordered = map.pages.empty() ? record->first_block == 0
+                                                : record->first_block > map.pages.rbegin()->first;
+      if (!is_ordered || record->entry_count > kMaxPageEntries ||
+          record->data_count + record->lost_count > record->entry_count ||
+          record->stored.location >= geometry_.page_blocks ||
+          !page_locations_.add(record->stored.location)) {
+        return false;
+      }
+      map.pages.emplace_hint(
+          map.pages.end(), record->first_block,
+          PageSummary{.stored = record->stored,
+                      .max_version = record->max_version,
+                      .entry_count = static_cast<std::uint8_t>(record->entry_count),
+                      .data_count = record->data_count,
+                      .lost_count = record->lost_count});
+      map.used_blocks += record->data_count;
+    }
+    return entry.payload.empty();
+  }
+
+  bool restore_mapped_blocks(LogEntry& entry) {
+    ReferenceCounts& references = mapped_.get_references();
+    std::uint64_t index = entry.key;
+    while (const auto word = entry.payload.take_value<std::uint64_t>()) {
+      if (index >= ReferenceCounts::count_words(geometry_.get_data_blocks()) ||
+          (index * ReferenceCounts::kWordBits) + std::bit_width(*word) >
+              geometry_.get_data_blocks()) {
+        return false;
+      }
+      references.add_word(index++, *word);
+    }
+    return entry.payload.empty();
+  }
+
+  bool restore_extra_references(LogEntry& entry) {
+    while (const auto location = entry.payload.take_value<Location>()) {
+      if (*location >= geometry_.get_data_blocks() || mapped_.get_references().add(*location)) {
+        return false;
+      }
+    }
+    return entry.payload.empty();
+  }
+
+  StoreState& state_;
+  const StoreGeometry& geometry_;
+  MappedBlocks& mapped_;
+  ReferenceCounts page_locations_;
+};
+
 std::size_t get_max_increment_size(const StoreGeometry& geometry) {
   return geometry.log_blocks * kBlockSize / kLogBytesPerIncrementByte;
 }
 
 }  // namespace
+
+Status restore_checkpoint(StoreState& state, const Buffer& checkpoint) {
+  CheckpointReader reader(state);
+  CATENA_RETURN_IF_ERROR(
+      parse_entries(checkpoint, [&](LogEntry& entry) { return reader.restore_entry(entry); }));
+  reader.finish();
+  return {};
+}
 
 CheckpointWriter::CheckpointWriter(StoreState& state, Journal& journal)
     : state_(state), journal_(journal) {

@@ -78,4 +78,7 @@ class CheckpointWriter {
   bool is_writing_ = false;
 };
 
+// Restores `state` from a checkpoint, which may be empty.
+Status restore_checkpoint(StoreState& state, const Buffer& checkpoint);
+
 }  // namespace catena

@@ -163,7 +163,7 @@ class CrashRun {
     } else if (choice < 155) {
       start_read(volume);
     } else if (choice < 170) {
-      start_sync();
+      start_volume_sync(volume);
     } else if (choice < 180) {
       start_sync();
     } else {
@@ -222,11 +222,10 @@ class CrashRun {
         content.is_data ? make_test_blocks(range, content.version) : BlockData()};
     const bool is_concurrent = draw(4) == 0;
     const Status status = harness_.wait_for<void>([&](auto done) {
-      harness_.store->install(
-          volume, batch, blocks.size(), [=, this](const Result<InstallResult>& result) {
-            fill_blocks(volume, model_[volume], range, content);  // Before a later read completes.
-            done(result ? Status() : std::unexpected(result.error()));
-          });
+      harness_.store->install(volume, batch, blocks.size(), [=, this](Status result) {
+        fill_blocks(volume, model_[volume], range, content);  // Before a later read completes.
+        done(std::move(result));
+      });
       for (int count = 0; is_concurrent && count < 4; ++count) {
         append(volume);
         commit(volume);
@@ -281,6 +280,15 @@ class CrashRun {
       for (VolumeId volume = 0; volume < kVolumeCount; ++volume) {
         histories_[volume].discard_before(numbers[volume]);
       }
+    });
+  }
+
+  void start_volume_sync(VolumeId volume) {
+    harness_.store->sync_volume(volume, [this, volume, sync_number = ++sync_count_,
+                                         number = histories_[volume].get_last_number()] {
+      EXPECT_LT(completed_sync_number_, sync_number);
+      EXPECT_GE(number, histories_[volume].first_number);
+      histories_[volume].discard_before(number);
     });
   }
 
@@ -423,9 +431,9 @@ TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
   }
   for (const char* probe :
        {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
-        "store.pages_joined", "store.tombstones_compacted", "store.deferred_merge",
-        "store.deferral_ended", "store.overlay_entry_saved", "store.checkpoint_increment",
-        "store.pages_read_together", "store.entry_cache_hit", "store.checkpoint_read_ahead"}) {
+        "store.bulk_waited", "store.pages_joined", "store.tombstones_compacted",
+        "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved",
+        "store.checkpoint_increment", "store.pages_read_together"}) {
     EXPECT_TRUE(seed_count < 100 || get_probe_counts()[probe] > 0) << probe;
   }
 }

@@ -61,12 +61,7 @@ class DeferralTest : public testing::Test, public StoreHarness {
     lose_power();
     EXPECT_TRUE(check().value().is_clean());
     ASSERT_TRUE(open());
-    verify_content(1);
-  }
-
-  // Reads the blocks whose number is a multiple of `stride`.
-  void verify_content(std::uint64_t stride) {
-    for (std::uint64_t block = 0; block < versions_.size(); block += stride) {
+    for (std::uint64_t block = 0; block < versions_.size(); ++block) {
       Buffer data = read(kVolume, {block, block + 1}).value().blocks.data;
       const LogIndex version =
           data.empty() ? 0 : data.take_value<std::array<LogIndex, 2>>()->back();
@@ -94,33 +89,6 @@ TEST_F(DeferralTest, RandomWritesSharePageReadsAndSurviveCheckpointsAndPowerLoss
   EXPECT_GT(get_probe_counts()["store.checkpoint"], checkpoint_count);
   EXPECT_NEAR(get_used_blocks(), kBlockCount + kDeferralLimit, 4 * kWritesPerSync);
   verify_content_after_power_loss();
-}
-
-TEST_F(DeferralTest, RepeatedReadsOfScatteredBlocksLoadNoPageAndSeeEveryChange) {
-  constexpr std::uint64_t kStride = 17;
-  verify_content(kStride);
-  const std::uint64_t read_count = disk->get_counters().read_count;
-  verify_content(kStride);
-  EXPECT_EQ(disk->get_counters().read_count - read_count, kBlockCount / kStride);
-  overwrite_blocks(4000);
-  write({1000, 5000}, false);
-  verify_content(kStride);
-  store->remove_replica(kVolume);
-  store->set_metadata(kVolume, "");
-  EXPECT_TRUE(read(kVolume, {0, 1}).value().blocks.data.empty());
-}
-
-TEST_F(DeferralTest, PowerLossAtAnyStageOfACheckpointKeepsTheDeferredEntries) {
-  for (std::uint64_t sync_count = 0; sync_count < 8; ++sync_count) {
-    overwrite_blocks(2 * kDeferralLimit);
-    const std::uint64_t checkpoint_count = get_probe_counts()["store.checkpoint"];
-    while (get_probe_counts()["store.checkpoint"] == checkpoint_count) {
-      overwrite_blocks(kWritesPerSync);
-    }
-    overwrite_blocks(sync_count * kWritesPerSync);
-    ASSERT_GT(get_used_blocks(), kBlockCount + (kDeferralLimit / 2));
-    verify_content_after_power_loss();
-  }
 }
 
 TEST_F(DeferralTest, IdleStoreReleasesTheOverwrittenBlocks) {

@@ -12,6 +12,8 @@ constexpr std::size_t kMaxMetadataSize = 4 * kKiB;
 constexpr std::size_t kMaxCommitStateSize = kKiB;
 // Of the 1 KiB per replica in a checkpoint slot, the rest is left for headers and for growth.
 constexpr std::size_t kStateSizePerReplica = 640;
+// Large installs share one queue, so that they do not delay the live writes of their volumes.
+constexpr VolumeId kInstallQueue = std::numeric_limits<VolumeId>::max();
 
 BlockAllocator make_data_allocator(StoreState& state) {
   ReferenceCounts allocated(state.superblock.geometry.get_data_blocks());
@@ -38,6 +40,7 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
       journal_(*state_, make_data_allocator(*state_)),
       checkpoints_(*state_, journal_),
       reader_(*state_),
+      scheduler_(state_->io),
       trimmer_(*state_,
                [this] {
                  journal_.release_spare_memory();
@@ -84,35 +87,60 @@ void DiskStore::run_when_space_is_free(const Demand& demand, Function function) 
 }
 
 template <typename Function>
-void DiskStore::submit_mutation(std::size_t entry_size, Function function) {
-  run_when_space_is_free({.is_mutation = true, .entry_size = entry_size},
-                         [this, function = std::move(function)]() mutable {
-                           if (!state_->io.get_failure()) {
-                             trimmer_.record_activity();
-                             function();
-                             journal_.finish_mutation();
-                           }
-                         });
+void DiskStore::start_operation(const Demand& demand, Function function) {
+  run_when_space_is_free(demand, std::move(function));
+  if (demand.block_count >= BulkScheduler::kMinBulkBlocks) {
+    start_sync([this, block_count = demand.block_count] {
+      scheduler_.finish(block_count);
+      state_->io.request_progress();
+    });
+  }
+}
+
+template <typename Function>
+void DiskStore::submit(VolumeId volume, const Demand& demand, Function function) {
+  if (scheduler_.try_start(volume, demand.block_count)) {
+    start_operation(demand, std::move(function));
+    return;
+  }
+  scheduler_.enqueue(volume, demand.block_count,
+                     [this, demand, function = std::move(function)]() mutable {
+                       start_operation(demand, std::move(function));
+                     });
+}
+
+template <typename Function>
+void DiskStore::submit_mutation(VolumeId volume, std::size_t entry_size, Function function) {
+  submit(volume, {.is_mutation = true, .entry_size = entry_size},
+         [this, function = std::move(function)]() mutable {
+           if (!state_->io.get_failure()) {
+             trimmer_.record_activity();
+             function();
+             journal_.finish_mutation();
+           }
+         });
 }
 
 template <typename Value, typename Function>
 void DiskStore::submit_query(VolumeId volume, Completion<Value> completion, Function function) {
-  run_when_space_is_free({}, [this, volume, completion = std::move(completion),
-                              function = std::move(function)]() mutable {
-    trimmer_.record_activity();
-    const StoredReplica* replica = state_->replicas.find(volume);
-    if (const std::optional<Error>& failure = state_->io.get_failure()) {
-      complete_later(state_->io, std::move(completion), std::unexpected(*failure));
-    } else if (replica == nullptr) {
-      complete_later(state_->io, std::move(completion),
-                     make_error(ErrorCode::kNotFound, "store has no replica of volume={}", volume));
-    } else {
-      function(replica->map, std::move(completion));
-    }
-  });
+  submit(
+      volume, {},
+      [this, volume, completion = std::move(completion), function = std::move(function)]() mutable {
+        trimmer_.record_activity();
+        const StoredReplica* replica = state_->replicas.find(volume);
+        if (const std::optional<Error>& failure = state_->io.get_failure()) {
+          complete_later(state_->io, std::move(completion), std::unexpected(*failure));
+        } else if (replica == nullptr) {
+          complete_later(
+              state_->io, std::move(completion),
+              make_error(ErrorCode::kNotFound, "store has no replica of volume={}", volume));
+        } else {
+          function(replica->map, std::move(completion));
+        }
+      });
 }
 
-void DiskStore::sync(Callback callback) {
+void DiskStore::start_sync(Callback callback) {
   run_when_space_is_free(
       {}, [this, done = std::move(callback)]() mutable { journal_.sync(std::move(done)); });
 }
@@ -178,7 +206,7 @@ void DiskStore::set_metadata(VolumeId volume, std::string metadata) {
   if (state_->replicas.find(volume) == nullptr) {
     waiting_replicas_.insert(volume);
   }
-  submit_mutation(size, [this, volume, metadata = std::move(metadata)] {
+  submit_mutation(volume, size, [this, volume, metadata = std::move(metadata)] {
     waiting_replicas_.erase(volume);
     journal_.get_open_group().add_entry(EntryType::kMetadata, volume, to_bytes(metadata));
     state_->replicas.set_metadata(volume, metadata);
@@ -186,7 +214,7 @@ void DiskStore::set_metadata(VolumeId volume, std::string metadata) {
 }
 
 void DiskStore::remove_replica(VolumeId volume) {
-  submit_mutation(0, [this, volume] {
+  submit_mutation(volume, 0, [this, volume] {
     if (state_->replicas.find(volume) != nullptr) {
       journal_.get_open_group().add_entry(EntryType::kRemove, volume);
       state_->replicas.remove(volume);
@@ -204,8 +232,9 @@ void DiskStore::append(VolumeId volume, const Record& record) {
                record.index, record.first_block, record.block_count, record.blocks.data.size());
   const Demand demand{true, true, block_count,
                       sizeof(StoredRecordHeader) + (block_count * sizeof(StoredBlock))};
+  scheduler_.record_request(volume, block_count);
   waiting_blocks_ += block_count;
-  run_when_space_is_free(demand, [this, volume, record] {
+  submit(volume, demand, [this, volume, record] {
     waiting_blocks_ -= record.blocks.get_block_count();
     apply_append(volume, record);
   });
@@ -215,7 +244,7 @@ void DiskStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
   CATENA_CHECK(commit_state.size() <= kMaxCommitStateSize, "volume={} size={}", volume,
                commit_state.size());
   const Demand demand{.is_mutation = true, .entry_size = sizeof(index) + commit_state.size()};
-  run_when_space_is_free(demand, [this, volume, index, state = Buffer::copy_from(commit_state)] {
+  submit(volume, demand, [this, volume, index, state = Buffer::copy_from(commit_state)] {
     apply_commit(volume, index, state.get_bytes());
   });
 }
@@ -223,7 +252,7 @@ void DiskStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
 void DiskStore::discard_uncommitted(VolumeId volume) { discard_records(volume, 0); }
 
 void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
-                        Completion<InstallResult> completion) {
+                        Completion<void> completion) {
   const std::size_t block_count = batch.blocks.get_block_count();
   Status status = validate_batch(batch);
   if (status && block_count != 0 &&
@@ -231,18 +260,18 @@ void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_all
     status = make_error(ErrorCode::kNoSpace, "no free space to install {} blocks", block_count);
   }
   if (!status) {
-    complete_later(state_->io, std::move(completion), std::unexpected(std::move(status.error())));
+    complete_later(state_->io, std::move(completion), std::move(status));
     return;
   }
   waiting_blocks_ += block_count;
-  Completion<InstallResult> finish = [this, block_count, completion = std::move(completion)](
-                                         Result<InstallResult> result) mutable {
+  Completion<void> finish = [this, block_count,
+                             completion = std::move(completion)](Status result) mutable {
     waiting_blocks_ -= block_count;
     completion(std::move(result));
   };
   submit_query(volume, std::move(finish),
                [this, batch = std::move(batch), max_allocated_blocks](
-                   const std::shared_ptr<BlockMap>& map, Completion<InstallResult> done) mutable {
+                   const std::shared_ptr<BlockMap>& map, Completion<void> done) mutable {
                  auto task = std::make_unique<InstallTask>(
                      InstallTask{map, std::move(batch), max_allocated_blocks, std::move(done), {}});
                  state_->io.defer(
@@ -251,7 +280,7 @@ void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_all
 }
 
 void DiskStore::mark_complete(VolumeId volume) {
-  submit_mutation(0, [this, volume] {
+  submit_mutation(volume, 0, [this, volume] {
     const StoredReplica* replica = state_->replicas.find(volume);
     if (replica != nullptr && !replica->map->is_complete) {
       journal_.get_open_group().add_entry(EntryType::kComplete, volume);
@@ -260,9 +289,20 @@ void DiskStore::mark_complete(VolumeId volume) {
   });
 }
 
+void DiskStore::sync(Callback callback) {
+  scheduler_.run_after_queues(
+      [this, callback = std::move(callback)]() mutable { start_sync(std::move(callback)); });
+}
+
+void DiskStore::sync_volume(VolumeId volume, Callback callback) {
+  submit(volume, {},
+         [this, done = std::move(callback)]() mutable { journal_.sync(std::move(done)); });
+}
+
 void DiskStore::read(VolumeId volume, Interval range, Completion<ReadResult> completion) {
   CATENA_CHECK(range.end - range.begin <= kMaxTransferBlockCount, "volume={} begin={} end={}",
                volume, range.begin, range.end);
+  scheduler_.record_request(volume, range.end - range.begin);
   submit_query(volume, std::move(completion),
                [this, range](const std::shared_ptr<BlockMap>& map, Completion<ReadResult> done) {
                  reader_.read(map, range, std::move(done));
@@ -289,6 +329,7 @@ void DiskStore::find_allocated(VolumeId volume, Interval range, std::size_t max_
 
 void DiskStore::make_progress() {
   const std::uint64_t occupied_blocks = get_occupied_blocks();
+  scheduler_.make_progress();
   has_released_space_ |= get_occupied_blocks() < occupied_blocks;
   if (!state_->io.get_failure()) {
     state_->maps.make_progress();
@@ -393,7 +434,7 @@ void DiskStore::apply_entries(BlockMap& map, std::span<const MapEntry> entries) 
 }
 
 void DiskStore::discard_records(VolumeId volume, LogIndex first_index) {
-  submit_mutation(sizeof(first_index), [this, volume, first_index] {
+  submit_mutation(volume, sizeof(first_index), [this, volume, first_index] {
     StoredReplica* replica = state_->replicas.find(volume);
     if (replica != nullptr && !replica->uncommitted_records.empty()) {
       journal_.get_open_group().add_entry(EntryType::kDiscard, volume,
@@ -406,7 +447,7 @@ void DiskStore::discard_records(VolumeId volume, LogIndex first_index) {
 // The lost entries are logged, because the locations of the page's blocks are reused afterwards.
 void DiskStore::replace_damaged_page(const DamagedPage& page) {
   const std::size_t size_limit = journal_.get_group_size_limit();
-  submit_mutation(size_limit, [this, page, size_limit] {
+  submit_mutation(page.map->volume, size_limit, [this, page, size_limit] {
     const std::vector<MapEntry> entries =
         page.map->list_lost_entries(page.range.begin, size_limit / sizeof(MapEntry));
     if (!page.map->is_removed && !entries.empty()) {
@@ -419,18 +460,18 @@ void DiskStore::replace_damaged_page(const DamagedPage& page) {
 void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
   const Demand demand{true, true, task->batch.blocks.get_block_count(),
                       journal_.get_group_size_limit()};
-  run_when_space_is_free(
-      demand, [this, task = std::move(task)]() mutable { run_install(std::move(task)); });
+  const bool is_bulk = demand.block_count >= BulkScheduler::kMinBulkBlocks;
+  const VolumeId queue = is_bulk ? kInstallQueue : task->map->volume;
+  submit(queue, demand, [this, task = std::move(task)]() mutable { run_install(std::move(task)); });
 }
 
 void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
   InstallPlan plan = plan_install(*task->map, task->batch);
   const std::optional<Error>& failure = state_->io.get_failure();
   if (Status status = failure ? std::unexpected(*failure) : check_map_exists(*task->map); !status) {
-    task->completion(std::unexpected(std::move(status.error())));
-  } else if (plan.lookup.needs_fetch()) {
+    task->completion(std::move(status));
+  } else if (plan.lookup.needs_fetch) {
     BlockMap& map = *task->map;
-    task->result.page_read_count += plan.lookup.missing_page_count;
     state_->cache.fetch(map, plan.lookup.page_keys,
                         [this, task = std::move(task)](PageCache::Pins pins) mutable {
                           task->pins = std::move(pins);
@@ -441,7 +482,7 @@ void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
                                 "install needs {} blocks, but max_allocated_blocks={}",
                                 plan.allocated_blocks, task->max_allocated_blocks));
   } else if (apply_install(*task, plan)) {
-    task->completion(task->result);
+    task->completion({});
   } else {
     count_probe("store.install_split");
     submit_install(std::move(task));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "store/block_reader.h"
+#include "store/bulk_scheduler.h"
 #include "store/checkpoint.h"
 #include "store/install_plan.h"
 #include "store/journal.h"
@@ -14,8 +15,9 @@
 
 namespace catena {
 
-// The Store on a Disk. A call normally takes effect at once. If the log or the data area has no
-// space until background work finishes, that call and all later ones wait in a backlog, in order.
+// The Store on a Disk. A call normally takes effect at once, but may wait in two stages. First the
+// BulkScheduler may delay it with its volume. Then, if the log or the data area has no space until
+// background work finishes, that call and all later ones wait in a backlog, in order.
 class DiskStore final : public Store {
  public:
   // `recovered` lacks the uncommitted records of `state` that are damaged.
@@ -39,9 +41,10 @@ class DiskStore final : public Store {
   void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) override;
   void discard_uncommitted(VolumeId volume) override;
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
-               Completion<InstallResult> completion) override;
+               Completion<void> completion) override;
   void mark_complete(VolumeId volume) override;
   void sync(Callback callback) override;
+  void sync_volume(VolumeId volume, Callback callback) override;
   void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override;
   void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) override;
   void find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
@@ -63,9 +66,8 @@ class DiskStore final : public Store {
     std::shared_ptr<BlockMap> map;
     BlockBatch batch;
     std::uint64_t max_allocated_blocks;
-    Completion<InstallResult> completion;
+    Completion<void> completion;
     PageCache::Pins pins;
-    InstallResult result{};
   };
 
   void start();
@@ -78,9 +80,15 @@ class DiskStore final : public Store {
   template <typename Function>
   void run_when_space_is_free(const Demand& demand, Function function);
   template <typename Function>
-  void submit_mutation(std::size_t entry_size, Function function);
+  void start_operation(const Demand& demand, Function function);
+  template <typename Function>
+  void submit(VolumeId volume, const Demand& demand, Function function);
+  template <typename Function>
+  void submit_mutation(VolumeId volume, std::size_t entry_size, Function function);
   template <typename Value, typename Function>
   void submit_query(VolumeId volume, Completion<Value> completion, Function function);
+
+  void start_sync(Callback callback);
 
   [[nodiscard]] StoredReplica& get_replica(VolumeId volume) const;
   void apply_append(VolumeId volume, const Record& record);
@@ -96,6 +104,7 @@ class DiskStore final : public Store {
   Journal journal_;
   CheckpointWriter checkpoints_;
   BlockReader reader_;
+  BulkScheduler scheduler_;
   MemoryTrimmer trimmer_;
   TemperaturePredictor temperatures_;
   std::vector<RecoveredReplica> recovered_;

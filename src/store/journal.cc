@@ -10,9 +10,6 @@ namespace {
 // While groups average fewer blocks than this, two may be in flight. Under load the second waits
 // and grows instead, because the disk's cost is per request. Full groups never wait.
 constexpr double kMaxOverlappedBlocks = 2;
-// The cost of large records is per byte, so their groups overlap, and a small write does not wait
-// for them before it starts.
-constexpr double kMinLargeRecordBlocks = 3;
 constexpr double kAverageWeight = 1.0 / 8;
 constexpr std::size_t kMaxGroupSize = 256 * kKiB;
 constexpr std::size_t kMaxGroupDataBlocks = 256;
@@ -50,16 +47,11 @@ bool Journal::has_free_space(std::uint64_t block_count, std::size_t entry_size) 
 
 Location Journal::add_block(ByteSpan block, Temperature temperature) {
   const Location location = allocator_.allocate(temperature);
-  ++mutation_block_count_;
   open_blocks_.push_back(data_.stage_block(location, block, temperature));
   return location;
 }
 
 void Journal::finish_mutation() {
-  if (const std::size_t block_count = std::exchange(mutation_block_count_, 0); block_count != 0) {
-    average_record_blocks_ +=
-        kAverageWeight * (static_cast<double>(block_count) - average_record_blocks_);
-  }
   if (entries_.size() >= group_size_limit_ || open_blocks_.size() >= kMaxGroupDataBlocks) {
     seal_group();
   }
@@ -147,9 +139,7 @@ void Journal::make_progress(bool is_urgent) {
 
 bool Journal::can_seal_group() const {
   if (entries_.size() != 0) {
-    const bool may_overlap = average_group_blocks_ < kMaxOverlappedBlocks ||
-                             average_record_blocks_ >= kMinLargeRecordBlocks;
-    return groups_.size() < (may_overlap ? 2 : 1);
+    return groups_.size() < (average_group_blocks_ < kMaxOverlappedBlocks ? 2 : 1);
   }
   return groups_.empty() && needs_confirmation() && get_settled_position() >= content_end_ &&
          has_free_space(0, 0);

@@ -92,8 +92,6 @@ class Journal {
   Timer lazy_timer_;
   std::size_t staged_group_count_ = 0;  // Groups whose inline data awaits the next batch.
   double average_group_blocks_ = 0;     // Exponential moving average.
-  double average_record_blocks_ = 0;
-  std::size_t mutation_block_count_ = 0;
   bool is_group_due_ = false;
   bool is_settling_flush_running_ = false;
 

@@ -97,9 +97,8 @@ std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t d
   return record;
 }
 
-std::optional<std::vector<MapEntry>> decode_map_entries(const Buffer& payload,
-                                                        std::uint64_t data_blocks) {
-  auto entries = decode_array<MapEntry>(payload);
+std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uint64_t data_blocks) {
+  auto entries = decode_array<MapEntry>(std::move(payload));
   const auto is_valid = [&](const MapEntry& entry) { return entry.is_valid(data_blocks); };
   if (entries && !std::ranges::all_of(*entries, is_valid)) {
     entries.reset();

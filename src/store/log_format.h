@@ -8,11 +8,9 @@
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <type_traits>
 #include <vector>
 
 #include "base/buffer.h"
-#include "base/copy_bytes.h"
 #include "base/error.h"
 #include "store/map_entry.h"
 
@@ -150,19 +148,17 @@ Status parse_entries(Buffer bytes, absl::FunctionRef<bool(LogEntry&)> handle_ent
 // The following return nullopt for a malformed payload.
 
 template <typename Value>
-std::optional<std::vector<Value>> decode_array(const Buffer& payload) {
-  static_assert(std::is_trivially_copyable_v<Value>);
-  if (payload.size() % sizeof(Value) != 0) {
-    return std::nullopt;
+std::optional<std::vector<Value>> decode_array(Buffer payload) {
+  std::vector<Value> values;
+  values.reserve(payload.size() / sizeof(Value));
+  while (const std::optional<Value> value = payload.take_value<Value>()) {
+    values.push_back(*value);
   }
-  std::vector<Value> values(payload.size() / sizeof(Value));
-  copy_bytes(payload.get_bytes(), std::as_writable_bytes(std::span(values)).data());
-  return values;
+  return payload.empty() ? std::optional(std::move(values)) : std::nullopt;
 }
 
 std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t data_blocks);
-std::optional<std::vector<MapEntry>> decode_map_entries(const Buffer& payload,
-                                                        std::uint64_t data_blocks);
+std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uint64_t data_blocks);
 // Returns the data blocks that were written together with a group.
 Result<DataReferences> list_group_blocks(Buffer payload, std::uint64_t data_blocks);
 

@@ -66,7 +66,6 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
   if (entry.get_kind() == EntryKind::kHole) {
     map.is_complete = false;
   }
-  entry_cache_.update(map.id, entry);
   policy_.record_put();
   const bool is_deferred = can_defer(map, entry);
   const auto newer = find_in_overlay(map, entry.get_begin());
@@ -106,7 +105,7 @@ void MapUpdater::mark_complete(BlockMap& map) {
 
 void MapUpdater::make_progress() {
   const std::uint64_t used_blocks = get_used_blocks();
-  divide_map_memory();
+  cache_.set_overlay_memory(overlay_size_ * MergePolicy::kBytesPerEntry);
   if (policy_.update(used_blocks, overlay_size_)) {
     count_probe("store.deferral_ended");
     for (const auto& [id, map] : maps_) {
@@ -138,20 +137,6 @@ void MapUpdater::make_progress() {
   if (remaining_steps_ == 0) {
     io_.request_progress_after_poll();
   }
-}
-
-// The overlays count for at most half of the memory, and the pages keep at least an eighth.
-void MapUpdater::divide_map_memory() {
-  const std::uint64_t total_bytes = cache_.get_max_page_count() * kBlockSize;
-  const std::uint64_t overlay_bytes =
-      std::min(overlay_size_ * MergePolicy::kBytesPerEntry, total_bytes / 2);
-  const std::uint64_t max_entry_bytes =
-      policy_.is_map_larger_than_cache() ? (total_bytes * 7 / 8) - overlay_bytes : 0;
-  if (!entry_cache_.evict_entries(max_entry_bytes)) {
-    io_.request_progress_after_poll();
-  }
-  cache_.set_reserved_memory(overlay_bytes +
-                             std::min(entry_cache_.get_memory_bytes(), max_entry_bytes));
 }
 
 bool MapUpdater::is_busy() const {

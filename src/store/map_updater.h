@@ -5,7 +5,6 @@
 #include <memory>
 #include <vector>
 
-#include "store/entry_cache.h"
 #include "store/mapped_blocks.h"
 #include "store/merge_policy.h"
 #include "store/open.h"
@@ -46,7 +45,6 @@ class MapUpdater {
 
   [[nodiscard]] const MapRegistry& get_maps() const { return maps_; }
   [[nodiscard]] MappedBlocks& get_mapped_blocks() { return mapped_; }
-  [[nodiscard]] EntryCache& get_entry_cache() { return entry_cache_; }
   [[nodiscard]] std::uint64_t get_overlay_size() const { return overlay_size_; }
   // Returns whether appends and checkpoints must wait until more entries are merged.
   [[nodiscard]] bool is_overlay_full() {
@@ -67,7 +65,6 @@ class MapUpdater {
  private:
   using Page = PageCache::Page;
 
-  void divide_map_memory();
   void enqueue(BlockMap& map);
   [[nodiscard]] bool can_defer(const BlockMap& map, const MapEntry& entry) const;
   void request_merge(BlockMap& map, Interval range);
@@ -101,7 +98,6 @@ class MapUpdater {
   std::size_t max_page_entries_;
   MergePolicy policy_;
   MappedBlocks mapped_;
-  EntryCache entry_cache_;
   MapRegistry maps_;
   std::uint64_t next_map_id_ = 0;
   std::deque<std::shared_ptr<BlockMap>> queue_;

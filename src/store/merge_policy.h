@@ -22,9 +22,6 @@ class MergePolicy {
   // Takes the totals of all maps. Returns true if deferral has just ended.
   bool update(std::uint64_t used_blocks, std::uint64_t overlay_size);
 
-  [[nodiscard]] bool is_map_larger_than_cache() const {
-    return cache_.count_map_pages() > cache_.get_max_page_count();
-  }
   [[nodiscard]] bool is_deferring() const { return entries_per_block_ != 0; }
   // Returns the number of entries that may stay in the overlay of `map`.
   [[nodiscard]] std::uint64_t get_deferral_limit(const BlockMap& map) const;
@@ -34,6 +31,9 @@ class MergePolicy {
   [[nodiscard]] std::uint64_t get_overlay_limit(std::uint64_t used_blocks) const;
 
  private:
+  [[nodiscard]] bool is_map_larger_than_cache() const {
+    return cache_.count_map_pages() > cache_.get_max_page_count();
+  }
   void start_timer();
 
   StoreIo& io_;

@@ -315,7 +315,7 @@ void PageCache::evict_clean_pages() {
 }
 
 std::uint64_t PageCache::get_page_limit() const {
-  return max_page_count_ - std::min(reserved_page_count_, max_page_count_);
+  return max_page_count_ - std::min(overlay_page_count_, max_page_count_ / 2);
 }
 
 // Returns the free locations that remain after each dirty page has received one.

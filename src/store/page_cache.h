@@ -32,8 +32,8 @@ class PageCache {
   void set_load_handler(LoadHandler handler) { load_handler_ = std::move(handler); }
   void set_max_page_count(std::uint64_t count) { max_page_count_ = count; }
   [[nodiscard]] std::uint64_t get_max_page_count() const { return max_page_count_; }
-  // Reduces the cache by the memory of the overlays and of the EntryCache.
-  void set_reserved_memory(std::uint64_t bytes) { reserved_page_count_ = bytes / kBlockSize; }
+  // Reduces the cache by the memory of the overlays, but by at most half.
+  void set_overlay_memory(std::uint64_t bytes) { overlay_page_count_ = bytes / kBlockSize; }
   // Returns the number of pages in all maps, cached or not.
   [[nodiscard]] std::uint64_t count_map_pages() const;
   [[nodiscard]] std::uint64_t get_page_count() const { return clean_.size() + dirty_.size(); }
@@ -87,7 +87,7 @@ class PageCache {
   StoreIo& io_;
   StoreGeometry geometry_;
   std::uint64_t max_page_count_;
-  std::uint64_t reserved_page_count_ = 0;
+  std::uint64_t overlay_page_count_ = 0;
   LoadHandler load_handler_;
   PageList clean_;
   PageList dirty_;  // Oldest first.

@@ -6,13 +6,12 @@
 #include "base/assign_or_return.h"
 #include "base/probe.h"
 #include "store/block_loader.h"
-#include "store/checkpoint_reader.h"
+#include "store/checkpoint.h"
 
 namespace catena {
 namespace {
 
 constexpr std::uint64_t kReadSize = kMiB;
-constexpr std::uint64_t kMaxWindowSize = 16 * kReadSize;
 // How far beyond the first invalid group recovery searches for proof that it had been durable.
 constexpr std::uint64_t kSearchBlocks = count_blocks(64 * kMiB);
 
@@ -119,64 +118,33 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
                         owner.node, identity_->node);
     }
     state_ = std::make_unique<StoreState>(loop_, disk_, *superblock, options_);
-    checkpoint_ = std::make_unique<CheckpointReader>(*state_);
     if (superblock->checkpoint_size == 0) {
-      return finish_checkpoint();
+      return handle_checkpoint();
     }
-    read_checkpoint_window(sizeof(EntryHeader));
+    read_buffer(get_geometry().get_checkpoint_offset(superblock->checkpoint_sequence),
+                count_blocks(superblock->checkpoint_size) * kBlockSize,
+                &Recovery::handle_checkpoint);
     return {};
   }
 
-  // Reads at least `min_size` bytes from `checkpoint_offset_` on, unless the checkpoint ends first.
-  void read_checkpoint_window(std::uint64_t min_size) {
+  Status handle_checkpoint() {
     const Superblock& superblock = state_->superblock;
-    const std::uint64_t size =
-        std::max(min_size, std::min(kMaxWindowSize, superblock.checkpoint_size / 2));
-    const std::uint64_t begin = checkpoint_offset_ / kBlockSize * kBlockSize;
-    const std::uint64_t end = std::min(checkpoint_offset_ + size, superblock.checkpoint_size);
-    read_buffer(get_geometry().get_checkpoint_offset(superblock.checkpoint_sequence) + begin,
-                (count_blocks(end) * kBlockSize) - begin, &Recovery::handle_checkpoint_window);
-  }
-
-  // Restores the complete entries of `buffer_` while the disk reads the next ones.
-  Status handle_checkpoint_window() {
-    restore_checkpoint_entries();
-    const std::uint64_t remaining_size = state_->superblock.checkpoint_size - checkpoint_offset_;
-    const std::size_t begin = checkpoint_offset_ % kBlockSize;
-    const Buffer window = buffer_.slice(begin, std::min(buffer_.size() - begin, remaining_size));
-    CATENA_RETURN_IF_ERROR(require_readable({begin, begin + window.size()}));
-    if (window.size() == remaining_size) {
-      checkpoint_->restore_entries(window);
-      return finish_checkpoint();
+    CATENA_RETURN_IF_ERROR(require_readable({0, superblock.checkpoint_size}));
+    const Buffer checkpoint = std::exchange(buffer_, {}).slice(0, superblock.checkpoint_size);
+    std::uint32_t checksum = 0;
+    for (ByteSpan rest = checkpoint.get_bytes(); !rest.empty();) {
+      const std::size_t size = std::min(rest.size(), kReadSize);
+      checksum = compute_crc32c(rest.first(size), checksum);
+      rest = rest.subspan(size);
     }
-    const Interval incomplete_entry = find_incomplete_entry(window);
-    checkpoint_entries_ = window.slice(0, incomplete_entry.begin);
-    checkpoint_offset_ += incomplete_entry.begin;
-    count_probe("store.checkpoint_read_ahead");
-    read_checkpoint_window(incomplete_entry.end - incomplete_entry.begin);
-    // The loop submits the read before it runs a timer.
-    loop_.start_timer(1us, [recovery = weak_from_this()] {
-      if (const std::shared_ptr<Recovery> self = recovery.lock()) {
-        self->restore_checkpoint_entries();
-      }
-    });
-    return {};
-  }
-
-  void restore_checkpoint_entries() {
-    if (!checkpoint_entries_.empty()) {
-      checkpoint_->restore_entries(std::exchange(checkpoint_entries_, {}));
-    }
-  }
-
-  Status finish_checkpoint() {
-    const Superblock& superblock = state_->superblock;
-    if (const Status status = checkpoint_->finish(); !status) {
+    const Status status = checksum == superblock.checkpoint_checksum
+                              ? restore_checkpoint(*state_, checkpoint)
+                              : make_error(ErrorCode::kCorruption, "checksum mismatch");
+    if (!status) {
       return make_error(ErrorCode::kCorruption, "checkpoint at offset {} is damaged: {}",
                         get_geometry().get_checkpoint_offset(superblock.checkpoint_sequence),
                         status.error().message);
     }
-    buffer_ = {};
     cursor_ = superblock.log_start;
     window_position_ = cursor_.position;
     return read_groups();
@@ -190,7 +158,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     }
     const std::uint64_t log_blocks = get_geometry().log_blocks;
     const std::uint64_t window_blocks =
-        std::clamp(log_blocks / 64, count_blocks(kReadSize), count_blocks(kMaxWindowSize));
+        std::clamp(log_blocks / 64, count_blocks(kReadSize), count_blocks(16 * kReadSize));
     window_position_ = position;
     end = std::min(std::max(end, position + window_blocks), get_log_limit());
     read_buffer(get_geometry().get_log_offset(position), (end - position) * kBlockSize, step,
@@ -381,10 +349,6 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   StoreOptions options_;
   Completion completion_;
   std::unique_ptr<StoreState> state_;
-
-  std::unique_ptr<CheckpointReader> checkpoint_;
-  std::uint64_t checkpoint_offset_ = 0;  // Of the first entry that is not completely read.
-  Buffer checkpoint_entries_;            // Read but not yet restored.
 
   Buffer buffer_;
   std::size_t pending_count_ = 0;

@@ -86,7 +86,6 @@ struct ScanRequest {
   // At most kMaxTransferBlockCount if `include_data` is set.
   std::uint32_t max_block_count = kMaxTransferBlockCount;
   bool include_data = true;  // If false, the batch has only extents, and no data is read.
-  std::uint32_t max_page_read_count = kMaxTransferBlockCount;  // Of the block map; at least 1.
 };
 
 struct ScanResult {
@@ -94,11 +93,6 @@ struct ScanResult {
   // The scan examined every block below this one. It is above range.begin, and range.end when the
   // scan is complete. A scan does bounded work, so it may stop early with an empty batch.
   std::uint64_t next_block = 0;
-  std::uint64_t page_read_count = 0;  // Pages of the block map that were not in memory.
-};
-
-struct InstallResult {
-  std::uint64_t page_read_count = 0;  // As in ScanResult.
 };
 
 struct AllocatedBlocks {
@@ -141,9 +135,12 @@ class StoreListener {
 
 // The replicas of one server on one disk. Not thread-safe.
 //
-// Mutations take effect at once for later calls, and become durable in call order: a crash keeps
-// a prefix of them, which includes all that precede a completed sync. Mutations without a sync are
-// made durable with the next group commit, or within about a second.
+// Mutations take effect at once for later calls, and those of one volume become durable in call
+// order: a crash keeps a prefix of them, which includes all that precede a completed sync. Only a
+// large append, with the later mutations of its volume, may be overtaken by those of other volumes.
+// So the mutations of a volume without appends, such as volume 0, are durable no later than any
+// that follow. Mutations without a sync are made durable with the next group commit, or within
+// about a second.
 //
 // The caller keeps used_blocks + uncommitted_blocks within capacity_blocks + withheld_blocks. The
 // store then never fails or blocks indefinitely for lack of space.
@@ -193,7 +190,7 @@ class Store {
   // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
   // of its blocks would replace no data.
   virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
-                       Completion<InstallResult> completion) = 0;
+                       Completion<void> completion) = 0;
   // Declares that the replica holds every write through its commit index, which allows the store to
   // merge neighbouring tombstones and so bounds the size of the block map. It holds until a commit
   // skips an index.
@@ -202,6 +199,9 @@ class Store {
   // Starts a group commit and runs `callback` when all earlier mutations are durable. Callbacks
   // run in call order.
   virtual void sync(Callback callback) = 0;
+  // Like sync, but for the mutations of one volume, so it does not wait for the queued bulk data of
+  // others. `callback` may run before that of an earlier sync, but not after that of a later one.
+  virtual void sync_volume(VolumeId volume, Callback callback) = 0;
 
   // Each block that the following return was its committed content at some time between the call
   // and the completion. A read covers at most kMaxTransferBlockCount blocks.

@@ -446,6 +446,25 @@ TEST(StoreTest, OneGroupCoversAllVolumesWithTwoDurableWrites) {
   EXPECT_EQ(test.disk->get_counters().flush_count, before.flush_count);
 }
 
+TEST(StoreTest, SmallWriteOvertakesTheBulkWritesOfAnotherVolume) {
+  constexpr VolumeId kQuietVolume = 2;
+  constexpr std::uint64_t kBulkRecordCount = 100;
+  TestStore test(StoreGeometry::for_capacity(64 * kMiB).value());
+  test.store->set_metadata(kQuietVolume, "");
+  test.write({0, 1}, kQuietVolume);
+  std::uint64_t durable_count = 0;
+  for (std::uint64_t index = 0; index < kBulkRecordCount; ++index) {
+    test.append(kVolume, {0, kMaxTransferBlockCount}, true);
+    test.store->sync_volume(kVolume, [&] { ++durable_count; });
+  }
+  test.append(kQuietVolume, {1, 2}, true);
+  ASSERT_TRUE(test.wait_for<void>(
+      [&](auto done) { test.store->sync_volume(kQuietVolume, [done] { done(Status()); }); }));
+  EXPECT_LE(durable_count, 2);
+  test.sync();
+  EXPECT_EQ(durable_count, kBulkRecordCount);
+}
+
 TEST(StoreTest, MetadataOfAVolumeWithoutAppendsIsNeverOvertaken) {
   constexpr VolumeId kOtherVolume = 2;
   for (Duration crash_delay = 0us; crash_delay < 3ms; crash_delay += 100us) {
@@ -456,7 +475,7 @@ TEST(StoreTest, MetadataOfAVolumeWithoutAppendsIsNeverOvertaken) {
         test.store->set_metadata(volume, std::string(1, revision));
       }
       test.write({0, 1}, kOtherVolume);
-      test.store->sync([] {});
+      test.store->sync_volume(kOtherVolume, [] {});
       test.world.run_for(20us);
     }
     test.world.run_for(crash_delay);

@@ -8,7 +8,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
-#include "wire/flow_control.h"
+#include "wire/contention.h"
 
 namespace catena {
 
@@ -26,11 +26,9 @@ struct Progress {
   std::uint32_t probe_number = 0;    // The head raises it to get a current `may_allocate`.
   std::uint16_t resend_count = 0;    // How often the sender has resent records, modulo 2^16.
   std::uint8_t needs_reply = 0;      // 1 asks every later member for a Commit.
-  std::uint8_t reserved = 0;
-  LoadReport load;         // Of the volume's last write. Only valid in front of a record.
-  FlowCredit flow_credit;  // The lowest of the sender and its predecessors.
+  Contention contention = Contention::kNone;  // The highest of the sender and its predecessors.
 };
-static_assert(sizeof(Progress) == 64);
+static_assert(sizeof(Progress) == 56);
 
 // From a member to its predecessor, on Lane::kData. It speaks for all later members too.
 struct Commit {

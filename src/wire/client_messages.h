@@ -8,7 +8,7 @@
 #include <cstdint>
 
 #include "base/ids.h"
-#include "wire/flow_control.h"
+#include "wire/contention.h"
 
 namespace catena {
 
@@ -38,6 +38,7 @@ enum class Renewal : std::uint32_t {
   kNever = 0,
   kIfUnused = 1,    // Every other session is fenced.
   kIfUnfenced = 2,  // Its present generation is not fenced.
+  kAlways = 3,
 };
 
 // Whose session a kOpenSession request opens. It is sent in `offset` and `length`.
@@ -88,10 +89,8 @@ struct WriteRequest {
   NodeId reply_server = NodeId::kNone;
   Operation operation = Operation::kWrite;
   std::uint32_t session_version = 0;  // Only for kOpenSession.
-  LoadReport load;
-  std::uint32_t reserved = 0;
 };
-static_assert(sizeof(WriteRequest) == 80);
+static_assert(sizeof(WriteRequest) == 72);
 
 inline SessionClaim get_session_claim(const WriteRequest& request) {
   return std::bit_cast<SessionClaim>(std::array{request.offset, request.length});
@@ -102,9 +101,6 @@ inline void set_session_claim(WriteRequest& request, const SessionClaim& claim) 
   request.length = words[1];
 }
 
-// Set beside the generation of a session that is opened as fenced.
-inline constexpr std::uint64_t kFencedSessionFlag = std::uint64_t{1} << 32U;
-
 struct WriteReply {
   VolumeId volume = 0;
   Epoch epoch = 0;  // The epoch of the request, or for kOk the epoch in which it committed.
@@ -114,13 +110,13 @@ struct WriteReply {
   Operation operation = Operation::kWrite;
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
-  FlowCredit flow_credit;
-  std::array<std::uint16_t, 3> reserved{};
+  Contention contention = Contention::kNone;
+  std::uint8_t reserved = 0;
   // For kSessionMismatch, the table's version. For an opened or closed session, its generation, or
-  // 0 if that is not known, and possibly kFencedSessionFlag.
+  // 0 if that is not known.
   std::uint64_t session_version = 0;
 };
-static_assert(sizeof(WriteReply) == 64);
+static_assert(sizeof(WriteReply) == 56);
 
 enum class ReadKind : std::uint32_t {
   kData = 0,        // At most kMaxTransferBlockCount blocks.
@@ -137,10 +133,8 @@ struct ReadRequest {
   ReadKind kind = ReadKind::kData;
   std::uint32_t max_interval_count = 0;  // For kAllocation. 0 leaves the limit to the server.
   std::uint64_t client_id = 0;  // Random; identifies one gateway process's handle of the volume.
-  LoadReport load;
-  std::uint32_t reserved = 0;
 };
-static_assert(sizeof(ReadRequest) == 64);
+static_assert(sizeof(ReadRequest) == 56);
 
 // For kData the payload is BlockData, or empty if no block is allocated. For kAllocation it is an
 // ascending array of Interval, the allocated blocks among the first `block_count` that were asked.
@@ -151,10 +145,10 @@ struct ReadReply {
   std::uint64_t block_count = 0;
   ReplyStatus status = ReplyStatus::kOk;
   std::uint16_t retry_after_ms = 0;
-  FlowCredit flow_credit;
-  std::array<std::uint16_t, 3> reserved{};
+  Contention contention = Contention::kNone;
+  std::uint8_t reserved = 0;
 };
-static_assert(sizeof(ReadReply) == 48);
+static_assert(sizeof(ReadReply) == 40);
 
 // From the config leader to a gateway, on Lane::kBulk, once a member of `epoch` is sealed. The
 // client echoes it, and from then on discards the data in read replies of `epoch` and earlier ones.

@@ -64,7 +64,6 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("delete_volume", name="d", count=2)
     call("resume_credentials", identity="alice")
     call("list_top")
-    assert call("get_revision")["revision"] > 0
     call("list_usage")
     call("remove_gateway", 404, gateway="gateway-9")
     call("revoke_credential", identity="alice")
@@ -82,18 +81,6 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
                "the leader has checked its store")
     call("rebuild", 422)
     assert not operations
-
-
-def test_repeated_deletion_spares_the_next_volume_of_its_name(cluster):
-    api = AdminApi(cluster)
-    creation = {"name": "disk", "size_bytes": GIB}
-    assert api.send("POST", "/v1/volumes", creation).status == 200
-    revision = api.send("GET", "/v1/revision").parse_json()["revision"]
-    headers = {"Catena-As-Of-Revision": str(revision)}
-    assert api.send("DELETE", "/v1/volumes/disk", headers=headers).status == 200
-    assert api.send("POST", "/v1/volumes", creation).status == 200
-    assert api.send("DELETE", "/v1/volumes/disk", headers=headers).status == 404
-    assert api.send("GET", "/v1/volumes/disk").status == 200
 
 
 def test_only_the_admin_token_is_accepted(cluster):

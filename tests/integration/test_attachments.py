@@ -80,13 +80,9 @@ class Zone:
     def start_gateway(self) -> None:
         self.cluster.start("gateway-1")
         wait_until_listening(self.cluster.get_nbd_uri("disk"))
-        self.wait_for_credentials("gateway-1")
-
-    def wait_for_credentials(self, gateway: str) -> None:
         if "tls" in self.listener:  # The gateway has fetched the credentials once it finds a name.
-            uri = self.cluster.get_nbd_uri("", gateway)
-            wait_until(lambda: run_program("nbdinfo", "--list", uri, check=False).returncode == 0,
-                       f"{gateway} lists")
+            wait_until(lambda: run_program("nbdinfo", "--list", self.cluster.get_nbd_uri(""),
+                                           check=False).returncode == 0, "the gateway lists")
 
     def restart_gateway(self) -> None:
         self.cluster.kill("gateway-1")
@@ -108,8 +104,6 @@ def zone(make_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -
     with contextlib.ExitStack() as exit_stack:
         zone = Zone(make_cluster(servers=5, gateways=2), exit_stack)
         zone.listener, zone.is_pinned = getattr(request, "param", CLIENT_KINDS[0])
-        for gateway in zone.cluster.get_node_ids("gateway"):
-            zone.wait_for_credentials(gateway)
         yield zone
 
 
@@ -295,91 +289,30 @@ def test_nbdcopy_writes_over_tls(zone: Zone, export: str) -> None:
         assert handle.pread(len(content), 0) == content
 
 
-def save_old_disk(zone: Zone) -> list[str]:
-    """Copies the data directory of the head, and returns the chain."""
-    chain: list[str] = zone.cluster.get_chain("disk")
-    zone.cluster.pause(chain[0])
-    save_data_directories(zone.cluster, chain[:1], zone.tls_directory)
-    zone.cluster.resume(chain[0])
-    return chain
-
-
-def resume_from_old_disk(zone: Zone, chain: list[str], operation: str) -> None:
-    """Requires that the chain and the config service are stopped."""
-    restore_data_directories(zone.cluster, chain[:1], zone.tls_directory)
-    zone.cluster.start(chain[0], *zone.cluster.get_node_ids("config"))
-    if operation == "confirm":
-        wait_until_accepted(zone.cluster, "volume", "confirm", "disk", chain[0])
-    else:
-        remove_servers(zone.cluster, chain[1:])
-
-
 @pytest.mark.parametrize("operation", ["confirm", "lone_witness"])
 def test_fence_outlasts_a_rollback_to_an_older_disk(zone: Zone, operation: str) -> None:
     cluster = zone.cluster
     fenced_client = zone.start_writer("O")
-    chain = save_old_disk(zone)
+    survivor, *others = cluster.get_chain("disk")
+    cluster.pause(survivor)
+    save_data_directories(cluster, [survivor], zone.tls_directory)
+    cluster.resume(survivor)
     writer = zone.start_writer("N", "gateway-2")
     cluster.kill("gateway-1")
     zone.wait_until_attached("gateway-2")  # A member has reported the fence.
     cluster.run("tenant", "create", "bob")  # Its commit follows that of the fence.
     zone.start_gateway()
 
-    cluster.kill(*chain, *cluster.get_node_ids("config"))
-    resume_from_old_disk(zone, chain, operation)
+    config_nodes = cluster.get_node_ids("config")
+    cluster.kill(survivor, *others, *config_nodes)
+    restore_data_directories(cluster, [survivor], zone.tls_directory)
+    cluster.start(survivor, *config_nodes)
+    if operation == "confirm":
+        wait_until_accepted(cluster, "volume", "confirm", "disk", survivor)
+    else:
+        remove_servers(cluster, others)
     assert fenced_client.try_write("X") == FENCED
     assert writer.read_block() == "O"
-    writer.write_block("M")
-
-
-@pytest.mark.parametrize("operation", ["confirm", "lone_witness"])
-def test_fence_of_a_config_outage_outlasts_a_rollback(zone: Zone, operation: str) -> None:
-    cluster = zone.cluster
-    fenced_client = zone.start_writer("O", "gateway-2")
-    chain = save_old_disk(zone)
-    writer = zone.start_client()
-    cluster.kill(*cluster.get_node_ids("config"))
-    writer.write_block("N")
-    with cluster.connect("disk") as handle:  # Its record is saved after the writer's fence.
-        assert handle.pread(512, 0) == b"N" * 512
-
-    cluster.kill(*chain)
-    zone.restart_gateway()
-    resume_from_old_disk(zone, chain, operation)
-    assert fenced_client.try_write("X") == FENCED
-    writer.write_block("M")
-
-
-@for_clients([("tcp", True)])
-def test_fence_of_a_client_without_a_session_outlasts_a_rollback(zone: Zone) -> None:
-    proxy = zone.start_proxy(zone.get_listener_address("gateway-1"))
-    fenced_client = zone.start_client(address=f"127.0.0.1:{proxy.port}")
-    fenced_client.write_block("O")
-    chain = save_old_disk(zone)
-    proxy.close_connections()
-    zone.wait_until_attached()
-    writer = zone.start_writer("N", "gateway-2")
-
-    zone.cluster.kill(*chain, *zone.cluster.get_node_ids("config"))
-    resume_from_old_disk(zone, chain, "confirm")
-    assert fenced_client.try_write("X") == FENCED
-    writer.write_block("M")
-
-
-def test_client_of_a_discarded_history_is_older_than_a_new_one(zone: Zone) -> None:
-    zone.start_writer("A").quit_process()
-    chain = save_old_disk(zone)
-    for _ in range(3):
-        zone.start_writer("B").quit_process()
-    old_client = zone.start_client()
-    assert old_client.read_block() == "B"
-    zone.wait_until_attached("gateway-1")
-
-    zone.cluster.kill(*chain, *zone.cluster.get_node_ids("config"), "gateway-1")
-    resume_from_old_disk(zone, chain, "confirm")
-    writer = zone.start_writer("N", "gateway-2")
-    zone.start_gateway()
-    assert old_client.try_write("X") == FENCED
     writer.write_block("M")
 
 
@@ -426,23 +359,8 @@ def test_volume_migrates_to_a_gateway_whose_earlier_client_died_unseen(zone: Zon
     assert source.try_write("X") == FENCED
 
 
-@for_clients([("tls", True), ("tls", False)])
-def test_migration_target_after_a_killed_fenced_client_waits_for_the_source(zone: Zone) -> None:
-    killed_client = zone.start_writer("K")
-    source = zone.start_writer("S", "gateway-2")
-    killed_client.kill_process()
-    zone.wait_until_attached("gateway-2")
-    target = zone.start_client()
-    source.write_block("U")
-    target.start_write("T")
-    assert source.read_block() == "U"
-    source.quit_process()
-    assert "wrote 4096/" in target.read_output()
-    assert target.read_block() == "T"
-
-
-@for_clients([("tcp", True), ("tcp", False), ("tls", True), ("tls", False)])
-def test_fence_outlasts_a_connection_that_a_proxy_closes(zone: Zone) -> None:
+@for_clients([("tcp", True), ("tcp", False)])
+def test_fence_outlasts_a_connection_that_a_local_proxy_closes(zone: Zone) -> None:
     proxy = zone.start_proxy(zone.get_listener_address("gateway-1"))
     fenced_client = zone.start_client(address=f"127.0.0.1:{proxy.port}")
     fenced_client.write_block("O")
@@ -450,22 +368,6 @@ def test_fence_outlasts_a_connection_that_a_proxy_closes(zone: Zone) -> None:
     proxy.close_connections()
     zone.wait_until_attached("gateway-2")
     assert fenced_client.try_write("X") == FENCED
-    writer.write_block("M")
-    writer.quit_process()
-    assert fenced_client.try_write("X") == FENCED
-
-
-@for_clients([("tls", True)])
-def test_client_behind_a_proxy_does_not_overwrite_its_successor_there(zone: Zone) -> None:
-    proxy = zone.start_proxy(zone.get_listener_address("gateway-1"))
-    old_client = zone.start_client(address=f"127.0.0.1:{proxy.port}")
-    old_client.write_block("O")
-    proxy.close_connections()
-    zone.wait_until_attached()
-    zone.restart_gateway()
-    writer = zone.start_writer("N")
-    assert old_client.try_write("X") == FENCED
-    assert writer.read_block() == "N"
     writer.write_block("M")
 
 

@@ -68,13 +68,6 @@ def test_slow_server_faults_lose_nothing(work_directory: Path) -> None:
     assert max(entry["max_ms"] for entry in report["timeline"][second:second + 2]) >= 50
 
 
-def test_requests_resume_during_a_partial_fault_of_a_config_host(work_directory: Path) -> None:
-    faults = ("leader-cut", "leader-large-packets", "etcd-large-packets")
-    report = run_drill(work_directory, "slow-server", "--fault", "5s", "--faults", ",".join(faults))
-    assert list_failed_checks(report, SAFETY_CHECKS) == []
-    assert all(report["checks"][fault]["passed"] for fault in faults), report["checks"]
-
-
 def test_reflex_policy_fails_the_drill(work_directory: Path) -> None:
     report = run_drill(work_directory, "partition", "--fault", "8s", "--usage", "0.4",
                        "--set", "recovery.reflex=true")

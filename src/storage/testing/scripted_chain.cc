@@ -26,10 +26,8 @@ void ScriptedChain::Mailbox::handle_message(NodeId sender, Lane /*lane*/, Messag
   messages[{sender, type}].push_back(std::move(body));
 }
 
-ScriptedChain::ScriptedChain(std::uint32_t server_count, StoreOptions store_options)
-    : store_options_(store_options),
-      leader_(network_, kLeader, "leader"),
-      gateway_(network_, kGateway) {
+ScriptedChain::ScriptedChain(std::uint32_t server_count)
+    : leader_(network_, kLeader, "leader"), gateway_(network_, kGateway) {
   leader_.get_transport().set_handler(&mailbox_);
   gateway_.get_transport().set_handler(&mailbox_);
   for (std::uint32_t server = 0; server < server_count; ++server) {
@@ -51,9 +49,9 @@ void ScriptedChain::start(std::uint32_t server, bool should_format) {
                  [](Status status) { status.value(); });
     world_.run_for(10ms);
   }
-  open_store(
-      loop, *state.disk, identity, store_options_,
-      [&state](Result<std::unique_ptr<Store>> store) { state.store = std::move(store.value()); });
+  open_store(loop, *state.disk, identity, {}, [&state](Result<std::unique_ptr<Store>> store) {
+    state.store = std::move(store.value());
+  });
   CATENA_CHECK(world_.run_until([&] { return state.store != nullptr; }, 1s), "server={}", server);
   state.process->get_transport().set_address(kLeader, "leader");
   state.server = std::make_unique<StorageServer>(
@@ -274,7 +272,7 @@ std::optional<ReplyStatus> ScriptedChain::send_write(WriteRequest request, char 
   while (auto body = receive(server, MessageType::kWriteReply)) {
     if (const WriteReply reply = body->take_value<WriteReply>().value();
         reply.request_number == request.request_number) {
-      last_flow_credit_ = reply.flow_credit;
+      last_contention_ = reply.contention;
       return reply.status;
     }
   }

@@ -21,7 +21,7 @@ class ScriptedChain {
   static constexpr VolumeId kVolume = 1;
   static constexpr std::uint64_t kCapacityBlocks = 1000;
 
-  explicit ScriptedChain(std::uint32_t server_count, StoreOptions store_options = {});
+  explicit ScriptedChain(std::uint32_t server_count);
 
   sim::World& get_world() { return world_; }
   sim::Network& get_network() { return network_; }
@@ -57,7 +57,7 @@ class ScriptedChain {
   // Sends `request` in the current epoch, with a payload that is filled with `fill`.
   std::optional<ReplyStatus> send_write(WriteRequest request, char fill, std::uint32_t server);
   std::optional<ReplyStatus> write_block(std::uint64_t block, char fill);
-  [[nodiscard]] FlowCredit get_last_flow_credit() const { return last_flow_credit_; }
+  [[nodiscard]] Contention get_last_contention() const { return last_contention_; }
   // Returns the content of the block, or else the status.
   std::optional<std::expected<std::string, ReplyStatus>> read_block(std::uint32_t server,
                                                                     std::uint64_t block,
@@ -92,7 +92,6 @@ class ScriptedChain {
       std::uint32_t server, const std::function<bool(const proto::ServerReports&)>& is_expected);
   void prepare(const std::vector<std::uint32_t>& members, Epoch previous_epoch);
 
-  StoreOptions store_options_;
   sim::World world_{1};
   sim::Network network_{world_};
   Mailbox mailbox_;
@@ -106,7 +105,7 @@ class ScriptedChain {
   std::uint64_t request_count_ = 0;
   std::uint64_t grant_count_ = 0;
   IntervalSet unrepairable_blocks_;
-  FlowCredit last_flow_credit_;  // Of the last write reply.
+  Contention last_contention_ = Contention::kNone;  // Of the last write reply.
 };
 
 }  // namespace catena

@@ -34,7 +34,7 @@ class MeasuredDisk final : public Disk {
     if (synthetic_map_ != nullptr) {
       completion = [this, offset, destination,
                     done = std::move(completion)](Status status) mutable {
-        synthetic_map_->supply_pages(offset, destination);
+        synthetic_map_->supply_page(offset, destination);
         done(std::move(status));
       };
     }

@@ -174,9 +174,7 @@ class Benchmark final : public StoreListener {
 
   void print_result(const std::string& name, const PhaseResult& result, double seconds,
                     CpuTimes start_cpu) {
-    const struct mallinfo2 heap = mallinfo2();
-    fmt::print("{:<32} {:6.2f} s {:4} MiB resident, {:4} MiB allocated", name, seconds,
-               get_resident_mebibytes(), (heap.uordblks + heap.hblkhd) / kMiB);
+    fmt::print("{:<32} {:6.2f} s {:4} MiB resident", name, seconds, get_resident_mebibytes());
     if (const auto count = static_cast<double>(result.latency.count); count != 0) {
       const CpuTimes cpu = get_cpu_times();
       const MeasuredDisk::Counters counters = disk_.take_counters();

@@ -154,7 +154,7 @@ void StoreLoad::write_blocks(VolumeId volume, Interval range, Callback callback)
                {},
                {source_.checksums.slice(source_block * kChecksumSize, block_count * kChecksumSize),
                 source_.data.slice(source_block * kBlockSize, block_count * kBlockSize)}});
-  store_->sync([this, volume, index, callback = std::move(callback)]() mutable {
+  store_->sync_volume(volume, [this, volume, index, callback = std::move(callback)]() mutable {
     store_->commit(volume, index, kCommitState);
     callback();
   });

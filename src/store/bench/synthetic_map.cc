@@ -59,16 +59,11 @@ Buffer SyntheticMap::encode_checkpoint(Superblock& superblock, std::uint64_t def
   return checkpoint;
 }
 
-void SyntheticMap::supply_pages(std::uint64_t offset, Buffer blocks) const {
-  if (offset < geometry_.get_page_offset()) {
-    return;
-  }
-  for (std::uint64_t page_index = (offset - geometry_.get_page_offset()) / kBlockSize;
-       !blocks.empty() && page_index < volume_count_ * volume_pages_; ++page_index) {
-    const Buffer block = blocks.take_prefix(kBlockSize);
-    if (compute_block_checksum(block.get_bytes()) == zero_checksum_) {
-      encode_page(page_index, block.get_bytes());
-    }
+void SyntheticMap::supply_page(std::uint64_t offset, const Buffer& block) const {
+  const std::uint64_t page_index = (offset - geometry_.get_page_offset()) / kBlockSize;
+  if (offset >= geometry_.get_page_offset() && page_index < volume_count_ * volume_pages_ &&
+      compute_block_checksum(block.get_bytes()) == zero_checksum_) {
+    encode_page(page_index, block.get_bytes());
   }
 }
 

@@ -17,8 +17,8 @@ class SyntheticMap {
   // Returns a checkpoint that refers to every page, padded to whole blocks, and enters it in
   // `superblock`.
   Buffer encode_checkpoint(Superblock& superblock, std::uint64_t deferred_count) const;
-  // Fills those of the `blocks` read from `offset` that are synthetic pages and still unwritten.
-  void supply_pages(std::uint64_t offset, Buffer blocks) const;
+  // Fills `block` if it was read from the offset of a synthetic page that is still unwritten.
+  void supply_page(std::uint64_t offset, const Buffer& block) const;
 
  private:
   [[nodiscard]] std::vector<MapEntry> make_overlay(VolumeId volume, std::uint64_t count) const;

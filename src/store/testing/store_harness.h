@@ -95,9 +95,8 @@ class StoreHarness : public StoreListener {
   }
 
   Status install(VolumeId volume, const BlockBatch& batch, std::uint64_t max_allocated_blocks) {
-    CATENA_RETURN_IF_ERROR(wait_for<InstallResult>(
-        [&](auto done) { store->install(volume, batch, max_allocated_blocks, std::move(done)); }));
-    return {};
+    return wait_for<void>(
+        [&](auto done) { store->install(volume, batch, max_allocated_blocks, std::move(done)); });
   }
 
   void handle_store_failure(const Error& error) override { failure = error; }

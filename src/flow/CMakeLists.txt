@@ -1,1 +1,0 @@
-catena_add_component(flow DEPENDS catena_wire TEST_DEPENDS catena_sim_runtime)

@@ -40,7 +40,7 @@ bool has_blank_disk(Zone& zone, const ServerState& server) {
       server.volumes | std::views::take(kVolumesCheckedPerServer), [&](VolumeId id) {
         const proto::Member* member = find_member(zone.get_volume(id).record.volume(), server.id);
         return member != nullptr && !zone.get_volume(id).record.volume().is_deleted() &&
-               member->disk_id() != server.record.disk_id();
+               has_other_disk(server, member->disk_id());
       });
 }
 
@@ -97,7 +97,7 @@ std::string_view get_replica_condition(const ServerState& server, std::uint64_t 
   if (server.heartbeat.is_disk_failed()) {
     return "disk_failed";
   }
-  if (server.record.disk_id() != disk_id) {
+  if (has_other_disk(server, disk_id)) {
     return "disk_blank";
   }
   return server.liveness == Liveness::kReachable ? "ok" : "unreachable";
@@ -137,13 +137,13 @@ std::vector<Problem> list_server_problems(Zone& zone) {
          .nodes = duplicated});
   }
   if (!failed.empty()) {
-    problems.push_back(
-        {.kind = "server_disk_failed",
-         .reason = fmt::format("the disk of {} has failed", format_nodes(failed)),
-         .action = fmt::format("Replace the disk and start the server on it, or run `catena "
-                               "server remove {}`",
-                               failed.front()),
-         .nodes = failed});
+    problems.push_back({.kind = "server_disk_failed",
+                        .reason = fmt::format("the disk of {} has failed", format_nodes(failed)),
+                        .action = fmt::format(
+                            "Restart the server, which may recover its store. If it fails again, "
+                            "replace the disk, or run `catena server remove {}`",
+                            failed.front()),
+                        .nodes = failed});
   }
   if (!blank.empty()) {
     problems.push_back(

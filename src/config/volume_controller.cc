@@ -48,8 +48,7 @@ bool update_other_replicas(Zone& zone, proto::Volume& record) {
   }
   const bool has_erased_retained =
       erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
-        return is_removed(zone, retained.server()) ||
-               zone.get_server(NodeId{retained.server()}).record.disk_id() != retained.disk_id();
+        return is_disk_gone(zone.get_server(NodeId{retained.server()}), retained.disk_id());
       });
   return erase_elements(
              *record.mutable_delete_orders(),

@@ -356,9 +356,16 @@ bool is_commandable(const ServerState& server) {
   return server.liveness == Liveness::kReachable && !is_disk_lost(server, server.record.disk_id());
 }
 
+bool has_other_disk(const ServerState& server, std::uint64_t disk_id) {
+  return server.record.disk_id() != 0 && server.record.disk_id() != disk_id;
+}
+
+bool is_disk_gone(const ServerState& server, std::uint64_t disk_id) {
+  return has_other_disk(server, disk_id) || server.record.mode() == proto::ServerRecord::REMOVED;
+}
+
 bool is_disk_lost(const ServerState& server, std::uint64_t disk_id) {
-  return server.record.disk_id() != disk_id || server.heartbeat.is_disk_failed() ||
-         server.record.mode() == proto::ServerRecord::REMOVED;
+  return is_disk_gone(server, disk_id) || server.heartbeat.is_disk_failed();
 }
 
 const ReplicaState* find_replica(const VolumeState& volume, NodeId server) {

@@ -150,7 +150,12 @@ TenantStates load_tenants(const MetadataState& committed);
 
 // Returns whether the leader can send `server` commands and expect reports.
 bool is_commandable(const ServerState& server);
-// Returns whether the disk with `disk_id` is known to be gone from `server`.
+// Returns whether `server` is known to have a disk other than `disk_id`. The disk of a server that
+// a rebuild has missed is unknown until it registers.
+bool has_other_disk(const ServerState& server, std::uint64_t disk_id);
+// Returns whether the disk with `disk_id` was replaced, or `server` was removed.
+bool is_disk_gone(const ServerState& server, std::uint64_t disk_id);
+// Returns whether the disk with `disk_id` is gone, or has failed in the current process.
 bool is_disk_lost(const ServerState& server, std::uint64_t disk_id);
 
 const ReplicaState* find_replica(const VolumeState& volume, NodeId server);

@@ -115,6 +115,8 @@ void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
                        .session_version = session_version_};
   if (request.operation == Operation::kOpenSession) {
     set_session_claim(request, claim_);
+  } else if (entry.fragment && fragment.request->kind == RequestKind::kWrite) {
+    request.session_version = kAllocatingWrite;
   }
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kWriteRequest,
                           get_object_bytes(request), fragment.payload.checksums,

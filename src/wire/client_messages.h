@@ -88,9 +88,13 @@ struct WriteRequest {
   // fastest. Duplicates and errors are answered through the member that received the request.
   NodeId reply_server = NodeId::kNone;
   Operation operation = Operation::kWrite;
-  std::uint32_t session_version = 0;  // Only for kOpenSession.
+  std::uint32_t session_version = 0;  // For kOpenSession; see also kAllocatingWrite.
 };
 static_assert(sizeof(WriteRequest) == 72);
+
+// The `session_version` of a kWrite that allocates its block even if all of it is zero. Without
+// this value, a sub-block write of zeroes may be part of a trim, and leaves a hole unallocated.
+inline constexpr std::uint32_t kAllocatingWrite = 0xFFFF'FFFF;
 
 inline SessionClaim get_session_claim(const WriteRequest& request) {
   return std::bit_cast<SessionClaim>(std::array{request.offset, request.length});

@@ -280,6 +280,11 @@ void Sequencer::acquire_block(std::uint64_t block) {
     cached.content = get_block_content(*record, block);
     return;
   }
+  // The replica may be full when the read ends, and the read still predate the block's backfill.
+  if (!log_.is_full()) {
+    cached.content = make_error(ErrorCode::kUnavailable, "the replica is partial");
+    return;
+  }
   cached.load_number = ++load_count_;
   repairer_.read_repairing(
       {block, block + 1},
@@ -290,9 +295,7 @@ void Sequencer::acquire_block(std::uint64_t block) {
             entry->second.content) {
           return;
         }
-        if (!log_.is_full()) {
-          entry->second.content = make_error(ErrorCode::kUnavailable, "the replica is partial");
-        } else if (result) {
+        if (result) {
           entry->second.content = result->blocks.data;
         } else {
           entry->second.content = std::unexpected(result.error());

@@ -17,6 +17,7 @@ RecordSummary summarize_record(const Record& record) {
 std::vector<RecoveredReplica> ObservedStore::take_recovered_replicas() {
   std::vector<RecoveredReplica> replicas = store_->take_recovered_replicas();
   for (const RecoveredReplica& replica : replicas) {
+    commit_indexes_[replica.volume] = replica.commit_index;
     for (const Record& record : replica.uncommitted_records) {
       monitor_.handle_durable_record(
           server_, uncommitted_records_[replica.volume].emplace_back(summarize_record(record)));
@@ -28,6 +29,7 @@ std::vector<RecoveredReplica> ObservedStore::take_recovered_replicas() {
 void ObservedStore::remove_replica(VolumeId volume) {
   monitor_.handle_replica_removal(server_, volume);
   uncommitted_records_.erase(volume);
+  commit_indexes_.erase(volume);
   store_->remove_replica(volume);
 }
 
@@ -42,6 +44,7 @@ void ObservedStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_stat
   for (; !records.empty() && records.front().index <= index; records.pop_front()) {
     monitor_.handle_committed_record(server_, volume, records.front());
   }
+  commit_indexes_[volume] = index;
   store_->commit(volume, index, commit_state);
 }
 
@@ -54,12 +57,17 @@ void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max
                             Completion<void> completion) {
   const SpaceUsage usage = get_space_usage();
   // The repair of the one block that a guest waits for is not background work.
-  const bool is_for_guest = batch.covered_versions && max_allocated_blocks == 1;
+  const bool is_for_guest = batch.is_repair && max_allocated_blocks == 1;
   require(max_allocated_blocks == 0 || is_for_guest ||
               (usage.used_blocks + max_allocated_blocks) * 100 <=
                   usage.capacity_blocks * (100 - kSpaceReservePercent),
           "I6: {} lets a copy allocate {} blocks with used_blocks={} capacity_blocks={}", server_,
           max_allocated_blocks, usage.used_blocks, usage.capacity_blocks);
+  for (const Extent& extent : batch.extents) {
+    require(extent.version <= commit_indexes_[volume],
+            "I2: {} installs version={} in volume={} with commit_index={}", server_, extent.version,
+            volume, commit_indexes_[volume]);
+  }
   store_->install(volume, std::move(batch), max_allocated_blocks, std::move(completion));
 }
 

@@ -61,6 +61,7 @@ class ObservedStore final : public Store {
   NodeId server_;
   InvariantMonitor& monitor_;
   std::map<VolumeId, std::deque<RecordSummary>> uncommitted_records_;
+  std::map<VolumeId, LogIndex> commit_indexes_;
   // By the number of earlier appends.
   std::map<std::uint64_t, std::pair<VolumeId, RecordSummary>> unsynced_records_;
   std::uint64_t append_count_ = 0;

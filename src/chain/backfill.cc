@@ -47,6 +47,7 @@ void Backfill::apply_tombstones(std::uint64_t first_block) {
          .include_data_extents = false},
         [this](FetchedBlocks fetched) {
           const auto resume = [this, block = fetched.next_block] { apply_tombstones(block); };
+          lower_version_bounds(fetched.batch, get_log().get_gaps());
           if (fetched.batch.extents.empty()) {
             resume();
           } else {
@@ -76,6 +77,8 @@ void Backfill::handle_batch(FetchedBlocks fetched) {
   if (fetched.covered_versions.empty()) {
     fetched.next_block = kMaxVolumeBlockCount;
   }
+  lower_version_bounds(fetched.batch, fetched.covered_versions);
+  fetched.batch.covered_versions = fetched.covered_versions;
   // A pass that closes gaps is followed by another, for the gaps that it did not include.
   is_last_pass_ = is_last_pass_ && fetched.covered_versions.empty();
   fetch_cursor_ = {fetched.covered_versions, fetched.next_block};

@@ -29,7 +29,9 @@ BlockQuery make_repair_query(const ReplicaLog& log, Interval range) {
 
 BlockBatch make_repair_batch(std::uint64_t first_block, FetchedBlocks& fetched,
                              LogIndex commit_index) {
-  BlockBatch batch{.blocks = fetched.batch.blocks, .covered_versions = fetched.covered_versions};
+  BlockBatch batch{.blocks = fetched.batch.blocks,
+                   .covered_versions = fetched.covered_versions,
+                   .is_repair = true};
   const auto add_unwritten_blocks = [&](std::uint64_t end_block) {
     if (first_block < end_block) {
       batch.extents.push_back({first_block, end_block - first_block, 0, ExtentKind::kTombstone});
@@ -46,6 +48,7 @@ BlockBatch make_repair_batch(std::uint64_t first_block, FetchedBlocks& fetched,
   }
   add_unwritten_blocks(fetched.next_block);
   truncate_batch(batch, batch.extents.size());
+  lower_version_bounds(batch, {{0, commit_index + 1}});
   return batch;
 }
 

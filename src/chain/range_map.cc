@@ -25,6 +25,17 @@ void truncate_batch(BlockBatch& batch, std::size_t count) {
   data = data.take_prefix(block_count * kBlockSize);
 }
 
+void lower_version_bounds(BlockBatch& batch, const IntervalSet& versions) {
+  std::erase_if(batch.extents, [&](const Extent& extent) {
+    return extent.has_version_bound() && !versions.overlaps({0, extent.version + 1});
+  });
+  for (Extent& extent : batch.extents) {
+    if (extent.has_version_bound()) {
+      extent.version = versions.intersect({{0, extent.version + 1}}).get_intervals().back().end - 1;
+    }
+  }
+}
+
 std::vector<Extent> RangeMap::list_lost_extents() const {
   std::vector<Extent> lost_extents = extents;
   std::erase_if(lost_extents,

@@ -10,6 +10,9 @@ namespace catena {
 IntervalSet select_blocks(const std::vector<Extent>& extents, ExtentKind kind);
 // Removes all but the first `count` extents of `batch`, with their blocks.
 void truncate_batch(BlockBatch& batch, std::size_t count);
+// Lowers each version bound in `batch` to the highest of `versions` that it includes, or removes
+// its extent if there is none. The receiver gets the writes with other versions separately.
+void lower_version_bounds(BlockBatch& batch, const IntervalSet& versions);
 
 // The committed extents of a range of blocks, in ascending order.
 struct RangeMap {

@@ -1,6 +1,7 @@
 #include "chain/scrub.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/probe.h"
 #include "chain/damage.h"
@@ -35,8 +36,7 @@ void Scrub::compare_next_range() {
           range_ = {requested.begin, fetched.next_block};
           remaining_blocks_.remove(range_);
           RangeMap source_map{std::move(fetched.batch.extents)};
-          std::erase_if(source_map.extents,
-                        [](const Extent& extent) { return extent.kind == ExtentKind::kLost; });
+          std::erase_if(source_map.extents, std::mem_fn(&Extent::has_version_bound));
           verify_blocks([this, source_map = std::move(source_map)](const RangeMap& local_map) {
             lost_extents_ = local_map.list_lost_extents();
             blocks_to_repair_ = select_blocks(lost_extents_, ExtentKind::kLost);
@@ -65,6 +65,12 @@ void Scrub::verify_blocks(std::move_only_function<void(const RangeMap&)> callbac
 }
 
 void Scrub::add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map) {
+  // See Store::install for whether the data or the tombstone wins.
+  const IntervalSet disputed_blocks = select_blocks(local_map.extents, ExtentKind::kMergedTombstone)
+                                          .intersect(source_map.get_allocated_blocks());
+  for (const Interval interval : disputed_blocks.get_intervals()) {
+    blocks_to_repair_.add(interval);
+  }
   for (const RangeMap* map : {&source_map, &local_map}) {
     const IntervalSet blocks = map->get_allocated_blocks();
     for (const Interval interval : blocks.get_intervals()) {

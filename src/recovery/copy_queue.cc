@@ -523,6 +523,11 @@ std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica
   if ((volume.copy_count == 0 || is_repair) && copy.failure_count > 0 && !sources.empty()) {
     sources = {sources[copy.failure_count % sources.size()]};
   }
+  if (is_scrub(key.kind) && !sources.empty()) {
+    // The members compare in a ring, so that a block which only one has reaches all of them.
+    const auto* successor = std::ranges::upper_bound(sources, &destination);
+    sources = {successor != sources.end() ? *successor : sources.front()};
+  }
   std::optional<Route> best_route;
   std::uint64_t best_rate = 0;
   for (const Replica* source : sources) {

@@ -3,11 +3,10 @@
 namespace catena {
 namespace {
 
-// Returns the highest version that a block of `extent` can have where the map has `lost_entry`.
-LogIndex get_version_bound(const BlockBatch& batch, const Extent& extent,
-                           const MapEntry& lost_entry) {
-  IntervalSet versions{{0, lost_entry.get_version() + 1}};
-  versions.remove_all(batch.covered_versions.value_or(IntervalSet()));
+// Returns the highest version that a block of `extent` can have where the map has `entry`.
+LogIndex get_version_bound(const BlockBatch& batch, const Extent& extent, const MapEntry& entry) {
+  IntervalSet versions{{0, entry.get_version() + 1}};
+  versions.remove_all(batch.covered_versions);
   versions.add({0, extent.version + 1});
   return versions.get_intervals().back().end - 1;
 }
@@ -15,9 +14,15 @@ LogIndex get_version_bound(const BlockBatch& batch, const Extent& extent,
 // Returns whether `extent` of `batch` is newer than `entry`, or repairs it.
 bool replaces_entry(const BlockBatch& batch, const Extent& extent, const MapEntry& entry) {
   if (extent.kind == ExtentKind::kLost) {
-    return !batch.covered_versions && entry.get_version() < extent.version;
+    return !batch.is_repair && entry.get_version() < extent.version;
   }
-  if (entry.is_lost()) {
+  // A merged tombstone from version 0.2.0 or earlier may span a written block, so it ranks below
+  // evidence of that write. A real trim of the block arrives through the log or a backfill.
+  if (batch.is_repair && extent.kind == ExtentKind::kMergedTombstone && entry.is_data()) {
+    return false;
+  }
+  if (entry.is_lost() ||
+      (entry.get_kind() == EntryKind::kMergedTombstone && extent.kind == ExtentKind::kData)) {
     return get_version_bound(batch, extent, entry) == extent.version;
   }
   return extent.kind == ExtentKind::kData ? entry.get_version() <= extent.version
@@ -27,7 +32,7 @@ bool replaces_entry(const BlockBatch& batch, const Extent& extent, const MapEntr
 // Plans the lowest version for `entry`, which survives `extent`, if it is lost.
 void plan_lower_bound(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
                       const MapEntry& entry) {
-  if (!entry.is_lost() || !batch.covered_versions) {
+  if (!entry.is_lost() || !batch.is_repair) {
     return;
   }
   if (const LogIndex version = get_version_bound(batch, extent, entry);
@@ -58,7 +63,7 @@ void plan_data(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
 void plan_range(InstallPlan& plan, const BlockBatch& batch, const Extent& extent) {
   Interval range = extent.get_range();
   const auto add_piece = [&](std::uint64_t end) {
-    if (range.begin < end && !(extent.kind == ExtentKind::kLost && batch.covered_versions)) {
+    if (range.begin < end && !(extent.kind == ExtentKind::kLost && batch.is_repair)) {
       plan.tombstones.push_back(MapEntry::for_range({range.begin, end}, extent.version,
                                                     static_cast<EntryKind>(extent.kind)));
     }

@@ -74,8 +74,9 @@ struct Extent {
 struct BlockBatch {
   std::vector<Extent> extents;
   BlockData blocks;  // The blocks of the data extents, concatenated.
-  // Set for a repair: no write with one of these versions is later than its block's extent.
-  std::optional<IntervalSet> covered_versions;
+  // No write with one of these versions is later than its block's extent.
+  IntervalSet covered_versions;
+  bool is_repair = false;
 };
 
 inline constexpr std::size_t kMaxBatchExtentCount = 4096;
@@ -183,9 +184,11 @@ class Store {
   virtual void discard_uncommitted(VolumeId volume) = 0;
 
   // Replaces each committed block or tombstone whose version is not above that in `batch`; an equal
-  // version repairs a damaged block, and a lost extent needs a higher one. Only an extent with a
-  // version bound may exceed the commit index. A repair lowers the version of a lost entry by
-  // batch.covered_versions, replaces it if that reaches its extent, and makes no block lost.
+  // version repairs a damaged block, and a lost extent needs a higher one. No version may exceed
+  // the commit index. If batch.covered_versions has every version above an extent's, up to that of
+  // an entry, the extent also replaces a lost entry, and its data a merged tombstone. A repair
+  // lowers the version of any other lost entry by them, makes no block lost, and replaces no data
+  // by a merged tombstone.
   // The mutation takes effect just before `completion` runs. Fails, and changes nothing, with
   // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
   // of its blocks would replace no data.

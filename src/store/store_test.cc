@@ -354,12 +354,12 @@ TEST(StoreTest, DamagedPageWithoutAnyWriteLosesNothing) {
 
 TEST_F(DamagedPageTest, OlderBlockReplacesALostOneOnceItsSourcesCoverTheLaterVersions) {
   ASSERT_TRUE(open());
-  BlockBatch batch{{{60, 1, 2}}, make_test_blocks({60, 61}, 2), IntervalSet{{1, 5}}};
+  BlockBatch batch{{{60, 1, 2}}, make_test_blocks({60, 61}, 2), IntervalSet{{1, 5}}, true};
   ASSERT_TRUE(install(kVolume, batch, 1));
   EXPECT_TRUE(is_lost(60));
 
   // Another source has no write of the block with version 4 or 5, and lacks the earlier ones.
-  ASSERT_TRUE(install(kVolume, {{{60, 1, 0, ExtentKind::kTombstone}}, {}, IntervalSet{{4, 6}}}, 0));
+  ASSERT_TRUE(install(kVolume, {{{60, 1, 0, ExtentKind::kTombstone}}, {}, {{4, 6}}, true}, 0));
   EXPECT_TRUE(is_lost(60));
   ASSERT_TRUE(install(kVolume, batch, 1));
   EXPECT_EQ(read_version(60), 2);

@@ -9,7 +9,7 @@ LINT_PACKAGES := git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 myp
 TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist python3-libnbd \
 	libnbd-bin fio qemu-system-x86 busybox-static e2fsprogs nftables iproute2 spin nbdkit \
 	chromium chromium-sandbox chromium-driver python3-selenium python3-jsonschema prometheus \
-	libvirt-clients libvirt-daemon libvirt-daemon-driver-qemu libxml2-utils netbase
+	libvirt-clients libvirt-daemon libvirt-daemon-driver-qemu libxml2-utils netbase btrfs-progs etcd-client
 DEB_PACKAGES := dpkg-dev file
 
 INSTALL_PACKAGES := @scripts/install-packages.sh
@@ -18,11 +18,15 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
 	'/MemTotal/ { limit = int($$2 / 1048576) + 1; print cores < limit ? cores : limit }' /proc/meminfo)
 # An integration test runs a cluster of about ten processes.
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+# Most regression tests only wait.
+REGRESSION_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
+RELEASE_COMMIT_0.1.0 := f22f599401d99966a1ad1531510daf027d1fe3c7
+RELEASE_COMMIT_0.2.0 := c71fb81f2f0e7cdbfdcf68907d0f679ec2290b1b
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 
 .NOTPARALLEL:
 .PHONY: build run stop test unit-test integration-test lint deb configure build-all clean
-.PHONY: test-asan test-tsan lint-format lint-python lint-shell lint-tidy
+.PHONY: regression-test releases test-asan test-tsan lint-format lint-python lint-shell lint-tidy
 
 build: configure
 	cmake --build build --parallel $(JOBS) --target catena
@@ -35,7 +39,7 @@ stop:
 	build/catena dev down --dir run
 
 # Needs io_uring and, unless run as root, user namespaces, which the kernel denies inside a chroot.
-test: lint unit-test integration-test
+test: lint unit-test integration-test regression-test
 
 unit-test: build-all
 	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
@@ -43,7 +47,22 @@ unit-test: build-all
 
 integration-test: build-all
 	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES) $(DEB_PACKAGES)
-	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --durations 10
+	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --durations 10 --ignore tests/regression
+
+regression-test: build releases
+	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
+	$(if $(filter 0,$(shell id -u)),,unshare --map-root-user) \
+		/usr/bin/python3 -m pytest --numprocesses $(REGRESSION_JOBS) --durations 10 tests/regression
+
+# The programs of earlier releases, for the upgrade tests. Needs the git history.
+releases: build/releases/0.1.0/catena build/releases/0.2.0/catena
+
+build/releases/%/catena:
+	$(INSTALL_PACKAGES) $(BUILD_PACKAGES)
+	mkdir -p $(@D)/source
+	git archive $(RELEASE_COMMIT_$*) | tar --extract --directory $(@D)/source
+	cmake -S $(@D)/source -B $(@D) -G Ninja -DCATENA_BUILD_TESTS=OFF
+	cmake --build $(@D) --parallel $(JOBS) --target catena
 
 test-asan: SANITIZER := address,undefined
 test-tsan: SANITIZER := thread

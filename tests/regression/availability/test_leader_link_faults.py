@@ -1,0 +1,96 @@
+"""Stalls that depend on the config leader's own links."""
+import contextlib
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import CONFIG_NODES, make_block, require_condition, wait_until
+from packet_filter import set_filter_rules
+
+STALL_TIMEOUT = 20  # The target with a fault of the leader's link is 3 s.
+
+
+@pytest.fixture(autouse=True)
+def ethernet_mtu(private_namespaces):
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500"], check=True)
+
+
+def make_partition_rules(cluster, node, peers):
+    host = cluster.get_node(node)["host"]
+    peer_hosts = ", ".join(cluster.get_node(peer)["host"] for peer in peers)
+    return [f"ip saddr {host} ip daddr {{ {peer_hosts} }} drop",
+            f"ip daddr {host} ip saddr {{ {peer_hosts} }} drop"]
+
+
+def list_followers(cluster):
+    leader = cluster.run_json("status")["config"]["leader"]
+    return leader, [node for node in CONFIG_NODES if node.startswith("config") and node != leader]
+
+
+def is_write_acknowledged(client, timeout):
+    return client.wait_for_reply(client.start_write(make_block("B"), 0), timeout)
+
+
+def resume_process(process_id):
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(process_id, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("is_leader_cut", [True, False], ids=["leader_cut", "control_follower_cut"])
+@pytest.mark.open_bug("leader_cut")
+def test_server_crash_while_leader_cannot_reach_survivors(start_cluster, is_leader_cut):
+    """Both followers reach every server and etcd has a quorum, but the leader does not yield."""
+    cluster = start_cluster(server_count=6)
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    client = cluster.connect_client("v")
+    client.write_data(make_block("A"), 0)
+    *survivors, crashed_server = cluster.get_chain("v")
+    leader, followers = list_followers(cluster)
+    set_filter_rules(*make_partition_rules(cluster, leader if is_leader_cut else followers[0],
+                                           survivors))
+    time.sleep(3)
+    client.write_data(make_block("A"), 0)
+    cluster.kill(crashed_server)
+    assert is_write_acknowledged(client, STALL_TIMEOUT), (
+        f"no reply within {STALL_TIMEOUT} s:\n{cluster.explain_volume('v')}")
+
+
+@pytest.mark.parametrize("is_leader_cut, is_drained", [(True, True), (False, True), (True, False)],
+                         ids=["leader_cut", "control_no_cut", "control_no_drain"])
+@pytest.mark.open_bug("leader_cut")
+def test_config_outage_during_drain_of_working_chain(start_cluster, is_leader_cut,
+                                                     is_drained):
+    """All three members serve I/O, but the leader does not hear the tail, so it runs the change of
+    a drain itself. A brief pause of the joining server makes the outage fall between seal and
+    commit."""
+    cluster = start_cluster(server_count=4, settings=["failure_timeout=3s"])
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    client = cluster.connect_client("v")
+    client.write_data(make_block("A"), 0)
+    *_, tail = chain = cluster.get_chain("v")
+    joining_server = next(server["id"] for server in cluster.run_json("server", "list")
+                          if server["id"] not in chain)
+    process_ids = {node["id"]: node["pid"]
+                   for node in cluster.run_json("dev", "ps", "--dir", cluster.directory)}
+    if is_leader_cut:
+        set_filter_rules(*make_partition_rules(cluster, list_followers(cluster)[0], [tail]))
+        require_condition(wait_until(lambda: cluster.run_json("status")["servers"]["unreachable"]
+                                     == 1, 15),
+                          f"the leader still hears {tail}")
+    client.write_data(make_block("A"), 0)
+    require_condition(cluster.get_chain("v") == chain, "the chain changed before the drain")
+
+    cluster.exit_stack.callback(resume_process, process_ids[joining_server])
+    os.kill(process_ids[joining_server], signal.SIGSTOP)
+    if is_drained:
+        cluster.run_command("server", "drain", tail)
+    time.sleep(1.2)
+    for node in CONFIG_NODES:
+        os.kill(process_ids[node], signal.SIGKILL)
+    resume_process(process_ids[joining_server])
+    set_filter_rules()
+    assert is_write_acknowledged(client, STALL_TIMEOUT), (
+        f"no reply within {STALL_TIMEOUT} s, although all servers run and are connected")

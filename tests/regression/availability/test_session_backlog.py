@@ -1,0 +1,54 @@
+"""Clients that connect and disconnect build an unbounded backlog of sessions in the gateway."""
+import statistics
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness import make_block, parse_qemu_arguments
+
+LOAD_SECONDS = 20
+# Opens the export, closes it with NBD_CMD_DISC, and repeats. It sends no read or write.
+CONNECT_LOOP = """
+import nbd, sys, time
+deadline = time.monotonic() + float(sys.argv[2])
+while time.monotonic() < deadline:
+    handle = nbd.NBD()
+    handle.set_export_name("v")
+    handle.connect_unix(sys.argv[1])
+    handle.shutdown()
+    time.sleep(float(sys.argv[3]))
+"""
+
+
+def measure_median_latency(client, duration_seconds):
+    latencies = []
+    deadline = time.monotonic() + duration_seconds
+    while time.monotonic() < deadline:
+        start_time = time.monotonic()
+        client.write_data(make_block("A"), 0)
+        latencies.append(time.monotonic() - start_time)
+        time.sleep(0.005)
+    return statistics.median(latencies)
+
+
+@pytest.mark.parametrize("interval_seconds", [0, 0.05], ids=["trigger", "control"])
+@pytest.mark.open_bug("trigger")
+def test_other_tenant_keeps_its_latency_after_connection_loop(cluster, interval_seconds):
+    """Four processes reconnect to volume v. Volume a, of another tenant, has the same thread."""
+    for tenant, volume in (("alice", "v"), ("bob", "a")):
+        cluster.run_command("tenant", "create", tenant)
+        cluster.run_command("volume", "create", volume, "--size", "16M", "--tenant", tenant)
+    socket_path = parse_qemu_arguments(cluster.get_qemu_arguments("v"))[1]["server"]["path"]
+    client = cluster.connect_client("a")
+    baseline_latency = measure_median_latency(client, 3)
+    processes = [subprocess.Popen([sys.executable, "-c", CONNECT_LOOP, socket_path,
+                                   str(LOAD_SECONDS), str(interval_seconds)]) for _ in range(4)]
+    assert [process.wait(120) for process in processes] == [0] * 4
+    time.sleep(1)  # No client of v exists from here on.
+    file_size = (cluster.directory / "data" / "gateway-1" / "clients").stat().st_size
+    later_latency = measure_median_latency(client, 3)
+    print(f"baseline_latency={baseline_latency:.4f} later_latency={later_latency:.4f} "
+          f"clients_file_size={file_size}")
+    assert later_latency < 5 * baseline_latency + 0.002

@@ -1,0 +1,48 @@
+"""A gateway that cannot reach the config service ignores the read-only flag and a resize."""
+import time
+
+import pytest
+
+from harness import BLOCK_SIZE, HELD_REQUEST_TIMEOUT, make_block
+from packet_filter import list_hosts, start_partition
+
+MIB = 1 << 20
+
+
+def partition_from_config(cluster, gateway):
+    start_partition(list_hosts(cluster, gateway), list_hosts(cluster, "config"))
+
+
+@pytest.mark.parametrize("is_partitioned", [True, False], ids=["trigger", "control"])
+@pytest.mark.open_bug("trigger")
+def test_write_fails_after_read_only_update(cluster, is_partitioned):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    machine = cluster.start_vm("v", "gateway-1")
+    machine.write_block("O")
+    if is_partitioned:
+        partition_from_config(cluster, "gateway-1")
+    if not cluster.try_command("volume", "update", "v", "--read-only"):
+        return
+    time.sleep(15)
+    is_acknowledged = machine.try_write("X", HELD_REQUEST_TIMEOUT)
+    character = chr(cluster.connect_client("v", "gateway-2").read_data(0)[0])
+    assert (is_acknowledged, character) == (False, "O"), "the read-only volume was written"
+
+
+@pytest.mark.parametrize("is_partitioned", [True, False], ids=["trigger", "control"])
+@pytest.mark.open_bug("trigger")
+def test_export_contains_whole_resized_volume(cluster, is_partitioned):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    image_path = cluster.directory / "v.raw"
+    export_arguments = ("volume", "export", "v", image_path, "--gateway", "gateway-2", "--force")
+    cluster.run_command(*export_arguments)  # gateway-2 now caches the volume for 1 hour.
+    if is_partitioned:
+        partition_from_config(cluster, "gateway-2")
+    cluster.run_command("volume", "resize", "v", "--size", "32M")
+    client = cluster.connect_client("v", "gateway-1")
+    client.write_data(make_block("N"), 24 * MIB // BLOCK_SIZE)
+    client.close_connection()
+    time.sleep(5)
+    if cluster.try_command(*export_arguments):
+        assert image_path.stat().st_size == 32 * MIB, "the export succeeded, but is truncated"
+        assert image_path.read_bytes()[24 * MIB:][:BLOCK_SIZE] == make_block("N")

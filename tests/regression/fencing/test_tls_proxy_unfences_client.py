@@ -1,0 +1,75 @@
+"""A fenced TLS client whose TCP proxy closes its connection in order returns as the newest
+writer."""
+import contextlib
+import select
+import socket
+import struct
+import threading
+import time
+
+import pytest
+
+from harness import HELD_REQUEST_TIMEOUT, parse_qemu_arguments, require_condition
+
+
+class TcpProxy:
+    """Relays each connection to `target_address` without decrypting it."""
+
+    def __init__(self, target_address):
+        self.target_address = target_address
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self.sockets = []
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def accept_connections(self):
+        with contextlib.suppress(OSError):
+            while True:
+                pair = [self.listener.accept()[0], socket.create_connection(self.target_address)]
+                self.sockets += pair
+                threading.Thread(target=self.relay_bytes, args=pair, daemon=True).start()
+
+    @staticmethod
+    def relay_bytes(client, server):
+        with contextlib.suppress(OSError, ValueError):
+            while True:
+                for source in select.select([client, server], [], [], 0.05)[0]:
+                    if not (data := source.recv(65536)):
+                        return
+                    (server if source is client else client).sendall(data)
+
+    def close_connections(self, is_reset=False):
+        while self.sockets:
+            connection = self.sockets.pop()
+            if is_reset:
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            connection.close()
+
+
+@pytest.mark.parametrize("fence", ["later_writer", "volume_attach"])
+@pytest.mark.parametrize("is_reset", [False, True], ids=["orderly_close", "control_reset"])
+@pytest.mark.open_bug("orderly_close-later_writer", "orderly_close-volume_attach")
+def test_fenced_tls_client_stays_fenced_after_reconnect(cluster, is_reset, fence):
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    cluster.run_command("credential", "create", "host1", "--tenant", "default",
+                        "--psk-file", cluster.directory / "keys.psk")
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", "--tls-dir", cluster.directory,
+                                           "--psk-identity", "host1")
+    server = parse_qemu_arguments(arguments)[1]["server"]
+    proxy = TcpProxy((server["host"], int(server["port"])))
+    cluster.exit_stack.callback(proxy.listener.close)
+    cluster.exit_stack.callback(proxy.close_connections)
+    old_vm = cluster.start_qemu(arguments, dict(server, host="127.0.0.1",
+                                                port=str(proxy.listener.getsockname()[1])))
+    old_vm.write_block("O")
+    if fence == "volume_attach":
+        cluster.run_command("volume", "attach", "v", "gateway-2")
+    live_vm = cluster.start_vm("v", "gateway-2")
+    live_vm.write_block("N")
+    require_condition(not old_vm.try_write("F"), "the old VM is not fenced")
+
+    proxy.close_connections(is_reset)  # An idle timeout or a restart of the proxy.
+    time.sleep(1)
+    is_acknowledged = old_vm.try_write("X", HELD_REQUEST_TIMEOUT)
+    outcome = (is_acknowledged, live_vm.read_character(), live_vm.try_write("M"))
+    assert outcome == (False, "N", True), (
+        f"(old VM can write, block 0, live VM can write)={outcome}: output={live_vm.output!r}")

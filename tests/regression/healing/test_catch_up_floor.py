@@ -1,0 +1,36 @@
+"""A returning replica must catch up on a server that keeps the 5% reserve.
+
+Every server has 7% free. A replica that has missed more than half of its volume's blocks is
+classified as a new copy, which needs 8%. It is deleted, and the volume keeps two copies.
+"""
+import os
+import time
+
+import pytest
+
+from harness import BLOCK_SIZE, require_condition
+
+CHUNK_BLOCK_COUNT = 128
+FILLER_CHUNK_COUNT = 119  # 59.5 MiB of 64 MiB.
+MISSED_BLOCK_COUNT = 4
+
+
+@pytest.mark.parametrize("initial_block_count", [pytest.param(8, id="control"), 1])
+@pytest.mark.open_bug("1")
+def test_replica_catches_up_above_the_reserve(cluster, initial_block_count):
+    cluster.run_command("volume", "create", "filler", "--size", "64M")
+    cluster.run_command("volume", "create", "disk", "--size", "4M")
+    filler = cluster.connect_client("filler")
+    for index in range(FILLER_CHUNK_COUNT):
+        filler.write_data(os.urandom(CHUNK_BLOCK_COUNT * BLOCK_SIZE), index * CHUNK_BLOCK_COUNT)
+    client = cluster.connect_client("disk")
+    client.write_blocks("a", 0, initial_block_count)
+    time.sleep(3)  # Until the servers have reported their space.
+    free_fraction = cluster.run_json("status")["space"]["lowest_free_fraction"]
+    require_condition(0.06 < free_fraction < 0.08, f"free_fraction={free_fraction}")
+
+    cluster.kill("storage-3")
+    client.write_blocks("b", initial_block_count, MISSED_BLOCK_COUNT)
+    cluster.start("storage-3")
+
+    assert cluster.wait_for_health(), cluster.explain_volume("disk")

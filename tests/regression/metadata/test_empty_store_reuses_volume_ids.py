@@ -1,0 +1,63 @@
+"""An empty or restored metadata store that hears only blank servers reuses volume ids."""
+import pytest
+
+from harness import HELD_REQUEST_TIMEOUT, require_condition
+import shutil
+from harness import CONFIG_NODES
+from metadata_support import (BLOCK_COUNT, fill_volume, get_etcd_directories, list_volume_names,
+                              read_characters, rebuild_metadata_store, require_server_count,
+                              require_status, save_metadata_store)
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["empty_store", "restored_store"])
+@pytest.mark.parametrize("is_created_early", [True, False],
+                         ids=["created_before_old_servers_return", "control_created_after_rebuild"])
+@pytest.mark.open_bug("created_before_old_servers_return-empty_store",
+                      "created_before_old_servers_return-restored_store")
+def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early, is_restored):
+    """The config hosts and their four storage servers are reinstalled while the other servers are
+    off. `status` is ok and `volume create` succeeds with the id of an existing volume. After the
+    rebuild the new volume is gone, and its VM reads and overwrites the other tenant's volume."""
+    cluster = start_cluster(server_count=7, settings=["recovery.rebalance=false"])
+    save_metadata_store(cluster)
+    cluster.run_command("tenant", "create", "alice")
+    cluster.run_command("volume", "create", "old", "--size", "4M", "--tenant", "alice")
+    fill_volume(cluster, "old", "A")
+    old_servers = cluster.get_chain("old")
+    blank_servers = sorted({f"storage-{index}" for index in range(1, 8)} - set(old_servers))
+    cluster.kill(*old_servers)  # One restart, so that the epoch of the volume rises.
+    cluster.start(*old_servers)
+    require_condition(cluster.wait_for_health(), "the cluster does not heal")
+
+    cluster.kill(*CONFIG_NODES, *old_servers, *blank_servers, "gateway-1", "gateway-2")
+    for node, path in get_etcd_directories(cluster).items():
+        shutil.rmtree(path)
+        if is_restored:
+            shutil.copytree(cluster.directory / f"saved-{node}", path)
+    for server in blank_servers:
+        shutil.rmtree(cluster.directory / "data" / server)
+    cluster.start(*CONFIG_NODES, *blank_servers, "gateway-1", "gateway-2")
+    require_server_count(cluster, 4)
+    print(cluster.run_command("status"))
+
+    def start_new_vm():
+        cluster.run_command("tenant", "create", "bob")
+        cluster.run_command("volume", "create", "new", "--size", "4M", "--tenant", "bob")
+        machine = cluster.start_vm("new", "gateway-2")
+        machine.write_block("N")
+        return machine
+
+    machine = start_new_vm() if is_created_early else None
+    cluster.start(*old_servers)
+    require_server_count(cluster, 7)
+    require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
+    print(rebuild_metadata_store(cluster))
+    require_condition(cluster.wait_for_health(), "the cluster does not heal")
+    machine = machine or start_new_vm()
+
+    new_character = machine.read_character(HELD_REQUEST_TIMEOUT)
+    machine.try_write("X", HELD_REQUEST_TIMEOUT)
+    names = list_volume_names(cluster)
+    old_characters = read_characters(cluster, "old") if "old" in names else None
+    print(f"{names=} {new_character=} {old_characters=}")
+    assert (names, new_character, old_characters) == (["new", "old"], "N", "A" * BLOCK_COUNT)

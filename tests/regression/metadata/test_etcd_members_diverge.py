@@ -1,0 +1,70 @@
+"""After an old disk has cost a commit, one etcd member stays divergent despite `config rebuild`."""
+import time
+import tomllib
+from pathlib import Path
+
+import pytest
+
+import json
+import shutil
+import subprocess
+from harness import CONFIG_NODES
+from metadata_support import (ETCD_NODES, get_etcd_directories, list_names_at_replica,
+                              rebuild_metadata_store, save_metadata_store, wait_for_status)
+
+
+def run_etcdctl(cluster, node, *arguments):
+    node_file = Path(cluster.get_node("config-1")["config_file"])
+    replica = tomllib.loads(node_file.read_text())["config_replicas"][ETCD_NODES.index(node)]
+    directory = node_file.parent
+    return subprocess.run(
+        [shutil.which("etcdctl"), f"--endpoints=https://{replica['etcd_client_address']}",
+         f"--cacert={directory}/ca.pem", f"--cert={directory}/certificate.pem",
+         f"--key={directory}/private-key.pem", *arguments],
+        env={"ETCDCTL_API": "3"}, capture_output=True, text=True, timeout=30).stdout
+
+
+def is_raft_leader(cluster, node):
+    status = json.loads(run_etcdctl(cluster, node, "endpoint", "status", "-w", "json"))[0]["Status"]
+    return status["leader"] == status["header"]["member_id"]
+
+
+@pytest.mark.parametrize("is_disk_old", [True, False], ids=["old_disk", "control"])
+@pytest.mark.open_bug("old_disk")
+def test_members_agree_after_rebuild(cluster, is_disk_old):
+    """The member on the old disk votes twice in one Raft term, so two different logs match by term
+    and index. The third member applies later commits to other content, and still counts as a voter.
+    Its config replica can then lead on that content."""
+    cluster.run_command("volume", "create", "a", "--size", "4M")
+    save_metadata_store(cluster)
+    lagging, current, restored = sorted(ETCD_NODES,
+                                        key=lambda node: not is_raft_leader(cluster, node))
+    cluster.kill(lagging)
+    cluster.run_command("volume", "create", "b", "--size", "4M")
+    cluster.kill(current, restored)
+    if is_disk_old:
+        path = get_etcd_directories(cluster)[restored]
+        shutil.rmtree(path)
+        shutil.copytree(cluster.directory / f"saved-{restored}", path)
+    cluster.start(lagging, restored)
+    if wait_for_status(cluster, lambda status: status["config"]["rolled_back"], 10):
+        rebuild_metadata_store(cluster)
+    cluster.run_command("volume", "delete", "a")
+    cluster.run_command("volume", "create", "c", "--size", "4M")
+    cluster.start(current)
+    if not cluster.wait_for_health(30):
+        return  # `status` names the member, and the runbook applies.
+    print(cluster.run_command("status"))
+
+    # An ordinary restart of all config replicas, in which the third member's replica is first.
+    replica = current.replace("etcd", "config")
+    cluster.kill(*CONFIG_NODES[:3])
+    cluster.start(replica)
+    answers = set()
+    for _ in range(16):
+        time.sleep(0.5)
+        answers.add(list_names_at_replica(cluster, replica))
+    print(cluster.run_process("status").stdout)
+    key_counts = [len(run_etcdctl(cluster, node, "get", "--prefix", "--keys-only", "log/").split())
+                  for node in ETCD_NODES]
+    assert answers - {None} == {("b", "c")}, f"{key_counts=}"

@@ -1,0 +1,53 @@
+"""`config rebuild` restores a deleted volume once 256 later deletions have displaced its id."""
+import json
+import shutil
+import time
+
+import pytest
+
+from harness import CONFIG_NODES, HEAL_TIMEOUT, make_block, require_condition, wait_until
+
+ETCD_NODES = [node for node in CONFIG_NODES if node.startswith("etcd")]
+
+
+def require_status(cluster, predicate, description):
+    def has_status():
+        result = cluster.run_process("status", "--json")
+        return result.returncode == 0 and predicate(json.loads(result.stdout))
+
+    require_condition(wait_until(has_status, HEAL_TIMEOUT), f"timeout: {description}")
+
+
+@pytest.mark.parametrize("deletion_count", [256, 255], ids=["displaced", "control"])
+@pytest.mark.open_bug("displaced")
+def test_deleted_volume_stays_deleted_after_rebuild(start_cluster, deletion_count):
+    """One member is down during the deletion. All servers report to the rebuild, without
+    --force."""
+    cluster = start_cluster(server_count=4)
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    client = cluster.connect_client("v")
+    client.write_data(make_block("A"), 0)
+    client.close_connection()
+    absent_server = cluster.get_chain("v")[0]
+    cluster.kill(absent_server)
+    cluster.run_command("volume", "delete", "v", "--force")
+    time.sleep(2)
+    cluster.run_command("volume", "create", "other", "--size", "1M", "--count", deletion_count)
+    cluster.run_command("volume", "delete", "other", "--count", deletion_count)
+    require_status(cluster, lambda status: status["volumes"]["pending_deletions"] <= 1,
+                   "pending_deletions <= 1")
+    time.sleep(2)
+
+    cluster.kill(*CONFIG_NODES)
+    for node in ETCD_NODES:
+        shutil.rmtree(cluster.get_node(node)["data_directory"])
+    cluster.start(absent_server, *CONFIG_NODES)
+    require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
+    time.sleep(5)  # Every server registers.
+    require_condition(wait_until(lambda: cluster.try_command("config", "rebuild"), 30, interval=2),
+                      "config rebuild is refused")
+    require_status(cluster, lambda status: not status["config"]["rolled_back"],
+                   "the rebuild is active")
+    time.sleep(3)
+    names = [volume["name"] for volume in cluster.run_json("volume", "list")]
+    assert names == [], cluster.run_process("status").stdout

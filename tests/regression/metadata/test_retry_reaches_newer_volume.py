@@ -1,0 +1,93 @@
+"""A repeated delete, update or resize addresses its volume by name, so it reaches a newer one."""
+import contextlib
+import json
+import re
+import select
+import socket
+import subprocess
+import threading
+
+import pytest
+
+from harness import CATENA_BINARY, COMMAND_TIMEOUT, make_block, require_condition, wait_until
+
+VOLUME_SIZE = 4 << 20
+COMMANDS = {"delete": ["delete", "v"],
+            "update": ["update", "v", "--read-only"],
+            "resize": ["resize", "v", "1G"]}
+
+
+class ReplyDroppingProxy:
+    """Relays TLS connections. Once `has_taken_effect` holds, it drops what the server sends on the
+    connections that were open before, as a leader does that hangs between commit and reply."""
+
+    def __init__(self, target_address, has_taken_effect):
+        host, port = target_address.rsplit(":", 1)
+        self.target_address = (host, int(port))
+        self.has_taken_effect = has_taken_effect
+        self.listener = socket.create_server((host, 0))  # The certificate names this host.
+        self.address = f"{host}:{self.listener.getsockname()[1]}"
+        threading.Thread(target=self.accept_connections, daemon=True).start()
+
+    def accept_connections(self):
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self.relay_bytes, args=[self.listener.accept()[0]],
+                                 daemon=True).start()
+
+    def relay_bytes(self, client):
+        is_first_attempt = not self.has_taken_effect()
+        with (contextlib.suppress(OSError), client,
+              socket.create_connection(self.target_address) as server):
+            while True:
+                source = select.select([client, server], [], [])[0][0]
+                if not (data := source.recv(65536)):
+                    return
+                if source is client:
+                    server.sendall(data)
+                elif not (is_first_attempt and self.has_taken_effect()):
+                    client.sendall(data)
+
+
+@pytest.mark.parametrize("is_reply_lost", [True, False], ids=["lost_reply", "control"])
+@pytest.mark.parametrize("operation", COMMANDS)
+@pytest.mark.open_bug("delete-lost_reply", "resize-lost_reply", "update-lost_reply")
+def test_command_changes_only_the_volume_that_it_first_reached(cluster, operation, is_reply_lost):
+    """The command takes effect, but its reply is lost. Another operator reuses the name for another
+    tenant before the command's attempt timeout of 15 s."""
+    cluster.run_command("tenant", "create", "bob")
+    cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE)
+
+    def has_taken_effect():
+        return not any(volume["tenant"] == "default" and not volume["read_only"]
+                       and volume["size_bytes"] == VOLUME_SIZE
+                       for volume in cluster.run_json("volume", "list"))
+
+    leader = cluster.run_json("status")["config"]["leader"]
+    leader_address = cluster.get_node(leader)["admin_address"]
+    proxy = ReplyDroppingProxy(leader_address, has_taken_effect if is_reply_lost else lambda: False)
+    cluster.exit_stack.callback(proxy.listener.close)
+    cluster_file = cluster.directory / "proxied.toml"
+    cluster_file.write_text(re.sub(r"admin_addresses = .*",
+                                   f"admin_addresses = {json.dumps([proxy.address])}",
+                                   (cluster.directory / "cluster.toml").read_text()))
+    command = subprocess.Popen([CATENA_BINARY, "volume", *COMMANDS[operation], "--cluster",
+                                cluster_file],
+                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    cluster.exit_stack.callback(command.kill)
+
+    require_condition(wait_until(has_taken_effect, 8), f"the first {operation} was not committed")
+    if operation != "delete":
+        cluster.run_command("volume", "delete", "v", "--force")
+    cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE, "--tenant", "bob")
+    client = cluster.connect_client("v")
+    client.write_data(make_block("N"), 0)
+    client.close_connection()
+
+    output = command.communicate(timeout=COMMAND_TIMEOUT)[0]
+    volumes = [(volume["name"], volume["tenant"], volume["size_bytes"], volume["read_only"])
+               for volume in cluster.run_json("volume", "list")]
+    assert volumes == [("v", "bob", VOLUME_SIZE, False)], (
+        f"the {operation} reached the newer volume: returncode={command.returncode} "
+        f"output={output!r}")
+    assert cluster.connect_client("v").read_data(0) == make_block("N")

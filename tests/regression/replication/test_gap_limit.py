@@ -1,0 +1,63 @@
+"""A replica with more than 64 gaps forgets writes that it holds."""
+
+import pytest
+from harness import BLOCK_SIZE, IO_TIMEOUT, require_condition, wait_until
+
+VOLUME = "v"
+
+
+def make_content(block):
+    return f"block {block:09d} ".encode() * (BLOCK_SIZE // 16)
+
+
+def restart_server_around_write(cluster, client, server, block):
+    """Writes `block` while `server` is stopped, and waits until `server` is a member again."""
+    cluster.stop(server)
+    client.write_data(make_content(block), block)
+    cluster.start(server)
+    require_condition(wait_until(lambda: server in cluster.get_chain(VOLUME), 60, 0.05),
+                      f"server={server} did not rejoin after block={block}")
+
+
+def restart_config_replicas(cluster):
+    """A new leader resets the penalties. This only shortens the test."""
+    nodes = ["config-1", "config-2", "config-3"]
+    cluster.kill(*nodes)
+    cluster.start(*nodes)
+
+
+@pytest.mark.parametrize("restart_count", [60, 70], ids=["control_60_gaps", "70_gaps"])
+@pytest.mark.open_bug("70_gaps")
+def test_writes_survive_one_server_loss_after_many_rejoins(start_cluster, restart_count):
+    """While recovery is paused, two members restart in turns, so each write is on the third member
+    and one of them. Then the third member's disk is lost. The other two hold every write."""
+    cluster = start_cluster(server_count=3, settings=["max_poll_duration=0"])
+    cluster.run_command("volume", "create", VOLUME, "--size", "16M")
+    full_server, *restarting_servers = cluster.get_chain(VOLUME)
+    client = cluster.connect_client(VOLUME)
+    cluster.run_command("recovery", "pause")
+    block_count = 0
+    for iteration in range(restart_count):
+        for server in restarting_servers:
+            restart_server_around_write(cluster, client, server, block_count)
+            block_count += 1
+        if iteration % 3 == 2:
+            restart_config_replicas(cluster)
+
+    cluster.kill(full_server)
+    cluster.get_store_path(full_server).unlink()
+    cluster.start(full_server)
+    cluster.run_command("recovery", "resume")
+
+    content = client.read_data(0, block_count)
+    if content is None:
+        report = cluster.explain_volume(VOLUME)
+        report += cluster.run_process("volume", "salvage", VOLUME, "--accept-loss",
+                                      "--force").stdout
+        content = client.read_data(0, block_count) or b""
+        lost_blocks = [block for block in range(block_count)
+                       if content[block * BLOCK_SIZE:(block + 1) * BLOCK_SIZE]
+                       != make_content(block)]
+        raise AssertionError(f"no read reply within {IO_TIMEOUT} s; "
+                             f"after salvage lost_blocks={lost_blocks}\n{report}")
+    assert content == b"".join(map(make_content, range(block_count)))

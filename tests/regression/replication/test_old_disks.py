@@ -1,0 +1,128 @@
+"""Members that return on old disk images roll a volume back without an operator's confirmation."""
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness import HELD_REQUEST_TIMEOUT, require_condition, wait_until
+
+BLOCK_COUNT = 16
+
+
+def copy_store(source_path, destination_path):
+    subprocess.run(["cp", "--sparse=always", source_path, destination_path], check=True)
+
+
+def read_first_character(cluster):
+    """Returns the first byte of volume v, or None if a new client's read fails or is held."""
+    machine = cluster.try_start_vm("v")
+    character = machine and machine.read_character(HELD_REQUEST_TIMEOUT)
+    if machine:
+        machine.process.kill()
+    return character
+
+
+def write_two_versions(cluster):
+    """Writes "A", saves an image of each member's store, and writes "B". Returns the chain."""
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    chain = cluster.get_chain("v")
+    client = cluster.connect_client("v")
+    client.write_blocks("A", 0, BLOCK_COUNT)
+    time.sleep(1.5)  # An idle store confirms its last log group.
+    for server in chain:
+        copy_store(cluster.get_store_path(server), cluster.directory / f"old-{server}")
+    client.write_blocks("B", 0, BLOCK_COUNT)
+    client.close_connection()
+    time.sleep(1.5)
+    return chain
+
+
+def restore_old_image(cluster, server):
+    copy_store(cluster.directory / f"old-{server}", cluster.get_store_path(server))
+
+
+def describe_outcome(cluster, servers):
+    lines = [line for server in servers for line in open(cluster.get_node(server)["log_file"])
+             if "emptied" in line]
+    return ("".join(lines) + cluster.run_process("volume", "show", "v").stdout +
+            cluster.run_process("status").stdout)
+
+
+def resume_process(process_id):
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(process_id, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("third_member, old_disk_count",
+                         [("restarted", 2), ("paused", 2), ("restarted", 1), ("paused", 1)],
+                         ids=["restarted", "paused", "control_restarted", "control_paused"])
+@pytest.mark.open_bug("paused", "restarted")
+def test_two_old_disks_do_not_discard_the_current_replica(cluster, third_member, old_disk_count):
+    """Two restarted witnesses suffice, and the third, current replica is then emptied."""
+    *returning_members, current_member = chain = write_two_versions(cluster)
+    process_id = cluster.get_node(current_member)["pid"]
+    if third_member == "paused":
+        cluster.exit_stack.callback(resume_process, process_id)
+        os.kill(process_id, signal.SIGSTOP)
+    cluster.kill(*(returning_members if third_member == "paused" else chain))
+    for server in returning_members[:old_disk_count]:
+        restore_old_image(cluster, server)
+    cluster.start(*returning_members)
+    early_character = read_first_character(cluster)
+    if third_member == "paused":
+        resume_process(process_id)
+    else:
+        cluster.start(current_member)
+    cluster.wait_for_health(30)
+    final_character = read_first_character(cluster)
+    assert early_character in ("B", None) and final_character == "B", (
+        f"early_character={early_character} final_character={final_character}, expected B\n" +
+        describe_outcome(cluster, chain))
+
+
+@pytest.mark.parametrize("peer_state", ["blank", "failed", "removed", "control_down"])
+@pytest.mark.open_bug("blank", "failed", "removed")
+def test_lone_old_disk_is_not_accepted_automatically(start_cluster, peer_state):
+    """The peers are blank, cannot read their stores for one start, or are removed. The volume must
+    stall. The stores of failed peers are intact, so "B" must be readable after their next start."""
+    cluster = start_cluster(server_count=5)
+    witness, *peers = chain = write_two_versions(cluster)
+    cluster.kill(*chain)
+    restore_old_image(cluster, witness)
+    store_size = cluster.get_store_path(witness).stat().st_size
+    if peer_state == "blank":
+        for server in peers:
+            shutil.rmtree(cluster.get_store_path(server).parent)
+        cluster.start(*peers)
+    elif peer_state == "failed":
+        for server in peers:  # The device presents only half of its size.
+            copy_store(cluster.get_store_path(server), cluster.directory / f"intact-{server}")
+            os.truncate(cluster.get_store_path(server), store_size // 2)
+        cluster.run_process("dev", "start", "--dir", cluster.directory, *peers)
+        require_condition(
+            wait_until(lambda: cluster.run_json("status")["servers"]["disk_failed"] == 2, 15),
+            "the peers do not report failed disks")
+    cluster.start(witness)
+    if peer_state == "removed":
+        time.sleep(2)
+        for server in peers:
+            if not cluster.try_command("server", "remove", server):  # Without --force.
+                return
+    early_character = read_first_character(cluster)
+
+    final_character = "B"
+    if peer_state in ("failed", "control_down"):
+        if peer_state == "failed":
+            cluster.kill(*peers)
+            for server in peers:
+                copy_store(cluster.directory / f"intact-{server}", cluster.get_store_path(server))
+        cluster.start(*peers)
+        cluster.wait_for_health(30)
+        final_character = read_first_character(cluster)
+    assert early_character in ("B", None) and final_character == "B", (
+        f"early_character={early_character} final_character={final_character}, expected B\n" +
+        describe_outcome(cluster, chain))

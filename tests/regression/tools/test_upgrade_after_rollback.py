@@ -1,0 +1,55 @@
+"""Replicas that return after the upgrade with writes that `volume confirm` discarded before it."""
+import subprocess
+import time
+
+import pytest
+
+from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_OLD_BINARY, COMMAND_TIMEOUT, HEAL_TIMEOUT,
+                     require_condition, wait_until)
+
+CHECKED_BLOCK_COUNT = 256
+
+
+def copy_store(source_path, destination_path):
+    subprocess.run(["cp", "--sparse=always", source_path, destination_path], check=True,
+                   timeout=COMMAND_TIMEOUT)
+
+
+def read_characters(cluster):
+    """Returns the first byte of each block of volume v, read by a new client."""
+    client = cluster.connect_client("v")
+    data = client.read_data(0, CHECKED_BLOCK_COUNT)
+    client.close_connection()
+    return data and data[::BLOCK_SIZE].replace(b"\0", b".").decode()
+
+
+@pytest.mark.parametrize("first_binary", [CATENA_OLD_BINARY, CATENA_BINARY],
+                         ids=["upgrade", "control_restart"])
+@pytest.mark.open_bug("upgrade")
+def test_discarded_writes_stay_discarded_after_upgrade(start_cluster, first_binary):
+    """Version 0.1.0 records no rollback, and the conversion does not distrust its retained
+    replicas. Version 0.2.0 catches them up as if they were only behind."""
+    cluster = start_cluster(server_count=4, binary=first_binary)
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    client = cluster.connect_client("v")
+    head, *other_members = cluster.get_chain("v")
+    old_store_path = cluster.directory / "old-store"
+    client.write_blocks("A", 0, 100)
+    time.sleep(1.5)  # An idle store confirms its last log group.
+    copy_store(cluster.get_store_path(head), old_store_path)
+    client.write_blocks("B", 200, 50)
+    time.sleep(1.5)
+    cluster.kill(head, *other_members)
+    copy_store(old_store_path, cluster.get_store_path(head))
+    cluster.start(head)
+    time.sleep(3)  # The config service detects the loss of the two other members.
+    require_condition(wait_until(lambda: cluster.try_command("volume", "confirm", "v", head),
+                                 HEAL_TIMEOUT, 1), "`volume confirm` was refused")
+    client.write_blocks("C", 0, 80)
+    client.close_connection()
+    expected_characters = read_characters(cluster)
+    require_condition(expected_characters.startswith("C" * 80), f"read {expected_characters}")
+
+    cluster.restart_with_binary(CATENA_BINARY)  # This also starts the two other members.
+    time.sleep(3)  # Returning replicas may still change position in the chain.
+    assert read_characters(cluster) == expected_characters

@@ -21,6 +21,7 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
     return;
   }
   volume.session_position = position;
+  volume.session_version = status.session_version();
   volume.session_gateways.clear();
   for (const std::uint32_t gateway : status.session_gateways()) {
     volume.session_gateways.push_back(NodeId{gateway});

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <span>
@@ -23,8 +24,9 @@ class GatewayDirectory {
       : loop_(loop), transport_(transport), state_(state) {}
 
   // Returns the number of records that it read.
-  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request,
-                             bool is_leadership_unconfirmed);
+  std::size_t answer_request(
+      NodeId gateway, const proto::GatewayRequest& request, bool is_leadership_unconfirmed,
+      absl::FunctionRef<std::optional<std::uint32_t>(VolumeId)> find_session_version);
   void reject_request(NodeId gateway, std::uint64_t request_id, Duration retry_after);
   void remove_gateway(NodeId gateway);
 
@@ -63,7 +65,8 @@ class GatewayDirectory {
   Subscriber& subscribe(NodeId gateway, VolumeId volume);
   void unsubscribe(NodeId gateway, VolumeId volume);
   void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request, Update& update);
-  void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision, Update& update);
+  void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision, Update& update,
+                  std::optional<std::uint32_t> session_version = std::nullopt);
   std::size_t add_listing(const proto::GatewayRequest::Listing& listing,
                           proto::GatewayUpdate& update) const;
   void add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const;

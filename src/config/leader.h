@@ -47,6 +47,10 @@ class Leader {
     return zone_.guests.get_report_interval();
   }
   bool renew_authority() { return zone_.committer.renew_authority(); }
+  std::optional<std::uint32_t> find_session_version(VolumeId id) {
+    const VolumeState* volume = zone_.find_volume(id);
+    return volume == nullptr ? std::nullopt : volume->session_version;
+  }
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);
   void handle_connection_closed(NodeId server);

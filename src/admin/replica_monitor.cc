@@ -1,10 +1,14 @@
 #include "admin/replica_monitor.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 #include <condition_variable>
 #include <utility>
 
 #include "base/assign_or_return.h"
 #include "base/background_thread.h"
+#include "etcd/member_comparison.h"
 #include "etcd/membership.h"
 #include "etcd/run_etcd.h"
 
@@ -13,6 +17,8 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kRequestTimeout = 1s;
+// One stale answer of a member that was paused must not evict it.
+constexpr int kMinDivergentPollCount = 3;
 
 std::string poll_etcd_member(EtcdClient& client, const ConfigReplica& replica) {
   client.select_member(replica.etcd_client_address);
@@ -57,7 +63,7 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
   while (!timer.wait_for(lock, stop, kPollInterval, [&] { return stop.stop_requested(); })) {
     lock.unlock();
     std::vector<admin::ClusterStatus::Replica> states;
-    for (auto& [replica, admin_api, etcd] : targets_) {
+    for (auto& [replica, admin_api, etcd, divergent_poll_count] : targets_) {
       admin::ClusterStatus::Replica& state = states.emplace_back();
       state.set_id(format_node_id(replica.id));
       state.set_admin_address(replica.admin_address);
@@ -72,8 +78,37 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
         }
       }
     }
+    compare_members(states);
     lock.lock();
     states_ = std::move(states);
+  }
+}
+
+void ReplicaMonitor::compare_members(std::vector<admin::ClusterStatus::Replica>& states) {
+  EtcdClient& client = targets_.front().etcd;
+  // A verdict needs a majority and one more member.
+  const auto voter_count =
+      std::ranges::count(states, "voter", &admin::ClusterStatus::Replica::etcd_state);
+  const std::vector<NodeId> divergent =
+      std::cmp_greater(voter_count, (states.size() / 2) + 1)
+          ? list_divergent_members(client, config_.config_replicas)
+          : std::vector<NodeId>();
+  for (std::size_t index = 0; index < targets_.size(); ++index) {
+    Target& target = targets_[index];
+    if (std::ranges::count(divergent, target.replica.id) == 0) {
+      target.divergent_poll_count = 0;
+      continue;
+    }
+    states[index].set_etcd_state("divergent");
+    const auto healthy = std::ranges::find_if(targets_, [&](const Target& other) {
+      return std::ranges::count(divergent, other.replica.id) == 0;
+    });
+    client.select_member(healthy->replica.etcd_client_address);
+    if (++target.divergent_poll_count >= kMinDivergentPollCount &&
+        is_store_in_use(client).value_or(false) && evict_member(client, target.replica)) {
+      spdlog::warn("evicted {}, whose content differs from that of the majority",
+                   get_etcd_member_name(target.replica.id));
+    }
   }
 }
 

@@ -14,8 +14,8 @@
 
 namespace catena {
 
-// Polls every config replica and etcd member on its own thread, and promotes an etcd learner to a
-// voter once it has caught up.
+// Polls every config replica and etcd member on its own thread. It promotes an etcd learner to a
+// voter once it has caught up, and evicts a divergent member.
 class ReplicaMonitor {
  public:
   // Calls `moved_callback` on that thread if this replica's id has moved to another host. `config`
@@ -33,12 +33,14 @@ class ReplicaMonitor {
     ConfigReplica replica;
     HttpClient admin_api;
     EtcdClient etcd;
+    int divergent_poll_count = 0;  // In a row.
   };
 
   ReplicaMonitor(const NodeConfig& config, std::function<void(Status)> moved_callback)
       : config_(config), moved_callback_(std::move(moved_callback)) {}
 
   void run(const std::stop_token& stop);
+  void compare_members(std::vector<admin::ClusterStatus::Replica>& states);
 
   const NodeConfig& config_;
   const std::function<void(Status)> moved_callback_;

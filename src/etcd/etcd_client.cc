@@ -186,6 +186,15 @@ Result<EtcdRange> EtcdClient::read_range(const std::string& begin, const std::st
   return parse_range(response);
 }
 
+Result<std::string> EtcdClient::read_local_value(const std::string& key, Revision revision,
+                                                 Duration timeout) {
+  const Json request{
+      {"key", absl::Base64Escape(key)}, {"revision", revision}, {"serializable", true}};
+  CATENA_ASSIGN_OR_RETURN(const Json response,
+                          parse_response(post("/v3/kv/range", request.dump(), timeout)));
+  return parse_range(response).get_first_value();
+}
+
 Result<std::string> EtcdClient::transact(const EtcdCondition& condition,
                                          const std::vector<EtcdWrite>& writes, Duration timeout) {
   Json read;
@@ -203,8 +212,7 @@ Result<std::string> EtcdClient::transact(const EtcdCondition& condition,
   if (results.empty()) {
     return make_error(ErrorCode::kTimeout, "etcd answered a transaction without a result");
   }
-  const EtcdRange range = parse_range(get_field(results.back(), "response_range"));
-  return range.entries.empty() ? std::string() : range.entries.front().value;
+  return parse_range(get_field(results.back(), "response_range")).get_first_value();
 }
 
 Status EtcdClient::watch(const std::string& begin, const std::string& end, Revision start_revision,

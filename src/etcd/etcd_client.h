@@ -26,6 +26,10 @@ struct EtcdRange {
   Revision revision = 0;  // The store's current revision.
   std::vector<EtcdEntry> entries;
   bool has_more = false;
+
+  [[nodiscard]] std::string get_first_value() const {
+    return entries.empty() ? std::string() : entries.front().value;
+  }
 };
 
 struct EtcdMember {
@@ -73,6 +77,9 @@ class EtcdClient {
   // is empty. A `revision` of 0 makes a linearizable read of the current content.
   Result<EtcdRange> read_range(const std::string& begin, const std::string& end, Revision revision,
                                std::size_t limit, Duration timeout);
+  // Returns the value of `key` at `revision` in the member's own copy, which needs no sync, or an
+  // empty string if it was absent. Fails if the member has compacted or not reached `revision`.
+  Result<std::string> read_local_value(const std::string& key, Revision revision, Duration timeout);
   // Applies `writes` if `condition` holds. Returns the resulting value of the condition's key,
   // which is empty if the key is absent. After an error the writes may or may not take effect.
   Result<std::string> transact(const EtcdCondition& condition, const std::vector<EtcdWrite>& writes,
@@ -96,6 +103,7 @@ class EtcdClient {
 
   // Directs the next call to the member at `client_address`.
   void select_member(const std::string& client_address);
+  void select_next_member();
   // Makes the running call, or else the next one, fail.
   void interrupt() { http_.interrupt(); }
 
@@ -104,7 +112,6 @@ class EtcdClient {
 
   Result<std::string> post(const std::string& path, std::string body, Duration timeout,
                            const HttpClient::BodyHandler& body_handler = {});
-  void select_next_member();
 
   HttpClient http_;
   std::vector<std::string> addresses_;  // The first receives the next call.

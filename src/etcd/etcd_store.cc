@@ -13,6 +13,7 @@
 #include "base/background_thread.h"
 #include "etcd/etcd_client.h"
 #include "etcd/leader_key.h"
+#include "etcd/member_comparison.h"
 #include "etcd/store_layout.h"
 
 namespace catena {
@@ -52,12 +53,15 @@ constexpr Duration kLogInterval = 10s;
 // commits.
 class EtcdStore::Implementation {
  public:
-  Implementation(const NodeConfig& config, Executor executor, EtcdClient reader, EtcdClient writer)
+  Implementation(const NodeConfig& config, Executor executor, EtcdClient reader,
+                 EtcdClient verifier, EtcdClient writer)
       : self_(config.id),
         stagger_(kCampaignStagger * (&config.get_own_replica() - config.config_replicas.data())),
         own_member_address_(config.get_own_replica().etcd_client_address),
         executor_(std::move(executor)),
         reader_(std::move(reader)),
+        verifier_(std::move(verifier)),
+        replicas_(config.config_replicas),
         writer_(std::move(writer)) {}
   Implementation(const Implementation&) = delete;
   Implementation& operator=(const Implementation&) = delete;
@@ -217,6 +221,10 @@ class EtcdStore::Implementation {
       return watch(attempt, timeout);
     }
     CATENA_ASSIGN_OR_RETURN(const StoredContent content, read_content(reader_, timeout));
+    const auto leader = std::ranges::find(content.entries, kLeaderKey, &EtcdEntry::key);
+    CATENA_RETURN_IF_ERROR(
+        confirm_history(leader == content.entries.end() ? std::string() : leader->value,
+                        content.revision, timeout));
     if (phase == Phase::kLoading) {
       deliver_snapshot(attempt, content);
       return {};
@@ -226,6 +234,19 @@ class EtcdStore::Implementation {
     std::ranges::move(steps, std::back_inserter(attempt->checkpoint_steps));
     changed_.notify_all();
     return {};
+  }
+
+  // The reader's member may be divergent; see member_comparison.h.
+  Status confirm_history(const std::string& leader_value, Revision revision, Duration timeout) {
+    // The previous leader's host is the most likely to be silent.
+    std::ranges::stable_partition(replicas_, [this](const ConfigReplica& replica) {
+      return replica.id != parse_leader(leader_.value);
+    });
+    Status status = confirm_by_majority(verifier_, replicas_, leader_value, revision, timeout);
+    if (!status) {
+      reader_.select_next_member();
+    }
+    return status;
   }
 
   void record_entry(const EtcdEntry& entry) {
@@ -261,6 +282,10 @@ class EtcdStore::Implementation {
       std::erase_if(events,
                     [&](const EtcdEntry& event) { return event.mod_revision <= revision_; });
       has_diverged = !is_verified || !are_consecutive_commits(events, revision_ + 1);
+      if (!has_diverged && !events.empty() &&
+          events.back().value == attempt->get_campaign_value()) {
+        has_diverged = !confirm_history(events.back().value, events.back().mod_revision, timeout);
+      }
       return !has_diverged && deliver_events(attempt, events);
     };
     Status status =
@@ -383,7 +408,10 @@ class EtcdStore::Implementation {
 
   // A success counts only when the reader thread sees it, after every earlier commit.
   void campaign(Attempt& attempt, std::unique_lock<std::mutex>& lock) {
-    const EtcdCondition condition{kLeaderKey, std::nullopt, attempt.leader.mod_revision};
+    // Divergent members may have equal revisions, but never an equal value.
+    const EtcdCondition condition{kLeaderKey, attempt.leader.mod_revision == 0
+                                                  ? std::nullopt
+                                                  : std::optional(attempt.leader.value)};
     lock.unlock();
     const Result<std::string> result = writer_.transact(
         condition, {{kLeaderKey, attempt.get_campaign_value()}}, kMinCommitTimeout);
@@ -467,6 +495,7 @@ class EtcdStore::Implementation {
         return {};
       }
       if (value) {
+        writer_.select_next_member();  // This one may be divergent.
         return make_error(ErrorCode::kTimeout, "the leader key changed to \"{}\"", *value);
       }
       if (Clock::now() >= start_time + kCommitDeadline) {
@@ -486,7 +515,9 @@ class EtcdStore::Implementation {
 
   // Only the reader thread uses these.
   EtcdClient reader_;
-  Revision revision_ = 0;  // Everything up to this revision has been delivered.
+  EtcdClient verifier_;
+  std::vector<ConfigReplica> replicas_;  // In the order in which their members are asked.
+  Revision revision_ = 0;                // Everything up to this revision has been delivered.
   EtcdEntry leader_;
   LogBudget log_budget_;
 
@@ -505,9 +536,10 @@ class EtcdStore::Implementation {
 
 Result<std::unique_ptr<EtcdStore>> EtcdStore::create(const NodeConfig& config, Executor executor) {
   CATENA_ASSIGN_OR_RETURN(EtcdClient reader, EtcdClient::create(config));
+  CATENA_ASSIGN_OR_RETURN(EtcdClient verifier, EtcdClient::create(config));
   CATENA_ASSIGN_OR_RETURN(EtcdClient writer, EtcdClient::create(config));
   return std::unique_ptr<EtcdStore>(new EtcdStore(std::make_unique<Implementation>(
-      config, std::move(executor), std::move(reader), std::move(writer))));
+      config, std::move(executor), std::move(reader), std::move(verifier), std::move(writer))));
 }
 
 EtcdStore::EtcdStore(std::unique_ptr<Implementation> implementation)

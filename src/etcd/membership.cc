@@ -1,13 +1,16 @@
 #include "etcd/membership.h"
 
+#include <absl/random/random.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <optional>
 #include <thread>
 
 #include "base/assign_or_return.h"
 #include "etcd/etcd_client.h"
 #include "etcd/leader_key.h"
+#include "etcd/member_comparison.h"
 #include "http/server.h"
 
 namespace catena {
@@ -35,27 +38,49 @@ const EtcdMember* find_member(const Members& members, const ConfigReplica& repli
   return found == members.end() ? nullptr : &*found;
 }
 
-// Returns whether a member has ever served, or an error if one that does not answer may have.
-Result<bool> has_cluster_started(EtcdClient& client, const NodeConfig& config) {
-  Result<bool> result = false;
+struct PeerSurvey {
+  bool has_started = false;    // A member has ever served.
+  std::string founder_suffix;  // Otherwise: with which to found the cluster.
+};
+
+std::string get_name_suffix(const std::string& name) {
+  return name.substr(std::min(name.find('.'), name.size()));
+}
+
+// Returns an error if a member that does not answer may have served. A waiting member lists only
+// itself, with the suffix that it proposes, and that of the first replica wins. A member that has
+// begun a founding lists all founders, and a waiting one of version 0.2.0 lists nothing.
+Result<PeerSurvey> survey_peers(EtcdClient& client, const NodeConfig& config,
+                                const std::string& own_suffix) {
+  const NodeId first_replica = std::ranges::min(config.config_replicas, {}, &ConfigReplica::id).id;
+  std::string proposed_suffix = own_suffix;
+  std::optional<std::string> chosen_suffix;
+  Status status;
   for (const ConfigReplica& replica : config.config_replicas) {
     if (replica.id == config.id) {
       continue;
     }
     const Result<Members> members = client.list_members_of_peer(replica.etcd_peer_address);
     if (!members) {
-      result = std::unexpected(members.error());
+      status = std::unexpected(members.error());
     } else if (std::ranges::any_of(*members, &EtcdMember::has_started)) {
-      return true;
+      return PeerSurvey{.has_started = true};
+    } else if (members->empty()) {
+      chosen_suffix = chosen_suffix.value_or("");
+    } else if (members->size() > 1) {
+      chosen_suffix = get_name_suffix(members->front().name);
+    } else if (replica.id == first_replica) {
+      proposed_suffix = get_name_suffix(members->front().name);
     }
   }
-  return result;
+  CATENA_RETURN_IF_ERROR(status);
+  return PeerSurvey{.founder_suffix = chosen_suffix.value_or(proposed_suffix)};
 }
 
-JoinPlan plan_new_cluster(const NodeConfig& config) {
-  JoinPlan plan{format_node_id(config.id), {}, true};
+JoinPlan plan_new_cluster(const NodeConfig& config, const std::string& suffix) {
+  JoinPlan plan{format_node_id(config.id) + suffix, {}, true, suffix};
   for (const ConfigReplica& replica : config.config_replicas) {
-    plan.members.push_back(fmt::format("{}={}", replica.id, get_peer_url(replica)));
+    plan.members.push_back(fmt::format("{}{}={}", replica.id, suffix, get_peer_url(replica)));
   }
   return plan;
 }
@@ -117,21 +142,32 @@ std::string get_peer_url(const ConfigReplica& replica) {
 
 Result<JoinPlan> wait_until_joinable(const NodeConfig& config) {
   CATENA_ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::create(config));
+  const std::string own_suffix =
+      fmt::format(".founder-{:x}", absl::Uniform<std::uint64_t>(absl::BitGen()));
+  const std::string own_list = fmt::format(R"([{{"name":"{}{}"}}])", config.id, own_suffix);
   // Tells the other empty members that this one knows of no cluster.
   CATENA_ASSIGN_OR_RETURN(
       const auto server,
       HttpServer::start(config.get_own_replica().etcd_peer_address, get_tls_files(config),
-                        [](const HttpRequest&, HttpServer::Responder respond) {
-                          respond([] { return HttpResponse{503, {}, "[]"}; });
+                        [own_list](const HttpRequest&, HttpServer::Responder respond) {
+                          respond([own_list] { return HttpResponse{503, {}, own_list}; });
                         }));
   auto next_log_time = std::chrono::steady_clock::now() + kLogInterval / 2;
   // A restarted member lists no started member until it has replayed its log, so one poll is not
   // enough evidence of an empty cluster.
+  std::string suffix;
   for (int empty_poll_count = 0; empty_poll_count < 3;) {
-    const Result<bool> has_started = has_cluster_started(client, config);
-    empty_poll_count = has_started == false ? empty_poll_count + 1 : 0;
-    Status status = has_started ? Status() : std::unexpected(has_started.error());
-    if (has_started == true) {
+    const Result<PeerSurvey> survey = survey_peers(client, config, own_suffix);
+    const bool has_started = survey && survey->has_started;
+    if (survey && !has_started) {
+      const bool is_unchanged =
+          std::exchange(suffix, survey->founder_suffix) == survey->founder_suffix;
+      empty_poll_count = is_unchanged ? empty_poll_count + 1 : 1;
+    } else {
+      empty_poll_count = 0;
+    }
+    Status status = survey ? Status() : std::unexpected(survey.error());
+    if (has_started) {
       Result<JoinPlan> plan = try_join(client, config);
       if (plan) {
         return plan;
@@ -143,9 +179,9 @@ Result<JoinPlan> wait_until_joinable(const NodeConfig& config) {
       spdlog::warn("this etcd member has no data and waits for the others: {}",
                    status.error().message);
     }
-    std::this_thread::sleep_for(has_started == true ? kJoinRetryDelay : kPollInterval);
+    std::this_thread::sleep_for(has_started ? kJoinRetryDelay : kPollInterval);
   }
-  return plan_new_cluster(config);
+  return plan_new_cluster(config, suffix);
 }
 
 Result<bool> prepare_member_restart(const NodeConfig& config, const std::string& name) {
@@ -162,6 +198,14 @@ Result<bool> prepare_member_restart(const NodeConfig& config, const std::string&
     const EtcdMember* self = find_member(*members, config.get_own_replica());
     if (self == nullptr || get_member_name(*self, config.id) != name ||
         self->peer_url != get_peer_url(config.get_own_replica())) {
+      CATENA_ASSIGN_OR_RETURN(const bool is_in_use, is_store_in_use(client));
+      if (!is_in_use) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "the running etcd cluster does not include member {}, and its store is "
+                          "empty or rolled back; to keep the data in '{}', stop all members and "
+                          "put a majority back together, or else run `catena config rebuild` first",
+                          name, config.etcd_data_directory.string());
+      }
       return false;
     }
     if (const Status status = replace_raft_leader(client, config, *members); !status) {
@@ -170,6 +214,12 @@ Result<bool> prepare_member_restart(const NodeConfig& config, const std::string&
     break;
   }
   return true;
+}
+
+Status evict_member(EtcdClient& client, const ConfigReplica& replica) {
+  CATENA_ASSIGN_OR_RETURN(const Members members, client.list_members());
+  const EtcdMember* member = find_member(members, replica);
+  return member == nullptr ? Status() : client.remove_member(member->id);
 }
 
 void promote_learners(EtcdClient& client) {

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <ctime>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -31,6 +32,20 @@ fs::path get_name_file(const NodeConfig& config) {
   return config.etcd_data_directory / "member-name";
 }
 
+// The data may be the last copy of quotas, credentials and usage that a rebuild has lost.
+Status move_store_aside(const NodeConfig& config, const std::string& name) {
+  const fs::path destination =
+      config.etcd_data_directory / fmt::format("replaced-{}", std::time(nullptr));
+  std::error_code error;
+  fs::rename(get_store_directory(config), destination, error);
+  if (error) {
+    return make_system_error("move the etcd data to " + destination.string(), error.value());
+  }
+  spdlog::warn("etcd member {} was replaced; its data is now in {}, and is no longer used", name,
+               destination.string());
+  return {};
+}
+
 Result<JoinPlan> prepare_data_directory(const NodeConfig& config) {
   const fs::path name_file = get_name_file(config);
   const Result<std::string> name = read_file(name_file);
@@ -43,8 +58,7 @@ Result<JoinPlan> prepare_data_directory(const NodeConfig& config) {
     if (is_member) {
       return JoinPlan{*name, {fmt::format("{}={}", *name, get_peer_url(config.get_own_replica()))}};
     }
-    spdlog::warn("etcd member {} was replaced; discarding its data in {}", *name,
-                 get_store_directory(config).string());
+    CATENA_RETURN_IF_ERROR(move_store_aside(config, *name));
   }
   fs::remove_all(get_store_directory(config), error);
   if (error) {
@@ -67,7 +81,7 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
       "--data-dir=" + get_store_directory(config).string(),
       "--initial-cluster=" + absl::StrJoin(plan.members, ","),
       fmt::format("--initial-cluster-state={}", plan.is_new_cluster ? "new" : "existing"),
-      fmt::format("--initial-cluster-token=catena-{:x}", config.cluster_id),
+      fmt::format("--initial-cluster-token=catena-{:x}{}", config.cluster_id, plan.founder_suffix),
       "--listen-client-urls=https://" + client.to_string(),
       "--advertise-client-urls=https://" + replica.etcd_client_address,
       "--listen-peer-urls=https://" + peer.to_string(),

@@ -19,7 +19,6 @@ HOST_NODES = ["config-1", "etcd-1"]
 
 @pytest.mark.parametrize("restart_count", [0, 4], ids=["equal_raft_term", "higher_raft_term"])
 @pytest.mark.parametrize("is_founded_again", [True, False], ids=["after_rebuild", "control"])
-@pytest.mark.open_bug("after_rebuild-equal_raft_term", "after_rebuild-higher_raft_term")
 def test_member_on_old_disk_catches_up(cluster, is_founded_again, restart_count):
     cluster.run_command("volume", "create", "old", "--size", "4M")
     for _ in range(restart_count):
@@ -60,7 +59,6 @@ def test_member_on_old_disk_catches_up(cluster, is_founded_again, restart_count)
 
 
 @pytest.mark.parametrize("is_founded_again", [True, False], ids=["runbook", "control"])
-@pytest.mark.open_bug("runbook")
 def test_directory_that_was_moved_aside_can_be_put_back(cluster, is_founded_again):
     """The runbook says to move the surviving directory aside, to start all members, and then "if
     the current data still exists, put it back". `catena etcd` deletes that last copy if its member

@@ -1,5 +1,4 @@
-"""After an old disk has cost a commit, one etcd member stays divergent despite `config rebuild`."""
-import time
+"""After an old disk has cost a commit, the etcd member that still has it must not be believed."""
 import tomllib
 from pathlib import Path
 
@@ -8,7 +7,7 @@ import pytest
 import json
 import shutil
 import subprocess
-from harness import CONFIG_NODES
+from harness import CONFIG_NODES, HEAL_TIMEOUT, wait_until
 from metadata_support import (ETCD_NODES, get_etcd_directories, list_names_at_replica,
                               rebuild_metadata_store, save_metadata_store, wait_for_status)
 
@@ -30,11 +29,10 @@ def is_raft_leader(cluster, node):
 
 
 @pytest.mark.parametrize("is_disk_old", [True, False], ids=["old_disk", "control"])
-@pytest.mark.open_bug("old_disk")
 def test_members_agree_after_rebuild(cluster, is_disk_old):
     """The member on the old disk votes twice in one Raft term, so two different logs match by term
     and index. The third member applies later commits to other content, and still counts as a voter.
-    Its config replica can then lead on that content."""
+    No config replica may lead on that content."""
     cluster.run_command("volume", "create", "a", "--size", "4M")
     save_metadata_store(cluster)
     lagging, current, restored = sorted(ETCD_NODES,
@@ -52,19 +50,27 @@ def test_members_agree_after_rebuild(cluster, is_disk_old):
     cluster.run_command("volume", "delete", "a")
     cluster.run_command("volume", "create", "c", "--size", "4M")
     cluster.start(current)
-    if not cluster.wait_for_health(30):
-        return  # `status` names the member, and the runbook applies.
-    print(cluster.run_command("status"))
 
     # An ordinary restart of all config replicas, in which the third member's replica is first.
     replica = current.replace("etcd", "config")
     cluster.kill(*CONFIG_NODES[:3])
     cluster.start(replica)
     answers = set()
-    for _ in range(16):
-        time.sleep(0.5)
+
+    def collect_answer():
         answers.add(list_names_at_replica(cluster, replica))
-    print(cluster.run_process("status").stdout)
-    key_counts = [len(run_etcdctl(cluster, node, "get", "--prefix", "--keys-only", "log/").split())
-                  for node in ETCD_NODES]
-    assert answers - {None} == {("b", "c")}, f"{key_counts=}"
+        return answers - {None}
+
+    wait_until(collect_answer, HEAL_TIMEOUT)
+    assert answers - {None} == {("b", "c")}
+
+    def has_equal_members():
+        cluster.run_process("dev", "start", "--dir", cluster.directory)  # As systemd does.
+        keys = {run_etcdctl(cluster, node, "get", "--prefix", "--keys-only", "log/")
+                for node in ETCD_NODES}
+        return len(keys) == 1 and keys != {""}
+
+    if not wait_until(has_equal_members, HEAL_TIMEOUT):
+        # After a further election the logs differ in their terms, and etcd itself aborts.
+        log = (cluster.directory / "logs" / f"{current}.log").read_text()
+        assert "conflict with committed entry" in log, cluster.run_process("status").stdout

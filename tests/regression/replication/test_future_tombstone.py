@@ -113,7 +113,6 @@ def run_attempt(cluster, attempt, later_trim_blocks, resume_delay):
 @pytest.mark.parametrize("later_trim_blocks, resume_delay",
                          [((), 0), (LATER_TRIM_BLOCKS, 0.1), (LATER_TRIM_BLOCKS, 0)],
                          ids=["control_no_later_trim", "control_grant_cancelled", "brief_pause"])
-@pytest.mark.open_bug("brief_pause")
 def test_writes_survive_pause_at_end_of_backfill(start_cluster, later_trim_blocks, resume_delay):
     cluster = start_cluster(capacity="8M", settings=["max_poll_duration=0"])
     for attempt in range(ATTEMPT_COUNT):
@@ -123,7 +122,6 @@ def test_writes_survive_pause_at_end_of_backfill(start_cluster, later_trim_block
 
 
 @pytest.mark.parametrize("scrub_interval", ["0", "1s"], ids=["control_no_scrub", "scrub"])
-@pytest.mark.open_bug("scrub")
 def test_head_and_middle_keep_writes(start_cluster, scrub_interval):
     cluster = start_cluster(capacity="8M", settings=["max_poll_duration=0"])
     for attempt in range(ATTEMPT_COUNT):

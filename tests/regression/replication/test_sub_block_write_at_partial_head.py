@@ -37,7 +37,6 @@ def wait_for_chain(cluster, expected_chain):
 
 
 @pytest.mark.parametrize("pauses_head", [False, True], ids=["control", "head_paused"])
-@pytest.mark.open_bug("head_paused")
 def test_sub_block_write_keeps_rest_of_block_during_merge(start_cluster, pauses_head):
     cluster = start_cluster(server_count=4, capacity="8M", settings=["max_poll_duration=0"])
     cluster.run_command("volume", "create", VOLUME, "--size", "4M")

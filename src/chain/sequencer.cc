@@ -51,18 +51,21 @@ Buffer get_block_content(const Record& record, std::uint64_t block) {
              : record.blocks.data.slice((block - record.first_block) * kBlockSize, kBlockSize);
 }
 
-// Returns no data if the result is all zeroes, so that a trim within a block never allocates.
-BlockData merge_into_block(const Buffer& content, std::size_t offset, const Buffer& sectors) {
+// An empty `content` is a hole. A trim within a block neither allocates nor frees it.
+BlockData merge_into_block(const Buffer& content, const WriteRequest& request,
+                           const Buffer& sectors) {
+  if (content.empty() && request.session_version != kAllocatingWrite &&
+      std::ranges::all_of(sectors.get_bytes(),
+                          [](std::byte byte) { return byte == std::byte{0}; })) {
+    return {};
+  }
   Buffer block = Buffer::allocate(kBlockSize);
   if (content.empty()) {
     std::ranges::fill(block.get_bytes(), std::byte{0});
   } else {
     copy_bytes(content.get_bytes(), block.data());
   }
-  copy_bytes(sectors.get_bytes(), block.data() + offset);
-  if (std::ranges::all_of(block.get_bytes(), [](std::byte byte) { return byte == std::byte{0}; })) {
-    return {};
-  }
+  copy_bytes(sectors.get_bytes(), block.data() + (request.offset % kBlockSize));
   return BlockData::compute_checksums(std::move(block));
 }
 
@@ -155,7 +158,7 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
       reject(queued, get_failed_read_status(content->error()));
       return true;
     }
-    blocks = merge_into_block(**content, queued.request.offset % kBlockSize, blocks.data);
+    blocks = merge_into_block(**content, queued.request, blocks.data);
   }
   if (!blocks.data.empty() && !replicator_.may_allocate()) {
     if (!queued.is_overwrite) {

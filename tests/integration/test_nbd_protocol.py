@@ -67,6 +67,22 @@ def test_block_status_reports_allocation(cluster: Cluster) -> None:
     assert get_extents(handle, 72 * KIB + 512, 512) == [(512, 0)]
 
 
+def test_writes_of_zero_sectors_allocate_and_trims_of_sectors_change_no_allocation(
+        cluster: Cluster) -> None:
+    handle = nbd.NBD()
+    handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+    handle.connect_uri(cluster.create_volume("disk", "1M"))
+    handle.zero(8 * KIB, 0, nbd.CMD_FLAG_NO_HOLE)
+    handle.pwrite(bytes(512), 0)
+    handle.trim(512, 4 * KIB)
+    handle.pwrite(bytes(512), 8 * KIB)
+    handle.zero(512, 12 * KIB, nbd.CMD_FLAG_NO_HOLE)
+    handle.trim(512, 16 * KIB)
+    handle.zero(512, 20 * KIB)
+    assert get_extents(handle, 0, MIB) == [
+        (16 * KIB, 0), (MIB - 16 * KIB, nbd.STATE_HOLE | nbd.STATE_ZERO)]
+
+
 def test_largest_request_and_two_connections_agree(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(settings={"gateway.thread_count": 3})
     cluster.run("volume", "create", "disk", "--size", "64M", "--count", 6)

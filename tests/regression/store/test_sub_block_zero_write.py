@@ -1,4 +1,4 @@
-"""A write of 512 zero bytes deallocates a block that NO_HOLE has allocated."""
+"""A write of 512 zero bytes keeps a block that NO_HOLE has allocated."""
 import errno
 import os
 
@@ -29,7 +29,6 @@ def fill_volume(client, first_block):
 
 
 @pytest.mark.parametrize("write_size", [BLOCK_SIZE, 512], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
 def test_overwrite_of_preallocated_block_succeeds(start_cluster, write_size):
     cluster = start_cluster(capacity="64M")
     cluster.run_command("volume", "create", "v", "--size", "1G")

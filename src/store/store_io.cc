@@ -93,7 +93,7 @@ void StoreIo::write(std::uint64_t offset, Buffer source, Durability durability, 
   }
   const auto function = durability == Durability::kDurable ? &Disk::write_durably : &Disk::write;
   auto finish = [=, this, callback = std::move(callback)](Status status) mutable {
-    if (status || attempt == kMaxDiskAttemptCount) {
+    if (status || durability == Durability::kDurable || attempt == kMaxDiskAttemptCount) {
       source = {};  // The callback may reuse the memory.
       finish_write(std::move(status), callback);
       return;

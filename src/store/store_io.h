@@ -20,7 +20,7 @@ struct BlockRun {
 
 enum class Durability : std::uint8_t { kCached, kDurable };
 
-// A failed read or write is repeated, since the fault may be in the path to the disk.
+// A failed read or cached write is repeated, since the fault may be in the path to the disk.
 inline constexpr int kMaxDiskAttemptCount = 4;
 
 // Returns the delay after the failure of `attempt`, which counts from 1: 4, 32 and 256 ms.
@@ -64,8 +64,9 @@ class StoreIo {
   void retry_later(int attempt, Callback callback);
 
   void read(std::uint64_t offset, Buffer destination, Disk::Completion completion);
-  // The following three fail the store on an error, and then never call `callback`. A write is
-  // retried first. A flush is not, because its failure may have discarded earlier writes.
+  // The following three fail the store on an error, and then never call `callback`. A cached write
+  // is retried first. A flush is not, because its failure may have discarded earlier writes, and
+  // neither is a durable write, which includes a flush.
   void write(std::uint64_t offset, Buffer source, Durability durability, Callback callback,
              int attempt = 1);
   // Writes each run at `area_offset` plus its location. `runs` must not be empty.

@@ -25,10 +25,9 @@ def count_store_failures(cluster):
     pytest.param(False, FAIL_FLUSH, id="trigger_direct_failed_flush"),
     pytest.param(True, FAIL_WRITE, id="trigger_buffered_failed_write"),
 ])
-@pytest.mark.open_bug("trigger_buffered_failed_write", "trigger_direct_failed_flush")
 def test_disk_error_fails_store_or_loses_nothing(start_cluster, is_buffered, fault_kind):
-    """A durable write includes a flush, and is retried when that flush fails. The writes that the
-    flush discarded are never repeated, and the next fdatasync succeeds."""
+    """A durable write includes a flush, whose failure may discard earlier writes. The store must
+    fail, although a retry and the next fdatasync would succeed."""
     # The long timeout keeps the slow FUSE disk in the chain.
     cluster = start_cluster(capacity="256M", settings=[
         f"storage.buffered_io={str(is_buffered).lower()}", "failure_timeout=30s"])

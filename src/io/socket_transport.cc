@@ -137,11 +137,15 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
   void send(NodeId peer, Lane lane, MessageType type, ByteSpan header, const Buffer& first,
             const Buffer& second) override {
     const std::size_t body_size = header.size() + first.size() + second.size();
-    CATENA_CHECK(body_size <= kMaxMessageSize, "type={} body_size={}", std::to_underlying(type),
-                 body_size);
     const FrameHeader frame{.body_size = static_cast<std::uint32_t>(body_size), .type = type};
     Link& link = get_link(peer, lane);
-    if (link.get_queued_bytes() + body_size > kMaxQueuedBytes) {
+    if (body_size > kMaxMessageSize) {
+      if (has_log_budget()) {
+        spdlog::error("dropped a message to {}: type={} body_size={} exceeds the limit of {}", peer,
+                      std::to_underlying(type), body_size, kMaxMessageSize);
+      }
+      close_overflowed_link(link);
+    } else if (link.get_queued_bytes() + body_size > kMaxQueuedBytes) {
       close_overflowed_link(link);
     } else if (link.sender != nullptr) {
       link.share_connection(identity_.node);

@@ -234,6 +234,16 @@ TEST_P(SocketTransportTest, FullQueueClosesTheConnection) {
   EXPECT_TRUE(wait_for_close(*gateway));
 }
 
+TEST_P(SocketTransportTest, OversizedMessageClosesTheConnection) {
+  const auto server = start_node(kFirstServer);
+  const auto gateway = start_node(kGateway);
+  gateway->set_address(kFirstServer, *server);
+  gateway->transport->send(kFirstServer, Lane::kBulk, kType, {},
+                           Buffer::allocate(kMaxMessageSize + 1));
+  EXPECT_TRUE(wait_for_close(*gateway));
+  EXPECT_THAT(server->messages, ElementsAre());
+}
+
 TEST_P(SocketTransportTest, ReportsAPortInUse) {
   const auto server = start_node(kFirstServer);
   SocketTransportOptions options = make_options(kSecondServer);

@@ -49,8 +49,8 @@ class Transport {
   virtual void set_address(NodeId peer, std::string_view address) = 0;
 
   // Queues a message whose body is `header`, `first` and `second` concatenated, and connects if
-  // necessary. Copies `header`. Drops the message if there is neither a connection nor an address,
-  // or if the connection's bounded queue is full, which also closes the connection.
+  // necessary. Copies `header`. Drops the message if there is neither a connection nor an address.
+  // Drops it and closes the connection if it exceeds kMaxMessageSize or the bounded queue is full.
   virtual void send(NodeId peer, Lane lane, MessageType type, ByteSpan header,
                     const Buffer& first = {}, const Buffer& second = {}) = 0;
 

@@ -15,6 +15,8 @@ constexpr std::size_t kMaxOptionSize = 16 * kKiB;
 constexpr std::size_t kReceiveSize = 4 * kKiB;
 constexpr std::size_t kMaxQueuedOutputBytes = 4 * kKiB;
 constexpr std::size_t kMaxQuotedNameSize = 128;
+// Above any volume's pinned name. It bounds the lookups in one request to the config service.
+constexpr std::size_t kMaxExportNameSize = 512;
 
 template <typename Value>
 std::optional<Value> take_integer(Buffer& data) {
@@ -50,7 +52,7 @@ std::optional<bool> match_allocation_context(Option option, Buffer queries) {
 }
 
 bool is_valid_export_name(const std::string& name) {
-  return !name.empty() &&
+  return !name.empty() && name.size() <= kMaxExportNameSize &&
          std::ranges::all_of(name, [](char byte) { return byte >= ' ' && byte <= '~'; });
 }
 

@@ -118,7 +118,6 @@ def raise_file_limit():
 
 
 @pytest.mark.parametrize("name_length", [MAX_OPTION_SIZE, 128], ids=["long", "control"])
-@pytest.mark.open_bug("long")
 def test_export_names_do_not_abort_the_gateway(cluster, name_length):
     tls_context = create_tenant_context(cluster)
     cluster.run_command("volume", "create", "other", "--size", "16M")
@@ -134,7 +133,6 @@ def test_export_names_do_not_abort_the_gateway(cluster, name_length):
 
 
 @pytest.mark.parametrize("name_length", [MAX_OPTION_SIZE, 128], ids=["long", "control"])
-@pytest.mark.open_bug("long")
 def test_export_names_do_not_abort_the_config_replicas(cluster, name_length):
     """The gateway's request is 2 KiB below 8 MiB. The reply adds the records of 100 volumes."""
     tls_context = create_tenant_context(cluster)

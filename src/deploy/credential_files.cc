@@ -15,16 +15,22 @@ std::string format_node_keys(const ClusterSecrets& secrets, NodeId node) {
   return text;
 }
 
+// Returns the node's existing key, or a new one if the CA has changed.
+std::string get_node_private_key(const CertificateAuthority& authority,
+                                 const CredentialFiles& files,
+                                 const std::filesystem::path& directory) {
+  const std::string private_key = read_file(directory / files.private_key_file).value_or("");
+  const bool has_same_authority =
+      read_file(directory / files.ca_file).value_or("").starts_with(authority.certificate);
+  return private_key.empty() || !has_same_authority ? generate_private_key() : private_key;
+}
+
 // `trusted_authorities` starts with the certificate of `authority`.
 Status write_certificate_files(const CertificateAuthority& authority,
                                const std::string& trusted_authorities,
-                               const CertificateSubject& subject, const CredentialFiles& files,
+                               const CertificateSubject& subject, const std::string& private_key,
+                               const CredentialFiles& files,
                                const std::filesystem::path& directory) {
-  std::string private_key = read_file(directory / files.private_key_file).value_or("");
-  if (private_key.empty() ||
-      !read_file(directory / files.ca_file).value_or("").starts_with(authority.certificate)) {
-    private_key = generate_private_key();
-  }
   CATENA_ASSIGN_OR_RETURN(const std::string certificate,
                           issue_certificate(authority, subject, private_key));
   CATENA_RETURN_IF_ERROR(
@@ -65,14 +71,16 @@ Status write_node_credentials(const ClusterSecrets& secrets, NodeId node, const 
   CertificateSubject subject{.common_name = format_node_id(node), .hosts = {host}};
   if (get_role(node) == Role::kGateway) {
     subject.hosts.emplace_back(kTlsSocketHostName);
-    return write_certificate_files(secrets.nbd_authority, secrets.nbd_authority.certificate,
-                                   subject, files, directory);
+    return write_certificate_files(
+        secrets.nbd_authority, secrets.nbd_authority.certificate, subject,
+        get_node_private_key(secrets.nbd_authority, files, directory), files, directory);
   }
   subject.is_client = true;
   CATENA_RETURN_IF_ERROR(
       write_file(directory / files.admin_token_file, secrets.admin_token + "\n", kSecretFileMode));
-  return write_certificate_files(secrets.control_authority, format_control_authorities(secrets),
-                                 subject, files, directory);
+  return write_certificate_files(
+      secrets.control_authority, format_control_authorities(secrets), subject,
+      get_node_private_key(secrets.control_authority, files, directory), files, directory);
 }
 
 Status write_tenant_certificate(const ClusterSecrets& secrets, const std::string& identity,
@@ -80,6 +88,7 @@ Status write_tenant_certificate(const ClusterSecrets& secrets, const std::string
   CATENA_RETURN_IF_ERROR(create_private_directory(directory));
   return write_certificate_files(secrets.nbd_authority, secrets.nbd_authority.certificate,
                                  {.common_name = identity, .is_client = true},
+                                 generate_private_key(),
                                  {.ca_file = "ca-cert.pem",
                                   .certificate_file = "client-cert.pem",
                                   .private_key_file = "client-key.pem"},

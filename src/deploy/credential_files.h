@@ -19,7 +19,8 @@ CredentialFiles get_credential_files(Role role);
 // has changed.
 Status write_node_credentials(const ClusterSecrets& secrets, NodeId node, const std::string& host,
                               const std::filesystem::path& directory);
-// Writes a client certificate for NBD, with the file names that QEMU and libnbd expect.
+// Writes a client certificate for NBD, with the file names that QEMU and libnbd expect. It has a
+// new private key, because a key in `directory` may be known to another identity.
 Status write_tenant_certificate(const ClusterSecrets& secrets, const std::string& identity,
                                 const std::filesystem::path& directory);
 

@@ -21,7 +21,9 @@ constexpr std::string_view kGeneratedNotice =
 Schema make_assignment_schema(NodeAssignment& assignment) {
   return {.fields = {{"id", bind_node_id(assignment.id), kRequired},
                      {"host", bind_name(assignment.host_name), kRequired},
-                     {"slot", bind_string(assignment.slot), kRequired}}};
+                     {"slot", bind_string(assignment.slot), kRequired},
+                     {"port_number", bind_integer(assignment.port_number, 1, UINT16_MAX)},
+                     {"retired", bind_boolean(assignment.is_retired)}}};
 }
 
 Schema make_assignments_schema(std::vector<NodeAssignment>& assignments) {
@@ -128,6 +130,26 @@ Status remove_obsolete_nodes(const std::vector<NodeAssignment>& old_assignments,
   return {};
 }
 
+bool has_cluster_files(const std::filesystem::path& directory) {
+  return exists(directory / kClusterFileName) || exists(directory / kAssignmentsFileName);
+}
+
+Result<std::vector<NodeAssignment>> load_assignments(const std::filesystem::path& directory) {
+  std::vector<NodeAssignment> assignments;
+  if (!has_cluster_files(directory) && !load_cluster_secrets(directory)) {
+    return assignments;
+  }
+  if (const Status status =
+          load_toml_file(directory / kAssignmentsFileName, make_assignments_schema(assignments));
+      !status) {
+    return make_error(status.error().code,
+                      "'{}' holds a cluster whose node ids are unknown: {}; restore that file, or "
+                      "use an empty directory for a new cluster",
+                      directory.string(), status.error().message);
+  }
+  return assignments;
+}
+
 Result<ClusterSecrets> prepare_secrets(const std::filesystem::path& directory,
                                        const Rotation& rotation) {
   if (rotation.key_step || rotation.replaces_admin_token) {
@@ -140,7 +162,7 @@ Result<ClusterSecrets> prepare_secrets(const std::filesystem::path& directory,
   if (secrets.error().code != ErrorCode::kNotFound) {
     return secrets;
   }
-  if (std::filesystem::exists(directory / kClusterFileName)) {
+  if (has_cluster_files(directory)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "'{}' holds a cluster whose secrets are missing: {}", directory.string(),
                       secrets.error().message);
@@ -155,11 +177,7 @@ Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
                                                   const std::filesystem::path& directory,
                                                   const Rotation& rotation) {
   CATENA_RETURN_IF_ERROR(validate_inventory(inventory));
-  std::vector<NodeAssignment> assignments;
-  if (std::filesystem::exists(directory / kClusterFileName)) {
-    CATENA_RETURN_IF_ERROR(
-        load_toml_file(directory / kAssignmentsFileName, make_assignments_schema(assignments)));
-  }
+  CATENA_ASSIGN_OR_RETURN(std::vector<NodeAssignment> assignments, load_assignments(directory));
   const std::vector<NodeAssignment> old_assignments = assignments;
   CATENA_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, plan_nodes(inventory, assignments));
   for (PlannedNode& node : nodes) {

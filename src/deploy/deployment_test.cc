@@ -102,6 +102,34 @@ TEST_F(DeploymentTest, IdsFollowDevicesAndAreNotReused) {
   EXPECT_EQ(load_node("a", "storage-1").value().cluster_id, cluster_id);
 }
 
+TEST_F(DeploymentTest, ServerKeepsItsPortAndARetiredSlotGetsANewId) {
+  inventory_.hosts[3].devices = {"/dev/y"};
+  ASSERT_EQ(apply_inventory(), "");
+  inventory_.hosts[3].devices = {"/dev/z", "/dev/y", "/dev/x"};
+  ASSERT_EQ(apply_inventory(), "");
+
+  EXPECT_FALSE(load_node("d", "storage-4"));
+  EXPECT_EQ(load_node("d", "storage-5").value().listen_address, "192.0.2.4:7502");
+  EXPECT_EQ(load_node("d", "storage-6").value().listen_address, "192.0.2.4:7500");
+  EXPECT_EQ(load_node("d", "storage-7").value().listen_address, "192.0.2.4:7504");
+}
+
+TEST_F(DeploymentTest, RestoredDirectoryNeedsBothItsSecretsAndItsNodeIds) {
+  const std::filesystem::path directory = directory_.get_path();
+  std::filesystem::remove(directory / kClusterFileName);
+  for (const std::string name : {"nodes.toml", "secrets.toml"}) {
+    std::filesystem::rename(directory / name, directory / "saved");
+    EXPECT_THAT(apply_inventory(), HasSubstr(name));
+    std::filesystem::rename(directory / "saved", directory / name);
+  }
+  EXPECT_EQ(apply_inventory(), "");
+}
+
+TEST_F(DeploymentTest, NumberOfConfigReplicasCannotChange) {
+  inventory_.hosts[3].has_config_replica = inventory_.hosts[4].has_config_replica = true;
+  EXPECT_THAT(apply_inventory(), HasSubstr("was created with 3"));
+}
+
 TEST_F(DeploymentTest, ReplacementConfigReplicaTakesTheFreedId) {
   inventory_.hosts[1].has_config_replica = false;
   inventory_.hosts[3].has_config_replica = true;

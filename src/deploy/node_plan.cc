@@ -46,6 +46,16 @@ Status apply_setting(NodeConfig& config, const std::string& key, const std::stri
   return {};
 }
 
+std::vector<std::string> list_server_slots(const Host& host) {
+  std::vector<std::string> slots;
+  slots.reserve(host.server_count + host.devices.size());
+  for (std::uint32_t index = 0; index < host.server_count; ++index) {
+    slots.push_back(fmt::format("server {}", index + 1));
+  }
+  slots.insert(slots.end(), host.devices.begin(), host.devices.end());
+  return slots;
+}
+
 class NodePlanner {
  public:
   NodePlanner(const Inventory& inventory, NodeConfig prototype,
@@ -58,8 +68,13 @@ class NodePlanner {
              });
     });
     for (const NodeAssignment& assignment : assignments_) {
-      ids_by_slot_[{assignment.host_name, assignment.slot}] = assignment.id;
       used_ids_.insert(assignment.id);
+    }
+    for (std::size_t index = 0; index < assignments_.size(); ++index) {
+      // assign_node reverts this for the slots that are still in the inventory.
+      if (!std::exchange(assignments_[index].is_retired, true)) {
+        indexes_by_slot_[{assignments_[index].host_name, assignments_[index].slot}] = index;
+      }
     }
   }
 
@@ -87,9 +102,41 @@ class NodePlanner {
     for (std::uint32_t index = 0; index < host.gateway_count; ++index) {
       add_gateway(host, options, index);
     }
-    for (std::uint32_t index = 0; index < host.server_count + host.devices.size(); ++index) {
-      add_server(host, options, index);
+    const std::vector<std::string> slots = list_server_slots(host);
+    assign_server_ports(host, slots);
+    for (std::uint32_t index = 0; index < slots.size(); ++index) {
+      add_server(host, options, slots[index], index >= host.server_count);
     }
+  }
+
+  // A server without ports gets the lowest that are free, in the order of `slots`.
+  void assign_server_ports(const Host& host, const std::vector<std::string>& slots) {
+    std::set<std::uint32_t> used_numbers;
+    for (const std::string& slot : slots) {
+      used_numbers.insert(assign_node(host, Role::kStorage, slot).port_number);
+    }
+    std::uint32_t number = 0;
+    for (const std::string& slot : slots) {
+      std::uint32_t& port_number = assign_node(host, Role::kStorage, slot).port_number;
+      while (port_number == 0) {
+        port_number = used_numbers.contains(++number) ? 0 : number;
+      }
+    }
+  }
+
+  // Returns the assignment of `slot`, with a new id if it has none.
+  NodeAssignment& assign_node(const Host& host, Role role, const std::string& slot) {
+    const auto [entry, is_new] =
+        indexes_by_slot_.try_emplace({host.name, slot}, assignments_.size());
+    if (is_new) {
+      NodeId id = NodeId::kNone;
+      do {
+        id = make_node_id(role, ++last_numbers_[role]);
+      } while (used_ids_.contains(id));
+      assignments_.push_back({id, host.name, slot});
+    }
+    assignments_[entry->second].is_retired = false;
+    return assignments_[entry->second];
   }
 
   void add_config_replica(const Host& host, const HostOptions& options, std::uint32_t port) {
@@ -122,13 +169,12 @@ class NodePlanner {
     }
   }
 
-  void add_server(const Host& host, const HostOptions& options, std::uint32_t index) {
+  void add_server(const Host& host, const HostOptions& options, const std::string& slot,
+                  bool is_device) {
+    const std::uint32_t index = assign_node(host, Role::kStorage, slot).port_number - 1;
     const std::uint32_t port = options.base_port + kServerPortOffset + index * kPortsPerServer;
-    const std::string device =
-        index < host.server_count ? "" : host.devices[index - host.server_count];
-    NodeConfig& config =
-        add_node(host, options, Role::kStorage,
-                 device.empty() ? fmt::format("server {}", index + 1) : device, port + 1);
+    const std::string device = is_device ? slot : "";
+    NodeConfig& config = add_node(host, options, Role::kStorage, slot, port + 1);
     config.listen_address = claim_address(host, host.address, port);
     config.host = host.name;
     config.storage = prototype_.storage;
@@ -140,15 +186,8 @@ class NodePlanner {
   NodeConfig& add_node(const Host& host, const HostOptions& options, Role role,
                        const std::string& slot, std::uint32_t metrics_port) {
     PlannedNode& node = nodes_.emplace_back(PlannedNode{host.name, host.address, prototype_});
-    NodeId& id = ids_by_slot_[{host.name, slot}];
-    if (id == NodeId::kNone) {
-      std::uint32_t& number = last_numbers_[role];
-      do {
-        id = make_node_id(role, ++number);
-      } while (used_ids_.contains(id));
-      assignments_.push_back({id, host.name, slot});
-      node.is_new = true;
-    }
+    const NodeId id = assign_node(host, role, slot).id;
+    node.is_new = !used_ids_.contains(id);
     NodeConfig& config = node.config;
     config.id = id;
     config.row = host.row;
@@ -182,8 +221,8 @@ class NodePlanner {
   const Inventory& inventory_;
   const NodeConfig prototype_;
   std::vector<NodeAssignment>& assignments_;
-  std::map<std::pair<std::string, std::string>, NodeId> ids_by_slot_;
-  std::set<NodeId> used_ids_;
+  std::map<std::pair<std::string, std::string>, std::size_t> indexes_by_slot_;
+  std::set<NodeId> used_ids_;  // Before this run.
   std::map<Role, std::uint32_t> last_numbers_;
   std::map<std::pair<std::string, std::uint32_t>, std::string> port_owners_;
   std::vector<ConfigReplica> replicas_;
@@ -195,6 +234,15 @@ class NodePlanner {
 
 Result<std::vector<PlannedNode>> plan_nodes(const Inventory& inventory,
                                             std::vector<NodeAssignment>& assignments) {
+  const auto replica_count = std::ranges::count(
+      assignments, Role::kConfig, [](const NodeAssignment& entry) { return get_role(entry.id); });
+  if (const auto host_count = std::ranges::count_if(inventory.hosts, &Host::has_config_replica);
+      replica_count != 0 && host_count != replica_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the inventory has {} config hosts, but the cluster was created with {}, "
+                      "and that number cannot change",
+                      host_count, replica_count);
+  }
   NodeConfig prototype;
   for (const auto& [key, value] : inventory.settings) {
     CATENA_RETURN_IF_ERROR(apply_setting(prototype, key.substr(kSettingsPrefix.size()), value));

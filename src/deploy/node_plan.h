@@ -15,6 +15,9 @@ struct NodeAssignment {
   NodeId id = NodeId::kNone;
   std::string host_name;
   std::string slot;  // "config", "gateway N", "server N" or a device path.
+  // A storage server's ports, counted from 1 on its host. 0 in a file of version 0.2.0 or earlier.
+  std::uint32_t port_number = 0;
+  bool is_retired = false;  // It has left the inventory. Its id stays reserved.
 };
 
 struct PlannedNode {
@@ -25,8 +28,8 @@ struct PlannedNode {
 };
 
 // Returns the configuration of every node of a valid `inventory`, and adds new nodes to
-// `assignments`. Storage and gateway ids are never reused. A new config replica takes the id of the
-// one that it replaces.
+// `assignments`. Storage and gateway ids are never reused, and a server keeps its ports. A new
+// config replica takes the id of the one that it replaces.
 Result<std::vector<PlannedNode>> plan_nodes(const Inventory& inventory,
                                             std::vector<NodeAssignment>& assignments);
 

@@ -22,7 +22,6 @@ def can_open_volume(cluster, name, tls_directory):
 
 
 @pytest.mark.parametrize("second_directory_name", ["tls", "tls2"], ids=["same", "control"])
-@pytest.mark.open_bug("same")
 def test_revoked_private_key_opens_nothing(cluster, second_directory_name):
     for tenant in ("acme", "globex"):
         cluster.run_command("tenant", "create", tenant)

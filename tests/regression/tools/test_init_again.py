@@ -70,9 +70,8 @@ def deployment(empty_cluster):
 @pytest.mark.parametrize("file_names", [
     ["secrets.toml", "nodes.toml"], ["secrets.toml", "nodes.toml", "cluster.toml"]],
     ids=["documented_backup", "control_with_cluster_file"])
-@pytest.mark.open_bug("documented_backup")
 def test_init_keeps_ids_of_restored_files(deployment, file_names):
-    """Without cluster.toml, init ignores nodes.toml, assigns all ids again and overwrites it."""
+    """secrets.toml and nodes.toml suffice to keep the node ids."""
     deployment.set_host("a", "config = true\nservers = 1")
     deployment.set_host("a", "config = true\nservers = 2")
     expected_servers = {name: deployment.list_servers(name) for name in "abc"}
@@ -87,9 +86,8 @@ def test_init_keeps_ids_of_restored_files(deployment, file_names):
 
 
 @pytest.mark.parametrize("host", ["a", "b"], ids=["same_host", "control_other_host"])
-@pytest.mark.open_bug("same_host")
 def test_server_added_after_retirement_gets_new_id(deployment, host):
-    """The new server gets the id of the retired one. It stays `removed` and gets no replica."""
+    """With the id of the retired server, it would stay `removed` and get no replica."""
     cluster = deployment.cluster
     deployment.set_host("a", "config = true\nservers = 1")
     deployment.set_host("a", "config = true\nservers = 2")
@@ -113,10 +111,8 @@ def test_server_added_after_retirement_gets_new_id(deployment, host):
 
 @pytest.mark.parametrize("is_device_retired", [True, False],
                          ids=["after_retirement", "control_without_retirement"])
-@pytest.mark.open_bug("after_retirement")
 def test_added_device_starts_beside_running_servers(deployment, is_device_retired):
-    """A server's port follows from its index in the inventory, so after the first device of a host
-    is retired, the next new device gets the port of a server that is still running."""
+    """After the first device of a host is retired, a new device gets a port that is free."""
     paths = [deployment.cluster.directory / f"device-{index}" for index in range(3)]
     for path in paths:
         with open(path, "wb") as file:

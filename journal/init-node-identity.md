@@ -1,0 +1,16 @@
+# `catena init` renumbered servers, reused an id and assigned a port in use
+
+**Found by** an independent tester of the tools (a model).
+
+**How it showed.** After the documented backup of `secrets.toml` and `nodes.toml` was restored, all ids were assigned
+again. A server added after a retirement got the retired id and stayed removed. A device added after one got a running
+server's port.
+
+**Cause.** `nodes.toml` was read only if `cluster.toml` existed. An id belonged to a slot for ever, and a port followed
+from the index in the inventory.
+
+**Fix.** `nodes.toml` is always read, and `init` refuses a directory with only one of the two files. It records each
+server's port number, and that a slot has been retired. A file of 0.2.0 has neither, so the first run must have an
+unchanged inventory. `init` also refuses a change of the number of config hosts, which the manual already ruled out.
+
+**Tests.** `test_init_again.py`, and three cases in `deployment_test.cc`.

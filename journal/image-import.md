@@ -12,7 +12,8 @@ left a healthy-looking volume under its final name.
 | The highest offset of `qemu-img map` | Any uncompressed data beyond the end | A cut inside a qcow2 L2 table, whose missing entries read as "unallocated" |
 | Walking the qcow2 L1 table | That cut | |
 
-All three run. Truncated compressed data fails when it is decompressed, and the import then deletes its volume.
+All three run. We believed that truncated compressed data fails when it is decompressed. That was wrong: see
+[truncated-compressed-image.md](truncated-compressed-image.md).
 The test cuts seven kinds of image at five or six points each.
 
 **Containers** are refused rather than unpacked: an image needs random access, so unpacking needs scratch space

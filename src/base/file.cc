@@ -136,6 +136,22 @@ Status rename_file_durably(const std::filesystem::path& source,
   return flush_path(std::filesystem::absolute(destination).parent_path());
 }
 
+// NFS lacks RENAME_NOREPLACE and exFAT lacks hard links, so an empty file reserves the name.
+Status rename_to_new_file_durably(const std::filesystem::path& source,
+                                  const std::filesystem::path& destination) {
+  CATENA_RETURN_IF_ERROR(flush_path(source));
+  const int descriptor = open(destination.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, kSecretFileMode);
+  if (descriptor < 0) {
+    return make_file_error("create", destination);
+  }
+  close(descriptor);
+  const Status status = rename_file_durably(source, destination);
+  if (!status) {
+    unlink(destination.c_str());
+  }
+  return status;
+}
+
 Status write_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
   return replace_file(path, content, mode, rename_file);
 }

@@ -29,6 +29,9 @@ Status write_file(const std::filesystem::path& path, std::string_view content, m
 // Flushes `source` and then replaces `destination` with it.
 Status rename_file_durably(const std::filesystem::path& source,
                            const std::filesystem::path& destination);
+// Like rename_file_durably, but fails with kAlreadyExists if `destination` exists.
+Status rename_to_new_file_durably(const std::filesystem::path& source,
+                                  const std::filesystem::path& destination);
 // Creates `path` and its missing parents. If `path` is new, only its owner can access it.
 Status create_private_directory(const std::filesystem::path& path);
 

@@ -1,4 +1,7 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/random/random.h>
+#include <absl/strings/str_split.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -14,6 +17,7 @@
 #include "cli/qemu_img.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
+#include "config/incomplete_volumes.h"
 #include "deploy/wait_until.h"
 #include "wire/export_name.h"
 
@@ -44,6 +48,9 @@ Result<std::string> get_volume_image_name(const ClusterConfig& cluster, const Im
     return make_system_error(
         fmt::format("cannot use the socket '{}' of {}", server.socket_path, gateway.id));
   }
+  if (!server.socket_path.empty()) {
+    CATENA_RETURN_IF_ERROR(check_socket_owner(cluster, gateway));
+  }
   const nlohmann::ordered_json image = {
       {"file", make_nbd_options(server, export_name, kCopyReconnectDelaySeconds)}};
   return "json:" + image.dump();
@@ -53,31 +60,72 @@ Status copy_image(std::vector<std::string> arguments, std::uint64_t size_bytes,
                   const ImageOptions& options) {
   ProgressBar progress(size_bytes, options.is_progress_visible);
   arguments.insert(arguments.begin(), {"convert", "-p", "-m", "16"});
-  CATENA_RETURN_IF_ERROR(run_qemu_img(arguments, &progress));
-  return {};
-}
-
-// Copies the image into the incomplete volume of `options`.
-Status fill_volume(const ClusterConfig& cluster, const ImageOptions& options,
-                   std::uint64_t image_size, std::filesystem::file_time_type inspected_version) {
-  const std::filesystem::path path = std::filesystem::absolute(options.file);
-  CATENA_ASSIGN_OR_RETURN(const std::string destination,
-                          get_volume_image_name(cluster, options, options.volume));
-  CATENA_RETURN_IF_ERROR(
-      copy_image({"-n", "-W", "--target-is-zero", "-f", get_image_format(path, options.format),
-                  "-O", "raw", path, destination},
-                 image_size, options));
-  if (std::error_code error; last_write_time(path, error) != inspected_version && !error) {
-    return make_error(ErrorCode::kFailedPrecondition, "'{}' was modified during the import",
-                      options.file);
+  CATENA_ASSIGN_OR_RETURN(const std::string output, run_qemu_img(arguments, &progress));
+  // qemu-img exits with 0 after an error that occurs while it closes the target.
+  const std::vector<std::string> lines = absl::StrSplit(output, '\n', absl::SkipWhitespace());
+  for (const std::string& line : lines) {
+    if (!line.contains("warning: ")) {
+      return make_error(ErrorCode::kIo, "{}", line);
+    }
   }
   return {};
 }
 
+// Reads both again. The larger one must end with zeroes. `cause` explains a difference.
+Status compare_image(const std::filesystem::path& path, const std::string& format,
+                     const std::string& volume_image_name, std::uint64_t size_bytes,
+                     const ImageOptions& options, std::string_view cause) {
+  constexpr int kDifferentStatus = 1;
+  ProgressBar progress(size_bytes, options.is_progress_visible);
+  // A mounted file system writes past the page cache of its device.
+  const std::string cache_mode = is_block_file(path) ? "none" : "writeback";
+  CATENA_ASSIGN_OR_RETURN(const QemuImgOutput output,
+                          capture_qemu_img({"compare", "-p", "-T", cache_mode, "-f", format, "-F",
+                                            "raw", path, volume_image_name},
+                                           &progress));
+  if (output.exit_status == kDifferentStatus) {
+    return make_error(ErrorCode::kFailedPrecondition, "the image differs from the volume: {}",
+                      cause);
+  }
+  if (output.exit_status != 0) {
+    return make_error(ErrorCode::kIo, "cannot verify the copy: {}",
+                      output.text.substr(output.text.rfind('\n') + 1));
+  }
+  return {};
+}
+
+// Changes when the file at `path` is written, replaced or removed, except through a mapping or a
+// mounted file system.
+using FileVersion = std::tuple<ino_t, std::time_t, long>;
+
+FileVersion get_file_version(const std::filesystem::path& path) {
+  struct stat status{};
+  stat(path.c_str(), &status);
+  const timespec time = S_ISREG(status.st_mode) ? status.st_ctim : status.st_mtim;
+  return {status.st_ino, time.tv_sec, time.tv_nsec};
+}
+
+// Copies the image into the incomplete volume of `options`.
+Status fill_volume(const ClusterConfig& cluster, const ImageOptions& options,
+                   std::uint64_t image_size, const FileVersion& inspected_version) {
+  const std::filesystem::path path = std::filesystem::absolute(options.file);
+  const std::string format = get_image_format(path, options.format);
+  const std::string modified = fmt::format("'{}' was modified during the import", options.file);
+  CATENA_ASSIGN_OR_RETURN(const std::string destination,
+                          get_volume_image_name(cluster, options, options.volume));
+  CATENA_RETURN_IF_ERROR(
+      copy_image({"-n", "-W", "--target-is-zero", "-f", format, "-O", "raw", path, destination},
+                 image_size, options));
+  const Status status = compare_image(path, format, destination, image_size, options, modified);
+  if (get_file_version(path) != inspected_version) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}", modified);
+  }
+  return status;
+}
+
 Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
   const std::filesystem::path path = std::filesystem::absolute(options.file);
-  std::error_code ignored;
-  const std::filesystem::file_time_type version = last_write_time(path, ignored);
+  const FileVersion version = get_file_version(path);
   CATENA_ASSIGN_OR_RETURN(const std::uint64_t image_size, inspect_image(path, options.format));
   if (options.size_bytes != 0 && options.size_bytes < image_size) {
     return make_error(ErrorCode::kInvalidArgument, "--size {} is below the size of '{}', {}",
@@ -92,11 +140,13 @@ Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
   creation.set_size_bytes(options.size_bytes != 0 ? options.size_bytes
                                                   : count_blocks(image_size) * kBlockSize);
   creation.set_incomplete(true);
-  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
-
+  creation.set_request_id(absl::Uniform<std::uint64_t>(absl::BitGen()) | 1U);
   ImageOptions incomplete = options;
-  incomplete.volume = response.created().incomplete_name();
-  Status status = fill_volume(cluster, incomplete, image_size, version);
+  incomplete.volume = config::make_incomplete_name(options.volume, creation.request_id());
+  // A creation that fails may have left the volume too.
+  const Result<admin::Response> created = client.call(request);
+  Status status = created ? fill_volume(cluster, incomplete, image_size, version)
+                          : std::unexpected(created.error());
   if (status) {
     request.mutable_complete_volume()->set_name(incomplete.volume);
     if (const Result<admin::Response> completed = client.call(request); !completed) {
@@ -106,9 +156,13 @@ Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
   if (!status) {
     request.mutable_delete_volume()->set_name(incomplete.volume);
     request.mutable_delete_volume()->set_force(true);
+    const Result<admin::Response> deleted = client.call(request);
+    if (!created && !deleted && !is_retryable(deleted)) {
+      return status;
+    }
     return make_error(status.error().code, "{}; the incomplete volume '{}' {}",
                       status.error().message, incomplete.volume,
-                      client.call(request) ? "was deleted" : "may still exist");
+                      deleted ? "was deleted" : "may still exist");
   }
   fmt::print("Imported {} into volume {}\n", format_size(image_size), options.volume);
   return {};
@@ -131,12 +185,15 @@ Status check_output_file(const std::filesystem::path& path, const ImageOptions& 
   return {};
 }
 
+bool may_have_writer(const admin::VolumeInfo& volume) {
+  return !volume.attached_gateways().empty() && !volume.read_only();
+}
+
 Result<admin::VolumeInfo> get_exportable_volume(AdminClient& client, const ImageOptions& options) {
   Result<admin::VolumeInfo> volume;
   const auto is_decided = [&] {
     volume = get_volume(client, options.volume);
-    return !volume || volume->attached_gateways().empty() || volume->read_only() ||
-           options.is_forced;
+    return !volume || !may_have_writer(*volume) || options.is_forced;
   };
   if (!wait_until(is_decided, kDetachReportTimeout)) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -145,6 +202,21 @@ Result<admin::VolumeInfo> get_exportable_volume(AdminClient& client, const Image
                       volume->name(), volume->attached_gateways(0));
   }
   return volume;
+}
+
+// A gateway that is cut off from the config service may not know of a resize.
+Status check_exported_size(const std::string& source, const admin::VolumeInfo& volume) {
+  CATENA_ASSIGN_OR_RETURN(const std::string output,
+                          run_qemu_img({"info", "--output=json", "-f", "raw", source}));
+  if (const std::uint64_t size_bytes = nlohmann::json::parse(output)["virtual-size"];
+      size_bytes < volume.size_bytes()) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "the gateway exports {} of volume '{}', which has {}: check its connection to "
+        "the config service",
+        format_exact_size(size_bytes), volume.name(), format_exact_size(volume.size_bytes()));
+  }
+  return {};
 }
 
 Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
@@ -156,6 +228,7 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(
       const std::string source,
       get_volume_image_name(cluster, options, format_export_name(volume.name(), volume.id())));
+  CATENA_RETURN_IF_ERROR(check_exported_size(source, volume));
 
   // A vmdk file records its own name, so the temporary file has the final one.
   std::string directory = path.string() + ".partial-XXXXXX";
@@ -168,12 +241,19 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
     rmdir(directory.c_str());
   };
   CATENA_RETURN_IF_ERROR(write_file(temporary_path, "", kSecretFileMode));
-  CATENA_RETURN_IF_ERROR(copy_image(
-      {"-f", "raw", "-O", get_image_format(options.file, options.format), source, temporary_path},
-      volume.size_bytes(), options));
+  const std::string format = get_image_format(options.file, options.format);
+  CATENA_RETURN_IF_ERROR(copy_image({"-f", "raw", "-O", format, source, temporary_path},
+                                    volume.size_bytes(), options));
+  // Detects a damaged file, and a client that attached, wrote and left during the copy.
+  if (!options.is_forced || !may_have_writer(volume)) {
+    CATENA_RETURN_IF_ERROR(
+        compare_image(temporary_path, format, source, volume.size_bytes(), options,
+                      "a client wrote during the export, or the file is damaged"));
+  }
   // A client may have attached during the copy.
   CATENA_RETURN_IF_ERROR(get_exportable_volume(client, options));
-  CATENA_RETURN_IF_ERROR(rename_file_durably(temporary_path, path));
+  CATENA_RETURN_IF_ERROR(options.is_forced ? rename_file_durably(temporary_path, path)
+                                           : rename_to_new_file_durably(temporary_path, path));
   fmt::print("Exported volume {} to {}\n", options.volume, options.file);
   return {};
 }
@@ -192,6 +272,7 @@ CLI::App& add_image_command(CLI::App& group, const std::string& name,
   command.add_flag("--progress,!--no-progress", options->is_progress_visible,
                    "Show a progress bar; default on a terminal");
   set_cluster_action(command, [options, action](const ClusterConfig& cluster) {
+    forward_termination_signals();
     return action(cluster, *options);
   });
   return command;

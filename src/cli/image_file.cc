@@ -9,6 +9,8 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
+#include "cli/image_bytes.h"
+#include "cli/image_truncation.h"
 #include "cli/qemu_img.h"
 
 namespace catena {
@@ -44,28 +46,8 @@ constexpr auto kContainerExtensions = std::to_array<std::string_view>(
     {".7z",  ".box", ".br",  ".bz2", ".gz",  ".lz",  ".lz4", ".lzma", ".lzo", ".ova", ".ovf",
      ".rar", ".tar", ".tgz", ".txz", ".vma", ".xva", ".xz",  ".z",    ".zip", ".zst", ".zstd"});
 
-// The exit statuses of `qemu-img check` that leave the disk's content intact.
-constexpr int kLeakedClustersStatus = 3;
-constexpr int kCheckUnsupportedStatus = 63;
-
 std::string get_extension(const std::filesystem::path& path) {
   return absl::AsciiStrToLower(path.extension().string());
-}
-
-// Bytes beyond the end of the file are zero.
-std::string read_bytes(std::ifstream& file, std::uint64_t offset, std::size_t length) {
-  std::string bytes(length, '\0');
-  file.clear();
-  file.seekg(static_cast<std::streamoff>(offset)).read(bytes.data(), std::ssize(bytes));
-  return bytes;
-}
-
-std::uint64_t read_big_endian(std::ifstream& file, std::uint64_t offset, std::size_t length) {
-  std::uint64_t value = 0;
-  for (const char byte : read_bytes(file, offset, length)) {
-    value = (value << 8U) | static_cast<unsigned char>(byte);
-  }
-  return value;
 }
 
 // A guest may write any magic to its disk, and a disk may have any name. So --format overrides
@@ -98,66 +80,6 @@ Status check_self_contained(const nlohmann::json& image, const std::filesystem::
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' refers to other files: flatten it with `qemu-img convert` first",
                       path.string());
-  }
-  return {};
-}
-
-// Returns the end of the last L1 or L2 table of a qcow2 image whose header qemu-img has accepted.
-std::uint64_t find_end_of_qcow2_tables(std::ifstream& file) {
-  constexpr std::uint64_t kEntrySize = 8;
-  constexpr std::uint64_t kOffsetMask = 0x00ff'ffff'ffff'fe00;
-  const std::uint64_t cluster_size = std::uint64_t{1} << read_big_endian(file, 20, 4);
-  const std::uint64_t l1_offset = read_big_endian(file, 40, 8);
-  const std::uint64_t l1_end = l1_offset + kEntrySize * read_big_endian(file, 36, 4);
-  std::uint64_t end = l1_end;
-  for (std::uint64_t offset = l1_offset; offset < l1_end; offset += kEntrySize) {
-    end = std::max(end, (read_big_endian(file, offset, kEntrySize) & kOffsetMask) + cluster_size);
-  }
-  return end;
-}
-
-// Returns the end of the last uncompressed data in the file. Truncated compressed data fails when
-// it is read.
-Result<std::uint64_t> find_end_of_data(const std::filesystem::path& path,
-                                       const std::string& format) {
-  CATENA_ASSIGN_OR_RETURN(const std::string output,
-                          run_qemu_img({"map", "--output=json", "-f", format, path}));
-  std::uint64_t end = 0;
-  const auto visit_extent = [&end](int depth, nlohmann::json::parse_event_t event,
-                                   const nlohmann::json& extent) {
-    if (depth != 1 || event != nlohmann::json::parse_event_t::object_end) {
-      return true;
-    }
-    if (extent["data"] == true && extent.contains("offset")) {
-      end = std::max(end,
-                     extent["offset"].get<std::uint64_t>() + extent["length"].get<std::uint64_t>());
-    }
-    return false;  // A large image has millions of extents.
-  };
-  std::ignore = nlohmann::json::parse(output, visit_extent);
-  return end;
-}
-
-// qemu-img reads zeroes beyond the end of a file, both for data and for the tables that locate it.
-Status check_complete(std::ifstream& file, const std::filesystem::path& path,
-                      const std::string& format) {
-  CATENA_ASSIGN_OR_RETURN(std::uint64_t required_size, find_end_of_data(path, format));
-  if (format == "qcow2") {
-    required_size = std::max(required_size, find_end_of_qcow2_tables(file));
-  }
-  file.clear();
-  const std::streamoff file_size = file.seekg(0, std::ios::end).tellg();
-  if (std::cmp_less(file_size, required_size)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "it has {} bytes, but refers to data up to byte {}", file_size,
-                      required_size);
-  }
-  CATENA_ASSIGN_OR_RETURN(const QemuImgOutput check,
-                          capture_qemu_img({"check", "-f", format, path}));
-  if (check.exit_status != 0 && check.exit_status != kLeakedClustersStatus &&
-      check.exit_status != kCheckUnsupportedStatus) {
-    return make_error(ErrorCode::kInvalidArgument, "{}",
-                      check.text.substr(0, check.text.find('\n')));
   }
   return {};
 }
@@ -200,11 +122,27 @@ Result<std::uint64_t> inspect_image(const std::filesystem::path& path, const std
   }
   CATENA_ASSIGN_OR_RETURN(const std::string output, run_qemu_img(arguments));
   const nlohmann::json image = nlohmann::json::parse(output);
-  if (image["format"] != expected_format) {
+  // qemu-img takes a fixed VHD, which has only a footer, for a raw image.
+  const VhdType vhd_type = read_vhd_type(file);
+  const bool is_fixed_vhd =
+      format.empty() && image["format"] == "raw" && vhd_type == VhdType::kFixed;
+  if (const std::string actual_format = is_fixed_vhd ? "vpc" : image.value("format", "");
+      actual_format != expected_format) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{0}' looks like a {1} image: pass --format {1}, or --format raw to copy "
                       "its bytes",
-                      path.string(), image.value("format", ""));
+                      path.string(), actual_format);
+  }
+  if (format.empty() && get_extension(path) == ".vhd") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' has no VHD footer, so it is truncated or no VHD: pass --format raw to "
+                      "copy its bytes",
+                      path.string());
+  }
+  // qemu-img ignores the parent, and reads its sectors as zeroes.
+  if (expected_format == "vpc" && vhd_type == VhdType::kDifferencing) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is a differencing VHD: merge it with its parent first", path.string());
   }
   CATENA_RETURN_IF_ERROR(check_self_contained(image, path));
   if (const Status status =

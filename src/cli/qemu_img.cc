@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
 
 #include "base/assign_or_return.h"
@@ -10,9 +11,38 @@
 
 namespace catena {
 
+namespace {
+
+std::atomic<bool> is_interrupted = false;
+std::atomic<pid_t> child_pid = 0;
+
+void kill_child() {
+  if (const pid_t pid = child_pid; pid != 0) {
+    kill(pid, SIGKILL);
+  }
+}
+
+void handle_termination_signal(int /*signal_number*/) {
+  is_interrupted = true;
+  kill_child();
+}
+
+}  // namespace
+
+void forward_termination_signals() {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action{};
+    if (sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
+      action.sa_handler = handle_termination_signal;
+      action.sa_flags = SA_RESTART | SA_RESETHAND;
+      sigaction(signal_number, &action, nullptr);
+    }
+  }
+}
+
 Result<QemuImgOutput> capture_qemu_img(const std::vector<std::string>& arguments,
                                        ProgressBar* progress) {
-  std::string command_line = "exec 2>&1 setpriv --pdeathsig KILL qemu-img";
+  std::string command_line = "echo $$; exec 2>&1 setpriv --pdeathsig KILL qemu-img";
   for (const std::string& argument : arguments) {
     command_line += " " + quote_for_shell(argument);
   }
@@ -20,8 +50,12 @@ Result<QemuImgOutput> capture_qemu_img(const std::vector<std::string>& arguments
   if (pipe == nullptr) {
     return make_system_error("cannot run qemu-img");
   }
-  // As in system(): Ctrl-C ends only qemu-img, so that the caller can clean up.
-  const auto previous_handler = std::signal(SIGINT, SIG_IGN);
+  if (pid_t pid = 0; std::fscanf(pipe, "%d", &pid) == 1) {
+    child_pid = pid;
+  }
+  if (is_interrupted) {
+    kill_child();
+  }
   std::string output;
   for (int character = 0; (character = std::fgetc(pipe)) != EOF;) {
     output += static_cast<char>(character);
@@ -33,9 +67,9 @@ Result<QemuImgOutput> capture_qemu_img(const std::vector<std::string>& arguments
       }
     }
   }
+  child_pid = 0;
   const int status = pclose(pipe);
-  std::signal(SIGINT, previous_handler);
-  if (!WIFEXITED(status)) {
+  if (is_interrupted || !WIFEXITED(status)) {
     return make_error(ErrorCode::kIo, "qemu-img was interrupted");
   }
   absl::StripAsciiWhitespace(&output);

@@ -13,6 +13,11 @@ struct QemuImgOutput {
   std::string text;  // Standard output and standard error, without progress reports.
 };
 
+// From now on the first SIGINT, SIGTERM or SIGHUP ends the current run of qemu-img and fails all
+// later ones, so that the caller can clean up. A signal that is ignored, as by nohup, stays
+// ignored.
+void forward_termination_signals();
+
 // Runs qemu-img, which ends with this process. Fails only if it did not exit by itself.
 Result<QemuImgOutput> capture_qemu_img(const std::vector<std::string>& arguments,
                                        ProgressBar* progress = nullptr);

@@ -4,6 +4,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/host_and_port.h"
+#include "settings/data_directory.h"
 
 namespace catena {
 
@@ -12,14 +13,23 @@ Result<NbdServer> NbdServer::from_address(const std::string& address) {
   return NbdServer{.host = server.host, .port = std::to_string(server.port)};
 }
 
+Status check_socket_owner(const ClusterConfig& cluster, const GatewayEndpoint& gateway) {
+  return check_data_directory_owner(gateway.nbd_socket.parent_path(), cluster.cluster_id,
+                                    format_node_id(gateway.id));
+}
+
 Result<GatewayEndpoint> find_gateway(const ClusterConfig& cluster, const std::string& id) {
   const auto gateway = std::ranges::find_if(cluster.gateways, [&](const GatewayEndpoint& entry) {
     if (!id.empty()) {
       return format_node_id(entry.id) == id;
     }
+    if (cluster.gateways.size() == 1 || entry.nbd_socket.empty()) {
+      return true;
+    }
     std::error_code error;
-    return cluster.gateways.size() == 1 || entry.nbd_socket.empty() ||
-           is_socket(entry.nbd_socket, error);
+    const Status status = check_socket_owner(cluster, entry);
+    return is_socket(entry.nbd_socket, error) &&
+           (status || status.error().code != ErrorCode::kFailedPrecondition);
   });
   if (gateway != cluster.gateways.end()) {
     return *gateway;

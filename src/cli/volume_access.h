@@ -21,6 +21,9 @@ struct NbdServer {
   static Result<NbdServer> from_address(const std::string& address);
 };
 
+// Gateways of different clusters have the same socket path. Fails unless the one on this host is
+// `gateway` of `cluster`, with kFailedPrecondition if it is known to be another.
+Status check_socket_owner(const ClusterConfig& cluster, const GatewayEndpoint& gateway);
 // Returns the gateway `id`. If `id` is empty, returns the first one on this host, or else the only
 // one.
 Result<GatewayEndpoint> find_gateway(const ClusterConfig& cluster, const std::string& id);

@@ -8,6 +8,7 @@
 #include "base/assign_or_return.h"
 #include "base/file.h"
 #include "io/file_descriptor.h"
+#include "settings/data_directory.h"
 #include "settings/node_config.h"
 #include "settings/socket_link.h"
 
@@ -36,7 +37,10 @@ Status set_ownership(const fs::path& path, const Ownership& ownership) {
     return make_error(ErrorCode::kFailedPrecondition, "'{}' has link_count={}, expected 1",
                       path.string(), status.st_nlink);
   }
-  const mode_t mode = S_ISDIR(status.st_mode) ? ownership.directory_mode : ownership.file_mode;
+  // The users of the gateway's socket read the owner file.
+  const mode_t file_mode =
+      path.filename() == kOwnerFileName ? kPublicFileMode : ownership.file_mode;
+  const mode_t mode = S_ISDIR(status.st_mode) ? ownership.directory_mode : file_mode;
   if (fchown(file.get(), ownership.user, ownership.group) != 0 || fchmod(file.get(), mode) != 0) {
     return make_file_error("change the owner of", path);
   }

@@ -4,11 +4,16 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include "base/assign_or_return.h"
 #include "base/file.h"
 #include "io/release_wait.h"
 
 namespace catena {
 namespace {
+
+std::string format_owner(std::uint64_t cluster_id, std::string_view node_name) {
+  return fmt::format("{} of cluster {:016x}", node_name, cluster_id);
+}
 
 Status lock_directory(int descriptor, const std::filesystem::path& directory) {
   if (retry_until_released(EWOULDBLOCK, [=] { return flock(descriptor, LOCK_EX | LOCK_NB); }) ==
@@ -22,23 +27,20 @@ Status lock_directory(int descriptor, const std::filesystem::path& directory) {
   return make_file_error("lock data directory", directory);
 }
 
-Status check_owner(const std::filesystem::path& directory, const std::string& expected_owner) {
-  const std::filesystem::path path = directory / kOwnerFileName;
-  Result<std::string> content = read_file(path);
-  if (!content && content.error().code == ErrorCode::kNotFound) {
-    return write_file_durably(path, expected_owner + "\n", kSecretFileMode);
-  }
-  CATENA_RETURN_IF_ERROR(content);
-  const std::string owner = content->substr(0, content->find('\n'));
-  if (owner != expected_owner) {
+}  // namespace
+
+Status check_data_directory_owner(const std::filesystem::path& directory, std::uint64_t cluster_id,
+                                  std::string_view node_name) {
+  CATENA_ASSIGN_OR_RETURN(const std::string content, read_file(directory / kOwnerFileName));
+  const std::string owner = content.substr(0, content.find('\n'));
+  if (const std::string expected_owner = format_owner(cluster_id, node_name);
+      owner != expected_owner) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "data directory '{}' belongs to {}, not to {}", directory.string(), owner,
                       expected_owner);
   }
   return {};
 }
-
-}  // namespace
 
 Result<DataDirectoryLock> DataDirectoryLock::acquire(const std::filesystem::path& directory,
                                                      std::uint64_t cluster_id,
@@ -49,8 +51,12 @@ Result<DataDirectoryLock> DataDirectoryLock::acquire(const std::filesystem::path
     return make_file_error("open data directory", directory);
   }
   CATENA_RETURN_IF_ERROR(lock_directory(lock.descriptor_, directory));
-  CATENA_RETURN_IF_ERROR(
-      check_owner(directory, fmt::format("{} of cluster {:016x}", node_name, cluster_id)));
+  Status status = check_data_directory_owner(directory, cluster_id, node_name);
+  if (!status && status.error().code == ErrorCode::kNotFound) {
+    status = write_file_durably(directory / kOwnerFileName,
+                                format_owner(cluster_id, node_name) + "\n", kPublicFileMode);
+  }
+  CATENA_RETURN_IF_ERROR(status);
   return lock;
 }
 

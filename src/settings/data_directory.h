@@ -12,6 +12,10 @@ namespace catena {
 // Names the node and cluster that use a data directory.
 inline constexpr std::string_view kOwnerFileName = "owner";
 
+// Fails if the recorded owner is another cluster or node, and with kNotFound if there is none.
+Status check_data_directory_owner(const std::filesystem::path& directory, std::uint64_t cluster_id,
+                                  std::string_view node_name);
+
 // Exclusive use of a node's data directory, until destruction or the end of the process.
 class DataDirectoryLock {
  public:

@@ -30,7 +30,6 @@ def test_write_fails_after_read_only_update(cluster, is_partitioned):
 
 
 @pytest.mark.parametrize("is_partitioned", [True, False], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_export_contains_whole_resized_volume(cluster, is_partitioned):
     cluster.run_command("volume", "create", "v", "--size", "16M")
     image_path = cluster.directory / "v.raw"

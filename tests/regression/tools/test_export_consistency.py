@@ -44,10 +44,9 @@ def slow_volume_cluster(start_cluster):
 
 @pytest.mark.parametrize("does_writer_exit", [True, False],
                          ids=["writer_exits", "control_writer_stays"])
-@pytest.mark.open_bug("writer_exits")
 def test_export_detects_writer_during_copy(slow_volume_cluster, tmp_path, does_writer_exit):
-    """Export checks for attachments only before and after the copy. A client that attaches, writes
-    and detaches in between leaves an image with its later write but without its earlier one."""
+    """A client that attaches, writes and detaches during the copy must not leave an image with
+    its later write but without its earlier one."""
     cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
     process = start_export(cluster, path)
     writer = cluster.connect_client("v", "gateway-2")
@@ -67,10 +66,8 @@ def test_export_detects_writer_during_copy(slow_volume_cluster, tmp_path, does_w
 
 @pytest.mark.parametrize("is_created_during_copy", [True, False],
                          ids=["during_copy", "control_before_copy"])
-@pytest.mark.open_bug("during_copy")
 def test_export_keeps_existing_file(slow_volume_cluster, tmp_path, is_created_during_copy):
-    """Export checks that FILE does not exist only before the copy, and then renames over it. So of
-    two exports to one path both exit 0, and one image is lost."""
+    """Of two exports to one path without --force, only one succeeds."""
     cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
     cluster.run_command("volume", "create", "other", "--size", "1M")
     process = start_export(cluster, path) if is_created_during_copy else None

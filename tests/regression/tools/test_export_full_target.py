@@ -41,11 +41,10 @@ def fill_file_system(directory):
 
 @pytest.mark.loop_device
 @pytest.mark.parametrize("is_filled", [True, False], ids=["full", "control_not_full"])
-@pytest.mark.open_bug("full")
 def test_export_to_full_file_system_fails_or_is_correct(start_cluster, btrfs_directory, tmp_path,
                                                         is_filled):
     """qemu-img writes the qcow2 L2 tables when it closes the image. If that fails, it prints an
-    error but exits 0. Export discards that output and replaces the previous backup."""
+    error but exits 0."""
     cluster = start_cluster()
     # The guest has written zeroes to the end of its disk, so the export ends with reads only.
     content = os.urandom(DATA_SIZE).ljust(VOLUME_SIZE, b"\0")

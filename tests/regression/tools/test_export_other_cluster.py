@@ -24,10 +24,8 @@ def start_deployment(cluster, gateway_data_directory, character):
 
 
 @pytest.mark.parametrize("local_name", ["y", "x"], ids=["other_cluster", "control_own_cluster"])
-@pytest.mark.open_bug("other_cluster")
 def test_export_reads_volume_of_named_cluster(empty_cluster, tmp_path, local_name):
-    """Every deployment has the same default socket paths, and export takes any socket that exists
-    for its cluster's gateway. A pinned name has no cluster id, so it opens the other's volume."""
+    """Every deployment has the same default socket paths, and a pinned name has no cluster id."""
     default_directory = empty_cluster.directory / "var-lib-catena"
     deployments = {
         name: start_deployment(Cluster(empty_cluster.directory / name, empty_cluster.exit_stack),

@@ -36,7 +36,6 @@ def count_different_bytes(left, right):
 
 @pytest.mark.parametrize("missing_byte_count", [0, 1000, 4096, 30000],
                          ids=["control_complete", "1000", "4096", "30000"])
-@pytest.mark.open_bug("1000", "30000", "4096")
 def test_truncated_compressed_qcow2_is_refused(cluster, tmp_path, missing_byte_count):
     """QEMU reads zeroes beyond the end of the file, and zlib decodes them as valid symbols, so a
     truncation within the last compressed cluster yields wrong data without an error."""
@@ -72,7 +71,6 @@ def set_vhd_parent(child_path, parent_path):
 
 
 @pytest.mark.parametrize("image_format", ["vpc", "qcow2"], ids=["vhd", "control_qcow2"])
-@pytest.mark.open_bug("vhd")
 def test_image_with_parent_is_refused(cluster, tmp_path, image_format):
     """QEMU opens a differencing VHD as a dynamic one and reports no backing file, so all data of
     the parent is imported as zeroes."""
@@ -117,9 +115,8 @@ def start_slow_import(cluster, image_path):
 
 @pytest.mark.parametrize("method", ["write_and_rename", "write_and_restore_mtime", "mmap",
                                     "control_write"])
-@pytest.mark.open_bug("mmap", "write_and_rename", "write_and_restore_mtime")
 def test_file_modified_during_import_is_refused(start_cluster, tmp_path, method):
-    """Import compares only the modification time of the path, and ignores an error of that call."""
+    """None of these changes shows in the modification time of the path."""
     cluster, path = start_cluster(capacity="128M"), tmp_path / "disk.raw"
     path.write_bytes(b"A" * 48 * MIB)
     with open(path, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as mapping:
@@ -142,7 +139,6 @@ def test_file_modified_during_import_is_refused(start_cluster, tmp_path, method)
 
 @pytest.mark.loop_device
 @pytest.mark.parametrize("is_written", [True, False], ids=["written", "control_unmounted"])
-@pytest.mark.open_bug("written")
 def test_device_modified_during_import_is_refused(start_cluster, tmp_path, is_written):
     """Writes of a mounted file system do not change the modification time of its device node."""
     cluster, path = start_cluster(capacity="128M"), tmp_path / "device.img"
@@ -167,9 +163,8 @@ def test_device_modified_during_import_is_refused(start_cluster, tmp_path, is_wr
 
 @pytest.mark.parametrize("paused_nodes", [["storage-1", "storage-2"], []],
                          ids=["servers_paused", "control_gateway_down"])
-@pytest.mark.open_bug("servers_paused")
 def test_failed_import_deletes_incomplete_volume(cluster, tmp_path, paused_nodes):
-    """If the creation fails after the volume's record is committed, import skips its cleanup."""
+    """A creation can fail after the volume's record is committed."""
     path = tmp_path / "disk.raw"
     path.write_bytes(b"A" * MIB)
     if not paused_nodes:
@@ -181,3 +176,49 @@ def test_failed_import_deletes_incomplete_volume(cluster, tmp_path, paused_nodes
     for pid in pids:
         os.kill(pid, signal.SIGCONT)
     assert [volume["name"] for volume in cluster.run_json("volume", "list")] == []
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
+def test_terminated_import_deletes_incomplete_volume(start_cluster, tmp_path, signal_number):
+    cluster, path = start_cluster(capacity="128M"), tmp_path / "disk.raw"
+    path.write_bytes(b"A" * 48 * MIB)
+    process = start_slow_import(cluster, path)
+    process.send_signal(signal_number)
+    assert process.wait(COMMAND_TIMEOUT) == 1
+    assert cluster.run_json("volume", "list") == []
+
+
+def test_fixed_vhd_is_not_imported_as_raw(cluster, tmp_path):
+    raw_path, image_path = tmp_path / "disk.raw", tmp_path / "disk.vhd"
+    raw_path.write_bytes(b"A" * MIB)
+    run_qemu_img("convert", "-O", "vpc", "-o", "subformat=fixed,force_size=on", raw_path,
+                 image_path)
+    assert not try_import(cluster, image_path)
+    assert try_import(cluster, image_path, "--format", "vpc")
+    assert export_content(cluster, tmp_path) == raw_path.read_bytes()
+
+
+@pytest.mark.parametrize("arguments", [
+    "qcow", "qcow -c", "qcow2", "qcow2 -c", "qcow2 -c -o compat=0.10",
+    "qcow2 -c -o compression_type=zstd", "qcow2 -c -o compression_type=zstd,cluster_size=2M",
+    "qcow2 -c -o extended_l2=on", "qcow2 -c -o cluster_size=512", "qcow2 -c -o cluster_size=2M",
+    "qed", "parallels", "vdi", "vdi -o static=on", "vhdx -o block_size=1M",
+    "vhdx -o block_size=1M,subformat=fixed", "vmdk", "vmdk -o subformat=streamOptimized",
+    "vpc -o force_size=on", "vpc -o force_size=on,subformat=fixed"])
+def test_truncated_image_is_refused_or_has_its_content(cluster, tmp_path, arguments):
+    image_format = arguments.split()[0]
+    content = random.Random(1).randbytes(MIB).hex().encode()
+    raw_path, image_path = tmp_path / "disk.raw", tmp_path / "image"
+    raw_path.write_bytes(content)
+    # qemu-img exits with 1 after it has written a compressed qcow.
+    subprocess.run(["qemu-img", "convert", "-O", *arguments.split(), raw_path, image_path])
+    size = image_path.stat().st_size
+    for missing_byte_count in (0, 1, 100, 511, 512, 513, 1000, 4096, 30000, 70000, size // 2):
+        os.truncate(image_path, size - missing_byte_count)
+        is_imported = try_import(cluster, image_path, "--format", image_format)
+        assert is_imported or missing_byte_count
+        if is_imported:
+            is_content_correct = export_content(cluster, tmp_path) == content
+            assert is_content_correct, f"missing_byte_count={missing_byte_count}"
+            cluster.run_command("volume", "delete", "v", "--force")
+            (tmp_path / "exported.raw").unlink()

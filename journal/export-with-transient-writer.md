@@ -1,0 +1,16 @@
+# An export held a state that never existed
+
+**Found by** an independent tester of the tools (a model).
+
+**How it showed.** A client attached, wrote the first and then the last block, and left, all during the copy. The image
+had the second write but not the first.
+
+**Cause.** The export sampled the attachments before and after the copy, and nothing in between.
+
+**Fix.** The image is compared with the volume in a second pass. If nothing is written during either pass, a matching
+image is the volume's state in that pass. Polling the attachments was rejected: the export's own connection is one, and
+reports are asynchronous. Comparing the chain's write position would be exact, but neither the admin API nor NBD exposes
+it. What remains is clients that write during both passes, leave each time, and undo their writes so that both passes
+read the same mixture.
+
+**Tests.** `test_export_detects_writer_during_copy`.

@@ -12,6 +12,7 @@ from cluster import run_program, wait_until
 from volume_contents import BLOCK_SIZE, VolumeContents
 
 ARCHIVES = sorted(Path(__file__).with_name("fixtures").glob("*.tar.xz"))
+FORMAT_1_COMMIT = "f22f599"
 SPEC_KEYS = ["name", "id", "tenant", "size_bytes", "read_only", "iops_limit"]
 TENANT_KEYS = ["name", "quota_bytes", "provisioned_bytes", "volume_count", "credentials"]
 
@@ -102,10 +103,12 @@ def test_cluster_of_a_released_version_opens_whole(address_lock, register_cluste
     assert sorted(digests) == sorted(volume["id"] for volume in manifest["volumes"])
     assert all(len(values) == 3 and len(set(values)) == 1 for values in digests.values()), digests
 
-    # This process is older than the gateways' records, like a VM that ran during the upgrade.
     cluster.start()
     cluster.run("volume", "delete", "idle", "--force")
     cluster.create_volume("idle", "1M", "--tenant", "alpha")
-    with pytest.raises(nbd.Error, match="policy"), cluster.connect("idle"):
-        pass
+    if archive.name.startswith(FORMAT_1_COMMIT):
+        # Format 1 has no client records, so this process is older than the gateways' records,
+        # like a VM that ran during the upgrade.
+        with pytest.raises(nbd.Error, match="policy"), cluster.connect("idle"):
+            pass
     run_program("nbdinfo", cluster.get_nbd_uri("idle"))

@@ -1,0 +1,78 @@
+"""The upgrade from the previous release, node by node and under load."""
+import concurrent.futures
+import itertools
+import random
+import threading
+
+import pytest
+
+from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_PREVIOUS_BINARY, COMMAND_TIMEOUT,
+                     CONFIG_NODES)
+
+SERVERS = [f"storage-{number}" for number in (1, 2, 3, 4)]
+GATEWAYS = ["gateway-1", "gateway-2"]
+SECTOR_SIZE = 512
+SECTOR_COUNT = 64 * BLOCK_SIZE // SECTOR_SIZE
+NODE_ORDERS = {
+    "gateways_first": GATEWAYS + SERVERS + CONFIG_NODES,
+    "servers_first": SERVERS + CONFIG_NODES + GATEWAYS,
+    "config_first": CONFIG_NODES + GATEWAYS + SERVERS,
+}
+
+
+def run_guest_command(machine, command):
+    assert machine.send_command(command) and machine.wait_for_prompt(COMMAND_TIMEOUT), command
+    assert "failed" not in machine.output, f"command={command!r} output={machine.output!r}"
+
+
+def run_guest_load(machine, seed, stop_event):
+    """Writes, zeroes and verifies sectors until `stop_event` is set, and then verifies all."""
+    generator, patterns = random.Random(seed), [0] * SECTOR_COUNT
+
+    def verify_sector(index):
+        run_guest_command(machine, f"read -P {patterns[index]} {index * SECTOR_SIZE} {SECTOR_SIZE}")
+
+    while not stop_event.wait(0.005):
+        count = generator.choice([1, 8, 24])
+        first, pattern = generator.randrange(SECTOR_COUNT - count), generator.randrange(-60, 256)
+        option = f"-P {pattern}" if pattern > 0 else "-z -u"
+        run_guest_command(machine, f"write {option} {first * SECTOR_SIZE} {count * SECTOR_SIZE}")
+        patterns[first:first + count] = [max(pattern, 0)] * count
+        verify_sector(generator.randrange(SECTOR_COUNT))
+    for index in range(SECTOR_COUNT):
+        verify_sector(index)
+
+
+@pytest.mark.parametrize("order", NODE_ORDERS)
+def test_guests_and_fences_outlast_a_rolling_upgrade(start_cluster, order):
+    cluster = start_cluster(len(SERVERS), binary=CATENA_PREVIOUS_BINARY)
+    for name in ("a", "b", "moved"):
+        cluster.run_command("volume", "create", name, "--size", "16M")
+    machines = [cluster.start_vm(name, gateway) for name, gateway in zip("ab", GATEWAYS)]
+    fenced_machine = cluster.start_vm("moved", "gateway-1")
+    fenced_machine.write_block("A")
+    live_machine = cluster.start_vm("moved", "gateway-2")
+    live_machine.write_block("B")
+
+    cluster.binary = CATENA_BINARY
+    stop_event = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        loads = [executor.submit(run_guest_load, machine, seed, stop_event)
+                 for seed, machine in enumerate(machines)]
+        try:
+            for node, gateway in zip(NODE_ORDERS[order], itertools.cycle(GATEWAYS)):
+                cluster.stop(node)
+                cluster.start(node)
+                assert cluster.wait_for_health(), f"not healthy after the upgrade of {node}"
+                cluster.run_command("volume", "create", node, "--size", "1M")
+                new_machine = cluster.start_vm(node, gateway)
+                assert new_machine.try_write("N") and new_machine.read_character() == "N"
+                new_machine.quit_process()
+                cluster.run_command("volume", "delete", node, "--force")
+        finally:
+            stop_event.set()
+        for load in loads:
+            load.result()
+
+    assert not fenced_machine.try_write("C")
+    assert live_machine.read_character() == "B" and live_machine.try_write("D")

@@ -179,21 +179,23 @@ void Cluster::start_server(Node& node, Result<std::unique_ptr<Store>> store) {
   const std::uint32_t rack = get_number(node.id) / options_.servers_per_host % options_.rack_count;
   node.server = std::make_unique<StorageServer>(
       node.process->get_loop(), node.process->get_transport(), node.store.get(),
-      StorageOptions{.id = node.id,
-                     .address = node.address,
-                     .row = fmt::format("row-{}", rack % options_.row_count),
-                     .rack = fmt::format("rack-{}", rack),
-                     .config_nodes = list_nodes(Role::kConfig),
-                     .lease_duration = options_.lease_duration,
-                     .forward_after_sync =
-                         world_.get_random().draw_chance(options_.forward_after_sync_share)});
+      StorageOptions{
+          .id = node.id,
+          .address = node.address,
+          .row = fmt::format("row-{}", rack % options_.row_count),
+          .rack = fmt::format("rack-{}", rack),
+          .config_nodes = list_nodes(Role::kConfig),
+          .lease_duration = options_.lease_duration,
+          .forward_after_sync = world_.get_random().draw_chance(options_.forward_after_sync_share),
+          .limits = options_.limits});
 }
 
 void Cluster::start_config_replica(Node& node) {
   ConfigOptions options{.self = node.id,
                         .peers = list_nodes(Role::kConfig),
                         .settings = make_settings(options_),
-                        .lease_duration = options_.lease_duration};
+                        .lease_duration = options_.lease_duration,
+                        .limits = options_.limits};
   std::erase(options.peers, node.id);
   node.metadata = metadata_cluster_.connect(node.id, node.process->get_loop());
   node.config = std::make_unique<ConfigService>(

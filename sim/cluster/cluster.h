@@ -40,6 +40,7 @@ struct ClusterOptions {
   std::uint64_t zone_bandwidth = 16 * kMiB;
   std::uint64_t server_bandwidth = 16 * kMiB;
   Duration replace_delay = 10min;
+  ReplicaLimits limits;
   bool is_tracing = false;
 };
 

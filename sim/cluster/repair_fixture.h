@@ -28,6 +28,17 @@ class RepairTest : public ScenarioTest {
     world_.run_for(1s);
   }
 
+  // Restarts the middle and the tail in turns, each around a trim of one of the last blocks.
+  void create_alternating_gaps(const std::vector<NodeId>& chain, std::size_t gap_count) {
+    for (std::size_t index = 0; index < 2 * gap_count; ++index) {
+      const NodeId server = chain[1 + (index % 2)];
+      cluster_->stop_node(server, StopMode::kCrash);
+      get_guest().zero(get_sectors(kVolumeBlocks - 1 - index));
+      workload_->wait_until_idle("trim");
+      rejoin_server(server);
+    }
+  }
+
   RangeMap load_map(NodeId server) {
     std::optional<RangeMap> map;
     load_range_map(*cluster_->get_node(server).store, kVolume, {0, kVolumeBlocks},

@@ -14,6 +14,20 @@ namespace {
 constexpr std::uint32_t kBatchesPerRequest = 16;
 constexpr std::size_t kMaxUnsyncedBatchCount = 8;  // When a request is sent.
 
+// Returns the intervals of `versions` whose removal from `gaps` leaves at most `max_gap_count`.
+IntervalSet select_removable_versions(IntervalSet gaps, const IntervalSet& versions,
+                                      std::size_t max_gap_count) {
+  IntervalSet removable_versions;
+  for (const Interval interval : versions.get_intervals()) {
+    const bool splits_gap = gaps.contains(interval.begin - 1) && gaps.contains(interval.end);
+    if (!splits_gap || gaps.get_intervals().size() < max_gap_count) {
+      gaps.remove(interval);
+      removable_versions.add(interval);
+    }
+  }
+  return removable_versions;
+}
+
 }  // namespace
 
 void Backfill::run() {
@@ -129,9 +143,16 @@ bool Backfill::accept_lost_blocks(const BlockBatch& batch) {
 
 void Backfill::handle_installed(std::uint64_t copied_bytes) {
   is_installing_ = false;
-  const BackfillCursor cursor{std::move(fetched_batches_.front().covered_versions),
-                              fetched_batches_.front().next_block};
+  BackfillCursor cursor{std::move(fetched_batches_.front().covered_versions),
+                        fetched_batches_.front().next_block};
   fetched_batches_.pop_front();
+  bool is_at_gap_limit = false;
+  if (const IntervalSet copied_versions = cursor.versions.intersect(get_log().get_gaps());
+      cursor.next_block == kMaxVolumeBlockCount && !copied_versions.empty()) {
+    cursor.versions = select_removable_versions(get_log().get_gaps(), copied_versions,
+                                                get_context().limits.max_gap_count);
+    is_at_gap_limit = cursor.versions.empty();
+  }
   get_log().advance_cursor(cursor, copied_bytes);
   get_context().store.sync_volume(get_log().get_volume(), get_lifetime().guard([this] {
     --unsynced_batch_count_;
@@ -141,6 +162,10 @@ void Backfill::handle_installed(std::uint64_t copied_bytes) {
     install_next_batch();
   } else if (is_last_pass_) {
     end(proto::GrantReport::FINISHED);
+  } else if (is_at_gap_limit) {
+    // The source that covers the first index of a gap can always shorten it.
+    count_probe("chain.gap_split_refused");
+    end(proto::GrantReport::FAILED);
   } else {
     run();
   }

@@ -43,6 +43,9 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
     return make_failure();
   }
   fetched.commit_index = reply.commit_index();
+  if (reply.next_covered_version() > query.first_covered_version) {
+    fetched.next_covered_version = reply.next_covered_version();
+  }
   fetched.has_continuation = reply.has_continuation() && query.max_continuation_count != 0;
   return fetched;
 }
@@ -68,6 +71,7 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
   message.set_omit_data_extents(!query.include_data_extents);
   message.set_max_continuation_count(query.max_continuation_count);
   message.set_is_repair(query.is_repair);
+  message.set_first_covered_version(query.first_covered_version);
   *message.mutable_rollbacks() = query.rollbacks;
   for (const proto::RetainedReplica& retained : query.retained) {
     if (NodeId{retained.server()} == peer) {

@@ -21,6 +21,7 @@ struct BlockQuery {
   bool include_data_extents = true;          // If both are false, the reply has only tombstones.
   std::uint32_t max_continuation_count = 0;  // Further batches that the source may send unasked.
   bool is_repair = false;                    // See proto::BlockRequest.
+  LogIndex first_covered_version = 0;
   Rollbacks rollbacks;
   google::protobuf::RepeatedPtrField<proto::RetainedReplica> retained;  // Of a repair.
 };
@@ -29,7 +30,8 @@ struct FetchedBlocks {
   IntervalSet covered_versions;
   std::uint64_t next_block = 0;
   BlockBatch batch;
-  LogIndex commit_index = 0;      // See proto::BlockReply.
+  LogIndex commit_index = 0;  // See proto::BlockReply.
+  LogIndex next_covered_version = 0;
   bool has_continuation = false;  // The completion runs again, for the following batch.
 };
 

@@ -187,7 +187,14 @@ void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback 
   IntervalSet covered_versions = scan.versions.intersect(replica->find_log()->get_coverage());
   if (request.message.is_repair()) {
     request.commit_index = replica->find_log()->get_commit_index();
-    keep_first_intervals(covered_versions, limits.interval_count);
+    covered_versions.remove({0, request.message.first_covered_version()});
+    // A reply without a grant has no burst to fit into.
+    if (request.message.grant_id() != 0 &&
+        covered_versions.get_intervals().size() > limits.interval_count) {
+      count_probe("chain.repair_coverage_paged");
+      request.next_covered_version = covered_versions.get_intervals()[limits.interval_count].begin;
+      keep_first_intervals(covered_versions, limits.interval_count);
+    }
   } else if (request.message.grant_id() != 0) {
     scan.versions = covered_versions;
     keep_first_intervals(covered_versions, limits.interval_count);
@@ -233,6 +240,7 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
       encode_intervals(covered_versions.intersect(log->get_coverage()));
   reply.message.set_is_failed(false);
   reply.message.set_commit_index(request.commit_index);
+  reply.message.set_next_covered_version(request.next_covered_version);
   reply.message.set_next_block(result->next_block);
   for (const Extent& extent : result->batch.extents) {
     proto::BlockReply::Extent& encoded = *reply.message.add_extents();

@@ -31,6 +31,7 @@ class BlockServer {
     proto::BlockRequest message;
     bool is_continuation = false;
     LogIndex commit_index = 0;  // See proto::BlockReply.
+    LogIndex next_covered_version = 0;
   };
 
   struct Reply {

@@ -13,6 +13,7 @@
 #include "io/transport.h"
 #include "store/store.h"
 #include "wire/message_type.h"
+#include "wire/replica_limits.h"
 #include "wire/server.pb.h"
 
 namespace catena {
@@ -51,6 +52,7 @@ struct ChainContext {
   Transport& transport;
   Store& store;
   ReplicaHost& host;
+  ReplicaLimits limits;
   TimePoint start_time = loop.get_time();
   SpaceLedger ledger{store};
   BlockClient block_client{loop, transport};

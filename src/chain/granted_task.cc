@@ -56,6 +56,7 @@ void GrantedTask::end(State state) {
   lifetime_.reset();
   expiry_timer_.cancel();
   reservation_.release(std::numeric_limits<std::uint64_t>::max());
+  handle_end();
   on_end_();
 }
 

@@ -33,6 +33,7 @@ class GrantedTask {
 
  protected:
   virtual void run() = 0;
+  virtual void handle_end() {}  // Runs before the end is reported.
   // Runs instead of the callback of an install that does not fit above the reserve.
   virtual void handle_reserve_reached() { end(proto::GrantReport::OUT_OF_SPACE); }
 

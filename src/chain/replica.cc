@@ -136,6 +136,12 @@ void Replica::apply_prepare(const proto::Prepare& prepare, LogFetcher::Completio
     return;
   }
   log_->commit_through(std::min(log_->get_last_index(), prepare.base_index()));
+  if (log_->get_last_index() < prepare.base_index() &&
+      log_->get_gaps().get_intervals().size() >= context_.limits.max_gap_count) {
+    count_probe("chain.gap_limit_reached");
+    completion(make_error(ErrorCode::kNoSpace, "no space for another gap"));
+    return;
+  }
   if (log_->get_last_index() == prepare.last_index()) {
     complete_prepare(epoch, prepare.previous_epoch());
     completion({});

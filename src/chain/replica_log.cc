@@ -183,10 +183,14 @@ bool ReplicaLog::add_damaged_blocks(const IntervalSet& blocks) {
   for (const Interval interval : blocks.get_intervals()) {
     damaged_blocks_.add(interval);
   }
-  ++damage_sequence_;
-  repair_sources_.clear();
+  clear_repair_sources();
   store_metadata();
   return true;
+}
+
+void ReplicaLog::clear_repair_sources() {
+  ++damage_sequence_;
+  repair_sources_.clear();
 }
 
 void ReplicaLog::remove_damaged_blocks(const IntervalSet& blocks) {
@@ -202,10 +206,6 @@ void ReplicaLog::store_commit_index() {
 }
 
 void ReplicaLog::store_metadata() {
-  // A gap that is too large only causes more copying, so the oldest ones are joined.
-  while (gaps_.get_intervals().size() > kMaxIntervalCount) {
-    gaps_.add({gaps_.get_intervals()[0].end, gaps_.get_intervals()[1].begin});
-  }
   if (is_full()) {
     metadata_.clear_missing_bytes();
   }

@@ -79,7 +79,8 @@ class ReplicaLog {
   // The servers that were asked for all damaged blocks. Not durable.
   [[nodiscard]] const std::set<NodeId>& get_repair_sources() const { return repair_sources_; }
   void add_repair_source(NodeId server) { repair_sources_.insert(server); }
-  void clear_repair_sources() { repair_sources_.clear(); }
+  // Increments the damage sequence, so that a repair in progress does not add its source.
+  void clear_repair_sources();
 
  private:
   ReplicaLog(Store& store, VolumeId volume, proto::ReplicaMetadata metadata);

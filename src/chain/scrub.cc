@@ -9,14 +9,17 @@
 namespace catena {
 
 void Scrub::run() {
-  if (get_grant().kind() == proto::Grant::REPAIR) {
-    remaining_blocks_ = get_log().get_damaged_blocks();
-  } else {
-    remaining_blocks_ = {{0, kMaxVolumeBlockCount}};
-    get_log().clear_repair_sources();
-  }
-  damage_sequence_ = get_log().get_damage_sequence();
-  compare_next_range();
+  // The last install of an interrupted repair may still be queued in the store.
+  get_context().store.sync(get_lifetime().guard([this] {
+    if (get_grant().kind() == proto::Grant::REPAIR) {
+      remaining_blocks_ = get_log().get_damaged_blocks();
+    } else {
+      remaining_blocks_ = {{0, kMaxVolumeBlockCount}};
+      get_log().clear_repair_sources();
+    }
+    damage_sequence_ = get_log().get_damage_sequence();
+    compare_next_range();
+  }));
 }
 
 void Scrub::compare_next_range() {
@@ -91,13 +94,29 @@ void Scrub::repair_next_range() {
     verify_repairs();
     return;
   }
-  const Interval requested = blocks_to_repair_.get_intervals().front();
-  fetch(make_repair_query(get_log(), requested), [this, requested](FetchedBlocks fetched) {
-    BlockBatch batch = make_repair_batch(requested.begin, fetched, get_log().get_commit_index());
+  repair_range(blocks_to_repair_.get_intervals().front(), 0);
+}
+
+// A lost entry needs the interval of the source's coverage that has its version. If they do not all
+// fit into one reply, the range is fetched again for the rest.
+void Scrub::repair_range(Interval range, LogIndex first_covered_version) {
+  BlockQuery query = make_repair_query(get_log(), range);
+  query.first_covered_version = first_covered_version;
+  fetch(std::move(query), [this, first_block = range.begin](FetchedBlocks fetched) {
+    BlockBatch batch = make_repair_batch(first_block, fetched, get_log().get_commit_index());
     is_source_exhausted_ &= !is_source_behind(fetched.commit_index);
-    fetched_block_count_ += batch.blocks.get_block_count();
-    blocks_to_repair_.remove({requested.begin, fetched.next_block});
-    install(std::move(batch), [this] { repair_next_range(); });
+    const std::uint64_t block_count = batch.blocks.get_block_count();
+    has_unverified_repair_ = true;
+    install(std::move(batch), [this, block_count, next_version = fetched.next_covered_version,
+                               fetched_range = Interval{first_block, fetched.next_block}] {
+      if (next_version != 0) {
+        repair_range(fetched_range, next_version);
+        return;
+      }
+      fetched_block_count_ += block_count;
+      blocks_to_repair_.remove(fetched_range);
+      repair_next_range();
+    });
   });
 }
 
@@ -105,14 +124,25 @@ void Scrub::verify_repairs() {
   verify_blocks([this](const RangeMap& map) {
     const std::vector<Extent> remaining_extents = map.list_lost_extents();
     const std::uint64_t block_count = std::exchange(fetched_block_count_, 0);
+    has_unverified_repair_ = false;
     if (remaining_extents.empty() || remaining_extents != lost_extents_) {
       count_probe("chain.scrub_repaired_range");
       get_context().metrics.repaired_block_count += block_count;
       // A source that was asked before may cover the versions that are left.
+      const bool is_current = damage_sequence_ == get_log().get_damage_sequence();
       get_log().clear_repair_sources();
+      damage_sequence_ = is_current ? get_log().get_damage_sequence() : damage_sequence_;
     }
     compare_next_range();
   });
+}
+
+// The install may have lowered a lost entry to a version that an earlier source covers.
+void Scrub::handle_end() {
+  if (has_unverified_repair_) {
+    count_probe("chain.repair_interrupted");
+    get_log().clear_repair_sources();
+  }
 }
 
 // A retained replica commits nothing until it rejoins.

@@ -16,15 +16,17 @@ class Scrub final : public GrantedTask {
 
  private:
   void run() override;
+  void handle_end() override;
   void compare_next_range();
   void verify_blocks(std::move_only_function<void(const RangeMap&)> callback);
   void add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map);
   void repair_next_range();
+  void repair_range(Interval range, LogIndex first_covered_version);
   void verify_repairs();
   [[nodiscard]] bool is_source_behind(LogIndex source_commit_index) const;
 
   IntervalSet remaining_blocks_;
-  std::uint64_t damage_sequence_ = 0;  // The replica's, at the start.
+  std::uint64_t damage_sequence_ = 0;  // The replica's, unless others changed it.
   IntervalSet comparable_versions_;    // What this replica covered before the source was asked.
   bool is_source_exhausted_ = true;    // Asking it again would not help.
 
@@ -32,6 +34,7 @@ class Scrub final : public GrantedTask {
   std::vector<Extent> lost_extents_;  // In `range_`, before the repairs.
   IntervalSet blocks_to_repair_;
   std::uint64_t fetched_block_count_ = 0;
+  bool has_unverified_repair_ = false;
 };
 
 }  // namespace catena

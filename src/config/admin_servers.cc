@@ -116,6 +116,16 @@ AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request)
                       quote_text(zone.get_volume(ids.front()).record.volume().spec().name()),
                       ids.size() > 1 ? fmt::format(" and {} more", ids.size() - 1) : "");
   }
+  const auto sole_volume = std::ranges::find_if(
+      server->volumes, [&](VolumeId id) { return zone.scheduler.is_sole_holder(id, server->id); });
+  if (sole_volume != server->volumes.end() && !request.force()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} may hold writes of volume {} that no other server has, so removing it "
+                      "gives up data; let it run until the volume has a full copy, or use --force "
+                      "if its disk is lost",
+                      server->id,
+                      quote_text(zone.get_volume(*sole_volume).record.volume().spec().name()));
+  }
   discard_registration(zone, *server);
   return set_mode(zone, *server, proto::ServerRecord::REMOVED);
 }

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "wire/replica_limits.h"
 
 namespace catena {
 
@@ -20,6 +21,7 @@ struct ConfigOptions {
   Duration failure_timeout = 1s;
   Duration lease_duration = 400ms;     // Of the storage servers.
   double certificate_expiry_time = 0;  // Unix time, of its certificate or CA; 0 if it has none.
+  ReplicaLimits limits;
   // Returns the Unix time in seconds. It is only displayed, never used for a decision.
   std::function<double()> get_unix_time = [] { return 0.0; };
 };

@@ -16,6 +16,7 @@ VolumeDamage get_damage(const Zone& zone, const VolumeState& volume) {
   const IntervalSet all_blocks{{0, count_blocks(volume.record.volume().spec().size_bytes())}};
   VolumeDamage damage = zone.scheduler.describe_damage(volume.id);
   damage.lost_blocks = damage.lost_blocks.intersect(all_blocks);
+  damage.unavailable_blocks = damage.unavailable_blocks.intersect(all_blocks);
   for (auto& [server, blocks] : damage.members) {
     blocks = blocks.intersect(all_blocks);
   }
@@ -65,22 +66,23 @@ std::optional<Blocker> explain_damage(const Zone& zone, const VolumeState& volum
   if (damage.members.empty()) {
     return std::nullopt;
   }
+  if (!damage.unavailable_blocks.empty()) {
+    return Blocker{fmt::format(
+        "blocks are damaged on every reachable copy ({0}); their reads wait for the former copy on "
+        "{1}, so start that server, or run `catena server remove {1}` if it will not return",
+        format_ranges(damage.unavailable_blocks), damage.unasked_server)};
+  }
   if (damage.lost_blocks.empty()) {
     const auto& [server, blocks] = damage.members.front();
     return Blocker{
         fmt::format("{} has damaged blocks ({}), which wait to be repaired from another copy",
                     server, format_ranges(blocks))};
   }
-  const std::string text =
-      fmt::format("blocks are damaged on every copy ({})", format_ranges(damage.lost_blocks));
-  if (damage.unasked_server != NodeId::kNone) {
-    return Blocker{
-        fmt::format("{0}; their reads wait for the former copy on {1}, so start that server, or "
-                    "run `catena server remove {1}` if it will not return",
-                    text, damage.unasked_server)};
-  }
-  return Blocker{text + "; they read as EIO until they are overwritten or trimmed",
-                 fmt::format("catena volume show {} --json", volume.record.volume().spec().name())};
+  return Blocker{
+      fmt::format("blocks are damaged on every copy ({}); they read as EIO until they are "
+                  "overwritten or trimmed",
+                  format_ranges(damage.lost_blocks)),
+      fmt::format("catena volume show {} --json", volume.record.volume().spec().name())};
 }
 
 void count_damaged_volumes(Zone& zone, admin::ClusterStatus::Volumes& volumes) {

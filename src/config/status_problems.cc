@@ -157,8 +157,9 @@ std::optional<Problem> find_damage(Zone& zone, const VolumeState& volume) {
   if (!damage) {
     return std::nullopt;
   }
-  const bool is_lost = !zone.scheduler.describe_damage(volume.id).lost_blocks.empty();
-  return make_problem("volume_damaged", is_lost ? Severity::kCritical : Severity::kWarning,
+  const VolumeDamage blocks = zone.scheduler.describe_damage(volume.id);
+  const bool is_readable = blocks.lost_blocks.empty() && blocks.unavailable_blocks.empty();
+  return make_problem("volume_damaged", is_readable ? Severity::kWarning : Severity::kCritical,
                       *std::move(damage), volume.id);
 }
 

@@ -48,6 +48,14 @@ Duration get_retry_delay(std::uint32_t failure_count) {
   return kInitialRetryDelay * (1U << std::min(failure_count - 1, kMaxRetryDoublings));
 }
 
+// Keeps the first of `sources` after `replica`, in the cyclic order of the volume's replicas.
+void keep_successor(ReplicaList& sources, const Replica* replica) {
+  if (!sources.empty()) {
+    const auto* successor = std::ranges::upper_bound(sources, replica);
+    sources = {successor != sources.end() ? *successor : sources.front()};
+  }
+}
+
 }  // namespace
 
 std::uint64_t get_window_bytes(const RecoverySettings& settings, std::uint64_t bytes) {
@@ -237,9 +245,12 @@ void CopyQueue::record_repair(const Grant& grant, Copy& copy, const proto::Repli
   const Volume* volume = zone_.find_volume(grant.key.volume_id);
   const Replica* replica =
       volume != nullptr ? volume->find_replica(grant.key.destination) : nullptr;
-  const std::size_t asked_count =
-      replica != nullptr && replica->damage ? replica->damage->asked_servers.size() : 0;
-  if (std::cmp_greater(status.damage().asked_servers_size(), asked_count)) {
+  // An answer that helps replaces the asked servers by its source.
+  const auto is_newly_asked = [&](std::uint32_t server) {
+    return replica == nullptr || !replica->damage ||
+           std::ranges::count(replica->damage->asked_servers, NodeId{server}) == 0;
+  };
+  if (std::ranges::any_of(status.damage().asked_servers(), is_newly_asked)) {
     copy.failure_count = 0;
   } else {
     copy.retry_time = zone_.now + get_retry_delay(++copy.failure_count);
@@ -457,7 +468,9 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
                ? StartResult::kObsolete
                : StartResult::kSkipped;
   }
-  if (destination == nullptr || !volume->is_active(*destination) ||
+  if (destination == nullptr ||
+      !(volume->is_active(*destination) ||
+        (is_backfill(key.kind) && zone_.is_at_gap_limit(*volume, *destination))) ||
       !zone_.is_present(*destination) ||
       (key.kind == proto::Grant::REPAIR ? find_repair_sources(zone_, *volume, *destination).empty()
                                         : volume->is_full(*destination) == is_backfill(key.kind)) ||
@@ -520,13 +533,11 @@ std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica
     });
     sources.erase(removed.begin(), removed.end());
   }
-  if ((volume.copy_count == 0 || is_repair) && copy.failure_count > 0 && !sources.empty()) {
-    sources = {sources[copy.failure_count % sources.size()]};
-  }
-  if (is_scrub(key.kind) && !sources.empty()) {
+  if (is_scrub(key.kind)) {
     // The members compare in a ring, so that a block which only one has reaches all of them.
-    const auto* successor = std::ranges::upper_bound(sources, &destination);
-    sources = {successor != sources.end() ? *successor : sources.front()};
+    keep_successor(sources, &destination);
+  } else if ((volume.copy_count == 0 || is_repair) && copy.failure_count > 0) {
+    keep_successor(sources, volume.find_replica(copy.failed_source));
   }
   std::optional<Route> best_route;
   std::uint64_t best_rate = 0;

@@ -50,6 +50,26 @@ const Replica* find_unasked_holder(const Zone& zone, const Volume& volume, const
   return holder != volume.replicas.end() ? holder : nullptr;
 }
 
+bool is_needed_for_repair(const Zone& zone, const Volume& volume, const Replica& replica) {
+  std::size_t intact_count = 0;
+  bool has_unasked_holder = false;
+  for (const Replica& member : volume.replicas) {
+    if (!volume.is_full(member)) {
+      continue;
+    }
+    // The other members may have the same damage without knowing it yet.
+    if (std::ranges::count(find_repair_sources(zone, volume, member), &replica) != 0) {
+      return true;
+    }
+    if (find_unasked_holder(zone, volume, member) != nullptr) {
+      has_unasked_holder = true;
+    } else if (volume.is_active(member) && zone.is_present(member)) {
+      ++intact_count;
+    }
+  }
+  return has_unasked_holder && intact_count < kMinMemberCount;
+}
+
 void allow_lost_blocks(const Zone& zone, const Volume& volume, const Replica& source,
                        proto::Grant& grant) {
   if (!source.damage || !find_repair_sources(zone, volume, source).empty()) {
@@ -63,22 +83,41 @@ void allow_lost_blocks(const Zone& zone, const Volume& volume, const Replica& so
 
 VolumeDamage describe_damage(const Zone& zone, const Volume& volume) {
   VolumeDamage damage;
-  std::optional<IntervalSet> lost_blocks;
+  std::optional<IntervalSet> common_blocks;
   for (const Replica& replica : volume.replicas) {
     if (!volume.is_full(replica) || zone.is_destroyed(replica)) {
       continue;
     }
     const IntervalSet blocks = get_damaged_blocks(replica);
-    lost_blocks = lost_blocks ? lost_blocks->intersect(blocks) : blocks;
+    common_blocks = common_blocks ? common_blocks->intersect(blocks) : blocks;
     if (!blocks.empty()) {
       damage.members.emplace_back(zone.get_server(replica.server).view.id, blocks);
     }
-    if (const Replica* holder = find_unasked_holder(zone, volume, replica);
-        holder != nullptr && !zone.is_present(*holder)) {
-      damage.unasked_server = zone.get_server(holder->server).view.id;
+  }
+  if (!common_blocks || common_blocks->empty()) {
+    return damage;
+  }
+  // The full members have reported that they lack these blocks. Any other holder may have them.
+  for (const Replica& member : volume.replicas) {
+    if (!volume.is_full(member) || zone.is_destroyed(member)) {
+      continue;
+    }
+    ReplicaList holders;
+    for (const Replica& holder : volume.replicas) {
+      if (!volume.is_full(holder) && is_other_holder(zone, member, holder) &&
+          !has_asked(zone, member, holder)) {
+        holders.push_back(&holder);
+      }
+    }
+    if (holders.empty()) {
+      return {.members = std::move(damage.members), .lost_blocks = *common_blocks};
+    }
+    if (std::ranges::none_of(holders,
+                             [&](const auto* holder) { return zone.is_present(*holder); })) {
+      damage.unavailable_blocks = *common_blocks;
+      damage.unasked_server = zone.get_server(holders.front()->server).view.id;
     }
   }
-  damage.lost_blocks = lost_blocks.value_or(IntervalSet());
   return damage;
 }
 

@@ -13,6 +13,9 @@ ReplicaList find_repair_sources(const Zone& zone, const Volume& volume, const Re
 // none it may need every retained replica, because each answer can make another one useful.
 const Replica* find_unasked_holder(const Zone& zone, const Volume& volume, const Replica& member);
 
+// Returns whether damage that the members have reported forbids deleting the retained `replica`.
+bool is_needed_for_repair(const Zone& zone, const Volume& volume, const Replica& replica);
+
 // Says in `grant`, a backfill from `source`, which damaged blocks it may copy as lost.
 void allow_lost_blocks(const Zone& zone, const Volume& volume, const Replica& source,
                        proto::Grant& grant);

@@ -136,7 +136,7 @@ bool Placement::is_admissible(const Server& server, const PlacementRequest& requ
   if (replica == nullptr || zone_.is_destroyed(*replica)) {
     return replica != nullptr || server.has_replica_slot();
   }
-  return zone_.now >= replica->exclusion_end &&
+  return zone_.now >= replica->exclusion_end && !zone_.is_at_gap_limit(*request.volume, *replica) &&
          (replica->is_temporary || replica->role == ReplicaRole::kUnrecorded);
 }
 

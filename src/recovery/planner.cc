@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "recovery/damage.h"
+#include "recovery/merge.h"
 #include "wire/grant.h"
 
 namespace catena::recovery {
@@ -39,15 +40,20 @@ bool has_space_to_rejoin(const Zone& zone, const Volume& volume, const Replica& 
          volume.get_allocation_bytes(replica);
 }
 
-// Whether `replica` is retained and its server can take part in a chain change.
-bool is_joinable(const Zone& zone, const Replica& replica) {
+bool is_available_holder(const Zone& zone, const Replica& replica) {
   return replica.role == ReplicaRole::kRetained && zone.is_present(replica) &&
-         !zone.get_server(replica.server).view.is_held_down && zone.now >= replica.exclusion_end;
+         zone.now >= replica.exclusion_end;
+}
+
+// Whether `replica` is retained and its server can take part in a chain change.
+bool is_joinable(const Zone& zone, const Volume& volume, const Replica& replica) {
+  return is_available_holder(zone, replica) && !zone.is_at_gap_limit(volume, replica) &&
+         !zone.get_server(replica.server).view.is_held_down;
 }
 
 bool can_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
   return zone.settings.is_replica_reuse_enabled && !replica.is_temporary &&
-         !volume.is_join_deferred(replica) && is_joinable(zone, replica) &&
+         !volume.is_join_deferred(replica) && is_joinable(zone, volume, replica) &&
          has_space_to_rejoin(zone, volume, replica);
 }
 
@@ -89,21 +95,18 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
   });
 }
 
-// With no full member, every reachable holder joins, so that backfill can merge them.
+// With no full member, the reachable holders join, so that backfill can merge them.
 void add_holders_to_merge(const Zone& zone, const Volume& volume, ReplicaList& members,
                           std::span<const NodeId> excluded) {
   ReplicaList holders = select_replicas(volume, [&](const Replica& replica) {
     // Also a held-down one, since the volume may serve no reads without it.
-    return replica.role == ReplicaRole::kRetained && zone.is_present(replica) &&
-           zone.now >= replica.exclusion_end && !volume.is_join_deferred(replica) &&
-           !contains(members, replica) &&
+    return is_available_holder(zone, replica) && !volume.is_join_deferred(replica) &&
+           !zone.is_at_gap_limit(volume, replica) && !contains(members, replica) &&
            std::ranges::count(excluded, zone.get_server(replica.server).view.id) == 0;
   });
   sort_by_remaining_bytes(volume, holders);
   for (const Replica* holder : holders) {
-    if (members.size() < kMaxMemberCount) {
-      members.push_back(holder);
-    }
+    add_merge_member(volume, members, *holder, zone.settings.limits.max_merge_member_count);
   }
 }
 
@@ -184,7 +187,7 @@ std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan
 
 // Whether the members together hold everything, but the backfills that merge them keep failing.
 bool is_merge_stuck(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
-  if (plan.members.empty() || plan.members.size() == kMaxMemberCount) {
+  if (plan.members.empty()) {
     return false;
   }
   const bool has_destination =
@@ -194,16 +197,14 @@ bool is_merge_stuck(const Zone& zone, const Volume& volume, const VolumePlan& pl
   if (has_destination) {
     return false;
   }
-  IntervalSet uncovered = plan.members.front()->gaps;
   bool has_failed = false;
   for (const Replica* member : plan.members) {
     if (!volume.is_active(*member)) {
       return false;
     }
-    uncovered = uncovered.intersect(member->gaps);
     has_failed = has_failed || zone.now < member->exclusion_end;
   }
-  return has_failed && uncovered.empty();
+  return has_failed && find_uncovered_indexes(volume, plan.members).empty();
 }
 
 std::size_t count_new_copies(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
@@ -226,6 +227,18 @@ std::size_t count_new_copies(const Zone& zone, const Volume& volume, const Volum
   return std::max<std::size_t>(deficit, needs_second_copy ? 1 : 0);
 }
 
+// A replica at the gap limit cannot rejoin, so it closes gaps while it is retained.
+void add_backfills_at_gap_limit(const Zone& zone, const Volume& volume, ReplicaList& backfills) {
+  for (const Replica& replica : volume.replicas) {
+    if (is_available_holder(zone, replica) && zone.is_at_gap_limit(volume, replica) &&
+        volume.copy_count < (replica.is_temporary ? kMinMemberCount : kCopyCount) &&
+        !find_backfill_sources(zone, volume, replica).empty()) {
+      count_probe("recovery.backfill_at_gap_limit");
+      backfills.push_back(&replica);
+    }
+  }
+}
+
 // Implements the condition for deleting a replica of a live volume: two members of the active
 // epoch have reported that they are full. A former copy is kept until all three have.
 ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
@@ -241,18 +254,7 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
         zone.is_destroyed(replica)) {
       return false;
     }
-    const auto holds_its_data = [&](const Replica* member) {
-      return volume.is_active(*member) && volume.is_full(*member) &&
-             find_unasked_holder(zone, volume, *member) == nullptr;
-    };
-    // The other members may have the same damage without knowing it yet.
-    const auto must_ask_it = [&](const Replica* member) {
-      return volume.is_full(*member) &&
-             contains(find_repair_sources(zone, volume, *member), replica);
-    };
-    if (replica.role == ReplicaRole::kRetained &&
-        (std::cmp_less(std::ranges::count_if(plan.members, holds_its_data), kMinMemberCount) ||
-         std::ranges::any_of(plan.members, must_ask_it))) {
+    if (replica.role == ReplicaRole::kRetained && is_needed_for_repair(zone, volume, replica)) {
       return false;
     }
     if (replica.is_temporary || replica.role == ReplicaRole::kUnrecorded ||
@@ -283,7 +285,7 @@ const Server* find_last_resort_server(const Zone& zone, const Placement& placeme
   const Server* best_server = nullptr;
   for (const Server& server : zone.get_servers()) {
     const Replica* replica = request.volume->find_replica(server.index);
-    const bool can_return = replica != nullptr && is_joinable(zone, *replica) &&
+    const bool can_return = replica != nullptr && is_joinable(zone, *request.volume, *replica) &&
                             std::ranges::count(request.peers, server.index) == 0 &&
                             std::ranges::count(request.excluded, server.view.id) == 0;
     if ((can_return || placement.is_admissible(server, request)) &&
@@ -313,14 +315,18 @@ const Replica& find_member_with_most_space(const Zone& zone, const Volume& volum
 ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
                                   const Replica& destination) {
   return select_replicas(volume, [&](const Replica& source) {
-    if (&source == &destination || !volume.is_active(source) || !zone.is_present(source)) {
+    // A replica at the gap limit exchanges blocks without joining, even if no chain can be formed.
+    const bool is_usable = destination.is_member() && !zone.is_at_gap_limit(volume, source)
+                               ? volume.is_active(source)
+                               : source.is_member() || source.role == ReplicaRole::kRetained;
+    if (&source == &destination || !is_usable || !zone.is_present(source)) {
       return false;
     }
     if (volume.copy_count > 0) {
       return volume.is_full(source);
     }
     IntervalSet covered = destination.gaps;
-    covered.remove_all(source.gaps);
+    covered.remove_all(find_uncovered_indexes(volume, {&source}));
     return !covered.empty();
   });
 }
@@ -330,6 +336,12 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
   plan.targets = choose_targets(zone, volume);
   plan.awaited = find_awaited_replicas(zone, volume);
   plan.members = choose_members(zone, volume, plan);
+  if (volume.copy_count == 0 && !plan.members.empty()) {
+    // A target for which the merge has no room must not keep its members from being filled.
+    const auto excluded = std::ranges::remove_if(
+        plan.targets, [&](const Replica* target) { return !contains(plan.members, *target); });
+    plan.targets.erase(excluded.begin(), excluded.end());
+  }
   plan.change = choose_change(volume, plan);
   plan.new_copy_count = count_new_copies(zone, volume, plan);
 
@@ -346,6 +358,12 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
         !find_backfill_sources(zone, volume, *member).empty()) {
       plan.backfills.push_back(member);
     }
+  }
+  add_backfills_at_gap_limit(zone, volume, plan.backfills);
+  if (volume.copy_count == 0 && plan.new_copy_count > 0 &&
+      plan.members.size() >= zone.settings.limits.max_merge_member_count &&
+      (plan.change || !remove_redundant_member(volume, plan.members))) {
+    plan.new_copy_count = 0;
   }
   plan.deletions = choose_deletions(zone, volume, plan);
   return plan;

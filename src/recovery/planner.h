@@ -19,7 +19,7 @@ struct VolumePlan {
   ReplicaList members;  // The targets, and the leaving and temporary members that are still needed.
   std::optional<ChangeReason> change;  // Set if the chain should become `members` now.
   std::size_t new_copy_count = 0;
-  ReplicaList backfills;  // Partial members that can be filled without a chain change.
+  ReplicaList backfills;  // Partial replicas that can be filled without a chain change.
   ReplicaList deletions;
 };
 
@@ -30,7 +30,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume);
 const Replica& find_member_with_most_space(const Zone& zone, const Volume& volume,
                                            const ReplicaList& members);
 
-// Returns the members that hold some of what `destination` lacks.
+// Returns the replicas that hold some of what `destination` lacks.
 ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
                                   const Replica& destination);
 

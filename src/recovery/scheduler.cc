@@ -13,6 +13,7 @@
 #include "recovery/explain.h"
 #include "recovery/heal_deadline.h"
 #include "recovery/hold_down.h"
+#include "recovery/merge.h"
 #include "recovery/move_table.h"
 #include "recovery/placement.h"
 #include "recovery/planner.h"
@@ -386,8 +387,31 @@ std::vector<VolumeId> RecoveryScheduler::list_volumes_without_copy(std::size_t m
 
 bool RecoveryScheduler::is_merging(VolumeId volume_id) const {
   const Volume* volume = implementation_->zone.find_volume(volume_id);
-  return volume != nullptr && volume->copy_count == 0 &&
-         !recovery::plan_volume(implementation_->zone, *volume).backfills.empty();
+  if (volume == nullptr || volume->copy_count != 0) {
+    return false;
+  }
+  const VolumePlan plan = recovery::plan_volume(implementation_->zone, *volume);
+  return !plan.backfills.empty() || plan.change == ChangeReason::kRejoin;
+}
+
+bool RecoveryScheduler::is_sole_holder(VolumeId volume_id, NodeId server) const {
+  const recovery::Zone& zone = implementation_->zone;
+  const Volume* volume = zone.find_volume(volume_id);
+  return volume != nullptr && volume->epoch != 0 &&
+         recovery::is_sole_holder(zone, *volume, zone.find_server(server));
+}
+
+bool RecoveryScheduler::is_needed_for_repair(VolumeId volume_id, NodeId server) const {
+  const recovery::Zone& zone = implementation_->zone;
+  const Volume* volume = zone.find_volume(volume_id);
+  if (volume == nullptr || volume->find_replica(zone.find_server(server)) == nullptr) {
+    return false;
+  }
+  Volume with_retained = *volume;
+  Replica& replica = *with_retained.find_replica(zone.find_server(server));
+  replica.role = recovery::ReplicaRole::kRetained;
+  return !zone.is_destroyed(replica) &&
+         recovery::is_needed_for_repair(zone, with_retained, replica);
 }
 
 std::vector<BlockedVolume> RecoveryScheduler::list_blocked_volumes(std::size_t max_count) const {

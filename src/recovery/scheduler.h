@@ -84,6 +84,10 @@ class RecoveryScheduler {
   [[nodiscard]] std::vector<VolumeId> list_volumes_without_copy(std::size_t max_count) const;
   // Returns whether the reachable replicas of a volume without a full one can form one.
   [[nodiscard]] bool is_merging(VolumeId volume_id) const;
+  // Returns whether `server` may hold a write of the volume that no other intact disk is known to.
+  [[nodiscard]] bool is_sole_holder(VolumeId volume_id, NodeId server) const;
+  // Returns whether the replica on `server` would be kept for a repair if it were still retained.
+  [[nodiscard]] bool is_needed_for_repair(VolumeId volume_id, NodeId server) const;
   [[nodiscard]] std::vector<BlockedVolume> list_blocked_volumes(std::size_t max_count) const;
   // Returns whether the server is reachable and has less than the reserve free.
   [[nodiscard]] bool is_server_full(NodeId server) const;

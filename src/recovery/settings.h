@@ -8,6 +8,7 @@
 #include "base/block.h"
 #include "base/clock.h"
 #include "base/error.h"
+#include "wire/replica_limits.h"
 
 namespace catena {
 
@@ -44,6 +45,8 @@ struct RecoverySettings {
   // because a correlated fault then fills the zone. Turn it on only to show that a drill can fail
   // (journal/recovery-guards.md).
   bool is_reflex_enabled = false;
+
+  ReplicaLimits limits;  // Has no key.
 
   bool operator==(const RecoverySettings&) const = default;
 };

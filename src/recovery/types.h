@@ -12,13 +12,13 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "base/interval_set.h"
+#include "wire/replica_limits.h"
 #include "wire/server.pb.h"
 
 namespace catena {
 
 inline constexpr std::size_t kCopyCount = 3;
 inline constexpr std::size_t kMinMemberCount = 2;
-inline constexpr std::size_t kMaxMemberCount = 8;
 
 // A new copy leaves at least this share of its server's capacity free.
 inline constexpr std::uint64_t kNewCopyFloorPercent = 8;
@@ -138,8 +138,12 @@ struct Advice {
 // The blocks that the full members of a volume have found unreadable.
 struct VolumeDamage {
   std::vector<std::pair<NodeId, IntervalSet>> members;  // Only those with such blocks.
-  IntervalSet lost_blocks;                              // Damaged on every full member.
-  NodeId unasked_server = NodeId::kNone;  // Its retained replica may have some of the blocks.
+  // Damaged on every full member, and no other holder is left to ask.
+  IntervalSet lost_blocks;
+  // Damaged on every full member. Only unreachable holders, such as `unasked_server`, may have
+  // them.
+  IntervalSet unavailable_blocks;
+  NodeId unasked_server = NodeId::kNone;
 };
 
 struct BlockedVolume {

@@ -29,6 +29,7 @@ void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
   replica.active_epoch = status.active_epoch();
   replica.known_epoch = std::max(status.previous_epoch(), status.activated_epoch());
   replica.commit_index = status.commit_index();
+  replica.last_index = status.last_index();
   replica.used_bytes = status.used_bytes();
   replica.written_bytes = status.written_bytes();
   replica.missing_bytes = status.missing_bytes();

@@ -125,6 +125,7 @@ struct Replica {
   Epoch active_epoch = 0;
   Epoch known_epoch = 0;  // See LogPosition.
   LogIndex commit_index = 0;
+  LogIndex last_index = 0;
   std::uint64_t used_bytes = 0;
   std::uint64_t written_bytes = 0;
   std::uint64_t missing_bytes = 0;
@@ -177,9 +178,11 @@ struct Volume {
   [[nodiscard]] bool is_full(const Replica& replica) const;
   // A divergent replica is emptied when it joins, so it waits for a full member to copy from.
   [[nodiscard]] bool is_join_deferred(const Replica& replica) const {
-    return copy_count == 0 &&
-           is_divergent({replica.prepared_epoch, replica.known_epoch, replica.commit_index},
-                        rollbacks);
+    return copy_count == 0 && is_divergent(replica);
+  }
+  [[nodiscard]] bool is_divergent(const Replica& replica) const {
+    return catena::is_divergent({replica.prepared_epoch, replica.known_epoch, replica.commit_index},
+                                rollbacks);
   }
   [[nodiscard]] bool needs_reordering() const { return is_healthy && reordering.epoch == epoch; }
   // Lower is more urgent. `copies` is the number of copies that the volume counts as having.
@@ -242,6 +245,12 @@ class Zone {
   [[nodiscard]] bool is_destroyed(const Replica& replica) const;
   [[nodiscard]] bool is_present(const Replica& replica) const {
     return servers_[replica.server].view.is_reachable && !is_destroyed(replica);
+  }
+  // Whether `replica` would refuse to join, because it could not record what it has missed.
+  [[nodiscard]] bool is_at_gap_limit(const Volume& volume, const Replica& replica) const {
+    return !replica.is_member() &&
+           replica.gaps.get_intervals().size() >= settings.limits.max_gap_count &&
+           !volume.is_divergent(replica);
   }
   [[nodiscard]] bool is_leaving(const Replica& replica) const {
     return servers_[replica.server].view.is_draining || replica.move;

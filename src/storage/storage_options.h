@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/ids.h"
+#include "wire/replica_limits.h"
 
 namespace catena {
 
@@ -18,6 +19,7 @@ struct StorageOptions {
   Duration lease_duration = 400ms;
   Duration failure_timeout = 1s;
   bool forward_after_sync = false;  // See StorageSettings.
+  ReplicaLimits limits;
 };
 
 }  // namespace catena

@@ -1,4 +1,4 @@
-"""`status` and `volume show` report blocks as lost while reachable members hold intact copies."""
+"""`status` and `volume show` report no block as lost while a reachable member holds it intact."""
 import time
 
 import pytest
@@ -25,7 +25,6 @@ def list_member_states(cluster):
 
 
 @pytest.mark.parametrize("misses_write", [False, True], ids=["control", "others_missed_one_write"])
-@pytest.mark.open_bug("others_missed_one_write")
 def test_block_with_two_intact_copies_is_not_reported_as_lost(start_cluster, misses_write):
     cluster = start_cluster(server_count=4)
     cluster.run_command("volume", "create", "v", "--size", "4M")

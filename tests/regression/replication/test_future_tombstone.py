@@ -1,11 +1,8 @@
-"""A 0.1 s pause of a server at the end of its backfill silently loses acknowledged writes.
+"""A 0.1 s pause of a server at the end of its backfill loses no acknowledged write.
 
 The paused tail is dropped from the chain, but its grant stays valid until the leader's next
-scheduler tick. Its last batch has a merged tombstone whose version exceeds its commit index. The
-replica is then full, so its store merges that tombstone with its neighbors, over blocks that were
-written in between (store/block_map.cc, compact_tombstones). The backfill after the rejoin refuses
-those blocks as older (store/install_plan.cc, replaces_entry), and reads return zeroes. A scrub then
-copies the tombstone to the intact replicas. No disk is lost, damaged or rolled back.
+scheduler tick. Its last batch has a merged tombstone whose version exceeds its commit index. That
+version must not spread over the neighboring blocks, which were written in between.
 """
 import mmap
 import os

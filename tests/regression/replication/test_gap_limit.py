@@ -1,9 +1,10 @@
-"""A replica with more than 64 gaps forgets writes that it holds."""
+"""A replica forgets no write that it holds at its limit of gaps."""
 
 import pytest
 from harness import BLOCK_SIZE, IO_TIMEOUT, require_condition, wait_until
 
 VOLUME = "v"
+MAX_GAP_COUNT = 64
 
 
 def make_content(block):
@@ -11,12 +12,17 @@ def make_content(block):
 
 
 def restart_server_around_write(cluster, client, server, block):
-    """Writes `block` while `server` is stopped, and waits until `server` is a member again."""
+    """Writes `block` while `server` is stopped. Returns whether `server` is a member again, which
+    it must be unless it has MAX_GAP_COUNT gaps."""
     cluster.stop(server)
     client.write_data(make_content(block), block)
     cluster.start(server)
-    require_condition(wait_until(lambda: server in cluster.get_chain(VOLUME), 60, 0.05),
+    is_at_limit = block >= 2 * MAX_GAP_COUNT
+    is_member = wait_until(lambda: server in cluster.get_chain(VOLUME), 10 if is_at_limit else 60,
+                           0.05)
+    require_condition(is_member or is_at_limit,
                       f"server={server} did not rejoin after block={block}")
+    return is_member
 
 
 def restart_config_replicas(cluster):
@@ -27,7 +33,6 @@ def restart_config_replicas(cluster):
 
 
 @pytest.mark.parametrize("restart_count", [60, 70], ids=["control_60_gaps", "70_gaps"])
-@pytest.mark.open_bug("70_gaps")
 def test_writes_survive_one_server_loss_after_many_rejoins(start_cluster, restart_count):
     """While recovery is paused, two members restart in turns, so each write is on the third member
     and one of them. Then the third member's disk is lost. The other two hold every write."""
@@ -36,12 +41,10 @@ def test_writes_survive_one_server_loss_after_many_rejoins(start_cluster, restar
     full_server, *restarting_servers = cluster.get_chain(VOLUME)
     client = cluster.connect_client(VOLUME)
     cluster.run_command("recovery", "pause")
-    block_count = 0
-    for iteration in range(restart_count):
-        for server in restarting_servers:
-            restart_server_around_write(cluster, client, server, block_count)
-            block_count += 1
-        if iteration % 3 == 2:
+    for block_count, server in enumerate(restarting_servers * restart_count, 1):
+        if not restart_server_around_write(cluster, client, server, block_count - 1):
+            break
+        if block_count % 6 == 0:
             restart_config_replicas(cluster)
 
     cluster.kill(full_server)

@@ -1,4 +1,4 @@
-"""An interrupted repair leaves a source marked as asked, so a backfill erases intact blocks."""
+"""After an interrupted repair every source is asked again, before a backfill erases its blocks."""
 import contextlib
 import os
 import signal
@@ -27,7 +27,6 @@ def drop_block_replies(source_host, destination_host):
 
 
 @pytest.mark.parametrize("pause_seconds", [0.5, 3.5], ids=["control", "grant_expired"])
-@pytest.mark.open_bug("grant_expired")
 def test_interrupted_repair_keeps_block_that_two_members_hold(start_cluster, pause_seconds):
     cluster = start_cluster(server_count=3, capacity="16M",
                             settings=["max_poll_duration=0", "failure_timeout=5s"])

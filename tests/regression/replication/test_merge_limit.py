@@ -1,4 +1,4 @@
-"""A merge whose chain has 8 members admits no further holder."""
+"""A merge whose chain has 8 members still admits the holders that it needs."""
 import pytest
 from harness import BLOCK_SIZE, IO_TIMEOUT, require_condition, wait_until
 
@@ -57,7 +57,6 @@ def check_content(cluster, client, block_count):
 
 
 @pytest.mark.parametrize("temporary_count", [7, 8], ids=["control", "8_temporary_members"])
-@pytest.mark.open_bug("8_temporary_members")
 def test_volume_resumes_when_every_server_has_returned(start_cluster, temporary_count):
     """No disk is lost. The full member restarts, and all servers run afterwards."""
     cluster = start_cluster(server_count=12, capacity="16M", settings=["max_poll_duration=0"])
@@ -73,7 +72,6 @@ def test_volume_resumes_when_every_server_has_returned(start_cluster, temporary_
 
 
 @pytest.mark.parametrize("temporary_count", [6, 9], ids=["control", "9_temporary_members"])
-@pytest.mark.open_bug("9_temporary_members")
 def test_writes_survive_loss_of_full_member(start_cluster, temporary_count):
     """One server is lost. The others run, and together hold every acknowledged write."""
     cluster = start_cluster(server_count=12, capacity="16M", settings=["max_poll_duration=0"])

@@ -1,4 +1,4 @@
-"""A repair reply lists only the first 9 coverage intervals, so a lost map page stays lost."""
+"""A lost map page is repaired from members whose coverage exceeds one reply."""
 import os
 import struct
 import time
@@ -67,14 +67,12 @@ def read_old_blocks(client):
 
 
 @pytest.mark.parametrize("gap_count", [7, 11], ids=["control", "11_gaps"])
-@pytest.mark.open_bug("11_gaps")
 def test_read_repairs_lost_map_page(start_cluster, gap_count):
     _, client = create_gaps_and_damage(start_cluster, gap_count)
     assert read_old_blocks(client) == "correct"
 
 
 @pytest.mark.parametrize("gap_count", [7, 11], ids=["control", "11_gaps"])
-@pytest.mark.open_bug("11_gaps")
 def test_recovery_keeps_blocks_that_two_members_hold(start_cluster, gap_count):
     cluster, client = create_gaps_and_damage(start_cluster, gap_count)
     # Replies under a grant get the same limit at this rate, or with the smallest backfill window.

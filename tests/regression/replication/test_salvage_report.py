@@ -40,9 +40,8 @@ def test_salvage_reports_upper_bound_of_lost_bytes(start_cluster, is_paused):
     assert cluster.run_json("volume", "salvage", "v")["max_lost_bytes"] >= 50 * BLOCK_SIZE
 
 
-@pytest.mark.open_bug
 def test_remove_refuses_only_holder_of_acknowledged_writes(start_cluster):
-    """Both guards consider only full members. The running temporary member is not one."""
+    """The temporary member is partial, and no other server has its writes."""
     cluster, _, temporary_member = start_merge(start_cluster, is_paused=True, lost_block_count=0)
     print(cluster.explain_volume("v"))
     assert not cluster.try_command("server", "remove", temporary_member)

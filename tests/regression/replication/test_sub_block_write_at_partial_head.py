@@ -1,5 +1,4 @@
-"""A sub-block write at a partial head is merged with the block's content from before the
-backfill."""
+"""A sub-block write at a partial head is merged with the block's content after the backfill."""
 import contextlib
 import os
 import signal

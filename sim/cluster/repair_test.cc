@@ -1,0 +1,62 @@
+// Damaged blocks are repaired from whichever replica has them, and reported lost only after that.
+
+#include "sim/cluster/repair_fixture.h"
+
+namespace catena::sim {
+namespace {
+
+// The head has lost a range of its map. The others have more gaps than a small reply can list.
+class FragmentedCoverageTest : public RepairTest {
+ protected:
+  FragmentedCoverageTest() {
+    constexpr std::size_t kGapCount = 12;
+    const std::vector<NodeId> chain =
+        start_with_volume({.server_count = 3, .rack_count = 3, .server_bandwidth = 48 * kKiB});
+    set_recovery_paused(true);
+    create_alternating_gaps(chain, kGapCount);
+    const LogIndex version = load_map(chain[0]).get_version(kVolumeBlocks - (2 * kGapCount));
+    install_extent(chain[0], {0, 2, version, ExtentKind::kLost});
+  }
+};
+
+TEST_F(FragmentedCoverageTest, ReadRepairsTheBlocks) { workload_->read_volumes(); }
+
+TEST_F(FragmentedCoverageTest, GrantsRepairTheBlocksBeforeABackfillErasesThem) {
+  set_recovery_paused(false);
+  check_healing();
+}
+
+class DamageReportTest : public RepairTest {
+ protected:
+  // Makes the first block unreadable on `servers`, and starts a read that finds that.
+  void damage_first_block(const std::vector<NodeId>& servers) {
+    world_.run_for(1s);
+    for (const NodeId server : servers) {
+      install_extent(server, {0, 1, load_map(server).get_version(9), ExtentKind::kLost});
+    }
+    expect_read_to_wait(10s);
+  }
+
+  std::uint64_t count_lost_volumes() {
+    return get_cluster_status(*cluster_).volumes().with_lost_blocks();
+  }
+};
+
+TEST_F(DamageReportTest, BlockIsNotLostWhileAHolderHasYetToBeAsked) {
+  const std::vector<NodeId> chain = start_with_volume();
+  set_recovery_paused(true);
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write(get_sectors(9));
+  damage_first_block({chain[0]});
+  EXPECT_EQ(count_lost_volumes(), 0);
+
+  cluster_->stop_node(kFirstGateway, StopMode::kCrash);
+  rejoin_server(chain[1]);
+  rejoin_server(chain[2]);
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().with_damaged_copies(), 1);
+  EXPECT_EQ(count_lost_volumes(), 0);
+}
+
+}  // namespace
+}  // namespace catena::sim

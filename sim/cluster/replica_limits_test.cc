@@ -1,0 +1,80 @@
+// No acknowledged write is forgotten or left out at a bound of wire/replica_limits.h.
+
+#include "sim/cluster/repair_fixture.h"
+
+namespace catena::sim {
+namespace {
+
+class GapLimitTest : public RepairTest {
+ protected:
+  // Each of the last writes is on the head and one other member. The tail ends up retained.
+  GapLimitTest() {
+    chain_ = start_with_volume({.server_count = 3, .rack_count = 3});
+    set_recovery_paused(true);
+    create_alternating_gaps(chain_, ReplicaLimits().max_gap_count);
+    cluster_->stop_node(chain_[2], StopMode::kCrash);
+    complete_write(get_sectors(100));
+    cluster_->start_node(chain_[2]);
+    world_.run_for(kLivenessTimeout);
+    EXPECT_FALSE(is_member(chain_[2]));
+  }
+
+  std::vector<NodeId> chain_;
+};
+
+TEST_F(GapLimitTest, ReplicaCatchesUpBeforeItRejoins) {
+  set_recovery_paused(false);
+  EXPECT_EQ(check_healing().new_copies_started(), 0);
+}
+
+TEST_F(GapLimitTest, WritesSurviveTheLossOfTheFullMemberWithoutASpareServer) {
+  cluster_->stop_node(chain_[0], StopMode::kPowerLoss);
+  cluster_->erase_disk(chain_[0]);
+  set_recovery_paused(false);
+  workload_->read_volumes();
+  cluster_->start_node(chain_[0]);
+  check_healing();
+}
+
+class MergeLimitTest : public RepairTest {
+ protected:
+  // Each temporary member has a write that only the head has too. The head is then stopped.
+  void merge_temporary_members(std::size_t temporary_count) {
+    chain_ = start_with_volume({.server_count = 13, .rack_count = 13});
+    cluster_->stop_node(chain_[1], StopMode::kCrash);
+    cluster_->stop_node(chain_[2], StopMode::kCrash);
+    complete_write(get_sectors(0));
+    for (std::size_t block = 1; block < temporary_count; ++block) {
+      cluster_->stop_node(get_chain().back(), StopMode::kCrash);
+      complete_write(get_sectors(block));
+    }
+    cluster_->stop_node(chain_[0], StopMode::kPowerLoss);
+    for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+      if (std::ranges::count(chain_, server) == 0) {
+        cluster_->start_node(server);
+      }
+    }
+    ASSERT_TRUE(world_.run_until([&] { return get_chain().size() == kMaxMemberCount; }, 60s));
+  }
+
+  std::vector<NodeId> chain_;
+};
+
+TEST_F(MergeLimitTest, FormerFullMemberJoinsAFullChain) {
+  merge_temporary_members(kMaxMemberCount);
+  start_servers();
+  workload_->read_volumes();
+  check_healing();
+}
+
+TEST_F(MergeLimitTest, MoreHoldersThanMembersAreMerged) {
+  merge_temporary_members(kMaxMemberCount + 2);
+  cluster_->erase_disk(chain_[0]);
+  cluster_->start_node(chain_[1]);
+  workload_->read_volumes();
+  start_servers();
+  check_healing();
+}
+
+}  // namespace
+}  // namespace catena::sim

@@ -85,6 +85,16 @@ std::size_t BandwidthLedger::get_server_grant_count(const Route& route) {
                   server_accounts_[route.destination].inbound.get_grant_count());
 }
 
+bool BandwidthLedger::is_blocking(const Route& running, const Route& waiting,
+                                  std::uint64_t min_rate) {
+  const auto running_charges = list_charges(running);
+  return std::ranges::any_of(list_charges(waiting), [&](const Charge& charge) {
+    return std::ranges::count(running_charges, charge.account, &Charge::account) != 0 &&
+           charge.account->get_available_rate(charge.budget, waiting.preferred_burst_bytes,
+                                              zone_.now) < min_rate;
+  });
+}
+
 void BandwidthLedger::add_grant(const Route& route, std::uint64_t rate) {
   for (const Charge& charge : list_charges(route)) {
     charge.account->add_grant(rate, route.preferred_burst_bytes);

@@ -52,6 +52,9 @@ class BandwidthLedger {
   [[nodiscard]] std::uint64_t get_available_zone_rate(std::uint64_t preferred_burst_bytes) const;
   // Returns the higher of the grant counts of the route's two servers.
   [[nodiscard]] std::size_t get_server_grant_count(const Route& route);
+  // Whether `running` uses a budget in which `waiting` gets less than `min_rate`.
+  [[nodiscard]] bool is_blocking(const Route& running, const Route& waiting,
+                                 std::uint64_t min_rate);
   void add_grant(const Route& route, std::uint64_t rate);
   void remove_grant(const Route& route, std::uint64_t rate);
 

@@ -14,7 +14,8 @@ constexpr Duration kInFlightTimeout = 10s;
 constexpr std::size_t kMaxBusyCount = 16;
 constexpr std::size_t kMaxBlockedCount = 128;
 constexpr std::size_t kMaxRequestsPerCall = 2048;
-constexpr std::uint32_t kMaxBackoffDoublings = 8;
+// Within the fixed allowance of the heal deadline.
+constexpr Duration kNewCopyRetryDelay = 16s;
 
 Urgency get_urgency(const Volume& volume, const VolumePlan& plan) {
   // A copy that is under way counts, so that each volume gets a second copy before any gets a
@@ -208,11 +209,15 @@ ChangeQueue::AdmissionResult ChangeQueue::admit_new_copy(Volume& volume) {
   }
   if (destination == kNoServer) {
     count_probe("recovery.blocked_on_space");
+    if (!std::exchange(volume.is_new_copy_blocked, true)) {
+      zone_.refresh_volume(volume);
+    }
     return AdmissionResult::kBlocked;
   }
-  if (placement_.is_busy(zone_.get_server(destination))) {
+  if (placement_.is_busy(zone_.get_server(destination), get_urgency(volume, plan))) {
     return AdmissionResult::kBusy;
   }
+  volume.is_new_copy_blocked = false;
 
   // The new member takes over from the temporary ones, of which it may be one.
   const auto [first, last] = std::ranges::remove_if(plan.members, [&](const Replica* member) {
@@ -232,8 +237,7 @@ ChangeQueue::AdmissionResult ChangeQueue::admit_new_copy(Volume& volume) {
   // A volume whose copies keep failing must not leave a replica on every server.
   if (++volume.new_copy_count > kCopyCount && !zone_.settings.is_reflex_enabled) {
     count_probe("recovery.new_copy_backoff");
-    volume.next_new_copy_time =
-        zone_.now + (1s * (1U << std::min(volume.new_copy_count, kMaxBackoffDoublings)));
+    volume.next_new_copy_time = zone_.now + kNewCopyRetryDelay;
   }
   return AdmissionResult::kDone;
 }

@@ -279,6 +279,13 @@ void CopyQueue::record_failure(const Grant& grant, Copy& copy, bool is_out_of_sp
       (kMaxFailureCount * (is_out_of_space ? 1 : 2)) + (is_merge ? volume->replicas.size() - 2 : 0);
   if (copy.failure_count >= max_failure_count) {
     volume->is_merge_short_of_space |= is_merge && is_out_of_space;
+    abandon_destination(grant.key);
+  }
+}
+
+void CopyQueue::abandon_destination(const Key& key) {
+  Volume* volume = zone_.find_volume(key.volume_id);
+  if (Replica* replica = volume != nullptr ? volume->find_replica(key.destination) : nullptr) {
     count_probe("recovery.destination_abandoned");
     replica->exclusion_end = zone_.now + kFailedReplicaExclusion;
     zone_.refresh_volume(*volume);
@@ -388,16 +395,26 @@ void CopyQueue::preempt_grants() {
        ++entry, ++scan_count) {
     const Copy& waiting = copies_.at(entry->second);
     const Volume* volume = zone_.find_volume(entry->second.volume_id);
-    if (volume == nullptr || waiting.failure_count > 0) {
+    const bool is_retry_urgent =
+        waiting.priority.urgency < kMinMemberCount && zone_.now >= waiting.retry_time;
+    if (volume == nullptr || (waiting.failure_count > 0 && !is_retry_urgent)) {
       continue;
     }
+    const std::uint64_t min_rate = get_min_rate(entry->second, waiting.expected_bytes);
     const auto long_grant = std::ranges::find_if(long_grant_ids, [&](std::uint64_t id) {
       const Grant& grant = grants_.at(id);
       const Replica* source = volume->find_replica(grant.route.source);
+      const auto is_route_blocked = [&](const Replica& replica) {
+        const Route route = ledger_.make_route(replica.server, entry->second.destination,
+                                               get_preferred_burst_bytes(waiting.expected_bytes));
+        return replica.server != route.destination && volume->is_active(replica) &&
+               ledger_.is_blocking(grant.route, route, min_rate);
+      };
       const bool is_competing = is_zone_exhausted_ ||
                                 grant.route.destination == entry->second.destination ||
                                 (source != nullptr && volume->is_full(*source));
-      return is_competing && is_outranked(copies_.at(grant.key), waiting);
+      return is_outranked(copies_.at(grant.key), waiting) &&
+             (is_competing || std::ranges::any_of(volume->replicas, is_route_blocked));
     });
     if (long_grant != long_grant_ids.end()) {
       count_probe("recovery.grant_preempted");
@@ -448,8 +465,7 @@ bool CopyQueue::start_grants_from(WaitingEntry& cursor, std::size_t max_count) {
 CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   const RecoverySettings& settings = zone_.settings;
   const std::uint64_t preferred_rate = get_preferred_rate(key, copy.expected_bytes);
-  const std::uint64_t min_rate =
-      std::min(preferred_rate, get_smallest_budget(settings) / kMinRateDivisor);
+  const std::uint64_t min_rate = get_min_rate(key, copy.expected_bytes);
   if (ledger_.get_available_zone_rate(get_preferred_burst_bytes(copy.expected_bytes)) < min_rate ||
       (grants_.size() >= kMaxZoneGrantCount && !settings.is_reflex_enabled)) {
     return StartResult::kZoneExhausted;
@@ -566,6 +582,11 @@ std::uint64_t CopyQueue::get_preferred_rate(const Key& key, std::uint64_t bytes)
   const std::uint64_t budget = get_smallest_budget(settings);
   return std::min(std::max(estimator_.get_efficient_rate(bytes), free_rate),
                   is_scrub(key.kind) ? budget / kScrubShareDivisor : budget);
+}
+
+std::uint64_t CopyQueue::get_min_rate(const Key& key, std::uint64_t bytes) const {
+  return std::min(get_preferred_rate(key, bytes),
+                  get_smallest_budget(zone_.settings) / kMinRateDivisor);
 }
 
 void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {

@@ -101,6 +101,7 @@ class CopyQueue {
   void record_completion(const Grant& grant);
   void record_repair(const Grant& grant, Copy& copy, const proto::ReplicaStatus& status);
   void record_failure(const Grant& grant, Copy& copy, bool is_out_of_space);
+  void abandon_destination(const Key& key);
 
   [[nodiscard]] bool may_grant() const;
   void renew_grants();
@@ -115,6 +116,7 @@ class CopyQueue {
   std::optional<Route> choose_route(const Volume& volume, const Replica& destination,
                                     const Key& key, const Copy& copy);
   [[nodiscard]] std::uint64_t get_preferred_rate(const Key& key, std::uint64_t bytes) const;
+  [[nodiscard]] std::uint64_t get_min_rate(const Key& key, std::uint64_t bytes) const;
   void send_grant(std::uint64_t id, Grant& grant);
   void cancel_grant(std::uint64_t id);
   void suspend_grant(std::uint64_t id);

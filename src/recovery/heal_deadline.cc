@@ -126,7 +126,7 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
   estimate.change_count += missing_count + (plan.change ? 1 : 0);
   for (const Replica* replica : plan.awaited) {
     const Server& server = zone_.get_server(replica->server);
-    if (missing_count > 0 && !server.view.is_reachable) {
+    if (missing_count > 0 && server.outage_start_time) {
       estimate.hold_down_end =
           std::max(estimate.hold_down_end, hold_down_.get_replacement_time(server));
     }

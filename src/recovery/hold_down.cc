@@ -24,13 +24,13 @@ bool HoldDown::detect_correlation() const {
   Counts zone_counts;
   std::vector<Counts> rack_counts(zone_.get_topology().get_rack_count());
   for (const Server& server : zone_.get_servers()) {
-    const bool is_planned_outage = server.view.is_in_maintenance && !server.view.is_reachable;
+    const bool is_planned_outage = server.view.is_in_maintenance && server.outage_start_time;
     if (server.view.is_lost || server.is_overdue || is_planned_outage) {
       continue;
     }
     for (Counts* counts : {&zone_counts, &rack_counts[server.get_rack()]}) {
       ++counts->total;
-      counts->unreachable += server.view.is_reachable ? 0 : 1;
+      counts->unreachable += server.outage_start_time ? 1 : 0;
     }
   }
   // The failure of one server is independent, however small the zone or its rack.
@@ -44,12 +44,13 @@ bool HoldDown::detect_correlation() const {
 
 TimePoint HoldDown::get_replacement_time(const Server& server) const {
   const RecoverySettings& settings = zone_.settings;
-  const TimePoint correlated_time = server.reachability_time + settings.correlated_replace_delay;
+  const TimePoint start_time = server.outage_start_time.value_or(zone_.now);
+  const TimePoint correlated_time = start_time + settings.correlated_replace_delay;
   if (is_correlated_) {
     return correlated_time;
   }
   // The last servers to return from a long correlated fault get a hold-down of their own.
-  const TimePoint independent_time = server.reachability_time + settings.replace_delay;
+  const TimePoint independent_time = start_time + settings.replace_delay;
   if (!last_correlated_time_) {
     return independent_time;
   }
@@ -72,11 +73,12 @@ void HoldDown::update() {
     if (refresh_count >= kMaxRefreshCount) {
       break;
     }
-    const bool is_replaceable = !server.view.is_reachable && !server.view.is_in_maintenance;
+    const bool is_replaceable = server.outage_start_time && !server.view.is_in_maintenance;
     const bool is_overdue =
         is_replaceable && (server.is_overdue || zone_.now >= get_replacement_time(server));
     const bool is_overdue_for_single_copy =
-        is_replaceable && zone_.now >= server.reachability_time + zone_.settings.single_copy_delay;
+        server.outage_start_time &&
+        zone_.now >= *server.outage_start_time + zone_.settings.single_copy_delay;
     if (is_overdue != server.is_overdue ||
         is_overdue_for_single_copy != server.is_overdue_for_single_copy) {
       server.is_overdue = is_overdue;

@@ -140,9 +140,19 @@ bool Placement::is_admissible(const Server& server, const PlacementRequest& requ
          (replica->is_temporary || replica->role == ReplicaRole::kUnrecorded);
 }
 
-bool Placement::is_busy(const Server& server) const {
-  return static_cast<double>(server.inbound_bytes) >
-         static_cast<double>(zone_.settings.server_bandwidth) * to_seconds(kAdmissionWindow);
+bool Placement::is_busy(const Server& server, std::uint8_t urgency) const {
+  const double window_bytes =
+      static_cast<double>(zone_.settings.server_bandwidth) * to_seconds(kAdmissionWindow);
+  auto bytes = static_cast<double>(server.inbound_bytes);
+  if (bytes > window_bytes && urgency < kCopyCount && zone_.settings.is_priority_enabled) {
+    for (const VolumeId id : server.volumes) {
+      const Volume& volume = *zone_.find_volume(id);
+      if (volume.get_urgency(volume.copy_count) > urgency) {
+        bytes -= static_cast<double>(volume.find_replica(server.index)->inbound_bytes);
+      }
+    }
+  }
+  return bytes > window_bytes;
 }
 
 Conflicts Placement::count_conflicts(const Server& server, const ServerList& peers) const {

@@ -47,8 +47,9 @@ class Placement {
   [[nodiscard]] bool is_eligible(const Server& server, const PlacementRequest& request) const;
   // Whether the server could take the replica if it had the space.
   [[nodiscard]] bool is_admissible(const Server& server, const PlacementRequest& request) const;
-  // Whether the copies to the server already fill the admission window.
-  [[nodiscard]] bool is_busy(const Server& server) const;
+  // Whether copies to the server that are at least as urgent as `urgency` fill the admission
+  // window.
+  [[nodiscard]] bool is_busy(const Server& server, std::uint8_t urgency = kCopyCount) const;
   [[nodiscard]] Conflicts count_conflicts(const Server& server, const ServerList& peers) const;
   // Whether no available server could share fewer failure domains with `peers`.
   [[nodiscard]] bool has_best_spread(const Server& server, const ServerList& peers) const;

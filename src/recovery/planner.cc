@@ -91,7 +91,8 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
         zone.is_destroyed(replica) || zone.is_leaving(replica)) {
       return false;
     }
-    return server.view.is_reachable ? is_retained && server.view.is_held_down : !server.is_overdue;
+    return !server.is_overdue &&
+           (!server.view.is_reachable || (is_retained && server.view.is_held_down));
   });
 }
 
@@ -116,6 +117,16 @@ std::size_t count_required_copies(const Replica& replica, const VolumePlan& plan
   return replica.is_discarded() || (replica.is_moving_for_space() && !plan.awaited.empty())
              ? kMinMemberCount
              : kCopyCount;
+}
+
+// Whether `replica` catches up although its server is draining, because nothing can replace it.
+bool is_irreplaceable(const Zone& zone, const Volume& volume, const Replica& replica) {
+  if (!volume.is_new_copy_blocked || !zone.get_server(replica.server).view.is_draining) {
+    return false;
+  }
+  return replica.is_member() ? zone.is_present(replica) && !replica.is_temporary &&
+                                   zone.now >= replica.exclusion_end
+                             : can_rejoin(zone, volume, replica);
 }
 
 ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
@@ -144,6 +155,12 @@ ReplicaList choose_members(const Zone& zone, const Volume& volume, const VolumeP
     if (full_count < count_required_copies(*replica, plan)) {
       members.push_back(replica);
       ++full_count;
+    }
+  }
+  for (const Replica& replica : volume.replicas) {
+    if (members.size() < kCopyCount && is_irreplaceable(zone, volume, replica) &&
+        !contains(members, replica)) {
+      members.push_back(&replica);
     }
   }
   for (const Replica& replica : volume.replicas) {
@@ -266,8 +283,10 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
     }
     // A reachable replica that is not a target holds space that the volume's new copy may need.
     // Once that copy runs, it is kept: the copy may find damage that only this replica can repair.
+    const bool is_unable_to_rejoin =
+        plan.targets.size() < kCopyCount && !zone.get_server(replica.server).view.is_held_down;
     const bool is_superseded = zone.is_present(replica) && plan.backfills.empty() &&
-                               (!replica.is_recorded_full || plan.targets.size() < kCopyCount) &&
+                               (!replica.is_recorded_full || is_unable_to_rejoin) &&
                                !zone.is_leaving(replica);
     return confirmed_count >= kCopyCount || is_superseded;
   });
@@ -353,7 +372,8 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
         (zone.is_leaving(*member) ||
          ((plan.targets.empty() || volume.is_merge_short_of_space) &&
           member == &find_member_with_most_space(zone, volume, plan.members)));
-    const bool is_destination = contains(plan.targets, *member) || is_merge_destination;
+    const bool is_destination = contains(plan.targets, *member) || is_merge_destination ||
+                                is_irreplaceable(zone, volume, *member);
     if (is_destination && volume.is_active(*member) && !volume.is_full(*member) &&
         !find_backfill_sources(zone, volume, *member).empty()) {
       plan.backfills.push_back(member);

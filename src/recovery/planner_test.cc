@@ -45,13 +45,14 @@ class PlannerTest : public ::testing::Test {
   }
 
   void set_server(std::uint32_t number, bool is_reachable = true, std::uint64_t used_bytes = 0,
-                  bool is_draining = false) {
+                  bool is_draining = false, bool is_held_down = false) {
     scheduler_.update_server({.id = get_node(number),
                               .rack = std::to_string(number),
                               .capacity_bytes = kGiB,
                               .used_bytes = used_bytes,
                               .is_reachable = is_reachable,
-                              .is_draining = is_draining},
+                              .is_draining = is_draining,
+                              .is_held_down = is_held_down},
                              now_);
   }
 
@@ -262,6 +263,20 @@ TEST_F(PlannerTest, GrantsNothingWhileNoHolderCoversAGap) {
   add_member(2, {1, 9});
   EXPECT_THAT(schedule().grants, IsEmpty());
   EXPECT_THAT(scheduler_.explain_volume(kVolume, now_), ::testing::HasSubstr("start the servers"));
+}
+
+// The new copy may find blocks that are damaged on both members.
+TEST_F(PlannerTest, FormerCopyInACrashLoopIsReplacedButNotYetDeleted) {
+  add_member(1);
+  add_member(2);
+  add_retained(3);
+  set_server(3, false);
+  now_ += RecoverySettings().replace_delay;
+  set_server(3, true, 0, false, true);
+  const RecoveryDecisions decisions = scheduler_.schedule(now_);
+  EXPECT_THAT(decisions.chain_requests,
+              ElementsAre(Field(&ChainRequest::reason, ChangeReason::kNewCopy)));
+  EXPECT_THAT(decisions.deletions, IsEmpty());
 }
 
 }  // namespace

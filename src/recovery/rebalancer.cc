@@ -231,12 +231,15 @@ void Rebalancer::empty_server(Server& server, std::uint64_t needed_bytes) {
   std::vector<Volume*> volumes;
   for (const VolumeId id : server.volumes) {
     Volume* volume = zone_.find_volume(id);
-    if (is_movable(*volume, server) && volume->used_bytes > 0 &&
-        volume->used_bytes < needed_bytes) {
+    if (is_movable(*volume, server) && volume->used_bytes > 0) {
       volumes.push_back(volume);
     }
   }
-  std::ranges::stable_sort(volumes, std::greater(), &Volume::used_bytes);
+  // The replicas below `needed_bytes` in descending order, then the others in ascending order.
+  std::ranges::stable_sort(volumes, {}, [&](const Volume* volume) {
+    const bool is_large = volume->used_bytes >= needed_bytes;
+    return std::pair(is_large, is_large ? volume->used_bytes : ~volume->used_bytes);
+  });
   for (Volume* volume : volumes) {
     if (has_free_space() || moves_.get_move_count(server.index) >= kMaxServerMoveCount) {
       return;

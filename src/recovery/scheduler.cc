@@ -200,7 +200,7 @@ class RecoveryScheduler::Implementation {
     }
     free_space_for_catch_ups(zone, placement, moves_, changes.get_blocked_volumes());
     rebalancer_.free_space_for_copies(changes.get_blocked_volumes());
-    if (!zone.settings.is_rebalance_enabled || !changes.get_blocked_volumes().empty()) {
+    if (!zone.settings.is_rebalance_enabled) {
       return;
     }
     rebalancer_.restore_spread();

@@ -99,7 +99,9 @@ std::uint64_t Volume::get_remaining_bytes(const Replica& replica) const {
 }
 
 std::uint64_t Volume::get_floor_percent(const Replica& replica) const {
-  const bool is_new_copy = get_allocation_bytes(replica) > used_bytes / 2;
+  const bool is_catch_up = replica.role == ReplicaRole::kRetained || replica.rejoin_times ||
+                           (is_active(replica) && !replica.gaps.contains(1));
+  const bool is_new_copy = !is_catch_up && get_allocation_bytes(replica) > used_bytes / 2;
   return is_new_copy && copy_count > 1 ? kNewCopyFloorPercent : kSpaceReservePercent;
 }
 
@@ -111,6 +113,11 @@ void Zone::update_server(const ServerView& view) {
   const bool is_state_changed = get_state(server.view) != get_state(view);
   if (server.view.is_reachable != view.is_reachable) {
     server.reachability_time = now;
+  }
+  if (!view.is_reachable) {
+    server.outage_start_time = server.outage_start_time.value_or(now);
+  } else if (!view.is_held_down) {
+    server.outage_start_time.reset();
     server.is_overdue = false;
     server.is_overdue_for_single_copy = false;
   }
@@ -483,7 +490,8 @@ ServerIndex Zone::find_or_add_server(NodeId node) {
     servers_.push_back({.view = {.id = node},
                         .index = entry->second,
                         .location = topology_.get_location({.id = node}),
-                        .reachability_time = now});
+                        .reachability_time = now,
+                        .outage_start_time = now});
   }
   return entry->second;
 }

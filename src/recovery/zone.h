@@ -39,7 +39,10 @@ struct Server {
   ServerIndex index = kNoServer;
   Location location{};
   TimePoint reachability_time;  // When view.is_reachable last changed.
-  bool is_overdue = false;      // Unreachable for longer than its hold-down.
+  // Set when it becomes unreachable, and until it may join chains again. A crash loop is therefore
+  // one outage.
+  std::optional<TimePoint> outage_start_time;
+  bool is_overdue = false;  // Its outage has outlasted its hold-down.
   bool is_overdue_for_single_copy = false;
 
   std::uint64_t inbound_bytes = 0;  // What its partial and joining members have yet to allocate.
@@ -163,6 +166,7 @@ struct Volume {
   // A backfill has run out of space since the volume lost its last full member. Its size is unknown
   // then, so the merge goes to the server with the most space.
   bool is_merge_short_of_space = false;
+  bool is_new_copy_blocked = false;  // No server had space at the last attempt.
 
   // Derived by Zone.
   bool is_healthy = false;

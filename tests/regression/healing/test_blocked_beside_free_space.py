@@ -1,8 +1,7 @@
 """A volume must return to three copies in a zone that is 69% full.
 
-The two servers that could take its copy are 88% full, and one of its members is nearly empty. Only
-replicas smaller than the blocked volume move to make room, and a blocked volume disables the
-rebalancer. In the control the other volumes are smaller than the blocked one.
+The two servers that could take its copy are 88% full, and one of its members is nearly empty. Their
+replicas are as large as the blocked volume, and smaller in the control.
 """
 import os
 import time
@@ -29,7 +28,6 @@ def create_volumes(cluster, name, size_mib, count, excluded_servers):
 
 
 @pytest.mark.parametrize("filler_size_mib", [pytest.param(2, id="control"), 4])
-@pytest.mark.open_bug("4")
 def test_replicas_move_to_make_room(start_cluster, filler_size_mib):
     cluster = start_cluster(server_count=5)
     cluster.run_command("recovery", "pause")  # Keeps the layout until the fault.

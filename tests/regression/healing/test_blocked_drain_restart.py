@@ -1,7 +1,7 @@
 """A restart of a draining server must not leave volumes with two copies.
 
 The other servers have no space for the last replicas of the draining server. After its restart
-those replicas neither rejoin, because they are leaving, nor are replaced.
+those replicas must rejoin, although they are leaving.
 """
 import os
 
@@ -16,7 +16,6 @@ SERVER = "storage-1"
 
 
 @pytest.mark.parametrize("is_drained", [pytest.param(False, id="control"), True])
-@pytest.mark.open_bug("True")
 def test_replicas_rejoin_after_restart(start_cluster, is_drained):
     cluster = start_cluster(server_count=4)
     cluster.run_command("volume", "create", "disk", "--size", "4M", "--count", VOLUME_COUNT)

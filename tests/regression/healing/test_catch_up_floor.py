@@ -1,7 +1,7 @@
 """A returning replica must catch up on a server that keeps the 5% reserve.
 
-Every server has 7% free. A replica that has missed more than half of its volume's blocks is
-classified as a new copy, which needs 8%. It is deleted, and the volume keeps two copies.
+Every server has 7% free. A replica that has missed more than half of its volume's blocks is still
+no new copy, which would need 8%.
 """
 import os
 import time
@@ -16,7 +16,6 @@ MISSED_BLOCK_COUNT = 4
 
 
 @pytest.mark.parametrize("initial_block_count", [pytest.param(8, id="control"), 1])
-@pytest.mark.open_bug("1")
 def test_replica_catches_up_above_the_reserve(cluster, initial_block_count):
     cluster.run_command("volume", "create", "filler", "--size", "64M")
     cluster.run_command("volume", "create", "disk", "--size", "4M")

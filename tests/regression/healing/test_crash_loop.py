@@ -1,7 +1,7 @@
 """A volume with one copy must get a second one while its other servers are in a crash loop.
 
-Each registration resets the hold-down of a server, and its penalty keeps it out of every chain.
-Failures alone never reach the penalty of an automatic drain, so nothing replaces it.
+Their penalties keep them out of every chain, so their registrations must not restart the delay
+until they are replaced.
 """
 import time
 
@@ -15,7 +15,6 @@ FAULT_DURATION = 60
 
 
 @pytest.mark.parametrize("is_restarted", [pytest.param(False, id="control"), True])
-@pytest.mark.open_bug("True")
 def test_volume_gets_new_copies(start_cluster, is_restarted):
     cluster = start_cluster(server_count=6, settings=SETTINGS)
     cluster.run_command("volume", "create", "disk", "--size", "8M")

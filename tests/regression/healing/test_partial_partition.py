@@ -44,10 +44,8 @@ def test_drain_of_a_cut_server_penalizes_no_healthy_server(start_cluster, is_cut
 
 
 @pytest.mark.parametrize("cut_duration", [pytest.param(5, id="control"), 130])
-@pytest.mark.open_bug("130")
 def test_copy_starts_when_the_links_heal(start_cluster, cut_duration):
-    """Volume::next_new_copy_time grows to 256 s, and neither a heal nor the deadline considers
-    it."""
+    """The delay between failed new copies does not grow with the duration of the fault."""
     cluster = start_cluster(server_count=8)
     cluster.run_command("volume", "create", "disk", "--size", "8M")
     client = cluster.connect_client("disk")

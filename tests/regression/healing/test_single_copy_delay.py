@@ -1,7 +1,6 @@
 """A volume with one reachable copy must get a second one after single_copy_delay.
 
-One member is down for maintenance, and another one fails. A server in maintenance never becomes
-overdue, so the volume waits for the failed server's replace_delay instead.
+One member is down for maintenance, and another one fails.
 """
 import pytest
 
@@ -9,7 +8,6 @@ from harness import make_block, wait_until
 
 
 @pytest.mark.parametrize("is_in_maintenance", [pytest.param(False, id="control"), True])
-@pytest.mark.open_bug("True")
 def test_volume_gets_second_copy(start_cluster, is_in_maintenance):
     cluster = start_cluster(server_count=6, settings=["recovery.single_copy_delay=5s"])
     cluster.run_command("volume", "create", "disk", "--size", "8M")

@@ -10,7 +10,6 @@ CHUNK_BLOCK_COUNT = 256
 
 
 @pytest.mark.parametrize("large_volume_mib", [pytest.param(40, id="control"), 60])
-@pytest.mark.open_bug("60")
 def test_copies_move_to_different_racks(empty_cluster, large_volume_mib):
     cluster = empty_cluster
     cluster.exit_stack.callback(

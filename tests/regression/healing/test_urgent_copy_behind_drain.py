@@ -48,9 +48,8 @@ def check_second_copy(cluster):
 
 
 @pytest.mark.parametrize("has_drain", [pytest.param(False, id="control"), True])
-@pytest.mark.open_bug("True")
 def test_new_copy_starts_on_a_busy_destination(empty_cluster, has_drain):
-    """ChangeQueue::admit_new_copy waits for a busy destination, whatever the urgency."""
+    """Less urgent copies do not make a destination busy."""
     cluster = empty_cluster
     start_zone(cluster, "server_bandwidth")
     lost_servers = list_members_in_first_racks(cluster, "disk1")
@@ -63,9 +62,8 @@ def test_new_copy_starts_on_a_busy_destination(empty_cluster, has_drain):
 
 
 @pytest.mark.parametrize("budget", [pytest.param("zone_bandwidth", id="control"), "rack_bandwidth"])
-@pytest.mark.open_bug("rack_bandwidth")
 def test_catch_up_preempts_a_drain(empty_cluster, budget):
-    """CopyQueue::preempt_grants considers the zone's and the servers' budgets, but not a rack's."""
+    """A copy is suspended for a more urgent one, whichever budget they share."""
     cluster = empty_cluster
     client = start_zone(cluster, budget)
     restarted_servers = list_members_in_first_racks(cluster, "disk1")

@@ -60,10 +60,7 @@ class ChainMember {
   }
 
  private:
-  // Credit does not count tombstones, so a member takes no record while they fill its block map.
-  [[nodiscard]] bool is_map_full() const {
-    return !log_.is_full() && !context_.store.has_map_space(position_.volume);
-  }
+  [[nodiscard]] bool is_map_full() const { return log_.is_map_full(); }
   [[nodiscard]] bool has_waiting_writes() const;
   [[nodiscard]] Duration get_write_stall_duration(TimePoint now) const;
   void start_ticks();

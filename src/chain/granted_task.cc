@@ -94,7 +94,7 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
 void GrantedTask::install(BlockBatch batch, Callback callback) {
   const std::uint64_t block_count = batch.blocks.get_block_count();
   if (block_count > context_.ledger.get_available_blocks(SpaceLimit::kPhysical) ||
-      !context_.store.has_map_space(log_.get_volume())) {
+      (!batch.is_repair && log_.is_map_full())) {
     end(proto::GrantReport::OUT_OF_SPACE);
     return;
   }

@@ -72,7 +72,8 @@ void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body)
     if (record->index != log_.get_last_index() + 1 || record->index > prepare_.last_index()) {
       continue;
     }
-    if (record->blocks.get_block_count() > context_.ledger.get_available_blocks(limit)) {
+    if (record->blocks.get_block_count() > context_.ledger.get_available_blocks(limit) ||
+        !context_.ledger.has_record_space(RecordLimit::kReconciliation) || log_.is_map_full()) {
       complete(make_error(ErrorCode::kNoSpace, "no space for record index={}", record->index));
       return;
     }

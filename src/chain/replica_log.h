@@ -60,6 +60,10 @@ class ReplicaLog {
   }
   void set_decision(const proto::ChainDecision& decision);
 
+  // Credit does not count tombstones, so a replica takes no record while they fill its block map.
+  [[nodiscard]] bool is_map_full() const {
+    return (!is_full() || !damaged_blocks_.empty()) && !store_->has_map_space(volume_);
+  }
   [[nodiscard]] bool is_full() const { return gaps_.empty(); }
   [[nodiscard]] const IntervalSet& get_gaps() const { return gaps_; }
   [[nodiscard]] IntervalSet get_coverage() const;

@@ -51,7 +51,7 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
   awaited_index_ = std::max(awaited_index_, progress.awaited_index);
   predecessor_contention_ = progress.contention;
 
-  if (record && record->index == log_.get_last_index() + 1) {
+  if (record && record->index == log_.get_last_index() + 1 && has_record_space()) {
     append(std::move(*record));
   }
   if (progress.last_index > log_.get_last_index()) {
@@ -106,6 +106,11 @@ void Replicator::wait_for_commit(LogIndex index, Callback callback) {
     commit_waiters_.emplace(index, std::move(callback));
     await_commit(index);
   }
+}
+
+bool Replicator::has_record_space() const {
+  return context_.ledger.has_record_space(log_.get_records().empty() ? RecordLimit::kFirst
+                                                                     : RecordLimit::kPipelined);
 }
 
 void Replicator::append(Record record) {
@@ -264,7 +269,8 @@ void Replicator::commit_through(LogIndex index) {
                               get_object_bytes(reply));
     }
   }
-  request_commit_message(log_.get_commit_index() < awaited_index_);
+  request_commit_message(log_.get_commit_index() < awaited_index_ ||
+                         missing_record_resend_count_.has_value());
   log_.commit_through(index);
   while (!commit_waiters_.empty() && commit_waiters_.begin()->first <= index) {
     commit_waiters_.extract(commit_waiters_.begin()).mapped()();
@@ -357,9 +363,9 @@ void Replicator::send_commit(bool is_urgent) {
     commit.credit_limit = std::min(commit.credit_limit, successor_state_->credit_limit);
     commit.probe_number = successor_state_->probe_number;
   }
-  if (const auto resend_count = std::exchange(missing_record_resend_count_, std::nullopt)) {
+  if (missing_record_resend_count_ && has_record_space()) {
     commit.resend_index = log_.get_last_index() + 1;
-    commit.resend_count = *resend_count;
+    commit.resend_count = *std::exchange(missing_record_resend_count_, std::nullopt);
   }
   const auto hop_count = std::ssize(position_.members) - 1;
   context_.commit_queue.add(position_.get_predecessor(), commit,

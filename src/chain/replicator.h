@@ -38,6 +38,8 @@ class Replicator {
   }
   // Returns whether this member lacks the space for the credit that the head asks for.
   [[nodiscard]] bool is_short_of_space() const { return refill_timer_.is_running(); }
+  // Returns whether the store can take another uncommitted record of this volume.
+  [[nodiscard]] bool has_record_space() const;
   // Tells the server's ContentionMonitor of a read or write of this volume.
   void record_request(std::uint64_t block_count, TimePoint now) {
     context_.contention.record_request(block_count * kBlockSize, last_large_request_time_, now);
@@ -45,7 +47,8 @@ class Replicator {
 
   // The remaining functions are for the head.
 
-  // Persists and forwards the next record. Requires has_credit for its data blocks.
+  // Persists and forwards the next record. Requires has_record_space, and has_credit for its data
+  // blocks.
   void append(Record record);
   // Returns whether every member is active and has reserved space for `block_count` more blocks.
   [[nodiscard]] bool has_credit(std::uint64_t block_count) const;

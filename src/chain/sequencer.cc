@@ -121,7 +121,7 @@ void Sequencer::admit_requests() {
 
 bool Sequencer::try_complete(QueuedRequest& queued) {
   // An answer from a chain that was never complete could precede a member's durable activation.
-  if (!replicator_.has_credit(0)) {
+  if (!replicator_.has_credit(0) || !replicator_.has_record_space()) {
     return false;
   }
   const WriteRequest& request = queued.request;

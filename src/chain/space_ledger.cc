@@ -51,6 +51,11 @@ bool SpaceLedger::may_allocate() const {
   return usage.used_blocks < usage.capacity_blocks;
 }
 
+bool SpaceLedger::has_record_space(RecordLimit limit) const {
+  const SpaceUsage usage = store_.get_space_usage();
+  return usage.record_bytes * 100 < usage.max_record_bytes * std::to_underlying(limit);
+}
+
 bool SpaceLedger::is_credit_scarce() const {
   return get_available_blocks(SpaceLimit::kRecovery) < kMaxTransferBlockCount;
 }

@@ -14,6 +14,14 @@ enum class SpaceLimit : std::uint8_t {
   kPhysical,    // Everything; for reconciliation and for replacing blocks.
 };
 
+// How far a record may fill the store's space for uncommitted records, in percent. Credit does not
+// bound them, because a trim needs none.
+enum class RecordLimit : std::uint8_t {
+  kPipelined = 25,
+  kFirst = 75,  // The only one of its replica, so that stalled volumes do not block the others.
+  kReconciliation = 99,
+};
+
 // The space of one store that is promised but not yet written. All amounts are blocks.
 class SpaceLedger {
  public:
@@ -23,6 +31,7 @@ class SpaceLedger {
   [[nodiscard]] std::uint64_t get_available_blocks(SpaceLimit limit) const;
   // Returns whether live data is below the capacity.
   [[nodiscard]] bool may_allocate() const;
+  [[nodiscard]] bool has_record_space(RecordLimit limit) const;
   // Returns whether the largest write may be refused credit.
   [[nodiscard]] bool is_credit_scarce() const;
   [[nodiscard]] std::uint64_t get_recovery_reservations() const { return recovery_reservations_; }

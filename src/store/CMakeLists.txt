@@ -1,6 +1,6 @@
 find_package(ZLIB REQUIRED)
-catena_add_component(store DEPENDS catena_io OpenSSL::Crypto
-                           TEST_DEPENDS catena_store_testing ZLIB::ZLIB)
+catena_add_component(store DEPENDS catena_io OpenSSL::Crypto ZLIB::ZLIB
+                           TEST_DEPENDS catena_store_testing)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   target_compile_options(catena_store PRIVATE -mpopcnt)  # The allocator counts bits for every block.
 endif()

@@ -129,6 +129,9 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
   }
 
   void finish_report() {
+    for (const Location location : state_->cache.get_borrowed_blocks()) {
+      add_live_reference(location);
+    }
     MappedBlocks& mapped = state_->maps.get_mapped_blocks();
     report_.misallocated_blocks += page_references_.subtract(mapped.get_references()).size();
     // The blocks of a damaged or dropped page are not leaked: a sweep releases them.

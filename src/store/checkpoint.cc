@@ -38,17 +38,34 @@ class CheckpointReader {
         return true;
       case EntryType::kPadding:
         return true;
+      case EntryType::kCompressed:
+        return restore_compressed_replicas(entry);
       default:
         return state_.replicas.replay(entry, geometry_.get_data_blocks());
     }
   }
 
   void finish() {
-    state_.cache.start_allocating(std::move(page_locations_));
+    state_.cache.start_allocating(std::move(page_locations_), std::move(borrowed_blocks_));
     state_.releases.discard_open_batch();  // The allocator is built from the final state.
   }
 
  private:
+  bool restore_compressed_replicas(const LogEntry& compressed) {
+    const std::optional<Buffer> entries = decompress_entries(compressed);
+    return entries && parse_entries(*entries, [this](LogEntry& entry) {
+             return state_.replicas.replay(entry, geometry_.get_data_blocks());
+           });
+  }
+
+  bool add_page_location(Location location) {
+    if (location < geometry_.page_blocks) {
+      return page_locations_.add(location);
+    }
+    const Location block = location - geometry_.page_blocks;
+    return block < geometry_.get_data_blocks() && borrowed_blocks_.insert(block).second;
+  }
+
   bool restore_pages(LogEntry& entry) {
     const auto found = state_.maps.get_maps().find(entry.key);
     if (found == state_.maps.get_maps().end()) {
@@ -60,8 +77,7 @@ class CheckpointReader {
                                                 : record->first_block > map.pages.rbegin()->first;
       if (!is_ordered || record->entry_count > kMaxPageEntries ||
           record->data_count + record->lost_count > record->entry_count ||
-          record->stored.location >= geometry_.page_blocks ||
-          !page_locations_.add(record->stored.location)) {
+          !add_page_location(record->stored.location)) {
         return false;
       }
       map.pages.emplace_hint(
@@ -103,6 +119,7 @@ class CheckpointReader {
   const StoreGeometry& geometry_;
   MappedBlocks& mapped_;
   ReferenceCounts page_locations_;
+  absl::btree_set<Location> borrowed_blocks_;
 };
 
 std::size_t get_max_increment_size(const StoreGeometry& geometry) {
@@ -169,7 +186,8 @@ bool CheckpointWriter::is_due() const {
     return false;
   }
   // The overlays must fit into the checkpoint, so a large backlog is merged first.
-  return !state_.maps.is_overlay_full() || state_.cache.needs_checkpoint();
+  return !state_.maps.is_overlay_full() ||
+         (state_.cache.needs_checkpoint() && !state_.cache.has_free_locations());
 }
 
 void CheckpointWriter::start() {
@@ -222,6 +240,10 @@ void CheckpointWriter::start_full_checkpoint() {
   next_superblock_.checkpoint_size = 0;
   next_superblock_.checkpoint_checksum = 0;
   state_.replicas.encode_snapshot(encoder_);
+  if (encoder_.size() > next_superblock_.geometry.get_max_replica_bytes()) {
+    count_probe("store.checkpoint_compressed");
+    encoder_.compress_entries();
+  }
   for (const auto& [id, map] : state_.maps.get_maps()) {
     const auto overlay =
         map->is_removed ? nullptr : std::make_shared<OverlaySnapshot>(map->overlay);

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/arithmetic.h"
 #include "base/probe.h"
 
 namespace catena {
 namespace {
 
-constexpr std::size_t kMaxMetadataSize = 4 * kKiB;
+constexpr std::size_t kMaxMetadataSize = 32 * kKiB;
 constexpr std::size_t kMaxCommitStateSize = kKiB;
 // Of the 1 KiB per replica in a checkpoint slot, the rest is left for headers and for growth.
 constexpr std::size_t kStateSizePerReplica = 640;
@@ -29,6 +30,9 @@ BlockAllocator make_data_allocator(StoreState& state) {
         allocated.add(block.location);
       }
     }
+  }
+  for (const Location location : state.cache.get_borrowed_blocks()) {
+    allocated.add(location);
   }
   return {state.superblock.geometry.get_data_blocks(), std::move(allocated)};
 }
@@ -180,8 +184,16 @@ void DiskStore::set_listener(StoreListener* listener) {
 
 SpaceUsage DiskStore::get_space_usage() const {
   const StoreGeometry& geometry = state_->superblock.geometry;
-  return {geometry.capacity_blocks, geometry.withheld_blocks, state_->maps.get_used_blocks(),
-          state_->replicas.get_uncommitted_blocks() + waiting_blocks_, geometry.max_replica_count};
+  const std::uint64_t page_count = std::max(
+      state_->maps.count_overflow_pages(),
+      subtract_saturating(state_->cache.get_borrowed_blocks().size(), geometry.spare_blocks));
+  return {.capacity_blocks = geometry.capacity_blocks,
+          .withheld_blocks = geometry.withheld_blocks,
+          .used_blocks = state_->maps.get_used_blocks() + page_count,
+          .uncommitted_blocks = state_->replicas.get_uncommitted_blocks() + waiting_blocks_,
+          .max_replica_count = geometry.max_replica_count,
+          .record_bytes = state_->replicas.get_record_bytes() + waiting_record_bytes_,
+          .max_record_bytes = geometry.get_max_record_bytes()};
 }
 
 std::uint64_t DiskStore::get_used_blocks(VolumeId volume) const {
@@ -234,7 +246,9 @@ void DiskStore::append(VolumeId volume, const Record& record) {
                       sizeof(StoredRecordHeader) + (block_count * sizeof(StoredBlock))};
   scheduler_.record_request(volume, block_count);
   waiting_blocks_ += block_count;
+  waiting_record_bytes_ += get_record_entry_size(block_count);
   submit(volume, demand, [this, volume, record] {
+    waiting_record_bytes_ -= get_record_entry_size(record.blocks.get_block_count());
     waiting_blocks_ -= record.blocks.get_block_count();
     apply_append(volume, record);
   });
@@ -334,15 +348,27 @@ void DiskStore::make_progress() {
   if (!state_->io.get_failure()) {
     state_->maps.make_progress();
     journal_.make_progress(!backlog_.empty());
+    provide_page_locations();
     checkpoints_.make_progress();
     state_->cache.make_progress(checkpoints_.get_dirty_page_limit());
-    if (state_->cache.is_area_full() && state_->maps.is_busy()) {
-      state_->io.fail({ErrorCode::kNoSpace, fmt::format("block map area of {} pages is full",
-                                                        state_->superblock.geometry.page_blocks)});
-    }
   }
   run_backlog();
   notify_listener();
+}
+
+void DiskStore::provide_page_locations() {
+  PageCache& cache = state_->cache;
+  cache.adjust_borrowed_blocks(journal_.get_allocator(), state_->maps.is_overlay_full());
+  // Any other data block is released, and about to be free.
+  const std::uint64_t block_count = state_->maps.get_used_blocks() +
+                                    state_->replicas.get_uncommitted_blocks() +
+                                    cache.get_borrowed_blocks().size();
+  if (cache.is_area_full() && state_->maps.is_busy() &&
+      block_count >= state_->superblock.geometry.get_data_blocks()) {
+    state_->io.fail({ErrorCode::kNoSpace,
+                     fmt::format("block map area of {} pages is full, and so is the data area",
+                                 state_->superblock.geometry.page_blocks)});
+  }
 }
 
 void DiskStore::run_backlog() {

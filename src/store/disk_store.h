@@ -72,6 +72,7 @@ class DiskStore final : public Store {
 
   void start();
   void make_progress();
+  void provide_page_locations();
   void run_backlog();
   void notify_listener();
   [[nodiscard]] std::uint64_t get_occupied_blocks() const;
@@ -111,6 +112,7 @@ class DiskStore final : public Store {
   StoreListener* listener_ = nullptr;
   std::deque<Operation> backlog_;
   std::uint64_t waiting_blocks_ = 0;            // Of waiting appends and of unfinished installs.
+  std::uint64_t waiting_record_bytes_ = 0;      // Of waiting appends.
   absl::btree_set<VolumeId> waiting_replicas_;  // Whose creation waits.
   std::optional<std::uint64_t> recovery_end_;   // Log position after the groups that `start` wrote.
   bool has_released_space_ = false;

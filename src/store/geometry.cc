@@ -21,11 +21,9 @@ StoreGeometry add_metadata_areas(StoreGeometry geometry) {
   geometry.page_blocks = (data_blocks / 32) +
                          std::min(geometry.max_replica_count, kMinReplicaLimit) +
                          (2 * kMinPageBlocks);
-  const std::uint64_t replica_bytes = (geometry.max_replica_count * kKiB) + (16 * kKiB);
-  const std::uint64_t record_bytes = std::min<std::uint64_t>(data_blocks, 1U << 18U) * 96;
   const std::uint64_t map_bytes =
       (geometry.get_overlay_limit() * 24) + (geometry.page_blocks * 24) + (data_blocks / 8);
-  geometry.checkpoint_blocks = count_blocks(replica_bytes + record_bytes + map_bytes);
+  geometry.checkpoint_blocks = count_blocks(geometry.get_max_replica_bytes() + map_bytes);
   return geometry;
 }
 
@@ -94,6 +92,14 @@ Status StoreGeometry::validate() const {
 
 std::uint64_t StoreGeometry::get_overlay_limit() const {
   return std::min<std::uint64_t>(get_data_blocks(), 1U << 22U);
+}
+
+std::uint64_t StoreGeometry::get_max_record_bytes() const {
+  return std::min<std::uint64_t>(get_data_blocks(), 1U << 18U) * 96;
+}
+
+std::uint64_t StoreGeometry::get_max_replica_bytes() const {
+  return (max_replica_count * kKiB) + (16 * kKiB) + get_max_record_bytes();
 }
 
 std::uint64_t StoreGeometry::get_log_offset(std::uint64_t position) const {

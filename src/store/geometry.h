@@ -32,6 +32,10 @@ struct StoreGeometry {
   }
   // Returns the number of unmerged block map entries for which a checkpoint always has space.
   [[nodiscard]] std::uint64_t get_overlay_limit() const;
+  // The following return the bytes of a checkpoint slot that are meant for the uncommitted records,
+  // and for those together with the replicas' metadata and commit states.
+  [[nodiscard]] std::uint64_t get_max_record_bytes() const;
+  [[nodiscard]] std::uint64_t get_max_replica_bytes() const;
 
   // The following return byte offsets on the disk.
   [[nodiscard]] std::uint64_t get_log_offset(std::uint64_t position) const;

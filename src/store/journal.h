@@ -30,6 +30,7 @@ class Journal {
   [[nodiscard]] bool has_free_space(std::uint64_t block_count, std::size_t entry_size) const;
   // Allocates a location for a data block and adds the block to the open group.
   Location add_block(ByteSpan block, Temperature temperature);
+  BlockAllocator& get_allocator() { return allocator_; }
   GroupEncoder& get_open_group() { return entries_; }
   // Must follow the entries and the effects of each mutation.
   void finish_mutation();

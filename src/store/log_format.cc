@@ -1,5 +1,7 @@
 #include "store/log_format.h"
 
+#include <zlib.h>
+
 #include <algorithm>
 
 #include "base/checksum.h"
@@ -35,6 +37,16 @@ void EntryEncoder::add_record(VolumeId volume, const StoredRecord& record) {
 void EntryEncoder::splice(EntryEncoder& other) {
   bytes_.append(other.bytes_);
   other.bytes_.clear();
+}
+
+void EntryEncoder::compress_entries() {
+  const std::string entries = std::exchange(bytes_, {});
+  uLongf size = compressBound(entries.size());
+  std::vector<Bytef> payload(size);
+  const int result = compress(payload.data(), &size, reinterpret_cast<const Bytef*>(entries.data()),
+                              entries.size());
+  CATENA_CHECK(result == Z_OK, "compress returned {} for size={}", result, entries.size());
+  add_entry(EntryType::kCompressed, entries.size(), std::as_bytes(std::span(payload).first(size)));
 }
 
 void GroupEncoder::add_commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
@@ -75,6 +87,19 @@ Status parse_entries(Buffer bytes, absl::FunctionRef<bool(LogEntry&)> handle_ent
     }
   }
   return {};
+}
+
+std::optional<Buffer> decompress_entries(const LogEntry& entry) {
+  constexpr std::uint64_t kMaxDeflateRatio = 1032;
+  if (entry.key == 0 || entry.key > entry.payload.size() * kMaxDeflateRatio) {
+    return std::nullopt;
+  }
+  const Buffer entries = Buffer::allocate(entry.key);
+  uLongf size = entries.size();
+  const int result =
+      uncompress(reinterpret_cast<Bytef*>(entries.data()), &size,
+                 reinterpret_cast<const Bytef*>(entry.payload.data()), entry.payload.size());
+  return result == Z_OK && size == entries.size() ? std::optional(entries) : std::nullopt;
 }
 
 std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t data_blocks) {

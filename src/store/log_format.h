@@ -32,7 +32,9 @@ enum class EntryType : std::uint32_t {
   kSweepPending,
   // The following occur anywhere.
   kAppend,
-  kPadding,  // Only in checkpoints.
+  // The following occur only in checkpoints.
+  kPadding,
+  kCompressed,
 };
 
 struct EntryHeader {
@@ -91,6 +93,11 @@ struct GroupHeader {
 static_assert(sizeof(EntryHeader) == 16 && sizeof(StoredRecordHeader) == 64 &&
               sizeof(GroupHeader) == 64);
 
+// Returns the size of the entry of a record with `block_count` data blocks.
+constexpr std::size_t get_record_entry_size(std::size_t block_count) {
+  return sizeof(EntryHeader) + sizeof(StoredRecordHeader) + (block_count * sizeof(StoredBlock));
+}
+
 class EntryEncoder {
  public:
   void add_entry(EntryType type, std::uint64_t key, ByteSpan first = {}, ByteSpan second = {});
@@ -99,6 +106,8 @@ class EntryEncoder {
   void reserve(std::size_t size) { bytes_.reserve(size); }
   // Moves the entries of `other` to the end of this encoder.
   void splice(EntryEncoder& other);
+  // Replaces all entries by one of type kCompressed.
+  void compress_entries();
   void erase_prefix(std::size_t size) { bytes_.erase(0, size); }
 
   [[nodiscard]] std::span<std::byte> get_bytes() {
@@ -157,6 +166,7 @@ std::optional<std::vector<Value>> decode_array(Buffer payload) {
   return payload.empty() ? std::optional(std::move(values)) : std::nullopt;
 }
 
+std::optional<Buffer> decompress_entries(const LogEntry& entry);
 std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t data_blocks);
 std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uint64_t data_blocks);
 // Returns the data blocks that were written together with a group.

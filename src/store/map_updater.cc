@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.h"
 #include "base/probe.h"
 #include "store/overlay_snapshot.h"
 
@@ -16,6 +17,14 @@ constexpr std::size_t kMaxMergeBatchPages = 16;
 constexpr std::size_t kCreditPerEntry = 2;
 constexpr std::size_t kMaxLoadCredit = 4096;
 constexpr std::size_t kStepsPerIteration = 512;  // About 100 microseconds.
+// The most space in the pages of a complete map per data block, in entries. Two neighbours that
+// can_join and can_compact leave alone have at least 179 entries, of which 83 are data. The page
+// area has one page per 32 blocks, so a fifth of it remains for excess pages.
+constexpr std::uint64_t kMaxEntrySlotsPerBlock = 5;
+constexpr std::uint64_t kExcessPageDivisor = 5;
+// A checkpoint slot has 24 bytes per overlay entry of 20, and a page needs 24.
+constexpr std::uint64_t kOverlayEntriesPerOverflowPage = 8;
+constexpr std::uint64_t kMaxUsedPercentWithOverflow = 90;
 
 void summarize_page(PageSummary& summary) {
   const std::vector<MapEntry>& entries = summary.cached->entries;
@@ -43,6 +52,7 @@ MapUpdater::MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases,
       cache_(cache),
       releases_(releases),
       max_page_entries_(options.max_page_entries),
+      geometry_(geometry),
       policy_(io, cache, geometry, options.blocks_per_deferred_entry),
       mapped_(geometry.get_data_blocks(), releases) {
   cache_.set_load_handler([this](BlockMap& map, Page page) { handle_page_load(map, page); });
@@ -243,6 +253,8 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
     split_page(map, page, index);
   } else if (entries.size() < previous_count || entries.empty()) {
     check_density(map, page);
+  } else {
+    update_excess_pages(map);
   }
 }
 
@@ -266,7 +278,15 @@ void MapUpdater::split_page(BlockMap& map, Page page, std::size_t changed_index)
   }
 }
 
+void MapUpdater::update_excess_pages(BlockMap& map) {
+  const std::uint64_t merged_blocks = map.used_blocks - map.overlay_data_count;
+  const std::uint64_t count = subtract_saturating(
+      map.pages.size(), (merged_blocks * kMaxEntrySlotsPerBlock / max_page_entries_) + 1);
+  excess_page_count_ += count - std::exchange(map.excess_page_count, count);
+}
+
 void MapUpdater::check_density(BlockMap& map, Page page) {
+  update_excess_pages(map);
   const auto next = std::next(page);
   if (can_join(map, page) || can_compact(map, page->second) || page->second.entry_count == 0) {
     map.sparse_pages.insert(page->first);
@@ -283,13 +303,13 @@ bool MapUpdater::can_join(const BlockMap& map, Page right) const {
     return false;
   }
   const PageSummary& left = std::prev(right)->second;
-  return std::size_t{left.entry_count} + right->second.entry_count <= max_page_entries_ * 2 / 3 &&
+  return std::size_t{left.entry_count} + right->second.entry_count <= max_page_entries_ * 7 / 8 &&
          !left.is_damaged && !right->second.is_damaged;
 }
 
 bool MapUpdater::can_compact(const BlockMap& map, const PageSummary& summary) const {
   return map.is_complete && !summary.is_damaged &&
-         std::cmp_greater(summary.count_excess_tombstones(), max_page_entries_ / 12);
+         std::cmp_greater(summary.count_excess_tombstones(), max_page_entries_ / 32);
 }
 
 // Returns false if work remains that no page load will resume.
@@ -473,10 +493,18 @@ void MapUpdater::join_pages(BlockMap& map, Page right) {
   check_density(map, std::prev(map.pages.erase(right)));
 }
 
-// Only the tombstones of an incomplete map can outgrow its share of the page area.
-bool MapUpdater::has_space(const BlockMap& map) const {
-  const std::uint64_t share = (map.used_blocks * 6 / max_page_entries_) + 1;
-  return map.is_complete || map.pages.size() <= share || !cache_.is_area_nearly_full();
+// Excess pages last only where tombstones cannot merge: in an incomplete map or between lost
+// entries.
+bool MapUpdater::has_space(const BlockMap& map) {
+  const std::uint64_t count = count_overflow_pages();
+  return map.excess_page_count == 0 || count == 0 ||
+         (count < geometry_.get_overlay_limit() / kOverlayEntriesPerOverflowPage &&
+          (get_used_blocks() + count) * 100 <
+              geometry_.capacity_blocks * kMaxUsedPercentWithOverflow);
+}
+
+std::uint64_t MapUpdater::count_overflow_pages() const {
+  return subtract_saturating(excess_page_count_, geometry_.page_blocks / kExcessPageDivisor);
 }
 
 // Frees the only page of a map that has no entries.

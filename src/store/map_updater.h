@@ -57,8 +57,10 @@ class MapUpdater {
   // Returns the damaged pages that were found since the previous call. Each is dropped once the
   // overlay covers its range.
   std::vector<DamagedPage> take_damaged_pages() { return std::exchange(damaged_pages_, {}); }
+  // Returns the excess pages for which the page area has no reserve, so that they need data blocks.
+  [[nodiscard]] std::uint64_t count_overflow_pages() const;
   // See Store::has_map_space.
-  [[nodiscard]] bool has_space(const BlockMap& map) const;
+  [[nodiscard]] bool has_space(const BlockMap& map);
   // Returns whether background work has lowered the used blocks since the previous call.
   bool take_background_release() { return std::exchange(has_background_release_, false); }
 
@@ -73,6 +75,7 @@ class MapUpdater {
   Page find_or_create_page(BlockMap& map, std::uint64_t block);
   void apply_to_page(BlockMap& map, Page page, const MapEntry& entry);
   void split_page(BlockMap& map, Page page, std::size_t changed_index);
+  void update_excess_pages(BlockMap& map);
   void check_density(BlockMap& map, Page page);
   [[nodiscard]] bool can_join(const BlockMap& map, Page right) const;
   [[nodiscard]] bool can_compact(const BlockMap& map, const PageSummary& summary) const;
@@ -96,6 +99,8 @@ class MapUpdater {
   PageCache& cache_;
   ReleaseQueue& releases_;
   std::size_t max_page_entries_;
+  StoreGeometry geometry_;
+  std::uint64_t excess_page_count_ = 0;  // Of all maps.
   MergePolicy policy_;
   MappedBlocks mapped_;
   MapRegistry maps_;

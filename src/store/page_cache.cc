@@ -16,6 +16,7 @@ constexpr unsigned kMaxWriteBatches = 2;
 constexpr std::size_t kMaxEvictionSteps = 1024;  // In one iteration of the loop.
 constexpr std::size_t kMaxFreeSteps = 2048;      // The same.
 constexpr std::uint64_t kMaxPagesPerChange = 2;  // A split dirties two pages.
+constexpr std::uint64_t kMaxMarginPages = 16384;
 
 std::optional<std::vector<MapEntry>> decode_page(const Buffer& block, const PageSummary& summary,
                                                  Interval range, std::uint64_t data_blocks) {
@@ -49,8 +50,34 @@ PageCache::~PageCache() {
   }
 }
 
-void PageCache::start_allocating(ReferenceCounts used_locations) {
+void PageCache::start_allocating(ReferenceCounts used_locations,
+                                 absl::btree_set<Location> borrowed_blocks) {
   allocator_.emplace(geometry_.page_blocks, std::move(used_locations));
+  borrowed_blocks_ = std::move(borrowed_blocks);
+}
+
+void PageCache::adjust_borrowed_blocks(BlockAllocator& data_allocator, bool is_urgent) {
+  const std::uint64_t margin =
+      std::clamp(geometry_.page_blocks / 32, 2 * kMaxPagesPerChange, kMaxMarginPages);
+  const std::uint64_t pending_count =
+      is_urgent ? 0 : replaced_locations_.size() + retiring_locations_.size();
+  while (count_available_locations() + pending_count < margin &&
+         data_allocator.get_free_count() != 0) {
+    io_.request_progress_after_poll();
+    const Location block = data_allocator.allocate();
+    if (geometry_.page_blocks + block >= kNoLocation) {  // Only near the maximum capacity.
+      data_allocator.free(block);
+      return;
+    }
+    count_probe("store.data_block_borrowed");
+    borrowed_blocks_.insert(block);
+    free_borrowed_blocks_.push_back(block);
+  }
+  for (; !free_borrowed_blocks_.empty() && count_available_locations() > margin;
+       free_borrowed_blocks_.pop_back()) {
+    data_allocator.free(free_borrowed_blocks_.back());
+    borrowed_blocks_.erase(free_borrowed_blocks_.back());
+  }
 }
 
 void PageCache::fetch(BlockMap& map, const PageKeys& keys, FetchCallback callback) {
@@ -88,7 +115,7 @@ void PageCache::fetch(BlockMap& map, const PageKeys& keys, FetchCallback callbac
 }
 
 bool PageCache::can_modify_pages() const {
-  return dirty_.size() <= max_page_count_ && count_available_locations() >= kMaxPagesPerChange;
+  return dirty_.size() <= max_page_count_ && has_free_locations();
 }
 
 void PageCache::create_page(BlockMap& map, Page page) {
@@ -127,17 +154,16 @@ bool PageCache::needs_checkpoint() const {
 }
 
 std::uint64_t PageCache::count_map_pages() const {
-  return geometry_.page_blocks - replaced_locations_.size() - retiring_locations_.size() -
-         count_available_locations();
+  return geometry_.page_blocks + borrowed_blocks_.size() - replaced_locations_.size() -
+         retiring_locations_.size() - count_available_locations();
 }
 
-bool PageCache::is_area_nearly_full() const {
-  return geometry_.page_blocks - count_map_pages() < geometry_.page_blocks / 8;
+bool PageCache::has_free_locations() const {
+  return count_available_locations() >= kMaxPagesPerChange;
 }
 
 bool PageCache::is_area_full() const {
-  return replaced_locations_.empty() && retiring_locations_.empty() &&
-         count_available_locations() < kMaxPagesPerChange;
+  return replaced_locations_.empty() && retiring_locations_.empty() && !has_free_locations();
 }
 
 void PageCache::advance_generation() {
@@ -157,7 +183,7 @@ void PageCache::free_retired_locations(std::size_t max_count) {
     return;
   }
   for (; max_count != 0 && !retiring_locations_.empty(); --max_count) {
-    allocator_->free(retiring_locations_.back());
+    free_location(retiring_locations_.back());
     retiring_locations_.pop_back();
   }
   if (retiring_locations_.empty()) {
@@ -190,6 +216,23 @@ void PageCache::add_page(BlockMap& map, Page page, State state) {
   page->second.cached = &cached;
 }
 
+Location PageCache::allocate_location() {
+  if (allocator_->get_free_count() != 0) {
+    return allocator_->allocate();
+  }
+  const Location block = free_borrowed_blocks_.back();
+  free_borrowed_blocks_.pop_back();
+  return geometry_.page_blocks + block;
+}
+
+void PageCache::free_location(Location location) {
+  if (location < geometry_.page_blocks) {
+    allocator_->free(location);
+  } else {
+    free_borrowed_blocks_.push_back(location - geometry_.page_blocks);
+  }
+}
+
 void PageCache::release_location(PageSummary& summary) {
   const Location location = std::exchange(summary.stored.location, kNoLocation);
   if (location == kNoLocation) {
@@ -198,7 +241,7 @@ void PageCache::release_location(PageSummary& summary) {
   const bool is_being_written =
       summary.cached != nullptr && summary.cached->state == State::kWriting;
   if (summary.write_generation == generation_ && !is_being_written) {
-    allocator_->free(location);
+    free_location(location);
   } else {
     replaced_locations_.push_back(location);
   }
@@ -276,7 +319,7 @@ void PageCache::write_dirty_pages() {
   for (auto& [page, location] : batch) {
     CachedPage& cached = *page;
     PageSummary& summary = cached.map->pages.at(cached.first_block);
-    location = allocator_->allocate();
+    location = allocate_location();
     const ByteSpan block = runs_.add_block(location, std::as_bytes(std::span(cached.entries)));
     summary.stored = {location, compute_crc32c(block)};
     summary.write_generation = generation_;
@@ -320,7 +363,7 @@ std::uint64_t PageCache::get_page_limit() const {
 
 // Returns the free locations that remain after each dirty page has received one.
 std::uint64_t PageCache::count_available_locations() const {
-  return allocator_->get_free_count() - dirty_.size();
+  return allocator_->get_free_count() + free_borrowed_blocks_.size() - dirty_.size();
 }
 
 }  // namespace catena

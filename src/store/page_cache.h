@@ -16,6 +16,9 @@ namespace catena {
 
 // Loads, writes and evicts the pages of all block maps. A page is never overwritten in place: its
 // old location stays intact while the latest checkpoint refers to it.
+//
+// If the page area runs out, the cache borrows blocks of the data area, which follows it on the
+// disk: the page location page_blocks + n is the data location n.
 class PageCache {
  public:
   using Page = BlockMap::Directory::iterator;
@@ -38,8 +41,14 @@ class PageCache {
   [[nodiscard]] std::uint64_t count_map_pages() const;
   [[nodiscard]] std::uint64_t get_page_count() const { return clean_.size() + dirty_.size(); }
   void release_spare_memory() { runs_.release_spare_memory(); }
-  // Ends recovery. `used_locations` holds the locations of all pages.
-  void start_allocating(ReferenceCounts used_locations);
+  // Ends recovery. The arguments hold the locations of all pages in the page and the data area.
+  void start_allocating(ReferenceCounts used_locations, absl::btree_set<Location> borrowed_blocks);
+  // Borrows blocks from `data_allocator` or returns them, to keep a margin of locations without a
+  // current page. If `is_urgent`, no checkpoint can free a location, so only free ones count.
+  void adjust_borrowed_blocks(BlockAllocator& data_allocator, bool is_urgent);
+  [[nodiscard]] const absl::btree_set<Location>& get_borrowed_blocks() const {
+    return borrowed_blocks_;
+  }
 
   // Loads the pages with the given first blocks, of which at least one is neither loaded nor
   // damaged. They stay in memory as long as the pins that `callback` receives.
@@ -59,7 +68,7 @@ class PageCache {
 
   // Returns whether a checkpoint should run to free the locations of replaced pages.
   [[nodiscard]] bool needs_checkpoint() const;
-  [[nodiscard]] bool is_area_nearly_full() const;
+  [[nodiscard]] bool has_free_locations() const;
   [[nodiscard]] bool is_area_full() const;
   // Declares that a new checkpoint refers to the current pages.
   void advance_generation();
@@ -72,6 +81,8 @@ class PageCache {
   PageList& get_list(CachedPage::State state);
   void set_state(CachedPage& page, CachedPage::State state);
   void add_page(BlockMap& map, Page page, CachedPage::State state);
+  Location allocate_location();
+  void free_location(Location location);
   void release_location(PageSummary& summary);
   void read_adjacent_pages(Location location, std::vector<CachedPage*> pages);
   void read_page(CachedPage& cached, int attempt);
@@ -93,8 +104,10 @@ class PageCache {
   PageList dirty_;  // Oldest first.
   PageList busy_;   // Loading or being written.
   std::optional<BlockAllocator> allocator_;
-  std::vector<Location> replaced_locations_;  // The newest checkpoint may refer to these.
-  std::vector<Location> retiring_locations_;  // Free once the newest checkpoint is durable.
+  absl::btree_set<Location> borrowed_blocks_;   // Data locations.
+  std::vector<Location> free_borrowed_blocks_;  // The same.
+  std::vector<Location> replaced_locations_;    // The newest checkpoint may refer to these.
+  std::vector<Location> retiring_locations_;    // Free once the newest checkpoint is durable.
   bool is_checkpoint_durable_ = false;
   std::uint32_t generation_ = 1;
   RunBuilder runs_;

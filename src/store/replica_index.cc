@@ -26,6 +26,7 @@ void ReplicaIndex::remove(VolumeId volume) {
 
 void ReplicaIndex::append(StoredReplica& replica, StoredRecord record) {
   uncommitted_blocks_ += record.blocks.size();
+  record_bytes_ += get_record_entry_size(record.blocks.size());
   replica.uncommitted_records.push_back(std::move(record));
 }
 
@@ -35,6 +36,7 @@ std::size_t ReplicaIndex::commit(StoredReplica& replica, LogIndex index, ByteSpa
        !records.empty() && records.front().header.index <= index; records.pop_front()) {
     replica.map->is_complete &= records.front().header.index == replica.commit_index + 1;
     replica.commit_index = records.front().header.index;
+    record_bytes_ -= get_record_entry_size(records.front().blocks.size());
     entry_count += apply_record(*replica.map, records.front());
   }
   replica.map->is_complete &= replica.commit_index == index;
@@ -47,6 +49,7 @@ void ReplicaIndex::discard_records(StoredReplica& replica, LogIndex first_index)
   for (auto& records = replica.uncommitted_records;
        !records.empty() && records.back().header.index >= first_index; records.pop_back()) {
     uncommitted_blocks_ -= records.back().blocks.size();
+    record_bytes_ -= get_record_entry_size(records.back().blocks.size());
     for (const StoredBlock& block : records.back().blocks) {
       releases_.release(block.location);
     }

@@ -31,6 +31,8 @@ class ReplicaIndex {
   [[nodiscard]] StoredReplica* find(VolumeId volume) const;
   [[nodiscard]] const Replicas& get_replicas() const { return replicas_; }
   [[nodiscard]] std::uint64_t get_uncommitted_blocks() const { return uncommitted_blocks_; }
+  // Returns the total size of the log entries of the uncommitted records.
+  [[nodiscard]] std::uint64_t get_record_bytes() const { return record_bytes_; }
   // Returns the total size of metadata and commit states.
   [[nodiscard]] std::uint64_t get_state_size() const { return state_size_; }
 
@@ -54,6 +56,7 @@ class ReplicaIndex {
   ReleaseQueue& releases_;
   Replicas replicas_;
   std::uint64_t uncommitted_blocks_ = 0;
+  std::uint64_t record_bytes_ = 0;
   std::uint64_t state_size_ = 0;
 };
 

@@ -111,7 +111,8 @@ struct ReadResult {
 
 struct SpaceUsage {
   // Live data may fill `capacity_blocks`. The store has `withheld_blocks` more for data, so that
-  // overwrites and reconciliation work when it is full. Metadata is outside both.
+  // overwrites and reconciliation work when it is full. Metadata is outside both, except
+  // for map pages that may not fit into their area, which count as used.
   std::uint64_t capacity_blocks = 0;
   std::uint64_t withheld_blocks = 0;
   // Blocks that committed data occupies. Exact when the store is idle; under load it may still
@@ -119,6 +120,10 @@ struct SpaceUsage {
   std::uint64_t used_blocks = 0;
   std::uint64_t uncommitted_blocks = 0;  // Blocks of uncommitted records and unfinished installs.
   std::uint64_t max_replica_count = 0;
+  // The size of the uncommitted records without their data, and the space that a checkpoint has
+  // for them.
+  std::uint64_t record_bytes = 0;
+  std::uint64_t max_record_bytes = 0;
 };
 
 class StoreListener {
@@ -143,8 +148,9 @@ class StoreListener {
 // that follow. Mutations without a sync are made durable with the next group commit, or within
 // about a second.
 //
-// The caller keeps used_blocks + uncommitted_blocks within capacity_blocks + withheld_blocks. The
-// store then never fails or blocks indefinitely for lack of space.
+// The caller keeps used_blocks + uncommitted_blocks within capacity_blocks + withheld_blocks, and
+// record_bytes within max_record_bytes. The store then never fails or blocks indefinitely for lack
+// of space.
 //
 // Callbacks never run from inside a call. They also run if the replica was removed meanwhile,
 // possibly with kNotFound.
@@ -166,11 +172,12 @@ class Store {
   [[nodiscard]] virtual std::uint64_t get_used_blocks(VolumeId volume) const = 0;
   // Returns whether the metadata area can hold one more replica.
   [[nodiscard]] virtual bool can_add_replica() const = 0;
-  // Returns false if the replica is not complete and its tombstones are about to exhaust the
-  // metadata area. The caller then adds no record or extent to it.
+  // Returns false if the replica has more tombstones than its share, and the space for such excess
+  // is used up. If it is incomplete or has lost blocks, the caller then adds no record to it, and
+  // no extent except for a repair.
   [[nodiscard]] virtual bool has_map_space(VolumeId volume) const = 0;
 
-  // Replaces the replica's metadata (at most 4 KiB), and creates an empty replica if none exists.
+  // Replaces the replica's metadata (at most 32 KiB), and creates an empty replica if none exists.
   // Volume 0 is an ordinary replica to the store; the server keeps its own metadata there.
   virtual void set_metadata(VolumeId volume, std::string metadata) = 0;
   // Deletes the replica and frees its space. It may be created again at once.

@@ -1,4 +1,4 @@
-"""Writes and trims exhaust a metadata area of stores that are not full."""
+"""No writes and trims exhaust a metadata area. A store that they failed under 0.2.0 opens."""
 import os
 import random
 import time
@@ -6,7 +6,8 @@ import time
 import nbd
 import pytest
 
-from harness import BLOCK_SIZE, IO_TIMEOUT, require_condition, wait_until
+from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_PREVIOUS_BINARY, IO_TIMEOUT, make_block,
+                     require_condition, wait_until)
 
 CAPACITY_BLOCKS = 1024 * 256  # 1 GiB.
 STRIPE_BLOCKS = 204  # A sequential write fills one map page with this many entries.
@@ -46,13 +47,27 @@ def find_store_failures(cluster):
             or "its slot" in line]
 
 
-@pytest.mark.parametrize("single_trim_count", [0, 17], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
-def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count):
-    """With single_trim_count=17 each map page keeps 69 entries for 26 blocks, so it is neither
-    joined nor compacted. The map area has one page per 32 blocks. Both cases leave the same
-    data."""
-    cluster = start_cluster(capacity="1G")
+def upgrade_failed_stores(cluster):
+    """Restarts a cluster of the previous release with the current one, and clears its logs."""
+    require_condition(find_store_failures(cluster), "no store of the previous release failed")
+    cluster.kill()
+    for path in cluster.directory.rglob("storage-*.log"):
+        path.write_text("")
+    cluster.restart_with_binary(CATENA_BINARY)
+
+
+def parametrize_cases(name, control_value, trigger_value):
+    return pytest.mark.parametrize(f"{name}, binary", [
+        pytest.param(control_value, CATENA_BINARY, id="control"),
+        pytest.param(trigger_value, CATENA_BINARY, id="trigger"),
+        pytest.param(trigger_value, CATENA_PREVIOUS_BINARY, id="upgrade")])
+
+
+@parametrize_cases("single_trim_count", 0, 17)
+def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, binary):
+    """With single_trim_count=17 each map page keeps 69 entries for 26 blocks unless it is joined
+    or compacted. The map area has one page per 32 blocks. All cases leave the same data."""
+    cluster = start_cluster(capacity="1G", binary=binary)
     cluster.run_command("volume", "create", "bystander", "--size", "16M")
     cluster.run_command("volume", "create", "v", "--size", "20G")
     expected_content = os.urandom(16 * BLOCK_SIZE)
@@ -80,6 +95,12 @@ def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count):
     used_percent = first_stripe * KEPT_BLOCKS_PER_STRIPE * 100 // CAPACITY_BLOCKS
     print(f"is_stalled={is_stalled} used_percent={used_percent}")
 
+    if binary == CATENA_PREVIOUS_BINARY:
+        upgrade_failed_stores(cluster)
+        bystander, client = cluster.connect_client("bystander"), cluster.connect_client("v")
+        for index in range(first_stripe):
+            assert client.read_data(index * STRIPE_BLOCKS) == stripe.to_bytearray()[:BLOCK_SIZE]
+        is_stalled = not client.wait_for_reply(client.start_write(make_block("A"), 1), IO_TIMEOUT)
     if is_stalled:  # A restart is the documented remedy for a failed store.
         servers = ["storage-1", "storage-2", "storage-3"]
         cluster.run_process("volume", "delete", "v", "--force")
@@ -94,12 +115,10 @@ def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count):
     assert not is_stalled, f"I/O stalled at used_percent={used_percent}:\n{failures}"
 
 
-@pytest.mark.parametrize("is_partial", [False, True], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
-def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_partial):
-    """A replica that catches up may take 7/8 of the map area, but the data of the other replicas
-    needs more than the remaining 1/8."""
-    cluster = start_cluster(capacity="256M", settings=["failure_timeout=3s"])
+@parametrize_cases("is_partial", False, True)
+def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_partial, binary):
+    """A replica that catches up must leave enough of the map area for the data of the others."""
+    cluster = start_cluster(capacity="256M", settings=["failure_timeout=3s"], binary=binary)
     cluster.run_command("volume", "create", "trimmed", "--size", "20G")
     cluster.run_command("volume", "create", "written", "--size", "1G")
     trimmed, written = cluster.connect_client("trimmed"), cluster.connect_client("written")
@@ -118,17 +137,21 @@ def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_parti
     data = nbd.Buffer.from_bytearray(bytearray(os.urandom(BLOCK_SIZE)))
     run_requests(written, (lambda: written.handle.aio_pwrite(data, block * BLOCK_SIZE)
                            for block in random.sample(range(262_144), 50_000)))
+    cluster.run_command("recovery", "set", "recovery.server_bandwidth", "100M")
+    if binary == CATENA_PREVIOUS_BINARY:
+        upgrade_failed_stores(cluster)
     cluster.kill("storage-3")
     cluster.run_process("dev", "start", "--dir", cluster.directory, "storage-3")
     assert find_store_failures(cluster) == []
+    assert cluster.wait_for_health(), cluster.run_process("status").stdout
+    assert find_store_failures(cluster) == []
 
 
-@pytest.mark.parametrize("trims_per_volume", [16, 256], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
-def test_uncommitted_trims_do_not_fail_stores(start_cluster, trims_per_volume):
-    """Trims need no space credit, so those of stalled chains outgrow the checkpoint slot."""
+@parametrize_cases("trims_per_volume", 16, 256)
+def test_uncommitted_trims_do_not_fail_stores(start_cluster, trims_per_volume, binary):
+    """Trims need no space credit, but those of stalled chains must fit into a checkpoint."""
     volume_count = 480
-    cluster = start_cluster(capacity="64M")
+    cluster = start_cluster(capacity="64M", binary=binary)
     cluster.run_command("volume", "create", "v", "--size", "1G", "--count", volume_count)
     require_condition(cluster.wait_for_health(), "the cluster is not healthy")
     clients = [cluster.connect_client(f"v{index}") for index in range(volume_count)]
@@ -148,9 +171,14 @@ def test_uncommitted_trims_do_not_fail_stores(start_cluster, trims_per_volume):
     time.sleep(3)
     cluster.start(*config_nodes, "storage-3")
     time.sleep(5)
+    if binary == CATENA_PREVIOUS_BINARY:
+        upgrade_failed_stores(cluster)
     if failures := find_store_failures(cluster):
         cluster.kill("storage-1", "storage-2")
         cluster.run_process("dev", "start", "--dir", cluster.directory, "storage-1", "storage-2")
         time.sleep(5)
     assert failures == [], (f"after a restart: {find_store_failures(cluster)}\n"
                             f"{cluster.run_process('status').stdout}")
+    assert cluster.wait_for_health(), cluster.run_process("status").stdout
+    for index in range(volume_count):
+        assert cluster.connect_client(f"v{index}").read_data(0) == make_block("A")

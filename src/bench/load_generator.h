@@ -43,7 +43,7 @@ class LoadGenerator {
   // Overwrites each block of the working set once, in random order.
   Failures age();
   // The report counts its times from `origin`, which must not be in the future.
-  Status start_load(const Workload& workload, TimePoint origin = std::chrono::steady_clock::now());
+  Status start_load(const Workload& workload, TimePoint origin = BootClock::now());
   // Stops the arrivals and waits for the outstanding requests.
   Report stop_load();
   // Reads and checks every block that was written or trimmed.

@@ -58,7 +58,7 @@ struct Report {
   [[nodiscard]] Statistics sum_windows(std::optional<std::uint32_t> group = std::nullopt,
                                        Duration begin = 0s, Duration end = Duration::max()) const;
 
-  TimePoint start_time;  // On std::chrono::steady_clock.
+  TimePoint start_time;  // On BootClock.
   Duration duration{};   // During which requests arrived.
   Duration window = 1s;
   // Indexed by group, then by the window in which a request arrived.

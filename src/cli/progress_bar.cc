@@ -18,7 +18,7 @@ void ProgressBar::set_fraction(double fraction) {
     return;
   }
   fraction = std::clamp(fraction, 0.0, 1.0);
-  const double elapsed_seconds = to_seconds(std::chrono::steady_clock::now() - start_time_);
+  const double elapsed_seconds = to_seconds(BootClock::now() - start_time_);
   const double byte_count = fraction * static_cast<double>(total_bytes_);
   std::string estimate;
   if (fraction > 0 && fraction < 1) {

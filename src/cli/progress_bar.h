@@ -22,7 +22,7 @@ class ProgressBar {
   std::uint64_t total_bytes_;
   bool is_visible_;
   bool is_drawn_ = false;
-  TimePoint start_time_ = std::chrono::steady_clock::now();
+  TimePoint start_time_ = BootClock::now();
 };
 
 }  // namespace catena

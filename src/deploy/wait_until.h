@@ -10,9 +10,9 @@ namespace catena {
 
 // Blocks the thread until `condition` holds. Returns false if it does not within `timeout`.
 inline bool wait_until(const std::function<bool()>& condition, Duration timeout) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
+  const TimePoint deadline = BootClock::now() + timeout;
   for (Duration delay = 2ms; !condition(); delay = std::min<Duration>(2 * delay, 50ms)) {
-    if (std::chrono::steady_clock::now() >= deadline) {
+    if (BootClock::now() >= deadline) {
       return false;
     }
     std::this_thread::sleep_for(delay);

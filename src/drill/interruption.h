@@ -16,6 +16,6 @@ Status wait_for_condition(const std::function<bool()>& condition, Duration timeo
                           std::string_view description);
 Status wait_for_duration(Duration duration);
 
-inline TimePoint get_time() { return std::chrono::steady_clock::now(); }
+inline TimePoint get_time() { return BootClock::now(); }
 
 }  // namespace catena::drill

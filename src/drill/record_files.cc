@@ -149,7 +149,7 @@ Status load_run_file(const std::filesystem::path& path, RunFiles& files) {
 Origin get_origin() {
   const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
   const auto seconds = std::chrono::floor<std::chrono::seconds>(wall_time);
-  return {seconds.count(), std::chrono::steady_clock::now() - (wall_time - seconds)};
+  return {seconds.count(), BootClock::now() - (wall_time - seconds)};
 }
 
 }  // namespace catena::drill

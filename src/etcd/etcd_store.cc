@@ -19,7 +19,7 @@
 namespace catena {
 namespace {
 
-using Clock = std::chrono::steady_clock;
+using Clock = BootClock;
 
 constexpr Duration kRenewInterval = 250ms;
 // How long the leader key must be unchanged, and the leader silent, before a replica campaigns.

@@ -143,7 +143,7 @@ void UringLoop::handle_signal(int signal_number, Callback callback) {
   });
 }
 
-TimePoint UringLoop::get_time() const { return std::chrono::steady_clock::now(); }
+TimePoint UringLoop::get_time() const { return BootClock::now(); }
 
 TimerId UringLoop::start_timer(Duration delay, Callback callback) {
   const TimePoint now = get_time();

@@ -1,0 +1,81 @@
+"""A server whose host was suspended answers no read from a lease that has expired meanwhile."""
+import struct
+import subprocess
+import time
+
+import nbd
+import pytest
+from harness import BLOCK_SIZE, IO_TIMEOUT, make_block, require_condition
+from packet_filter import end_partition, list_hosts, start_partition
+
+# Subtracts the nanoseconds in the file OFFSET_PATH from each clock whose bit is in CLOCK_MASK.
+CLOCK_LIBRARY = """
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+extern "C" int clock_gettime(clockid_t clock, timespec* time) {
+  static const auto* offset = static_cast<volatile long*>(
+      mmap(nullptr, sizeof(long), PROT_READ, MAP_SHARED, open(OFFSET_PATH, O_RDONLY), 0));
+  const long result = syscall(SYS_clock_gettime, clock, time);
+  if (result == 0 && clock >= 0 && (CLOCK_MASK >> clock & 1)) {
+    const long nanoseconds = time->tv_sec * 1'000'000'000 + time->tv_nsec - *offset;
+    *time = {nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000};
+  }
+  return result;
+}
+"""
+
+
+def restart_with_clock_offset(cluster, nodes, clocks, directory):
+    """Returns the file with the offset by which `clocks` are behind in `nodes`."""
+    offset_path, library_path = directory / "offset", directory / "clock.so"
+    offset_path.write_bytes(bytes(8))
+    subprocess.run(["g++", "-shared", "-fPIC", f'-DOFFSET_PATH="{offset_path}"',
+                    f"-DCLOCK_MASK={sum(1 << clock for clock in clocks)}", "-o", library_path,
+                    "-x", "c++", "-"], input=CLOCK_LIBRARY, text=True, check=True)
+    cluster.stop(*nodes)
+    cluster.environment["LD_PRELOAD"] = str(library_path)
+    cluster.start(*nodes)
+    del cluster.environment["LD_PRELOAD"]
+    require_condition(cluster.wait_for_health(), "not healthy after the restart")
+    for node in nodes:
+        with open(f"/proc/{cluster.get_node(node)['pid']}/maps") as mappings:
+            require_condition("clock.so" in mappings.read(), f"node={node} has its own clock")
+    return offset_path
+
+
+@pytest.mark.parametrize(
+    "stopped_clocks", [[], [time.CLOCK_MONOTONIC], [time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME]],
+    ids=["control_process_pause", "host_suspension", "hypervisor_pause"])
+@pytest.mark.open_bug("hypervisor_pause")
+def test_removed_server_answers_no_read_after_suspension(start_cluster, tmp_path, stopped_clocks):
+    """The tail and a gateway are suspended together, and resume before their network does."""
+    cluster = start_cluster(settings=["lease_duration=5s"])
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    suspended_nodes = [cluster.get_chain("v")[-1], "gateway-1"]
+    offset_path = restart_with_clock_offset(cluster, suspended_nodes, stopped_clocks, tmp_path)
+    require_condition(cluster.get_chain("v")[-1] == suspended_nodes[0], "the tail has changed")
+    suspended_hosts = list_hosts(cluster, *suspended_nodes)
+    other_hosts = set(list_hosts(cluster, "")) - set(suspended_hosts)
+    reader = cluster.connect_client("v", "gateway-1")
+    writer = cluster.connect_client("v", "gateway-2")
+    writer.write_data(make_block("o"), 0)
+    require_condition(reader.read_data(0) == make_block("o"), "the first read failed")
+
+    cluster.pause(*suspended_nodes)
+    start_time = time.monotonic_ns()
+    start_partition(suspended_hosts, other_hosts)
+    writer.write_data(make_block("n"), 0)
+    with open(offset_path, "r+b") as file:
+        file.write(struct.pack("q", time.monotonic_ns() - start_time))
+    cluster.resume(*suspended_nodes)
+
+    buffer = nbd.Buffer(BLOCK_SIZE)
+    cookie = reader.handle.aio_pread(buffer, 0)
+    is_answered = reader.wait_for_reply(cookie, 3)
+    end_partition()
+    require_condition(is_answered or reader.wait_for_reply(cookie, IO_TIMEOUT), "no read reply")
+    assert buffer.to_bytearray()[:1] == b"n"

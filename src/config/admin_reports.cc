@@ -48,6 +48,15 @@ std::string_view get_server_state(const ServerState& server) {
   return server.is_held_down ? "held_down" : "up";
 }
 
+// A server that is down confirms no deletion, which must not keep its drain from ending.
+std::uint64_t count_replicas(Zone& zone, const ServerState& server) {
+  if (server.record.mode() != proto::ServerRecord::DRAINING || is_commandable(server)) {
+    return server.volumes.size();
+  }
+  return std::ranges::count_if(server.volumes,
+                               [&](VolumeId id) { return !zone.scheduler.is_healthy(id); });
+}
+
 // Returns null for a server that an uncommitted request has added. One that has registered is
 // reported without a committed record too, since a rolled-back store takes none.
 const proto::ServerRecord* find_reported_record(const Zone& zone, const ServerState& server) {
@@ -327,7 +336,7 @@ admin::ServerInfo describe_server(Zone& zone, const proto::ServerRecord& record,
   info.set_state(std::string(get_server_state(server)));
   info.set_used_bytes(heartbeat.space().used_bytes());
   info.set_reserved_bytes(heartbeat.space().reserved_bytes());
-  info.set_replica_count(server.volumes.size());
+  info.set_replica_count(count_replicas(zone, server));
   info.set_sent_recovery_bytes(heartbeat.sent_recovery_bytes());
   info.set_received_recovery_bytes(heartbeat.received_recovery_bytes());
   info.set_clock_ns(heartbeat.clock_ns());

@@ -314,7 +314,7 @@ void Zone::refresh_volume(Volume& volume) {
   count_volume(volume, 1);
 
   const bool is_draining = std::ranges::any_of(volume.replicas, [&](const Replica& replica) {
-    return servers_[replica.server].view.is_draining && !is_destroyed(replica);
+    return servers_[replica.server].view.is_draining && !is_written_off(replica);
   });
   const bool is_rebalancing = volume.has_move() && volume.copy_count >= kCopyCount;
   const bool was_unsettled =
@@ -328,6 +328,13 @@ void Zone::refresh_volume(Volume& volume) {
   mark_dirty(volume);
 }
 
+bool Zone::is_written_off(const Replica& replica) const {
+  const Server& server = servers_[replica.server];
+  return is_destroyed(replica) || server.is_overdue ||
+         (server.view.is_draining && !server.view.is_reachable &&
+          replica.role == ReplicaRole::kDeleting);
+}
+
 void Zone::derive_volume_state(Volume& volume) const {
   std::size_t active_copy_count = 0;
   std::size_t replica_count = 0;
@@ -335,8 +342,7 @@ void Zone::derive_volume_state(Volume& volume) const {
   absl::InlinedVector<Location, kMaxMemberCount> copy_locations;
   volume.temporary_count = 0;
   for (const Replica& replica : volume.replicas) {
-    const bool is_written_off = is_destroyed(replica) || servers_[replica.server].is_overdue;
-    replica_count += replica.is_member() || !is_written_off ? 1 : 0;
+    replica_count += replica.is_member() || !is_written_off(replica) ? 1 : 0;
     volume.temporary_count += replica.is_member() && replica.is_temporary ? 1 : 0;
     volume.written_bytes = std::max(volume.written_bytes, replica.written_bytes);
     if (volume.is_full(replica) && is_present(replica)) {

@@ -289,6 +289,8 @@ class Zone {
   void remove_volume(Volume& volume);
   void count_chain(const Volume& volume, int sign);
   void count_volume(const Volume& volume, int sign);
+  // Whether nothing waits for `replica` once it has left the chain.
+  [[nodiscard]] bool is_written_off(const Replica& replica) const;
   void derive_volume_state(Volume& volume) const;
   [[nodiscard]] std::uint64_t sum_uncopied_bytes(const Volume& volume) const;
   void mark_dirty(Volume& volume);

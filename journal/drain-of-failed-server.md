@@ -1,0 +1,13 @@
+# The drain of a failed server never ended
+
+**Found by** an independent tester of the tools (a model).
+
+**How it showed.** All replicas were replaced within seconds, but `server drain --wait` hung, and the volumes stayed
+degraded.
+
+**Cause.** Both waited for the server to confirm its deletions.
+
+**Fix.** A replica on an unreachable draining server is written off once its deletion is ordered. That server's
+`replica_count` counts only the volumes that are not yet healthy without it.
+
+**Tests.** `test_drain_of_failed_server.py`.

@@ -137,8 +137,7 @@ Status import_image(const ClusterConfig& cluster, const ImageOptions& options) {
   admin::CreateVolumeRequest& creation = *request.mutable_create_volume();
   creation.set_name(options.volume);
   creation.set_tenant(options.tenant);
-  creation.set_size_bytes(options.size_bytes != 0 ? options.size_bytes
-                                                  : count_blocks(image_size) * kBlockSize);
+  creation.set_size_bytes(options.size_bytes != 0 ? options.size_bytes : image_size);
   creation.set_incomplete(true);
   creation.set_request_id(absl::Uniform<std::uint64_t>(absl::BitGen()) | 1U);
   ImageOptions incomplete = options;

@@ -53,7 +53,7 @@ def test_image_of_any_length_is_padded_with_zeroes(cluster, work_directory):
     (work_directory / "disk.img").write_bytes(data)
     cluster.run("volume", "import", "data", work_directory / "disk.img")
     with cluster.connect("data") as handle:
-        assert handle.pread(handle.get_size(), 0) == data.ljust(8192, b"\0")
+        assert handle.pread(handle.get_size(), 0) == data.ljust(5120, b"\0")
 
 
 def test_failed_import_leaves_no_volume(cluster, work_directory):

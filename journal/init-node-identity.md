@@ -13,4 +13,10 @@ from the index in the inventory.
 server's port number, and that a slot has been retired. A file of 0.2.0 has neither, so the first run must have an
 unchanged inventory. `init` also refuses a change of the number of config hosts, which the manual already ruled out.
 
+**The first version had two new bugs,** which the next tester found within minutes. One `init` with a mistyped host name
+retired the ids of running servers for good. No file tells a mistake from a retirement, so `init` now asks the cluster
+whether the server was removed, and refuses if it gets no answer. And if the first run after the upgrade changed the
+inventory after all, ports moved. They are now read from the generated files, and a retired server's are not reused
+(`test_init_corrections.py`).
+
 **Tests.** `test_init_again.py`, and three cases in `deployment_test.cc`.

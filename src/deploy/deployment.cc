@@ -126,6 +126,7 @@ Status remove_obsolete_nodes(const std::vector<NodeAssignment>& old_assignments,
       }
       std::filesystem::remove(path, error);  // Stays if it holds files that are not generated.
     }
+    std::filesystem::remove(path.parent_path(), error);  // Stays if the host has other nodes.
   }
   return {};
 }
@@ -175,9 +176,17 @@ Result<ClusterSecrets> prepare_secrets(const std::filesystem::path& directory,
 
 Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
                                                   const std::filesystem::path& directory,
-                                                  const Rotation& rotation) {
+                                                  const Rotation& rotation,
+                                                  const RemovalQuery& is_removed) {
   CATENA_RETURN_IF_ERROR(validate_inventory(inventory));
   CATENA_ASSIGN_OR_RETURN(std::vector<NodeAssignment> assignments, load_assignments(directory));
+  restore_port_numbers(
+      [&](const NodeAssignment& node) {
+        return get_node_directory(directory, node.host_name, node.id) / kNodeFileName;
+      },
+      assignments);
+  CATENA_RETURN_IF_ERROR(
+      restore_retired_nodes(inventory, directory / kClusterFileName, is_removed, assignments));
   const std::vector<NodeAssignment> old_assignments = assignments;
   CATENA_ASSIGN_OR_RETURN(std::vector<PlannedNode> nodes, plan_nodes(inventory, assignments));
   for (PlannedNode& node : nodes) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "deploy/assignment_history.h"
 #include "deploy/cluster_secrets.h"
 #include "deploy/inventory.h"
 #include "deploy/node_plan.h"
@@ -22,8 +23,8 @@ inline constexpr std::string_view kNodeFileName = "node.toml";
 //   secrets.toml, nodes.toml   what a later call needs to keep the secrets and the node ids
 //
 // An invalid inventory or rotation changes nothing.
-Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
-                                                  const std::filesystem::path& directory,
-                                                  const Rotation& rotation = {});
+Result<std::vector<PlannedNode>> write_deployment(
+    const Inventory& inventory, const std::filesystem::path& directory,
+    const Rotation& rotation = {}, const RemovalQuery& is_removed = is_server_removed);
 
 }  // namespace catena

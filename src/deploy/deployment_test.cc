@@ -36,7 +36,9 @@ class DeploymentTest : public testing::Test {
 
   // Returns the error message, or an empty string.
   std::string apply_inventory(const Rotation& rotation = {}) {
-    const auto nodes = write_deployment(inventory_, directory_.get_path(), rotation);
+    const auto nodes =
+        write_deployment(inventory_, directory_.get_path(), rotation,
+                         [](const auto& /*cluster_file*/, NodeId /*server*/) { return true; });
     return nodes ? "" : nodes.error().message;
   }
 
@@ -110,8 +112,8 @@ TEST_F(DeploymentTest, ServerKeepsItsPortAndARetiredSlotGetsANewId) {
 
   EXPECT_FALSE(load_node("d", "storage-4"));
   EXPECT_EQ(load_node("d", "storage-5").value().listen_address, "192.0.2.4:7502");
-  EXPECT_EQ(load_node("d", "storage-6").value().listen_address, "192.0.2.4:7500");
-  EXPECT_EQ(load_node("d", "storage-7").value().listen_address, "192.0.2.4:7504");
+  EXPECT_EQ(load_node("d", "storage-6").value().listen_address, "192.0.2.4:7504");
+  EXPECT_EQ(load_node("d", "storage-7").value().listen_address, "192.0.2.4:7506");
 }
 
 TEST_F(DeploymentTest, RestoredDirectoryNeedsBothItsSecretsAndItsNodeIds) {

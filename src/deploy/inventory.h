@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,8 @@ struct HostOptions {
   std::string data_directory;
   std::uint32_t base_port = 0;
   std::string metrics_host;
-  bool nbd_loopback = false;  // Gateways also serve NBD without authentication on loopback TCP.
+  // Gateways also serve NBD without authentication on loopback TCP.
+  std::optional<bool> nbd_loopback;
 };
 
 struct Host {

@@ -109,11 +109,15 @@ class NodePlanner {
     }
   }
 
-  // A server without ports gets the lowest that are free, in the order of `slots`.
+  // A server without ports gets the lowest that were never used, in the order of `slots`.
   void assign_server_ports(const Host& host, const std::vector<std::string>& slots) {
     std::set<std::uint32_t> used_numbers;
     for (const std::string& slot : slots) {
-      used_numbers.insert(assign_node(host, Role::kStorage, slot).port_number);
+      assign_node(host, Role::kStorage, slot);
+    }
+    // A retired server may still run.
+    for (const NodeAssignment& assignment : assignments_) {
+      used_numbers.insert(assignment.host_name == host.name ? assignment.port_number : 0);
     }
     std::uint32_t number = 0;
     for (const std::string& slot : slots) {
@@ -163,7 +167,7 @@ class NodePlanner {
       config.gateway.nbd_socket_link = config.data_directory.parent_path() / "nbd.sock";
     }
     config.gateway.nbd_tls_address = claim_address(host, host.address, port);
-    if (options.nbd_loopback) {
+    if (options.nbd_loopback.value_or(false)) {
       config.gateway.nbd_address =
           claim_address(host, is_loopback(host) ? host.address : "127.0.0.1", port + 1);
     }

@@ -5,6 +5,7 @@
 #include "base/assign_or_return.h"
 #include "base/file.h"
 #include "io/certificate_expiry.h"
+#include "io/socket.h"
 
 namespace catena {
 namespace {
@@ -21,11 +22,31 @@ Result<Credentials> parse_credentials(std::uint64_t cluster_id, const std::strin
   return credentials;
 }
 
+// Debian resolves a host's own name to 127.0.1.1.
+Status check_reachable_address(const NodeConfig& config) {
+  const Result<SocketAddress> own_address = SocketAddress::parse_tcp(config.listen_address);
+  if (!own_address || !own_address->is_local()) {
+    return {};
+  }
+  for (const ConfigReplica& replica : config.config_replicas) {
+    if (const auto address = SocketAddress::parse_tcp(replica.address);
+        address && !address->is_local()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "listen_address '{}' resolves to a loopback address, which {} at '{}' cannot "
+          "reach: set this host's 'address' in the inventory",
+          config.listen_address, replica.id, replica.address);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<SocketTransport>> create_node_transport(UringLoop& loop,
                                                                const NodeConfig& config,
                                                                std::uint32_t shard) {
+  CATENA_RETURN_IF_ERROR(check_reachable_address(config));
   const std::filesystem::path& key_file = config.credentials.node_key_file;
   CATENA_ASSIGN_OR_RETURN(const std::string key_text, read_file(key_file));
   const Result<Credentials> credentials = parse_credentials(config.cluster_id, key_text);

@@ -94,6 +94,14 @@ Binding bind_boolean(bool& value) {
           .format = [&value] { return std::string(value ? "true" : ""); }};
 }
 
+Binding bind_boolean(std::optional<bool>& value) {
+  return {
+      .type = ValueType::kBoolean,
+      .parse =
+          [&value](const std::string& text) { return bind_boolean(value.emplace()).parse(text); },
+      .format = [&value] { return value ? fmt::to_string(*value) : ""; }};
+}
+
 Binding bind_integer(std::uint32_t& value, std::uint32_t minimum, std::uint32_t maximum) {
   return {.type = ValueType::kInteger,
           .parse = [&value, minimum, maximum](const std::string& text) -> Status {

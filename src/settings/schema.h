@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,7 @@ Binding bind_host(std::string& value);  // A host name or an IP address.
 Binding bind_address(std::string& value);
 Binding bind_path(std::filesystem::path& value);
 Binding bind_boolean(bool& value);
+Binding bind_boolean(std::optional<bool>& value);
 Binding bind_integer(std::uint32_t& value, std::uint32_t minimum, std::uint32_t maximum);
 Binding bind_size(std::uint64_t& value);
 Binding bind_duration(Duration& value, Duration minimum, Duration maximum);

@@ -129,3 +129,12 @@ def test_added_device_starts_beside_running_servers(deployment, is_device_retire
     set_devices(paths[1:] if is_device_retired else paths)
     result = deployment.try_start_host("d")
     assert result.returncode == 0, f"the new server does not start: {result.stderr}"
+
+
+def test_server_that_was_omitted_but_not_removed_keeps_its_id(deployment):
+    deployment.set_host("a", "config = true\nservers = 2")
+    expected_servers = deployment.list_servers("a")
+    deployment.start_hosts(4)
+    deployment.set_host("a", "config = true\nservers = 1")
+    deployment.set_host("a", "config = true\nservers = 2")
+    assert deployment.list_servers("a") == expected_servers

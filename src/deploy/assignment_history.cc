@@ -1,0 +1,72 @@
+#include "deploy/assignment_history.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "admin/admin_client.h"
+#include "base/assign_or_return.h"
+#include "base/host_and_port.h"
+#include "settings/cluster_config.h"
+
+namespace catena {
+
+Result<bool> is_server_removed(const std::filesystem::path& cluster_file, NodeId server) {
+  CATENA_ASSIGN_OR_RETURN(const ClusterConfig cluster, load_cluster_config(cluster_file));
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  admin::Request request;
+  request.mutable_list_servers();
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
+  return std::ranges::any_of(response.server_list().servers(), [&](const admin::ServerInfo& info) {
+    return info.id() == format_node_id(server) && info.mode() == "removed";
+  });
+}
+
+Status restore_retired_nodes(const Inventory& inventory, const std::filesystem::path& cluster_file,
+                             const RemovalQuery& is_removed,
+                             std::vector<NodeAssignment>& assignments) {
+  std::vector<NodeAssignment> planned = assignments;
+  CATENA_RETURN_IF_ERROR(plan_nodes(inventory, planned));
+  const auto newest_first = assignments | std::views::reverse;
+  for (const NodeAssignment& node : planned) {
+    const auto previous = std::ranges::find_if(newest_first, [&](const NodeAssignment& entry) {
+      return entry.host_name == node.host_name && entry.slot == node.slot;
+    });
+    if (node.is_retired || previous == newest_first.end() || !previous->is_retired) {
+      continue;
+    }
+    const Result<bool> is_id_removed =
+        get_role(node.id) == Role::kStorage ? is_removed(cluster_file, previous->id) : false;
+    if (!is_id_removed) {
+      return make_error(is_id_removed.error().code,
+                        "'{}' of host '{}' was {} before, and the cluster cannot say whether that "
+                        "server was removed: {}; if it was not, delete its `retired = true` in "
+                        "nodes.toml",
+                        node.slot, node.host_name, previous->id, is_id_removed.error().message);
+    }
+    previous->is_retired = *is_id_removed;
+  }
+  return {};
+}
+
+void restore_port_numbers(
+    const std::function<std::filesystem::path(const NodeAssignment&)>& get_node_file,
+    std::vector<NodeAssignment>& assignments) {
+  std::map<std::pair<std::string, std::uint32_t>, NodeAssignment*> servers_by_port;
+  for (NodeAssignment& assignment : assignments) {
+    if (get_role(assignment.id) != Role::kStorage || assignment.port_number != 0) {
+      continue;
+    }
+    if (const Result<NodeConfig> config = load_node_config(get_node_file(assignment))) {
+      const std::uint32_t port = parse_host_and_port(config->listen_address).value().port;
+      servers_by_port[{assignment.host_name, port}] = &assignment;
+    }
+  }
+  // That version numbered the servers of a host without gaps.
+  std::map<std::string, std::uint32_t> server_counts;
+  for (const auto& [key, assignment] : servers_by_port) {
+    assignment->port_number = ++server_counts[key.first];
+  }
+}
+
+}  // namespace catena

@@ -1,0 +1,43 @@
+"""`catena init` on a changed inventory."""
+import tomllib
+
+import pytest
+
+from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY
+
+
+def apply_inventory(cluster, keys, name="d"):
+    """Returns the listen address of each node of the host `name`, or None after a refusal."""
+    text = 'capacity = "32M"\n'
+    hosts = [*((host, "config = true\nservers = 1") for host in "abc"), (name, keys)]
+    for index, (host, host_keys) in enumerate(hosts, start=1):
+        text += (f'[[hosts]]\nname = "{host}"\naddress = "127.77.0.{index}"\nrack = "r{index}"\n'
+                 f"{host_keys}\n")
+    (path := cluster.directory / "inventory.toml").write_text(text)
+    if not cluster.try_command("init", path, "--dir", cluster.directory):
+        return None
+    return {path.parent.name: tomllib.loads(path.read_text()).get("listen_address")
+            for path in cluster.directory.glob(f"hosts/{name}/*/node.toml")}
+
+
+@pytest.mark.parametrize("binary", [CATENA_BINARY, CATENA_PREVIOUS_BINARY],
+                         ids=["current", "control_0_2_0"])
+def test_corrected_inventory_restores_ids_of_running_nodes(empty_cluster, binary):
+    """One init with a mistyped or outdated inventory must not cost running nodes their ids."""
+    empty_cluster.binary = binary
+    keys = 'devices = ["/dev/x", "/dev/y"]\ngateways = 1'
+    expected_nodes = apply_inventory(empty_cluster, keys)
+    apply_inventory(empty_cluster, keys, name="dd")
+    assert apply_inventory(empty_cluster, keys) in (expected_nodes, None)
+
+
+@pytest.mark.parametrize("first_binary", [CATENA_PREVIOUS_BINARY, CATENA_BINARY],
+                         ids=["directory_of_0_2_0", "control_current"])
+def test_first_init_after_upgrade_keeps_ports(empty_cluster, first_binary):
+    """A nodes.toml of 0.2.0 has no ports."""
+    empty_cluster.binary = first_binary
+    old_nodes = apply_inventory(empty_cluster, 'devices = ["/dev/x", "/dev/y"]')
+    empty_cluster.binary = CATENA_BINARY
+    apply_inventory(empty_cluster, 'devices = ["/dev/y"]')
+    new_nodes = apply_inventory(empty_cluster, 'devices = ["/dev/y", "/dev/z"]')
+    assert new_nodes["storage-6"] != old_nodes["storage-5"]

@@ -18,6 +18,13 @@ void record_damage(ChainContext& context, ReplicaLog& log, const IntervalSet& bl
   context.host.report_status(log.get_volume());
 }
 
+void request_damage_check(ChainContext& context, ReplicaLog& log) {
+  if (!log.get_damaged_blocks().empty()) {
+    log.clear_repair_sources();
+    context.host.report_status(log.get_volume());
+  }
+}
+
 BlockQuery make_repair_query(const ReplicaLog& log, Interval range) {
   return {.volume = log.get_volume(),
           .range = range,

@@ -10,6 +10,9 @@ namespace catena {
 // Adds `blocks` to the damaged blocks of the replica, and reports them if any of them is new.
 void record_damage(ChainContext& context, ReplicaLog& log, const IntervalSet& blocks);
 
+// Asks for another repair of the damaged blocks, which begins by reading them again.
+void request_damage_check(ChainContext& context, ReplicaLog& log);
+
 // Returns the query for whatever another replica holds in `range`.
 BlockQuery make_repair_query(const ReplicaLog& log, Interval range);
 

@@ -6,6 +6,7 @@
 #include "chain/block_repairer.h"
 #include "chain/chain_member.h"
 #include "chain/change_runner.h"
+#include "chain/damage.h"
 #include "chain/granted_leases.h"
 #include "chain/granted_task.h"
 #include "chain/log_transfer.h"
@@ -37,6 +38,11 @@ class Replica {
   void handle_log_reply(NodeId sender, const LogReply& reply, Buffer body);
   void handle_lease_request(NodeId sender, Lease lease);
   void handle_damage(const IntervalSet& blocks);
+  void handle_readable_blocks() {
+    if (log_) {
+      request_damage_check(context_, *log_);
+    }
+  }
   // Commits the records that the chain committed when it dropped this replica, so that they can
   // repair a member. They may be the only other copy of an acknowledged write.
   void commit_retained_records(const proto::RetainedReplica& retained);

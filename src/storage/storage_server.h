@@ -35,6 +35,11 @@ class StorageServer final : private TransportHandler,
 
   void handle_store_failure(const Error& error) override;
   void handle_map_damage(VolumeId volume, Interval range) override;
+  void handle_readable_blocks(VolumeId volume) override {
+    if (Replica* replica = replicas_ ? replicas_->find_replica(volume) : nullptr) {
+      replica->handle_readable_blocks();
+    }
+  }
   void handle_space_released() override {}
 
   void fill_heartbeat(proto::Heartbeat& heartbeat) override;

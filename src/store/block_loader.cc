@@ -163,7 +163,10 @@ class BlockLoad : public std::enable_shared_from_this<BlockLoad> {
       } else {
         count_probe("store.block_damaged");
         result_.damaged_indexes.push_back(source.index);
-        result_.io_status = status ? result_.io_status : status;
+        if (!status) {
+          result_.io_status = status;
+          result_.unreadable_index = source.index;
+        }
       }
     }
   }

@@ -11,6 +11,7 @@ struct LoadedBlocks {
   BlockData blocks;                          // With XXH3 checksums, whatever type is stored.
   std::vector<std::size_t> damaged_indexes;  // Ascending.
   Status io_status;                          // The last failed read, whose blocks count as damaged.
+  std::uint32_t unreadable_index = 0;        // The block of that read.
   std::uint32_t disk_request_count = 0;
 };
 

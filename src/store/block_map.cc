@@ -17,14 +17,29 @@ void add_if_selected(const MapEntry& entry, Interval range, MapLookup& lookup) {
   }
 }
 
-// Returns the entry for `range` of a damaged page. With max_version=0 the page held no write, so
-// nothing is lost. No scan would select a lost entry of that version for repair.
-MapEntry make_substitute_entry(const PageSummary& summary, Interval range) {
+}  // namespace
+
+// Returns the entry for a prefix of `range` of a damaged page. With max_version=0 the page held no
+// write, so nothing is lost. No scan would select a lost entry of that version for repair.
+MapEntry BlockMap::make_substitute_entry(const PageSummary& summary, Interval range) const {
+  if (const auto entry = lowered_entries.lower_bound(range.begin); entry != lowered_entries.end()) {
+    if (entry->get_begin() <= range.begin) {
+      return entry->clip(range);
+    }
+    range.end = std::min(range.end, entry->get_begin());
+  }
   return MapEntry::for_range(range, summary.max_version,
                              summary.max_version == 0 ? EntryKind::kTombstone : EntryKind::kLost);
 }
 
-}  // namespace
+bool BlockMap::is_unreadable(std::uint64_t block) {
+  return !pages.empty() && find_page(block)->second.is_unreadable && !overlay.contains(block);
+}
+
+BlockMap::Overlay::iterator BlockMap::erase_lowered_entries(Interval range) {
+  return erase_range(lowered_entries, lowered_entries.lower_bound(range.begin), range,
+                     [](const MapEntry&) {});
+}
 
 Interval BlockMap::get_page_range(Directory::const_iterator page) const {
   const auto next = std::next(page);
@@ -44,7 +59,7 @@ std::vector<MapEntry> BlockMap::list_lost_entries(std::uint32_t page_key,
                                                   std::size_t max_count) const {
   std::vector<MapEntry> entries;
   const auto page = pages.find(page_key);
-  if (page == pages.end() || !page->second.is_damaged) {
+  if (page == pages.end() || !page->second.is_damaged || page->second.is_unreadable) {
     return entries;
   }
   Interval range = get_page_range(page);
@@ -54,8 +69,10 @@ std::vector<MapEntry> BlockMap::list_lost_entries(std::uint32_t page_key,
         newer == overlay.end() ? range.end : std::min(range.end, newer->get_begin());
     if (range.begin < end) {
       entries.push_back(make_substitute_entry(page->second, {range.begin, end}));
+      range.begin = entries.back().get_end();
+    } else {
+      range.begin = (newer++)->get_end();
     }
-    range.begin = newer == overlay.end() ? range.end : (newer++)->get_end();
   }
   return entries;
 }
@@ -99,8 +116,9 @@ std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
     return range.end;
   }
   if (summary.is_damaged) {
-    add_if_selected(make_substitute_entry(summary, range), range, lookup);
-    return range.end;
+    const MapEntry entry = make_substitute_entry(summary, range);
+    add_if_selected(entry, range, lookup);
+    return entry.get_end();
   }
   if (lookup.page_keys.empty() || lookup.page_keys.back() != page->first) {
     lookup.page_keys.push_back(page->first);

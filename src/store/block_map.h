@@ -56,6 +56,8 @@ struct PageSummary {
   std::uint8_t data_count = 0;
   std::uint8_t lost_count = 0;
   bool is_damaged = false;  // It reads as one lost entry with max_version.
+  // It is damaged because its reads fail. It may be intact, so only newer entries replace it.
+  bool is_unreadable = false;
 
   // Returns the number of tombstones that merging would remove at least.
   [[nodiscard]] int count_excess_tombstones() const {
@@ -92,6 +94,9 @@ struct BlockMap {
   std::uint64_t id = 0;  // Rises in order of creation.
   VolumeId volume = 0;
   Overlay overlay;
+  // Lost entries for parts of unreadable pages, with a version below that of the page. They are
+  // neither logged nor merged, so that they do not replace a page that becomes readable.
+  Overlay lowered_entries;
   Directory pages;                // Empty if the replica has no merged entry.
   std::uint64_t used_blocks = 0;  // Data entries in the overlay and in the pages.
   std::uint64_t overlay_data_count = 0;
@@ -115,6 +120,10 @@ struct BlockMap {
   }
   [[nodiscard]] Interval get_page_range(Directory::const_iterator page) const;
   [[nodiscard]] bool is_covered_by_overlay(Interval range) const;
+  // Returns whether the current entry of `block` is in an unreadable page.
+  [[nodiscard]] bool is_unreadable(std::uint64_t block);
+  // Returns the position of the gap.
+  Overlay::iterator erase_lowered_entries(Interval range);
   // Returns at most `max_count` lost entries for the blocks of a damaged page that have no entry in
   // the overlay.
   [[nodiscard]] std::vector<MapEntry> list_lost_entries(std::uint32_t page_key,
@@ -126,6 +135,7 @@ struct BlockMap {
 
  private:
   std::uint64_t look_up_page(Interval range, MapLookup& lookup);
+  [[nodiscard]] MapEntry make_substitute_entry(const PageSummary& summary, Interval range) const;
 };
 
 // Removes `range` from the sorted container `entries`, in which `first` is the first entry that

@@ -184,11 +184,17 @@ void BlockReader::scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& 
                    make_scan_result(lookup.entries, next_block, {}));
     return;
   }
-  load_blocks(state_, blocks,
-              [entries = std::move(lookup.entries), next_block,
-               completion = std::move(completion)](LoadedBlocks loaded) mutable {
-                completion(make_scan_result(entries, next_block, std::move(loaded)));
-              });
+  load_blocks(
+      state_, blocks,
+      [this, map, entries = std::move(lookup.entries), next_block,
+       completion = std::move(completion)](LoadedBlocks loaded) mutable {
+        if (!loaded.io_status) {
+          auto data_entries = entries | std::views::filter(&MapEntry::is_data);
+          error_handler_(
+              map, std::ranges::next(data_entries.begin(), loaded.unreadable_index)->get_begin());
+        }
+        completion(make_scan_result(entries, next_block, std::move(loaded)));
+      });
 }
 
 void BlockReader::find_allocated(const std::shared_ptr<BlockMap>& map, Interval range,

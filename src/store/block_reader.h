@@ -16,7 +16,12 @@ namespace catena {
 // Reads and verifies committed blocks.
 class BlockReader {
  public:
-  explicit BlockReader(StoreState& state) : state_(state) {}
+  // Receives a block for which a scan got an error from the disk.
+  using ErrorHandler =
+      std::move_only_function<void(const std::shared_ptr<BlockMap>&, std::uint64_t)>;
+
+  BlockReader(StoreState& state, ErrorHandler error_handler)
+      : state_(state), error_handler_(std::move(error_handler)) {}
 
   // See Store.
   void read(const std::shared_ptr<BlockMap>& map, Interval range,
@@ -38,6 +43,7 @@ class BlockReader {
   void load_single_block(DataReference block, LoadCallback callback);
 
   StoreState& state_;
+  ErrorHandler error_handler_;
   // A location keeps its content while it is being loaded, because the load delays its reuse.
   absl::flat_hash_map<Location, absl::InlinedVector<LoadCallback, 1>> pending_loads_;
 };

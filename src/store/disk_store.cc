@@ -43,7 +43,9 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
     : state_(std::move(state)),
       journal_(*state_, make_data_allocator(*state_)),
       checkpoints_(*state_, journal_),
-      reader_(*state_),
+      reader_(*state_, [this](const auto& map,
+                              std::uint64_t block) { read_errors_.watch_block(map, block); }),
+      read_errors_(*state_, reader_),
       scheduler_(state_->io),
       trimmer_(*state_,
                [this] {
@@ -179,6 +181,7 @@ Result<bool> DiskStore::is_started() const {
 
 void DiskStore::set_listener(StoreListener* listener) {
   listener_ = listener;
+  read_errors_.set_listener(listener);
   state_->io.request_progress();
 }
 
@@ -348,6 +351,7 @@ void DiskStore::make_progress() {
   if (!state_->io.get_failure()) {
     state_->maps.make_progress();
     journal_.make_progress(!backlog_.empty());
+    read_errors_.make_progress();
     provide_page_locations();
     checkpoints_.make_progress();
     state_->cache.make_progress(checkpoints_.get_dirty_page_limit());
@@ -396,6 +400,7 @@ void DiskStore::notify_listener() {
     if (!page.map->is_removed) {
       listener_->handle_map_damage(page.map->volume, page.range);
       replace_damaged_page(page);
+      read_errors_.watch_page(page);
     }
   }
   has_released_space_ |= state_->maps.take_background_release();
@@ -503,6 +508,9 @@ void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
                           task->pins = std::move(pins);
                           submit_install(std::move(task));
                         });
+  } else if (plan.needs_unreadable_page && !task->batch.is_repair) {
+    task->completion(
+        make_error(ErrorCode::kIo, "a map page of volume={} is unreadable", task->map->volume));
   } else if (plan.allocated_blocks > task->max_allocated_blocks) {
     task->completion(make_error(ErrorCode::kNoSpace,
                                 "install needs {} blocks, but max_allocated_blocks={}",
@@ -519,6 +527,13 @@ void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
 // plan omits.
 bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
   std::vector<MapEntry>& entries = plan.tombstones;
+  std::erase_if(entries, [&map = *task.map, &task](const MapEntry& entry) {
+    if (!task.batch.is_repair || !entry.is_lost() || !map.is_unreadable(entry.get_begin())) {
+      return false;
+    }
+    map.lowered_entries.insert(map.erase_lowered_entries(entry.get_range()), entry);
+    return true;
+  });
   const std::size_t max_entry_count = journal_.get_group_size_limit() / sizeof(MapEntry);
   const bool is_complete = entries.size() + plan.data_entries.size() <= max_entry_count;
   if (is_complete) {
@@ -534,6 +549,9 @@ bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
   if (!entries.empty()) {
     apply_entries(*task.map, entries);
     journal_.finish_mutation();
+  }
+  if (is_complete && task.batch.is_repair && !plan.data_entries.empty()) {
+    read_errors_.verify_repair(task.map, entries, journal_.cut_log().position);
   }
   return is_complete;
 }

@@ -10,6 +10,7 @@
 #include "store/install_plan.h"
 #include "store/journal.h"
 #include "store/memory_trimmer.h"
+#include "store/read_error_monitor.h"
 #include "store/store.h"
 #include "store/store_state.h"
 
@@ -105,6 +106,7 @@ class DiskStore final : public Store {
   Journal journal_;
   CheckpointWriter checkpoints_;
   BlockReader reader_;
+  ReadErrorMonitor read_errors_;
   BulkScheduler scheduler_;
   MemoryTrimmer trimmer_;
   TemperaturePredictor temperatures_;

@@ -112,6 +112,11 @@ InstallPlan plan_install(BlockMap& map, const BlockBatch& batch) {
     plan.lookup.min_version = extent.kind == ExtentKind::kData ? 0 : extent.version;
     plan.lookup.entries.clear();
     map.look_up(extent.get_range(), plan.lookup);
+    plan.needs_unreadable_page |=
+        std::ranges::any_of(plan.lookup.entries, [&](const MapEntry& entry) {
+          return entry.is_lost() && map.is_unreadable(entry.get_begin()) &&
+                 !replaces_entry(batch, extent, entry);
+        });
     if (extent.kind == ExtentKind::kData) {
       plan_data(plan, batch, extent, block_index);
     } else {

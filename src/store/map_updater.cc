@@ -496,6 +496,11 @@ void MapUpdater::join_pages(BlockMap& map, Page right) {
 // Excess pages last only where tombstones cannot merge: in an incomplete map or between lost
 // entries.
 bool MapUpdater::has_space(const BlockMap& map) {
+  // The entries above an unreadable page stay in the overlay, which must fit into a checkpoint.
+  if (overlay_size_ > policy_.get_overlay_limit(get_used_blocks()) * 3 / 4 &&
+      std::ranges::any_of(map.pages, [](const auto& page) { return page.second.is_unreadable; })) {
+    return false;
+  }
   const std::uint64_t count = count_overflow_pages();
   return map.excess_page_count == 0 || count == 0 ||
          (count < geometry_.get_overlay_limit() / kOverlayEntriesPerOverflowPage &&
@@ -505,6 +510,19 @@ bool MapUpdater::has_space(const BlockMap& map) {
 
 std::uint64_t MapUpdater::count_overflow_pages() const {
   return subtract_saturating(excess_page_count_, geometry_.page_blocks / kExcessPageDivisor);
+}
+
+void MapUpdater::restore_page(BlockMap& map, Interval range) {
+  count_probe("store.page_restored");
+  const auto page = map.find_page(range.begin);
+  page->second.is_damaged = false;
+  page->second.is_unreadable = false;
+  map.erase_lowered_entries(range);
+  request_merge(map, range);
+  check_density(map, page);
+  if (mapped_.is_sweep_pending() && !mapped_.is_sweeping()) {
+    mapped_.request_sweep();
+  }
 }
 
 // Frees the only page of a map that has no entries.
@@ -524,6 +542,7 @@ void MapUpdater::remove_empty_page(BlockMap& map) {
 void MapUpdater::drop_page(BlockMap& map, Page page) {
   count_probe("store.page_dropped");
   map.used_blocks -= page->second.data_count;
+  map.erase_lowered_entries(map.get_page_range(page));
   cache_.create_page(map, page);
   mapped_.request_sweep();
   io_.request_progress();

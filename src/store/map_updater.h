@@ -59,6 +59,8 @@ class MapUpdater {
   std::vector<DamagedPage> take_damaged_pages() { return std::exchange(damaged_pages_, {}); }
   // Returns the excess pages for which the page area has no reserve, so that they need data blocks.
   [[nodiscard]] std::uint64_t count_overflow_pages() const;
+  // Declares that the unreadable page with `range` may be loaded again.
+  void restore_page(BlockMap& map, Interval range);
   // See Store::has_map_space.
   [[nodiscard]] bool has_space(const BlockMap& map);
   // Returns whether background work has lowered the used blocks since the previous call.

@@ -281,9 +281,11 @@ void PageCache::read_page(CachedPage& cached, int attempt) {
              if (!entries && attempt < kMaxDiskAttemptCount) {
                io_.retry_later(attempt,
                                [this, &cached, attempt] { read_page(cached, attempt + 1); });
-             } else {
-               finish_load(cached, std::move(entries));
+               return;
              }
+             PageSummary& summary = cached.map->pages.at(cached.first_block);
+             summary.is_unreadable = !status && summary.max_version != 0;
+             finish_load(cached, std::move(entries));
            });
 }
 

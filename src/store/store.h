@@ -132,9 +132,11 @@ class StoreListener {
 
   // A write or flush failed, or shared metadata is damaged. No later sync completes.
   virtual void handle_store_failure(const Error& error) = 0;
-  // A page of the block map of `volume` is unreadable, so the blocks in `range` that were not
-  // written since are lost.
+  // Blocks in `range` of `volume` read as damaged: those of an unreadable page of the block map
+  // that were not written since, or repaired blocks that the disk did not return.
   virtual void handle_map_damage(VolumeId volume, Interval range) = 0;
+  // Read errors have ended, so blocks of `volume` that read as damaged may be intact.
+  virtual void handle_readable_blocks(VolumeId volume) = 0;
   // SpaceUsage has more free blocks than before, for a reason other than a call that just returned.
   virtual void handle_space_released() = 0;
 };
@@ -198,7 +200,8 @@ class Store {
   // by a merged tombstone.
   // The mutation takes effect just before `completion` runs. Fails, and changes nothing, with
   // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
-  // of its blocks would replace no data.
+  // of its blocks would replace no data. Unless it is a repair, it fails with kIo while an
+  // unreadable page hides whether an extent is newer.
   virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                        Completion<void> completion) = 0;
   // Declares that the replica holds every write through its commit index, which allows the store to

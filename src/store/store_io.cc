@@ -77,9 +77,13 @@ void StoreIo::request_progress_after_poll() {
 
 void StoreIo::defer(Callback callback) { loop_.defer(lifetime_.guard(std::move(callback))); }
 
+void StoreIo::start_timer(Duration delay, Callback callback) {
+  loop_.start_timer(delay, lifetime_.guard(std::move(callback)));
+}
+
 void StoreIo::retry_later(int attempt, Callback callback) {
   count_probe("store.disk_request_retried");
-  loop_.start_timer(get_disk_retry_delay(attempt), lifetime_.guard(std::move(callback)));
+  start_timer(get_disk_retry_delay(attempt), std::move(callback));
 }
 
 void StoreIo::read(std::uint64_t offset, Buffer destination, Disk::Completion completion) {

@@ -60,6 +60,7 @@ class StoreIo {
   // Runs the progress handler after the loop has polled for I/O.
   void request_progress_after_poll();
   void defer(Callback callback);
+  void start_timer(Duration delay, Callback callback);
   // Runs `callback` when a request may be repeated after the failure of `attempt`.
   void retry_later(int attempt, Callback callback);
 

@@ -105,6 +105,7 @@ class Benchmark final : public StoreListener {
   void handle_map_damage(VolumeId volume, Interval /*range*/) override {
     CATENA_CHECK(false, "volume={}", volume);
   }
+  void handle_readable_blocks(VolumeId /*volume*/) override {}
   void handle_space_released() override {}
 
  private:

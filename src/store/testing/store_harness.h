@@ -103,6 +103,7 @@ class StoreHarness : public StoreListener {
   void handle_map_damage(VolumeId volume, Interval range) override {
     damaged_ranges.emplace_back(volume, range);
   }
+  void handle_readable_blocks(VolumeId /*volume*/) override { ++readable_report_count; }
   void handle_space_released() override { ++release_count; }
 
   StoreGeometry geometry;
@@ -115,6 +116,7 @@ class StoreHarness : public StoreListener {
 
   std::optional<Error> failure;
   std::vector<std::pair<VolumeId, Interval>> damaged_ranges;
+  std::size_t readable_report_count = 0;
   std::size_t release_count = 0;
 };
 

@@ -31,9 +31,8 @@ def write_volume(cluster):
     pytest.param("16K", 2, id="control_two_disks"),
     pytest.param("16K", 3, id="trigger"),
 ])
-@pytest.mark.open_bug("trigger")
 def test_data_survives_transient_read_errors(start_cluster, map_memory, faulty_count):
-    """A map page that is unreadable for 0.3 s is dropped for good, with the blocks that it maps.
+    """A map page that is unreadable for some seconds returns with the blocks that it maps.
 
     `map_memory` keeps the pages out of the cache, as in a large store or after 10 s without I/O.
     """
@@ -50,6 +49,7 @@ def test_data_survives_transient_read_errors(start_cluster, map_memory, faulty_c
         fault.value = NO_FAULT
 
     time.sleep(10)
+    assert cluster.wait_for_health(), cluster.run_process("status").stdout
     cluster.kill(*SERVERS)
     cluster.start(*SERVERS)
     cluster.wait_for_health(20)
@@ -58,10 +58,8 @@ def test_data_survives_transient_read_errors(start_cluster, map_memory, faulty_c
 
 
 @pytest.mark.parametrize("fault_kind", [NO_FAULT, FAIL_READS], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
 def test_unreadable_disk_is_not_counted_as_copy(start_cluster, fault_kind):
-    """Each repair is verified from the write buffer, so a disk that fails every read is never
-    reported or replaced."""
+    """A disk that fails every read is reported or replaced, although it accepts repairs."""
     cluster = start_cluster(server_count=4)
     faults = {server: move_store_to_faulty_device(cluster, server)
               for server in [*SERVERS, "storage-4"]}

@@ -51,7 +51,9 @@ TEST_F(NameReuseTest, AttachThatWaitsForItsGatewayDoesNotFenceTheNextVolume) {
   cluster_->start_node(kSecondGateway);
   ASSERT_TRUE(world_.run_until([&] { return response.has_value(); }, 60s));
   ASSERT_FALSE(*response);
-  EXPECT_EQ(response->error().message, "volume 'v1' has id=2, expected id=1");
+  EXPECT_EQ(response->error().message,
+            fmt::format("volume 'v1' has id={}, expected id=1",
+                        cluster_->get_metadata().get_volume_names().at("v1")));
   expect_new_guest_to_write();
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
+#include "config/volume_ids.h"
 
 namespace catena::config {
 namespace {
@@ -63,16 +64,20 @@ admin::Response write_tenant(Zone& zone, const TenantState& tenant) {
   return response;
 }
 
+void write_revocation(Zone& zone, const std::string& identity, const std::string& tenant) {
+  proto::RevocationRecord& record = zone.revocations[identity];
+  record.set_tenant(tenant);
+  record.set_revision(zone.committer.allocate_revision());
+  zone.committer.write(make_revocation_key(identity), record);
+}
+
 void revoke_credentials(Zone& zone, proto::TenantRecord& tenant,
                         const std::function<bool(const std::string& identity)>& is_selected) {
   const auto revoke_if_selected = [&](const proto::TenantCredential& credential) {
     if (!is_selected(credential.identity())) {
       return false;
     }
-    proto::RevocationRecord& record = zone.revocations[credential.identity()];
-    record.set_tenant(tenant.name());
-    record.set_revision(zone.committer.allocate_revision());
-    zone.committer.write(make_revocation_key(credential.identity()), record);
+    write_revocation(zone, credential.identity(), tenant.name());
     return true;
   };
   erase_elements(*tenant.mutable_credentials(), revoke_if_selected);
@@ -83,6 +88,18 @@ void revoke_credentials(Zone& zone, proto::TenantRecord& tenant,
 
 void revoke_all_credentials(Zone& zone, proto::TenantRecord& tenant) {
   revoke_credentials(zone, tenant, [](const std::string&) { return true; });
+}
+
+void restore_revocations(Zone& zone, const std::set<std::string>& identities) {
+  for (auto& [name, tenant] : zone.tenants) {
+    revoke_credentials(zone, tenant.record,
+                       [&](const std::string& identity) { return identities.contains(identity); });
+  }
+  for (const std::string& identity : identities) {
+    if (!zone.revocations.contains(identity)) {
+      write_revocation(zone, identity, {});
+    }
+  }
 }
 
 Status check_credential_capacity(const TenantStates& tenants,
@@ -131,7 +148,8 @@ AdminResult set_tenant(Zone& zone, const admin::SetTenantRequest& request) {
   const auto [entry, is_new] = zone.tenants.try_emplace(request.name());
   TenantState& tenant = entry->second;
   if (is_new) {
-    tenant.record.set_id(zone.committer.allocate_revision());
+    // The revision alone repeats in a store that was lost or restored.
+    tenant.record.set_id(std::max(zone.committer.allocate_revision(), get_clock_id(zone)));
   }
   tenant.record.set_name(request.name());
   tenant.record.set_quota_bytes(request.quota_bytes());
@@ -198,6 +216,9 @@ AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& reques
 
 AdminResult revoke_credential(Zone& zone, const admin::CredentialName& request) {
   TenantState* tenant = find_credential_owner(zone, request.identity());
+  if (tenant == nullptr && zone.revocations.contains(request.identity())) {
+    return make_empty_response();  // A repeated request.
+  }
   if (tenant == nullptr) {
     return make_error(ErrorCode::kNotFound, "credential {} does not exist",
                       quote_text(request.identity()));

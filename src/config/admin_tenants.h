@@ -23,6 +23,8 @@ AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& reques
 AdminResult revoke_credential(Zone& zone, const admin::CredentialName& request);
 // The caller writes or erases `tenant`.
 void revoke_all_credentials(Zone& zone, proto::TenantRecord& tenant);
+// Revokes `identities`, also those without a credential. The caller writes every tenant.
+void restore_revocations(Zone& zone, const std::set<std::string>& identities);
 
 // A rebuild suspends every credential, because the store may have forgotten its revocation.
 AdminResult resume_credentials(Zone& zone, const admin::ResumeCredentialsRequest& request);

@@ -12,8 +12,10 @@
 #include "config/attachments.h"
 #include "config/chain_planner.h"
 #include "config/incomplete_volumes.h"
+#include "config/rebuild_blocker.h"
 #include "config/urgent_change.h"
 #include "config/volume_controller.h"
+#include "config/volume_ids.h"
 
 namespace catena::config {
 namespace {
@@ -162,10 +164,8 @@ class VolumeCreation {
     CATENA_RETURN_IF_ERROR(check_quota(zone_, request_.tenant(), request_.size_bytes()));
     proto::Volume record;
     CATENA_RETURN_IF_ERROR(place_new_volume(zone_, record));
-    proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-    cluster.set_last_volume_id(cluster.last_volume_id() + 1);
     proto::VolumeSpec& spec = *record.mutable_spec();
-    spec.set_id(cluster.last_volume_id());
+    spec.set_id(allocate_volume_id(zone_));
     spec.set_name(name);
     spec.set_tenant(request_.tenant());
     spec.set_tenant_id(zone_.tenants[request_.tenant()].record.id());
@@ -410,7 +410,10 @@ AdminResult confirm_witness(Zone& zone, FailureDetector& detector,
   CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
   CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
   const proto::Member* member = find_member(volume->record.volume(), server);
-  if (member == nullptr || get_member_state(zone, *volume, *member) != MemberState::kInactive) {
+  const MemberState state =
+      member == nullptr ? MemberState::kLost : get_member_state(zone, *volume, *member);
+  if (state != MemberState::kInactive &&
+      (state != MemberState::kActive || !find_rebuild_blocker(zone, *volume))) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is not a reachable, restarted member of volume {}", server,
                       quote_text(request.name()));

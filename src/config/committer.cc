@@ -1,5 +1,7 @@
 #include "config/committer.h"
 
+#include <algorithm>
+
 #include "config/metadata_state.h"
 
 namespace catena::config {
@@ -12,7 +14,6 @@ constexpr double kCommitsPerSecond = 50;
 constexpr double kMaxCommitBurst = 256;
 constexpr Duration kBackgroundInterval = 100ms;
 constexpr Duration kStallTimeout = 1s;
-constexpr int kMaxPurgedIdCount = 256;  // They are part of every commit.
 
 }  // namespace
 
@@ -58,18 +59,6 @@ void Committer::write(std::string key, const google::protobuf::MessageLite& reco
 
 void Committer::erase(std::string key) { enqueue({.key = std::move(key)}); }
 
-void Committer::erase_volume(VolumeId volume) {
-  // Otherwise a gateway that missed the deletion would hold the volume's I/O forever.
-  if (volume <= cluster_.last_rebuilt_volume_id()) {
-    auto& purged_ids = *cluster_.mutable_purged_volume_ids();
-    if (purged_ids.size() == kMaxPurgedIdCount) {
-      purged_ids.erase(purged_ids.begin());
-    }
-    purged_ids.Add(volume);
-  }
-  erase(make_volume_key(volume));
-}
-
 void Committer::call_after_commit(Callback callback) {
   if (queue_.empty()) {
     write_cluster();
@@ -113,6 +102,22 @@ bool Committer::try_admit_commit() {
   return false;
 }
 
+// An id up to last_volume_id without a record counts as deleted, also in a backup that was taken
+// between two commits. So the committed value covers no volume whose first record is still queued.
+std::string Committer::serialize_cluster(const MetadataBatch& batch) {
+  if (queue_.empty()) {
+    committed_volume_id_ = cluster_.last_volume_id();
+    return cluster_.SerializeAsString();
+  }
+  committed_volume_id_ = std::max(committed_volume_id_, cluster_.last_rebuilt_volume_id());
+  for (const MetadataChange& change : batch) {
+    committed_volume_id_ = std::max(committed_volume_id_, parse_volume_key(change.key));
+  }
+  proto::ClusterRecord cluster = cluster_;
+  cluster.set_last_volume_id(committed_volume_id_);
+  return cluster.SerializeAsString();
+}
+
 void Committer::commit_batch() {
   if (!may_commit_ || queue_.empty() || !try_admit_commit()) {
     return;
@@ -135,7 +140,7 @@ void Committer::commit_batch() {
     queue_.pop_front();
     ++dequeued_count_;
   }
-  batch.front().value = cluster_.SerializeAsString();
+  batch.front().value = serialize_cluster(batch);
   may_commit_ = false;
   commit_start_time_ = loop_.get_time();
   committing_batch_ = std::move(batch);

@@ -44,7 +44,6 @@ class Committer {
   void write(std::string key, const google::protobuf::MessageLite& record,
              CommitPriority priority = CommitPriority::kPrompt);
   void erase(std::string key);
-  void erase_volume(VolumeId volume);
 
   // Runs `callback` once the changes queued so far are committed. It commits the cluster record if
   // there are none, which confirms the leadership.
@@ -66,12 +65,14 @@ class Committer {
 
   void enqueue(MetadataChange change, CommitPriority priority = CommitPriority::kPrompt);
   bool try_admit_commit();
+  std::string serialize_cluster(const MetadataBatch& batch);
   void commit_batch();
   void finish_commit(std::uint64_t change_count);
 
   EventLoop& loop_;
   MetadataStore& store_;
   proto::ClusterRecord cluster_;
+  VolumeId committed_volume_id_ = cluster_.last_volume_id();  // With the commit in flight.
   Listener listener_;
   std::deque<MetadataChange> queue_;
   absl::flat_hash_map<std::string, MetadataChange*> queued_changes_;

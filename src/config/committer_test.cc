@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "config/metadata_state.h"
 #include "sim/runtime/world.h"
 
 namespace catena::config {
@@ -24,12 +25,14 @@ class CommitterTest : public testing::Test, private MetadataStore {
   std::size_t written_count_ = 0;
   std::size_t committed_count_ = 0;
   int commit_count_ = 0;
+  std::vector<MetadataBatch> batches_;
 
  private:
   void start(MetadataObserver* /*observer*/) override {}
   void resign(Duration /*campaign_delay*/) override {}
   void commit(const MetadataBatch& changes, CommitCallback callback) override {
     ++commit_count_;
+    batches_.push_back(changes);
     committed_count_ += changes.size() - 1;  // Without the cluster record.
     world_.get_loop().defer([callback = std::move(callback)]() mutable { callback({}); });
   }
@@ -58,6 +61,20 @@ TEST_F(CommitterTest, PromptChangeIsCommittedAtOnceWithTheBackgroundChangesBefor
   EXPECT_EQ(committed_count_, 21);
   write_records(20ms, CommitPriority::kBackground);
   EXPECT_EQ(committed_count_, 21);
+}
+
+TEST_F(CommitterTest, NoCommitCoversTheIdOfAVolumeWhoseRecordIsStillQueued) {
+  for (VolumeId id = 1; id <= 2 * kMaxCommitChangeCount; ++id) {
+    committer_.get_cluster().set_last_volume_id(id);
+    committer_.write(make_volume_key(id), proto::VolumeRecord());
+  }
+  world_.run_for(1s);
+  ASSERT_GT(batches_.size(), 1);
+  MetadataState state;
+  for (const MetadataBatch& batch : batches_) {
+    state.apply_changes(batch);
+    EXPECT_EQ(state.get_cluster().last_volume_id(), state.get_volumes().size());
+  }
 }
 
 }  // namespace

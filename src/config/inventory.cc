@@ -40,15 +40,15 @@ void erase_replicas(Zone& zone, ServerState& server, const absl::flat_hash_set<V
 VolumeState* find_or_restore_volume(Zone& zone, ServerState& server,
                                     const proto::ReplicaStatus& status) {
   VolumeState* volume = zone.find_volume(status.volume_id());
-  const proto::ClusterRecord& cluster = zone.committer.get_cluster();
   if (volume != nullptr || status.prepared_epoch() == 0) {
     return volume;
   }
-  // An empty replica that was activated may be outdated, with the data on servers that are missing.
-  const bool may_have_data = status.last_index() != 0 || status.activated_epoch() != 0;
-  if (status.volume_id() > cluster.last_volume_id() ||
-      (status.volume_id() <= cluster.last_rebuilt_volume_id() && may_have_data)) {
-    zone.unknown_volumes.insert(status.volume_id());
+  // Even an empty replica may belong to a live volume, whose data is on servers that are missing.
+  if (!zone.committed.is_tracked_id(status.volume_id()) &&
+      zone.committed.find_volume(status.volume_id()) == nullptr) {
+    if (status.activated_epoch() != 0) {
+      zone.unknown_volumes.insert(status.volume_id());
+    }
     server.has_unknown_replica = true;
     return nullptr;
   }
@@ -181,6 +181,7 @@ void update_server_record(Zone& zone, ServerState& server,
       count_probe("config.new_disk");
     }
     record.set_disk_id(registration.disk_id());
+    record.clear_is_missed_by_rebuild();
     record.set_capacity_bytes(registration.space().capacity_bytes());
   }
   if (record.SerializeAsString() != previous) {
@@ -222,6 +223,7 @@ void apply_registration(Zone& zone, ServerState& server, const proto::Registrati
   }
   erase_replicas(zone, server, listed);
   server.has_unknown_replica = false;
+  server.sent_server_numbers = {};
   for (const proto::ReplicaStatus& status : registration.replicas()) {
     apply_status(zone, server, status);
   }
@@ -285,28 +287,6 @@ void check_inventory_digest(Zone& zone, ServerState& server) {
     count_probe("config.inventory_digest_mismatch");
     server.is_inventory_stale = true;
     server.digest_mismatch_time = kNever;
-  }
-}
-
-void purge_if_deleted(Zone& zone, const proto::StalledVolume& report) {
-  const VolumeId id = report.volume_id();
-  const auto is_intact = [&](const proto::Member& member) {
-    const auto entry = zone.servers.find(NodeId{member.server()});
-    return entry != zone.servers.end() && is_commandable(entry->second) &&
-           !is_disk_lost(entry->second, member.disk_id());
-  };
-  const auto is_missing = [](const auto& entry) {
-    return !entry.second.is_registered &&
-           entry.second.record.mode() != proto::ServerRecord::REMOVED;
-  };
-  const proto::ClusterRecord& cluster = zone.committer.get_cluster();
-  if (!report.members().empty() && zone.phase == LeaderPhase::kActive &&
-      id <= cluster.last_rebuilt_volume_id() &&
-      std::ranges::count(cluster.purged_volume_ids(), id) == 0 &&
-      !zone.unknown_volumes.contains(id) && std::ranges::all_of(report.members(), is_intact) &&
-      std::cmp_less(std::ranges::count_if(zone.servers, is_missing), kMinMemberCount)) {
-    count_probe("config.unknown_volume_purged");
-    zone.committer.erase_volume(id);
   }
 }
 

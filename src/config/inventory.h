@@ -20,9 +20,4 @@ std::size_t apply_reports(Zone& zone, FailureDetector& detector, ServerState& se
 // Asks for a new registration if the digest of the server's last heartbeats has not matched.
 void check_inventory_digest(Zone& zone, ServerState& server);
 
-// A volume that the store lacks after a rebuild may be on servers that the rebuild did not reach.
-// It was deleted if the members that a gateway knows have their disks and no server has a replica.
-// Then this records the deletion, so that the gateway fails the I/O of `report`.
-void purge_if_deleted(Zone& zone, const proto::StalledVolume& report);
-
 }  // namespace catena::config

@@ -145,8 +145,6 @@ void Leader::handle_stalls(NodeId reporter,
                       [&](const proto::StalledVolume& stall) {
                         if (VolumeState* volume = zone_.find_volume(stall.volume_id())) {
                           detector_.handle_stall_report(reporter, *volume, stall);
-                        } else {
-                          purge_if_deleted(zone_, stall);
                         }
                       });
 }
@@ -166,8 +164,9 @@ void Leader::handle_admin_request(const admin::Request& request, AdminCallback c
     admin_.handle_request(request, std::move(callback));
   } else if (rebuild_) {
     callback(make_error(ErrorCode::kUnavailable, "a rebuild is already in progress"));
-  } else if (zone_.phase != LeaderPhase::kRolledBack &&
-             zone_.get_time() - zone_.start_time < kRollbackDetectionTime) {
+  } else if (zone_.phase == LeaderPhase::kStarting ||
+             (zone_.phase != LeaderPhase::kRolledBack &&
+              zone_.get_time() - zone_.start_time < kRollbackDetectionTime)) {
     callback(make_error(ErrorCode::kUnavailable, "{} is still checking the config store",
                         zone_.options.self));
   } else {
@@ -187,14 +186,29 @@ void Leader::start_rebuild(bool is_forced, AdminCallback callback) {
                         zone_.committed.get_cluster().revision()));
     return;
   }
-  enter_rolled_back_phase();
+  // An active zone keeps working until the rebuild can no longer be refused.
+  if (zone_.phase != LeaderPhase::kActive) {
+    enter_rolled_back_phase();
+  }
   rebuild_ = std::make_unique<Rebuild>(zone_, is_forced, highest_peer_revision_);
-  admin_.run_operation([this] { return rebuild_->advance(); },
+  admin_.run_operation([this] { return rebuild_->collect_reports(); },
+                       [this, callback = std::move(callback)](AdminResult result) mutable {
+                         if (result) {
+                           commit_rebuild(std::move(callback));
+                         } else {
+                           rebuild_.reset();
+                           callback(std::move(result));
+                         }
+                       });
+}
+
+void Leader::commit_rebuild(AdminCallback callback) {
+  enter_rolled_back_phase();
+  rebuild_->write_state();
+  admin_.run_operation([this] { return rebuild_->get_result(); },
                        [this, callback = std::move(callback)](AdminResult result) mutable {
                          if (result) {
                            host_.request_resignation();
-                         } else {
-                           rebuild_.reset();
                          }
                          callback(std::move(result));
                        });
@@ -284,17 +298,26 @@ void Leader::start_term() {
   zone_.committer.start();
 }
 
+// A server without its disk remembers no revision, so half of the others are needed too. A drained
+// server may have been switched off for good.
 void Leader::verify_by_majority() {
-  std::size_t server_count = 0;
-  std::size_t registered_count = 0;
+  std::size_t intact_count = 0;
+  std::size_t diskless_count = 0;
+  std::size_t missing_count = 0;
   for (const auto& [id, record] : zone_.committed.get_servers()) {
     const ServerState& server = zone_.get_server(id);
-    if (record.mode() != proto::ServerRecord::REMOVED && record.disk_id() != 0) {
-      ++server_count;
-      registered_count += server.is_registered ? 1 : 0;
+    if (record.mode() == proto::ServerRecord::REMOVED || record.disk_id() == 0) {
+      continue;
+    }
+    if (server.is_registered) {
+      ++(is_disk_lost(server, record.disk_id()) ? diskless_count : intact_count);
+    } else if (record.mode() != proto::ServerRecord::DRAINING || !server.volumes.empty()) {
+      ++missing_count;
     }
   }
-  if (server_count == 0 || 2 * registered_count > server_count) {
+  const std::size_t registered_count = intact_count + diskless_count;
+  if (registered_count + missing_count == 0 ||
+      (registered_count > missing_count && intact_count >= missing_count)) {
     start_term();
   }
 }

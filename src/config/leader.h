@@ -70,6 +70,7 @@ class Leader {
                                      const proto::Registration& registration) const;
   void enter_rolled_back_phase();
   void start_rebuild(bool is_forced, AdminCallback callback);
+  void commit_rebuild(AdminCallback callback);
 
   Host& host_;
   Zone zone_;

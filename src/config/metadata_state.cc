@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::string_view kServerPrefix = "server/";
 constexpr std::string_view kVolumePrefix = "volume/";
+constexpr std::string_view kIdRangePrefix = "ids/";
 constexpr std::string_view kRevocationPrefix = "revoked/";
 constexpr std::string_view kNamePrefix = "name/";
 constexpr std::string_view kGatewayPrefix = "gateway/";
@@ -65,6 +66,14 @@ std::string make_server_key(NodeId server) {
 
 std::string make_volume_key(VolumeId volume) { return fmt::format("{}{}", kVolumePrefix, volume); }
 
+VolumeId parse_volume_key(std::string_view key) {
+  return key.starts_with(kVolumePrefix) ? parse_key_number(key, kVolumePrefix) : 0;
+}
+
+std::string make_id_range_key(VolumeId first_id) {
+  return fmt::format("{}{}", kIdRangePrefix, first_id);
+}
+
 std::string make_name_key(std::string_view volume_name) {
   return fmt::format("{}{}", kNamePrefix, volume_name);
 }
@@ -106,7 +115,7 @@ std::vector<VolumeId> MetadataState::apply_changes(const MetadataBatch& changes)
   std::vector<VolumeId> changed;
   base_credentials_revision_ = cluster_.credentials_revision();
   const auto get_volume_id = [](const MetadataChange& change) {
-    return change.key.starts_with(kVolumePrefix) ? parse_key_number(change.key, kVolumePrefix) : 0;
+    return parse_volume_key(change.key);
   };
   config::for_each_prefetched(changes, get_volume_id,
                               std::bind_front(&MetadataState::prefetch_volumes, this),
@@ -138,8 +147,9 @@ void MetadataState::apply_change(const MetadataChange& change, std::vector<Volum
     changed.push_back(parse_key_number(change.key, kVolumePrefix));
     apply_volume_change(changed.back(), change);
   } else if (change.key.starts_with(kServerPrefix)) {
-    apply_map_change(servers_, static_cast<NodeId>(parse_key_number(change.key, kServerPrefix)),
-                     change);
+    apply_server_change(static_cast<NodeId>(parse_key_number(change.key, kServerPrefix)), change);
+  } else if (change.key.starts_with(kIdRangePrefix)) {
+    apply_map_change(id_ranges_, parse_key_number(change.key, kIdRangePrefix), change);
   } else if (change.key.starts_with(kTenantPrefix)) {
     apply_map_change(tenants_, change.key.substr(kTenantPrefix.size()), change);
     tenant_changes_.emplace_back(base_credentials_revision_,
@@ -178,6 +188,16 @@ void MetadataState::prefetch_volumes(std::span<const VolumeId> volumes) const {
   config::prefetch_records(records);
 }
 
+void MetadataState::apply_server_change(NodeId server, const MetadataChange& change) {
+  apply_map_change(servers_, server, change);
+  const auto entry = servers_.find(server);
+  const bool may_hold_replicas =
+      entry != servers_.end() && entry->second.mode() != proto::ServerRecord::REMOVED &&
+      (entry->second.disk_id() != 0 || entry->second.is_missed_by_rebuild());
+  const Interval number{get_number(server), get_number(server) + 1};
+  may_hold_replicas ? server_numbers_.add(number) : server_numbers_.remove(number);
+}
+
 void MetadataState::apply_volume_change(VolumeId volume, const MetadataChange& change) {
   const Listing previous = get_listing(find_volume(volume));
   apply_map_change(volumes_, volume, change);
@@ -209,14 +229,20 @@ const proto::VolumeRecord* MetadataState::find_volume(VolumeId volume) const {
   return entry == volumes_.end() ? nullptr : &entry->second;
 }
 
-bool MetadataState::is_purged(VolumeId volume) const {
-  return is_purged_id(cluster_, volume) && !cluster_.is_rolled_back();
+bool MetadataState::is_tracked_id(VolumeId volume) const {
+  if (volume > cluster_.last_rebuilt_volume_id()) {
+    return volume <= cluster_.last_volume_id();
+  }
+  const auto next = id_ranges_.upper_bound(volume);
+  if (next == id_ranges_.begin()) {
+    return false;
+  }
+  const proto::IdRangeRecord& range = std::prev(next)->second;
+  return volume <= range.last_id() && range.rebuild_time() == cluster_.rebuild_time();
 }
 
-bool is_purged_id(const proto::ClusterRecord& cluster, VolumeId volume) {
-  const bool is_known_absent = volume > cluster.last_rebuilt_volume_id() ||
-                               std::ranges::count(cluster.purged_volume_ids(), volume) != 0;
-  return is_known_absent && volume <= cluster.last_volume_id();
+bool MetadataState::is_purged(VolumeId volume) const {
+  return is_tracked_id(volume) && !cluster_.is_rolled_back();
 }
 
 }  // namespace catena

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/interval_set.h"
 #include "config/activity.pb.h"
 #include "config/metadata_store.h"
 #include "config/records.pb.h"
@@ -26,14 +27,15 @@ inline constexpr std::string_view kTenantPrefix = "tenant/";
 
 std::string make_server_key(NodeId server);
 std::string make_volume_key(VolumeId volume);
+std::string make_id_range_key(VolumeId first_id);
 std::string make_name_key(std::string_view volume_name);
 std::string make_tenant_key(std::string_view name);
 std::string make_revocation_key(std::string_view identity);
 std::string make_gateway_key(NodeId gateway);
 std::string make_usage_key(std::string_view tenant);
 
-// Returns whether the store of `cluster` has deleted `volume`, given that it has no record of it.
-bool is_purged_id(const proto::ClusterRecord& cluster, VolumeId volume);
+// Returns 0 unless `key` is that of a volume.
+VolumeId parse_volume_key(std::string_view key);
 
 struct TenantUsage {
   std::uint64_t provisioned_bytes = 0;
@@ -49,6 +51,9 @@ class MetadataState {
 
   [[nodiscard]] const proto::ClusterRecord& get_cluster() const { return cluster_; }
   [[nodiscard]] const auto& get_servers() const { return servers_; }
+  // Of the servers that may hold replicas.
+  [[nodiscard]] const IntervalSet& get_server_numbers() const { return server_numbers_; }
+  [[nodiscard]] const auto& get_id_ranges() const { return id_ranges_; }
   [[nodiscard]] const auto& get_tenants() const { return tenants_; }
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
   [[nodiscard]] const auto& get_deleted_names() const { return deleted_names_; }
@@ -67,15 +72,20 @@ class MetadataState {
   [[nodiscard]] const auto& get_tenant_usages() const { return tenant_usages_; }
   [[nodiscard]] const proto::VolumeRecord* find_volume(VolumeId volume) const;
   void prefetch_volumes(std::span<const VolumeId> volumes) const;
+  // Returns whether `volume` has a record here unless it has been deleted. See volume_ids.h.
+  [[nodiscard]] bool is_tracked_id(VolumeId volume) const;
   // Returns whether `volume`, which has no record, is known to have been deleted.
   [[nodiscard]] bool is_purged(VolumeId volume) const;
 
  private:
   void apply_change(const MetadataChange& change, std::vector<VolumeId>& changed);
+  void apply_server_change(NodeId server, const MetadataChange& change);
   void apply_volume_change(VolumeId volume, const MetadataChange& change);
 
   proto::ClusterRecord cluster_;
   std::map<NodeId, proto::ServerRecord> servers_;
+  IntervalSet server_numbers_;
+  std::map<VolumeId, proto::IdRangeRecord> id_ranges_;  // By the first id.
   std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
   std::map<std::string, proto::RevocationRecord> revocations_;
   std::map<std::string, proto::NameRecord> deleted_names_;

@@ -9,7 +9,9 @@
 #include "base/probe.h"
 #include "config/admin_tenants.h"
 #include "config/volume_controller.h"
+#include "config/volume_ids.h"
 #include "wire/codec.h"
+#include "wire/server_set.h"
 
 namespace catena::config {
 namespace {
@@ -21,11 +23,19 @@ constexpr Duration kCollectionTimeout = 8s;
 // The lost commits may have used values that no reporting server has seen.
 constexpr std::uint64_t kTermMargin = 100;
 constexpr std::uint64_t kRevisionMargin = 100'000'000;
-// More than a leader can assign. An id stays below 2^53, and so exact in JSON, until the year 2242.
-constexpr std::uint64_t kVolumeIdsPerSecond = 1U << 20U;
 
 bool is_newer(const proto::Volume& first, const proto::Volume& second) {
   return std::pair(first.epoch(), first.revision()) > std::pair(second.epoch(), second.revision());
+}
+
+// A volume only grows, although the head builds an epoch's record on its own copy of the spec.
+void adopt_if_newer(const proto::Volume& activation, proto::Volume& volume) {
+  const std::uint64_t size_bytes =
+      std::max(activation.spec().size_bytes(), volume.spec().size_bytes());
+  if (is_newer(activation, volume)) {
+    volume = activation;
+  }
+  volume.mutable_spec()->set_size_bytes(size_bytes);
 }
 
 }  // namespace
@@ -33,6 +43,7 @@ bool is_newer(const proto::Volume& first, const proto::Volume& second) {
 Rebuild::Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revision)
     : zone_(zone),
       is_forced_(is_forced),
+      is_store_current_(zone.phase == LeaderPhase::kActive),
       start_time_(zone.get_time()),
       highest_term_(zone.term),
       highest_revision_(std::max(highest_known_revision, zone.committer.get_cluster().revision())) {
@@ -48,37 +59,47 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
     highest_term_ = std::max(highest_term_, status.prepared_epoch() / kEpochsPerTerm);
   }
   for (const proto::Volume& activation : registration.activations()) {
-    proto::Volume& highest = activations_[activation.spec().id()];
-    if (is_newer(activation, highest)) {
-      highest = activation;
-    }
+    adopt_if_newer(activation, activations_[activation.spec().id()]);
   }
   deleted_volumes_.insert(registration.deleted_volume_ids().begin(),
                           registration.deleted_volume_ids().end());
-  if (registration.is_for_rebuild()) {
+  for (const proto::Revocation& revocation : registration.revocations()) {
+    revoked_identities_.insert(revocation.identity());
+  }
+  if (!registration.zone_servers().empty()) {
+    server_sets_[server] = {registration.highest_revision(),
+                            decode_server_set(registration.zone_servers())};
+  }
+  // A server that cannot read its store has told nothing about it.
+  if (registration.is_for_rebuild() && registration.disk_id() != 0) {
     reported_servers_.insert(server);
   }
 }
 
-std::optional<AdminResult> Rebuild::advance() {
-  if (phase_ == Phase::kFinished) {
-    admin::Response response;
-    response.mutable_rebuilt()->set_server_count(reported_servers_.size());
-    response.mutable_rebuilt()->set_volume_count(volume_count_);
-    response.mutable_rebuilt()->set_suspended_credential_count(
-        count_suspended_credentials(zone_.tenants));
-    return response;
+std::optional<AdminResult> Rebuild::get_result() const {
+  if (!is_committed_) {
+    return std::nullopt;
   }
+  admin::Response response;
+  response.mutable_rebuilt()->set_server_count(reported_servers_.size());
+  response.mutable_rebuilt()->set_volume_count(volume_count_);
+  response.mutable_rebuilt()->set_suspended_credential_count(
+      count_suspended_credentials(zone_.tenants));
+  return response;
+}
+
+std::optional<AdminResult> Rebuild::collect_reports() {
   const TimePoint now = zone_.get_time();
-  if (phase_ == Phase::kWriting || now - request_time_ < kRequestInterval) {
+  if (now - request_time_ < kRequestInterval) {
     return std::nullopt;
   }
   request_time_ = now;
+  update_zone_servers();
   const std::vector<NodeId> missing = list_missing_servers();
   if (now - start_time_ < (missing.empty() ? kMinCollectionTime : kCollectionTimeout)) {
     request_activations();
   } else if (missing.empty() || is_forced_) {
-    write_state();
+    return make_empty_response();
   } else {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} servers have not reported ({}); start them, or use --force to rebuild "
@@ -99,11 +120,56 @@ void Rebuild::request_activations() {
   }
 }
 
+// The set with the highest revision is the latest. A server that it lacks has been removed, or
+// belongs to the zone from before a store that started empty, so its own set counts too.
+void Rebuild::update_zone_servers() {
+  ServerSet latest;
+  const auto add_numbers = [](const IntervalSet& source, IntervalSet& destination) {
+    for (const Interval interval : source.get_intervals()) {
+      destination.add(interval);
+    }
+  };
+  for (const auto& [id, set] : server_sets_) {
+    if (set.revision > latest.revision) {
+      latest = set;
+    } else if (set.revision == latest.revision) {
+      add_numbers(set.numbers, latest.numbers);
+    }
+  }
+  zone_servers_ = latest.numbers;
+  for (const auto& [id, set] : server_sets_) {
+    if (!latest.numbers.contains(get_number(id))) {
+      add_numbers(set.numbers, zone_servers_);
+    }
+  }
+  if (is_store_current_ || latest.revision <= zone_.committed.get_cluster().revision()) {
+    return;
+  }
+  for (auto& [id, server] : zone_.servers) {
+    if (server.record.mode() == proto::ServerRecord::REMOVED &&
+        latest.numbers.contains(get_number(id))) {
+      count_probe("config.readmission_restored");
+      server.record.set_mode(proto::ServerRecord::ACTIVE);
+    }
+  }
+}
+
 std::vector<NodeId> Rebuild::list_missing_servers() const {
   std::set<NodeId> expected;
+  for (const Interval interval : zone_servers_.get_intervals()) {
+    for (std::uint64_t number = interval.begin; number < interval.end; ++number) {
+      expected.insert(make_node_id(Role::kStorage, number));
+    }
+  }
   for (const auto& [id, activation] : activations_) {
     for (const proto::Member& member : activation.members()) {
       expected.insert(NodeId{member.server()});
+    }
+    // Servers of version 0.2.0 store no set.
+    for (const proto::RetainedReplica& retained : activation.retained()) {
+      if (zone_servers_.empty()) {
+        expected.insert(NodeId{retained.server()});
+      }
     }
   }
   for (const auto& [id, server] : zone_.servers) {
@@ -118,7 +184,8 @@ std::vector<NodeId> Rebuild::list_missing_servers() const {
   return missing;
 }
 
-// Returns whether `volume` was deleted after the state of the store was saved.
+// Returns whether no member or other server has a replica of `volume`. It was probably deleted
+// after the store was saved, but it may also have moved to servers that nobody has named.
 bool Rebuild::is_gone(const proto::Volume& volume) const {
   return volume.epoch() != 0 && !stored_volumes_.contains(volume.spec().id()) &&
          std::ranges::all_of(volume.members(), [&](const proto::Member& member) {
@@ -165,6 +232,7 @@ void Rebuild::assign_tenant(proto::VolumeSpec& spec) {
 }
 
 void Rebuild::write_tenants() {
+  restore_revocations(zone_, revoked_identities_);
   for (auto& [name, tenant] : zone_.tenants) {
     proto::TenantRecord& record = tenant.record;
     record.mutable_suspended_credentials()->MergeFrom(record.credentials());
@@ -173,19 +241,47 @@ void Rebuild::write_tenants() {
   }
 }
 
-void Rebuild::write_volumes(const proto::ClusterRecord& previous) {
+// The store may name a disk that a missing server has since replaced, or none at all.
+void Rebuild::write_servers() {
+  for (const NodeId id : list_missing_servers()) {
+    proto::ServerRecord& record = zone_.get_server(id).record;
+    record.clear_disk_id();
+    record.set_is_missed_by_rebuild(true);
+  }
+  for (const auto& [id, server] : zone_.servers) {
+    zone_.committer.write(make_server_key(id), server.record);
+  }
+}
+
+// `names` are those of the newer volumes, which keep a name that was reused.
+void Rebuild::restore_volume(proto::VolumeRecord& record, std::set<std::string>& names) {
+  proto::Volume& volume = *record.mutable_volume();
+  volume.clear_delete_orders();
+  // The members are not told when the server of a retained replica is removed.
+  erase_elements(*volume.mutable_retained(), [&](const proto::RetainedReplica& retained) {
+    return !zone_.servers.contains(NodeId{retained.server()});
+  });
+  while (!names.insert(volume.spec().name()).second) {
+    volume.mutable_spec()->set_name(fmt::format("{}-{}", volume.spec().name(), volume.spec().id()));
+  }
+  assign_tenant(*volume.mutable_spec());
+  record.set_is_rebuilt(volume.epoch() != 0);
+  ++volume_count_;
+}
+
+void Rebuild::write_volumes() {
   std::map<VolumeId, proto::VolumeRecord, std::greater<>> records(
       zone_.committed.get_volumes().begin(), zone_.committed.get_volumes().end());
   for (const auto& [id, activation] : activations_) {
     // The tenant of a volume that the store knows to be deleted may have a successor of its name.
-    if (!records.contains(id) && is_purged_id(previous, id)) {
+    if (!records.contains(id) && tracked_ids_.contains(id)) {
       deleted_volumes_.insert(id);
     }
-    proto::Volume& volume = *records[id].mutable_volume();
-    if (!volume.is_deleted() && is_newer(activation, volume)) {
-      volume = activation;
+    if (proto::Volume& volume = *records[id].mutable_volume(); !volume.is_deleted()) {
+      adopt_if_newer(activation, volume);
     }
   }
+  const bool may_drop_records = !is_store_current_ && list_missing_servers().empty();
   std::set<std::string> names;
   for (auto& [id, record] : records) {
     proto::Volume& volume = *record.mutable_volume();
@@ -193,19 +289,14 @@ void Rebuild::write_volumes(const proto::ClusterRecord& previous) {
       count_probe("config.deleted_volume_not_restored");
       mark_deleted(volume);
     }
-    if (!volume.is_deleted() && is_gone(volume)) {
-      zone_.committer.erase_volume(id);
+    if (!volume.is_deleted() && may_drop_records && is_gone(volume)) {
+      // As an untracked id it is adopted by a later rebuild if a replica appears.
+      tracked_ids_.remove({id, id + 1});
+      zone_.committer.erase(make_volume_key(id));
       continue;
     }
     if (!volume.is_deleted()) {
-      volume.clear_delete_orders();
-      // The newest volume keeps a name that was reused.
-      while (!names.insert(volume.spec().name()).second) {
-        volume.mutable_spec()->set_name(fmt::format("{}-{}", volume.spec().name(), id));
-      }
-      assign_tenant(*volume.mutable_spec());
-      record.set_is_rebuilt(volume.epoch() != 0);
-      ++volume_count_;
+      restore_volume(record, names);
     }
     volume.set_revision(zone_.committer.allocate_revision());
     record.set_activation_revision(volume.revision());
@@ -213,31 +304,44 @@ void Rebuild::write_volumes(const proto::ClusterRecord& previous) {
   }
 }
 
+// The new rebuild_time voids the previous ranges with the first commit, and these follow the
+// volumes.
+void Rebuild::write_id_ranges() {
+  for (const auto& [first_id, range] : zone_.committed.get_id_ranges()) {
+    zone_.committer.erase(make_id_range_key(first_id));
+  }
+  for (const VolumeId id : deleted_volumes_) {
+    tracked_ids_.add({id, id + 1});
+  }
+  for (const Interval ids : tracked_ids_.get_intervals()) {
+    write_id_range(zone_, ids);
+  }
+}
+
 void Rebuild::write_state() {
   count_probe("config.rebuild");
-  phase_ = Phase::kWriting;
+  tracked_ids_ = list_tracked_ids(zone_.committed);
   proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-  const proto::ClusterRecord previous = cluster;
-  cluster.set_rebuild_time(static_cast<std::uint64_t>(zone_.options.get_unix_time()));
+  const auto now = static_cast<std::uint64_t>(zone_.options.get_unix_time());
+  cluster.set_rebuild_time(now == cluster.rebuild_time() ? now + 1 : now);
   // The clock covers the ids that only missing servers have seen, and the servers a wrong clock.
-  cluster.set_last_volume_id(std::max({cluster.last_volume_id() + kVolumeIdsPerSecond,
-                                       highest_volume_id_ + kVolumeIdsPerSecond,
-                                       cluster.rebuild_time() * kVolumeIdsPerSecond}));
+  cluster.set_last_volume_id(
+      std::max(std::max(cluster.last_volume_id(), highest_volume_id_) + kVolumeIdsPerSecond,
+               get_clock_id(zone_)));
   cluster.set_last_rebuilt_volume_id(cluster.last_volume_id());
   cluster.set_term(highest_term_ + kTermMargin);
   cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);
   cluster.set_credentials_revision(cluster.revision());
-  for (const auto& [id, server] : zone_.servers) {
-    zone_.committer.write(make_server_key(id), server.record);
-  }
-  write_volumes(previous);
+  write_servers();
+  write_volumes();
+  write_id_ranges();
   write_tenants();
   // An interrupted rebuild leaves the store marked as rolled back.
   zone_.committer.call_after_commit([this, &cluster] {
     spdlog::warn("rebuilt volume_count={} from server_count={}", volume_count_,
                  reported_servers_.size());
     cluster.set_is_rolled_back(false);
-    zone_.committer.call_after_commit([this] { phase_ = Phase::kFinished; });
+    zone_.committer.call_after_commit([this] { is_committed_ = true; });
   });
 }
 

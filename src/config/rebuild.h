@@ -18,29 +18,44 @@ class Rebuild {
   Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revision);
 
   void handle_registration(NodeId server, const proto::Registration& registration);
-  // Returns the result once the rebuild has failed or is committed.
-  std::optional<AdminResult> advance();
+  // Returns a result once the rebuild is refused or can go ahead. It commits nothing.
+  std::optional<AdminResult> collect_reports();
+  // Requires a zone that is marked as rolled back, with no commit in flight.
+  void write_state();
+  // Returns the result once the state is committed.
+  [[nodiscard]] std::optional<AdminResult> get_result() const;
 
  private:
-  enum class Phase : std::uint8_t { kCollecting, kWriting, kFinished };
+  // The zone's servers, as one of them last heard.
+  struct ServerSet {
+    std::uint64_t revision = 0;
+    IntervalSet numbers;
+  };
 
   void request_activations();
+  void update_zone_servers();
   [[nodiscard]] std::vector<NodeId> list_missing_servers() const;
   [[nodiscard]] bool is_gone(const proto::Volume& volume) const;
   void mark_deleted(proto::Volume& volume);
   void assign_tenant(proto::VolumeSpec& spec);
   void write_tenants();
-  // `previous` is the cluster record before the rebuild.
-  void write_volumes(const proto::ClusterRecord& previous);
-  void write_state();
+  void write_servers();
+  void restore_volume(proto::VolumeRecord& record, std::set<std::string>& names);
+  void write_volumes();
+  void write_id_ranges();
 
   Zone& zone_;
   const bool is_forced_;
+  const bool is_store_current_;  // It only lacks what an earlier rebuild has missed.
   const TimePoint start_time_;
   TimePoint request_time_ = kDistantPast;
-  Phase phase_ = Phase::kCollecting;
+  bool is_committed_ = false;
 
   std::set<NodeId> reported_servers_;
+  std::map<NodeId, ServerSet> server_sets_;
+  IntervalSet zone_servers_;  // Derived from `server_sets_`.
+  std::set<std::string> revoked_identities_;
+  IntervalSet tracked_ids_;  // See volume_ids.h.
   std::map<VolumeId, proto::Volume> activations_;
   std::map<VolumeId, std::set<NodeId>> stored_volumes_;  // The servers that reported a replica.
   std::set<VolumeId> deleted_volumes_;                   // According to a server.

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "config/chain_change.h"
 #include "config/delegated_change.h"
+#include "config/rebuild_blocker.h"
 #include "config/volume_controller.h"
 
 namespace catena::config {
@@ -54,7 +55,8 @@ void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {
         return is_commandable(zone_.get_server(member.server)) &&
                !has_delete_order(volume->record.volume(), member.server);
       });
-  if (are_members_usable && can_start_change(zone_, *volume)) {
+  if (are_members_usable && can_start_change(zone_, *volume) &&
+      !find_rebuild_blocker(zone_, *volume)) {
     start_background_change(zone_, *volume, request.members);
   } else {
     count_probe("config.chain_request_refused");

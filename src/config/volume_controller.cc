@@ -7,6 +7,7 @@
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
 #include "config/delegated_change.h"
+#include "config/rebuild_blocker.h"
 #include "config/urgent_change.h"
 
 namespace catena::config {
@@ -107,7 +108,12 @@ void deliver_record(Zone& zone, VolumeState& volume) {
     zone.queue_command(zone.get_server(member), proto::ServerCommands::kActivationsFieldNumber,
                        record);
   }
+  proto::ServerCommands notice;
+  if (record.is_deleted() && std::ranges::distance(orders) < record.delete_orders_size()) {
+    notice.add_partly_deleted_volume_ids(volume.id);
+  }
   for (const proto::DeleteOrder& order : orders) {
+    zone.queue_commands(zone.get_server(NodeId{order.server()}), notice);
     zone.queue_command(zone.get_server(NodeId{order.server()}),
                        proto::ServerCommands::kDeleteOrdersFieldNumber, order);
   }
@@ -172,7 +178,9 @@ void evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) 
   if (!volume.change && volume.record.volume().epoch() != 0) {
     update_record(zone, volume);
   }
-  if (can_start_change(zone, volume)) {
+  if (std::optional<Blocker> blocker = find_rebuild_blocker(zone, volume)) {
+    zone.blockers[volume.id] = *std::move(blocker);
+  } else if (can_start_change(zone, volume)) {
     start_urgent_change(zone, detector, volume);
   }
   if (volume.change && volume.change->is_delegated) {

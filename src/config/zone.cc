@@ -7,8 +7,10 @@
 #include "base/probe.h"
 #include "config/host_groups.h"
 #include "config/incomplete_volumes.h"
+#include "config/volume_ids.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
+#include "wire/server_set.h"
 
 namespace catena::config {
 namespace {
@@ -220,7 +222,10 @@ void Zone::erase_volume(VolumeState& volume) {
   }
   volume.record.Clear();
   index_volume(volume);
-  committer.erase_volume(id);
+  if (id <= committer.get_cluster().last_rebuilt_volume_id() && !committed.is_tracked_id(id)) {
+    write_id_range(*this, {id, id + 1});
+  }
+  committer.erase(make_volume_key(id));
   --phase_counts_[std::to_underlying(volume.phase)];
   volumes.erase(id);
 }
@@ -312,6 +317,11 @@ void Zone::send_commands() {
       count_probe("config.commands_dropped");
     } else if (phase == LeaderPhase::kActive) {
       header.set_incarnation(server.heartbeat.incarnation());
+      header.clear_zone_servers();
+      if (server.sent_server_numbers != committed.get_server_numbers()) {
+        server.sent_server_numbers = committed.get_server_numbers();
+        header.set_zone_servers(encode_server_set(server.sent_server_numbers));
+      }
       header.AppendToString(&server.commands);
       transport.send(id, Lane::kBulk, MessageType::kServerCommands, to_bytes(server.commands));
       server.sent_revision = header.revision();

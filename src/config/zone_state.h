@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/backoff.h"
+#include "base/interval_set.h"
 #include "change/coordinator.h"
 #include "config/records.pb.h"
 #include "config/volume_phase.h"
@@ -55,6 +56,7 @@ struct ServerState {
   bool is_registered = false;       // With the incarnation of `heartbeat`.
   bool is_inventory_stale = false;  // Registered, and asked to register again.
   std::uint64_t sent_revision = 0;  // With the last commands of this leader; 0 before the first.
+  IntervalSet sent_server_numbers;  // To its current process.
   bool is_connection_closed = false;
 
   Liveness liveness = Liveness::kUnreachable;

@@ -24,8 +24,9 @@ constexpr std::size_t kHeartbeatsPerStallReport = 4;
 constexpr std::size_t kMinStallShare = 8;
 // A registration describes every replica in one message, in 430 bytes with the longest names.
 constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / kKiB;
-// Their ids fill half of the server's metadata slot.
+// With 8 bytes each, their ids and kMaxServerSetSize fill the server's metadata slot of 4 KiB.
 constexpr int kMaxDeletedVolumeCount = 256;
+constexpr int kMaxPartlyDeletedVolumeCount = 128;
 
 }  // namespace
 
@@ -77,13 +78,20 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
                         commands.revision() > metadata_.highest_revision();
   metadata_.set_highest_term(commands.term());
   metadata_.set_highest_revision(std::max(metadata_.highest_revision(), commands.revision()));
+  if (!commands.zone_servers().empty() && commands.zone_servers() != metadata_.zone_servers()) {
+    metadata_.set_zone_servers(commands.zone_servers());
+    is_metadata_dirty_ = true;
+    store_metadata();
+  }
   for (const proto::Seal& seal : commands.seals()) {
     is_metadata_dirty_ |= seal.volume_id() > metadata_.highest_volume_id();
     metadata_.set_highest_volume_id(std::max(metadata_.highest_volume_id(), seal.volume_id()));
   }
   for (const proto::DeleteOrder& order : commands.delete_orders()) {
     if (order.epoch() == kDeletedVolumeEpoch && stored_volumes_.contains(order.volume_id())) {
-      record_deleted_volume(order.volume_id());
+      record_deleted_volume(
+          order.volume_id(),
+          std::ranges::count(commands.partly_deleted_volume_ids(), order.volume_id()) != 0);
     }
   }
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
@@ -120,12 +128,17 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
 }
 
 // Keeps a rebuild of the config store from restoring `volume` from a server that missed its order.
-void ReplicaTable::record_deleted_volume(VolumeId volume) {
-  auto& ids = *metadata_.mutable_deleted_volume_ids();
-  if (ids.size() >= kMaxDeletedVolumeCount) {
-    ids.erase(ids.begin());
+void ReplicaTable::record_deleted_volume(VolumeId volume, bool is_partly_deleted) {
+  const auto append_id = [&](auto& ids, int max_count) {
+    if (ids.size() >= max_count) {
+      ids.erase(ids.begin());
+    }
+    ids.Add(volume);
+  };
+  append_id(*metadata_.mutable_deleted_volume_ids(), kMaxDeletedVolumeCount);
+  if (is_partly_deleted) {
+    append_id(*metadata_.mutable_partly_deleted_volume_ids(), kMaxPartlyDeletedVolumeCount);
   }
-  ids.Add(volume);
   is_metadata_dirty_ = true;
 }
 
@@ -209,6 +222,8 @@ void ReplicaTable::send_registration(proto::Registration registration, bool incl
   *registration.mutable_space() = make_space_status();
   if (include_activations) {
     *registration.mutable_deleted_volume_ids() = metadata_.deleted_volume_ids();
+    registration.mutable_deleted_volume_ids()->MergeFrom(metadata_.partly_deleted_volume_ids());
+    registration.set_zone_servers(metadata_.zone_servers());
   }
   for (const VolumeId volume : stored_volumes_) {
     Replica& replica = *find_replica(volume);

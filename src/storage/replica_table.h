@@ -49,7 +49,7 @@ class ReplicaTable final : public ReplicaHost {
   Replica& get_or_add_replica(VolumeId volume);
   void add_replica(VolumeId volume, std::optional<ReplicaLog> log);
   void update_inventory(VolumeId volume);
-  void record_deleted_volume(VolumeId volume);
+  void record_deleted_volume(VolumeId volume, bool is_partly_deleted);
   void handle_grant(const proto::Grant& grant);
   void add_stall_reports(proto::Heartbeat& heartbeat, TimePoint now);
   void send_reports();

@@ -275,8 +275,9 @@ def test_client_that_is_started_twice_writes_once(zone: Zone) -> None:
         second_client.write_block("3")
 
 
-@pytest.mark.parametrize("export", ["disk", "disk:1"])
+@pytest.mark.parametrize("export", ["disk", "disk:{id}"])
 def test_nbdcopy_writes_over_tls(zone: Zone, export: str) -> None:
+    export = export.format(id=zone.cluster.run_json("volume", "show", "disk")["id"])
     content = os.urandom(16 * MIB)
     image = zone.tls_directory / "disk.raw"
     image.write_bytes(content)

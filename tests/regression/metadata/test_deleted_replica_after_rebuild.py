@@ -1,4 +1,4 @@
-"""A replica of a deleted volume is never deleted if the volume is older than the last rebuild."""
+"""A replica of a deleted volume is deleted, also if the volume is older than the last rebuild."""
 import pytest
 
 from harness import require_condition
@@ -7,10 +7,8 @@ from metadata_support import (fill_volume, rebuild_metadata_store, replace_metad
 
 
 @pytest.mark.parametrize("is_rebuilt", [True, False], ids=["after_rebuild", "control"])
-@pytest.mark.open_bug("after_rebuild")
 def test_readmitted_server_deletes_replica_of_deleted_volume(start_cluster, is_rebuilt):
-    """find_or_restore_volume() ignores purged_volume_ids. The replica leaks, and `status` is
-    critical and asks for a rebuild, which suspends every credential of the zone."""
+    """The replica must not leak, and `status` must not ask for another rebuild."""
     cluster = start_cluster(server_count=4)
     cluster.run_command("volume", "create", "v", "--size", "4M")
     fill_volume(cluster, "v", "A")

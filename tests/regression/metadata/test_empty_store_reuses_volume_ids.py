@@ -1,23 +1,21 @@
-"""An empty or restored metadata store that hears only blank servers reuses volume ids."""
+"""An empty or restored metadata store that hears only blank servers must reuse no volume id."""
+import shutil
+
 import pytest
 
-from harness import HELD_REQUEST_TIMEOUT, require_condition
-import shutil
-from harness import CONFIG_NODES
-from metadata_support import (BLOCK_COUNT, fill_volume, get_etcd_directories, list_volume_names,
-                              read_characters, rebuild_metadata_store, require_server_count,
-                              require_status, save_metadata_store)
+from harness import CONFIG_NODES, HEAL_TIMEOUT, HELD_REQUEST_TIMEOUT, require_condition, wait_until
+from metadata_support import (BLOCK_COUNT, fill_volume, get_etcd_directories, has_problem,
+                              list_volume_names, read_characters, rebuild_metadata_store,
+                              require_server_count, require_status, save_metadata_store)
 
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["empty_store", "restored_store"])
 @pytest.mark.parametrize("is_created_early", [True, False],
                          ids=["created_before_old_servers_return", "control_created_after_rebuild"])
-@pytest.mark.open_bug("created_before_old_servers_return-empty_store",
-                      "created_before_old_servers_return-restored_store")
 def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early, is_restored):
     """The config hosts and their four storage servers are reinstalled while the other servers are
-    off. `status` is ok and `volume create` succeeds with the id of an existing volume. After the
-    rebuild the new volume is gone, and its VM reads and overwrites the other tenant's volume."""
+    off. A volume that is created then survives the rebuild, and its VM never reaches the other
+    tenant's volume."""
     cluster = start_cluster(server_count=7, settings=["recovery.rebalance=false"])
     save_metadata_store(cluster)
     cluster.run_command("tenant", "create", "alice")
@@ -47,10 +45,16 @@ def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early,
         machine.write_block("N")
         return machine
 
+    if is_created_early and is_restored:
+        # Blank servers do not confirm a store that knows other servers.
+        require_status(cluster, lambda status: has_problem(status, "config_starting"), "it waits")
+        require_condition(wait_until(lambda: cluster.try_command("config", "rebuild", "--force"),
+                                     HEAL_TIMEOUT), "the forced rebuild is refused")
     machine = start_new_vm() if is_created_early else None
     cluster.start(*old_servers)
     require_server_count(cluster, 7)
-    require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
+    require_status(cluster, lambda status: has_problem(status, "config_rolled_back"),
+                   "status asks for a rebuild")
     print(rebuild_metadata_store(cluster))
     require_condition(cluster.wait_for_health(), "the cluster does not heal")
     machine = machine or start_new_vm()

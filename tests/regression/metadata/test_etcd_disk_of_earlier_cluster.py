@@ -1,7 +1,4 @@
-"""One config host starts on an old disk that predates the last founding of the etcd cluster.
-
-Each founding has the same etcd cluster id and member ids, so Raft takes the old log for a part of
-the current history."""
+"""An etcd disk that predates the last founding must not count as a part of the current history."""
 import time
 from pathlib import Path
 
@@ -60,9 +57,8 @@ def test_member_on_old_disk_catches_up(cluster, is_founded_again, restart_count)
 
 @pytest.mark.parametrize("is_founded_again", [True, False], ids=["runbook", "control"])
 def test_directory_that_was_moved_aside_can_be_put_back(cluster, is_founded_again):
-    """The runbook says to move the surviving directory aside, to start all members, and then "if
-    the current data still exists, put it back". `catena etcd` deletes that last copy if its member
-    has ever been replaced. The control puts it back while the other members are stopped."""
+    """`catena etcd` must not delete the last copy of the metadata when it is put back, even if its
+    member has been replaced. The control puts it back while the other members are stopped."""
     directories = get_etcd_directories(cluster)
     cluster.kill("etcd-3")
     shutil.rmtree(directories["etcd-3"])

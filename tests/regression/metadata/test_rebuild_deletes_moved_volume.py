@@ -1,22 +1,20 @@
-"""A second `config rebuild`, which `status` asks for, destroys a volume that the first one
-missed."""
+"""A second `config rebuild`, which `status` asks for, adopts a volume that the first one missed."""
 import time
 
 import pytest
 
 from harness import require_condition
-from metadata_support import (BLOCK_COUNT, fill_volume, has_problem, list_volume_names,
+from metadata_support import (BLOCK_COUNT, fill_volume, force_rebuild,
+                              has_problem, list_volume_names,
                               read_characters, rebuild_metadata_store, replace_metadata_store,
                               require_server_count, require_status, save_metadata_store)
 
 
 @pytest.mark.parametrize("case", ["known_servers_forced", "added_servers_unforced",
                                   "control_servers_up", "control_empty_store"])
-@pytest.mark.open_bug("added_servers_unforced", "known_servers_forced")
 def test_second_rebuild_adopts_volume_that_moved_after_backup(start_cluster, case):
     """The restored store has volume v on three servers that were drained after the backup. Its
-    current servers are down during the first rebuild, which erases the record and lists the id in
-    purged_volume_ids. The second rebuild takes that for a deletion and deletes all replicas."""
+    current servers are down during the first rebuild, which must not take that for a deletion."""
     is_added = case == "added_servers_unforced"
     cluster = start_cluster(server_count=3 if is_added else 6,
                             settings=["recovery.rebalance=false"])
@@ -37,7 +35,7 @@ def test_second_rebuild_adopts_volume_that_moved_after_backup(start_cluster, cas
     if stopped_servers:
         cluster.kill(*stopped_servers)
     replace_metadata_store(cluster, is_restored=case != "control_empty_store")
-    print(rebuild_metadata_store(cluster, *(["--force"] if case == "known_servers_forced" else [])))
+    print(force_rebuild(cluster) if stopped_servers else rebuild_metadata_store(cluster))
     if stopped_servers:
         cluster.start(*stopped_servers)
         require_server_count(cluster, 6)
@@ -59,9 +57,8 @@ def test_second_rebuild_adopts_volume_that_moved_after_backup(start_cluster, cas
 
 @pytest.mark.parametrize("is_restored", [True, False],
                          ids=["restored_store", "control_empty_store"])
-@pytest.mark.open_bug("restored_store")
 def test_io_is_held_while_servers_of_missed_volume_are_down(start_cluster, is_restored):
-    """The purged id makes the gateway fail the I/O of a running VM, after the first rebuild."""
+    """The gateway must not fail the I/O of a running VM after the first rebuild."""
     cluster = start_cluster(server_count=3, settings=["recovery.rebalance=false"])
     cluster.run_command("volume", "create", "v", "--size", "4M")
     machine = cluster.start_vm("v")
@@ -74,7 +71,7 @@ def test_io_is_held_while_servers_of_missed_volume_are_down(start_cluster, is_re
         cluster.run_command("server", "drain", server, "--wait")
     cluster.kill(*cluster.get_chain("v"))
     replace_metadata_store(cluster, is_restored)
-    rebuild_metadata_store(cluster)
+    force_rebuild(cluster)
     time.sleep(2)
     machine.start_write("B")
     assert not machine.wait_for_prompt(15), f"the write was not held: output={machine.output!r}"

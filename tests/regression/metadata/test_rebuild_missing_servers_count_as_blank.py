@@ -1,6 +1,4 @@
-"""After a rebuild of an empty store, a server that is only down counts as having lost its disk.
-
-The rebuild writes no record for it, so its disk id is 0 and is_disk_lost() holds."""
+"""After a rebuild, a server that is only down must not count as having lost its disk."""
 import pytest
 
 from harness import HELD_REQUEST_TIMEOUT, require_condition
@@ -22,10 +20,9 @@ def create_filled_volume(start_cluster):
 
 
 @STORES
-@pytest.mark.open_bug("empty_store")
 def test_lone_restarted_member_waits_for_missing_members(start_cluster, is_restored):
-    """The member is accepted without `volume confirm`. The two members with the later writes return
-    seconds later and are emptied."""
+    """The member is not accepted without `volume confirm`, so the later writes survive on the two
+    members that return."""
     cluster = create_filled_volume(start_cluster)
     stale_server, *current_servers = cluster.get_chain("v")
     cluster.kill(stale_server)
@@ -52,10 +49,9 @@ def test_lone_restarted_member_waits_for_missing_members(start_cluster, is_resto
 
 
 @STORES
-@pytest.mark.open_bug("empty_store")
 def test_salvage_refuses_while_former_members_are_down(start_cluster, is_restored):
-    """Without --force on any command, `volume salvage --accept-loss` gives up the data of two
-    servers that are only down. They are emptied when they return."""
+    """`volume salvage --accept-loss` must not give up the data of two servers that are only down.
+    They would be emptied when they return."""
     cluster = create_filled_volume(start_cluster)
     survivor, *stopped_servers = cluster.get_chain("v")
     cluster.kill(*stopped_servers)
@@ -63,7 +59,7 @@ def test_salvage_refuses_while_former_members_are_down(start_cluster, is_restore
     client.write_blocks("B", 0, 1)  # The survivor gets a temporary member.
     client.close_connection()
     replace_metadata_store(cluster, is_restored)
-    rebuild_metadata_store(cluster, *(["--force"] if is_restored else []))
+    rebuild_metadata_store(cluster, "--force")
     cluster.kill(survivor)
     shutil.rmtree(cluster.directory / "data" / survivor)
     cluster.start(survivor)

@@ -1,4 +1,4 @@
-"""`config rebuild` restores a deleted volume once 256 later deletions have displaced its id."""
+"""`config rebuild` must not restore a deleted volume, even after 256 later deletions."""
 import json
 import shutil
 import time
@@ -19,7 +19,6 @@ def require_status(cluster, predicate, description):
 
 
 @pytest.mark.parametrize("deletion_count", [256, 255], ids=["displaced", "control"])
-@pytest.mark.open_bug("displaced")
 def test_deleted_volume_stays_deleted_after_rebuild(start_cluster, deletion_count):
     """One member is down during the deletion. All servers report to the rebuild, without
     --force."""

@@ -1,4 +1,4 @@
-"""`config rebuild` without --force continues a volume from an outdated replica."""
+"""`config rebuild` must not continue a volume from an outdated replica."""
 import time
 
 import pytest
@@ -9,13 +9,11 @@ from metadata_support import (BLOCK_COUNT, fill_volume, has_problem, read_charac
                               wait_for_status)
 
 
+@pytest.mark.parametrize("options", [[], ["--force"]], ids=["unforced", "forced"])
 @pytest.mark.parametrize("is_chain_down", [True, False], ids=["current_servers_down", "control"])
-@pytest.mark.open_bug("current_servers_down")
-def test_unforced_rebuild_loses_no_writes(start_cluster, is_chain_down):
+def test_unforced_rebuild_loses_no_writes(start_cluster, is_chain_down, options):
     """A former member keeps the old activation, and its two peers have deleted their replicas. The
-    rebuild expects only these three. Their peers then count as old disks, so the former member is
-    accepted as a lone witness, without any I/O. The current replicas are deleted when they
-    return."""
+    current members are down during the rebuild, and their writes must survive."""
     cluster = start_cluster(server_count=6, settings=["recovery.rebalance=false"])
     cluster.run_command("volume", "create", "v", "--size", "4M")
     fill_volume(cluster, "v", "A")
@@ -32,7 +30,7 @@ def test_unforced_rebuild_loses_no_writes(start_cluster, is_chain_down):
     replace_metadata_store(cluster, is_restored=False)
     cluster.start(stale_server)
     require_server_count(cluster, 3 if is_chain_down else 6)
-    if cluster.try_command("config", "rebuild"):
+    if cluster.try_command("config", "rebuild", *options):
         time.sleep(8)  # No client is connected.
     cluster.start(*current_servers)
     require_server_count(cluster, 6)

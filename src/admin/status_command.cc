@@ -19,7 +19,7 @@ constexpr Duration kMinHealthyDuration = 3s;
 struct WaitOptions {
   bool is_enabled = false;
   Duration timeout = 30min;
-  std::string ignored_replica;
+  std::vector<std::string> ignored_nodes;
 };
 
 // Joins the counts that are not zero, for example "5 up, 1 unreachable".
@@ -98,6 +98,9 @@ void print_status(const ClusterStatus& status) {
 // Fails if stopping one more rack or config host would be unsafe.
 Status check_health(const ClusterStatus& status, const WaitOptions& options) {
   constexpr ErrorCode kCode = ErrorCode::kUnavailable;
+  const auto is_ignored = [&](const std::string& id) {
+    return std::ranges::count(options.ignored_nodes, id) != 0;
+  };
   if (status.config().rolled_back() || status.volumes().healthy() != status.volumes().total()) {
     return make_error(kCode, "{} of {} healthy; data is {}", status.volumes().healthy(),
                       format_count(status.volumes().total(), "volume"), status.summary().data());
@@ -106,12 +109,18 @@ Status check_health(const ClusterStatus& status, const WaitOptions& options) {
     return make_error(kCode, "the config replicas have not been polled yet");
   }
   for (const ClusterStatus::Replica& replica : status.config().replicas()) {
-    if (!replica.reachable() && replica.id() != options.ignored_replica) {
+    if (!replica.reachable() && !is_ignored(replica.id())) {
       return make_error(kCode, "{} is unreachable", replica.id());
     }
     if (replica.etcd_state() != "voter") {
       return make_error(kCode, "the etcd member of {} is in the state \"{}\"", replica.id(),
                         replica.etcd_state());
+    }
+  }
+  for (const admin::Problem& problem : status.problems()) {
+    if (problem.kind() == "gateway_unreachable" &&
+        !std::ranges::all_of(problem.nodes(), is_ignored)) {
+      return make_error(kCode, "{}", problem.reason());
     }
   }
   return {};
@@ -157,12 +166,14 @@ void add_status_command(CLI::App& program) {
   const AdminCommand command(program, "status", "Say whether data is safe and what recovery does");
   command.request->mutable_get_status();
   const auto options = std::make_shared<WaitOptions>();
-  CLI::Option* wait = command.app.add_flag(
-      "--wait", options->is_enabled, "First wait until every volume and config replica is healthy");
+  CLI::Option* wait =
+      command.app.add_flag("--wait", options->is_enabled,
+                           "First wait until every volume, config replica and gateway is healthy");
   add_duration_option(command.app, "--timeout", options->timeout, "Longest wait; default 30m")
       ->needs(wait);
   command.app
-      .add_option("--ignore", options->ignored_replica, "A config replica that may be stopped")
+      .add_option("--ignore", options->ignored_nodes,
+                  "Config replicas and gateways that may be stopped")
       ->type_name("NODE_ID")
       ->needs(wait);
   command.set_action([options](const CommandContext& context, admin::Request& request) -> Status {

@@ -80,6 +80,8 @@ std::unexpected<Error> make_file_error(std::string_view action, const std::files
     error.error().code = ErrorCode::kNotFound;
   } else if (error_number == EEXIST) {
     error.error().code = ErrorCode::kAlreadyExists;
+  } else if (error_number == EACCES) {
+    error.error().code = ErrorCode::kPermissionDenied;
   } else if (error_number == ENOSPC) {
     error.error().code = ErrorCode::kNoSpace;
   }

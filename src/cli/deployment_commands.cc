@@ -148,6 +148,23 @@ void add_server_add_command(CLI::App& program) {
       command, [options](const ClusterConfig& cluster) { return add_server(cluster, *options); });
 }
 
+// A certificate for an unused identity would open the volumes of the tenant that later gets it.
+Status check_credential_exists(const ClusterConfig& cluster, const std::string& identity) {
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  admin::Request request;
+  request.mutable_list_tenants();
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
+  for (const admin::TenantInfo& tenant : response.tenant_list().tenants()) {
+    if (std::ranges::count(tenant.credentials(), identity) != 0 ||
+        std::ranges::count(tenant.suspended_credentials(), identity) != 0) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "credential '{}' does not exist: run `catena credential create` first",
+                    identity);
+}
+
 void add_certificate_command(CLI::App& program) {
   const auto identity = std::make_shared<std::string>();
   const auto directory = std::make_shared<std::string>();
@@ -160,6 +177,7 @@ void add_certificate_command(CLI::App& program) {
       ->required();
   set_cluster_action(command, [identity, directory](const ClusterConfig& cluster) -> Status {
     CATENA_ASSIGN_OR_RETURN(const ClusterSecrets secrets, load_cluster_secrets(cluster.directory));
+    CATENA_RETURN_IF_ERROR(check_credential_exists(cluster, *identity));
     return write_tenant_certificate(secrets, *identity, *directory);
   });
 }

@@ -81,7 +81,7 @@ Status compare_image(const std::filesystem::path& path, const std::string& forma
   const std::string cache_mode = is_block_file(path) ? "none" : "writeback";
   CATENA_ASSIGN_OR_RETURN(const QemuImgOutput output,
                           capture_qemu_img({"compare", "-p", "-T", cache_mode, "-f", format, "-F",
-                                            "raw", path, volume_image_name},
+                                            "raw", get_image_name(path, format), volume_image_name},
                                            &progress));
   if (output.exit_status == kDifferentStatus) {
     return make_error(ErrorCode::kFailedPrecondition, "the image differs from the volume: {}",
@@ -113,9 +113,9 @@ Status fill_volume(const ClusterConfig& cluster, const ImageOptions& options,
   const std::string modified = fmt::format("'{}' was modified during the import", options.file);
   CATENA_ASSIGN_OR_RETURN(const std::string destination,
                           get_volume_image_name(cluster, options, options.volume));
-  CATENA_RETURN_IF_ERROR(
-      copy_image({"-n", "-W", "--target-is-zero", "-f", format, "-O", "raw", path, destination},
-                 image_size, options));
+  CATENA_RETURN_IF_ERROR(copy_image({"-n", "-W", "--target-is-zero", "-f", format, "-O", "raw",
+                                     get_image_name(path, format), destination},
+                                    image_size, options));
   const Status status = compare_image(path, format, destination, image_size, options, modified);
   if (get_file_version(path) != inspected_version) {
     return make_error(ErrorCode::kFailedPrecondition, "{}", modified);

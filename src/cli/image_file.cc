@@ -116,7 +116,7 @@ Result<std::uint64_t> inspect_image(const std::filesystem::path& path, const std
   }
   CATENA_RETURN_IF_ERROR(check_not_container(file, path, format));
   const std::string expected_format = get_image_format(path, format);
-  std::vector<std::string> arguments = {"info", "--output=json", path};
+  std::vector<std::string> arguments = {"info", "--output=json", get_image_name(path, format)};
   if (!format.empty() || expected_format != "raw") {
     arguments.insert(arguments.end(), {"-f", expected_format});
   }

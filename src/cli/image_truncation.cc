@@ -156,8 +156,9 @@ Status check_structure(std::ifstream& file, const std::string& format) {
 // Returns the end of the last uncompressed data in the file.
 Result<std::uint64_t> find_end_of_data(const std::filesystem::path& path,
                                        const std::string& format) {
-  CATENA_ASSIGN_OR_RETURN(const std::string output,
-                          run_qemu_img({"map", "--output=json", "-f", format, path}));
+  CATENA_ASSIGN_OR_RETURN(
+      const std::string output,
+      run_qemu_img({"map", "--output=json", "-f", format, get_image_name(path, format)}));
   std::uint64_t end = 0;
   const auto visit_extent = [&end](int depth, nlohmann::json::parse_event_t event,
                                    const nlohmann::json& extent) {

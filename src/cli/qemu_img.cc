@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <nlohmann/json.hpp>
 
 #include "base/assign_or_return.h"
 #include "command/command.h"
@@ -29,12 +30,25 @@ void handle_termination_signal(int /*signal_number*/) {
 
 }  // namespace
 
+std::string get_image_name(const std::filesystem::path& path, const std::string& format) {
+  if (format != "vpc") {
+    return path;
+  }
+  // By default the size of most VHDs follows from their geometry, which is rounded down.
+  const nlohmann::json options = {
+      {"force_size_calc", "current_size"},
+      {"file", {{"driver", is_block_file(path) ? "host_device" : "file"}, {"filename", path}}}};
+  return "json:" + options.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 void forward_termination_signals() {
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     struct sigaction action{};
     if (sigaction(signal_number, nullptr, &action) == 0 && action.sa_handler != SIG_IGN) {
       action.sa_handler = handle_termination_signal;
-      action.sa_flags = SA_RESTART | SA_RESETHAND;
+      // A second Ctrl-C ends the command. timeout(1) always sends its signal twice.
+      action.sa_flags =
+          signal_number == SIGINT ? static_cast<int>(SA_RESTART | SA_RESETHAND) : SA_RESTART;
       sigaction(signal_number, &action, nullptr);
     }
   }

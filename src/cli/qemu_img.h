@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,9 @@ struct QemuImgOutput {
   int exit_status = 0;
   std::string text;  // Standard output and standard error, without progress reports.
 };
+
+// Returns the argument with which qemu-img opens the image at the absolute `path`.
+std::string get_image_name(const std::filesystem::path& path, const std::string& format);
 
 // From now on the first SIGINT, SIGTERM or SIGHUP ends the current run of qemu-img and fails all
 // later ones, so that the caller can clean up. A signal that is ignored, as by nohup, stays

@@ -27,8 +27,9 @@ bool HealDeadline::has_work() const {
 }
 
 std::optional<TimePoint> HealDeadline::get_deadline() const {
-  const bool has_source = zone_.get_unsettled_volumes().size() >
-                          blocked_volumes_.size() + zone_.get_volumes_without_copy().size();
+  const bool has_source =
+      zone_.get_unsettled_volumes().size() >
+      blocked_volumes_.size() + zone_.get_volumes_without_copy().size() + maintenance_volume_count_;
   return has_source && !zone_.settings.is_paused ? deadline_ : std::nullopt;
 }
 
@@ -86,6 +87,7 @@ void HealDeadline::update() {
         estimate_->largest_copy_bytes / static_cast<double>(get_smallest_budget(zone_.settings));
     const double change_seconds =
         static_cast<double>(estimate_->change_count) / ChangeWindow::get_required_rate(zone_);
+    maintenance_volume_count_ = estimate_->maintenance_volume_count;
     transfer_seconds_ = get_budget_seconds(*estimate_) + largest_copy_seconds;
     deadline_ = estimate_->hold_down_end + kFixedAllowance +
                 from_seconds(kTransferFactor *
@@ -124,12 +126,18 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
     add_copy(volume.used_bytes, kNoServer);
   }
   estimate.change_count += missing_count + (plan.change ? 1 : 0);
+  bool awaits_maintenance = false;
   for (const Replica* replica : plan.awaited) {
     const Server& server = zone_.get_server(replica->server);
-    if (missing_count > 0 && server.outage_start_time) {
+    if (server.view.is_in_maintenance && !server.view.is_reachable) {
+      awaits_maintenance = true;
+    } else if (missing_count > 0 && server.outage_start_time) {
       estimate.hold_down_end =
           std::max(estimate.hold_down_end, hold_down_.get_replacement_time(server));
     }
+  }
+  if (awaits_maintenance && volume.copy_count > 0 && !blocked_volumes_.contains(volume.id)) {
+    ++estimate.maintenance_volume_count;
   }
   for (const Replica& replica : volume.replicas) {
     if (!replica.is_member() && zone_.is_present(replica) &&

@@ -39,6 +39,7 @@ class HealDeadline {
     double largest_copy_bytes = 0;
     double reclaimable_bytes = 0;
     std::uint64_t change_count = 0;
+    std::size_t maintenance_volume_count = 0;  // They wait for the operator, and have no deadline.
     TimePoint hold_down_end;
   };
 
@@ -54,6 +55,7 @@ class HealDeadline {
 
   std::optional<TimePoint> deadline_;
   double transfer_seconds_ = 0;  // Of the estimate behind deadline_.
+  std::size_t maintenance_volume_count_ = 0;
   std::optional<Estimate> estimate_;
   bool is_outdated_ = false;
   std::uint64_t topology_version_ = 0;

@@ -157,7 +157,7 @@ def is_disconnected(handle: Any) -> bool:
 
 def test_invalid_credentials_are_refused(cluster: Cluster,
                                          make_cluster: Callable[..., Cluster]) -> None:
-    clients = [TlsClient(cluster, method, f"unknown-{method}", None) for method in METHODS]
+    clients = [TlsClient(cluster, "psk", "unknown-psk", None)]
 
     wrong_key = TlsClient(cluster, "psk", "host1", "alpha")
     wrong_key.write_random_key()
@@ -167,8 +167,12 @@ def test_invalid_credentials_are_refused(cluster: Cluster,
     no_certificate = TlsClient(cluster, "x509", "host3", "alpha")
     for path in no_certificate.directory.glob("client-*"):
         path.unlink()
-    foreign = TlsClient(make_cluster(), "x509", "host1", None)
-    foreign.address = wrong_key.address
+    other_cluster = make_cluster()
+    foreign = TlsClient(other_cluster, "x509", "host1", "default")
+    # This cluster's CA signs an identity that only the other cluster knows.
+    shutil.copy(cluster.directory / "secrets.toml", other_cluster.directory)
+    clients.append(TlsClient(other_cluster, "x509", "unknown-x509", "default"))
+    foreign.address = clients[-1].address = wrong_key.address
     shutil.copy(keyless.directory / "ca-cert.pem", foreign.directory)
 
     for client in [*clients, wrong_key, keyless, no_certificate, foreign]:

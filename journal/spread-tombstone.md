@@ -39,7 +39,10 @@ data of version v and covers all of (v, V], no trim came in between. Three rules
 - The members scrub in a ring. The first test with two affected members never healed: on an idle zone the scheduler gave
   each of the two the other one as its source, every time.
 
-What remains: until that scrub an affected replica reads zeroes, and a new copy made from it has them too. A block that
+The first rule had no effect at first, as an independent tester of the core (a model) showed with a bit flip at the head:
+the install looked up only the entries that were at least as new as a tombstone, so it never saw the data.
+
+What remains: until that scrub an affected replica reads zeroes, and so does a new copy or a map page that is restored from it. A block that
 an earlier release has erased on all three members is gone, and nothing marks it.
 
 A seed of unlanded work (50052 at `55eb90c`) had the same symptom and another cause: a change, since reverted, that let

@@ -51,6 +51,21 @@ TEST_F(SpreadTombstoneTest, BackfillKeepsTheBlocksThatPrecedeTheTombstoneAndFoll
   EXPECT_TRUE(has_first_block(chain[2]));
 }
 
+TEST_F(SpreadTombstoneTest, RepairOfADamagedBlockPrefersTheDataOfAnotherMember) {
+  const std::vector<NodeId> chain = start_with_volume();
+  complete_write(get_sectors(9));
+  spread_tombstone(chain[2]);
+  Node& head = cluster_->get_node(chain[0]);
+  for (const std::uint64_t offset :
+       head.image.list_written_offsets({head.geometry.get_data_offset(), head.image.get_size()})) {
+    head.image.flip_bit(offset);
+  }
+
+  complete_write({0, 1});
+  get_guest().read(kFirstBlock);
+  workload_->wait_until_idle("read");
+}
+
 TEST_F(RepairTest, SubBlockWriteAtAPartialHeadKeepsTheRestOfTheBlock) {
   const std::vector<NodeId> chain = start_with_volume();
   const NodeId head = chain[1];

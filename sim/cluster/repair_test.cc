@@ -26,6 +26,17 @@ TEST_F(FragmentedCoverageTest, GrantsRepairTheBlocksBeforeABackfillErasesThem) {
   check_healing();
 }
 
+TEST_F(RepairTest, HeadWhoseReadsHangLeavesTheChain) {
+  const NodeId head = start_with_volume().front();
+  world_.run_for(2s);  // The store then reads the old block from its disk.
+  cluster_->get_node(head).disk->get_faults().ignores_reads = true;
+  get_guest().write({0, 1});
+  // A read counts as hung after 2 s, and in an idle zone the lag must then last for 3 s.
+  workload_->wait_until_idle("sub-block write", 8s);
+  world_.run_for(30s);
+  EXPECT_FALSE(is_member(head));
+}
+
 class DamageReportTest : public RepairTest {
  protected:
   // Makes the first block unreadable on `servers`, and starts a read that finds that.

@@ -42,7 +42,7 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
 }
 
 void BlockRepairer::read_repairing(Interval range, Store::Completion<ReadResult> completion) {
-  auto handle_read = [this, range,
+  auto handle_read = [this, range, pending_read = context_.read_watchdog.track_read(),
                       completion = std::move(completion)](Result<ReadResult> result) mutable {
     if (!result) {
       completion(make_error(ErrorCode::kUnavailable, "{}", result.error().message));

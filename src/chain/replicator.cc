@@ -79,6 +79,7 @@ void Replicator::handle_commit(const Commit& commit) {
       (!successor_state_ || (commit.credit_limit >= successor_state_->credit_limit &&
                              commit.probe_number >= successor_state_->probe_number))) {
     successor_state_ = commit;
+    has_overwrite_credit_ |= commit.may_allocate == 0;
   }
   // Every message that was in flight behind a lost one asks for a resend. Only the first is obeyed.
   if (commit.resend_index != 0 && commit.resend_count == resend_count_) {
@@ -128,11 +129,18 @@ void Replicator::append(Record record) {
 }
 
 bool Replicator::has_credit(std::uint64_t block_count) const {
-  return successor_state_ && block_count <= get_remaining_credit();
+  return successor_state_ && block_count <= (needs_new_credit_round() ? 0 : get_remaining_credit());
 }
 
 void Replicator::request_credit(std::uint64_t block_count, std::uint64_t queued_blocks) {
-  credit_minimum_ = block_count;
+  if (needs_new_credit_round() && log_.get_records().empty()) {
+    count_probe("chain.overwrite_credit_released");
+    release_credit();
+  }
+  // A member that is short of credit grants no more than the minimum.
+  if (std::exchange(credit_minimum_, block_count) != block_count) {
+    probe_chain();
+  }
   const std::uint64_t blocks = log_.get_uncommitted_blocks() + queued_blocks;
   const auto demand =
       static_cast<std::uint16_t>(std::min(kMaxCreditDemand, std::bit_ceil(2 * blocks)));
@@ -188,6 +196,9 @@ std::uint64_t Replicator::get_remaining_credit() const {
       credit_.get_consumed());
 }
 
+// New blocks must not spend the credit of a full store, which has the space for overwrites.
+bool Replicator::needs_new_credit_round() const { return has_overwrite_credit_ && may_allocate(); }
+
 // Only the tail has to learn promptly that an ordinary write is committed. The other members need a
 // commit to answer the gateway, to release trimmed space, or to renew credit before it runs out.
 bool Replicator::needs_prompt_commit(const Record& record) const {
@@ -206,6 +217,7 @@ void Replicator::await_commit(LogIndex index) {
 void Replicator::start_credit_round(std::uint32_t round) {
   credit_round_ = round;
   credit_demand_ = 0;
+  has_overwrite_credit_ = false;
   credit_.start_round();
   successor_state_.reset();
   must_probe_successor_ = true;
@@ -283,6 +295,7 @@ void Replicator::refill_credit() {
     limit = SpaceLimit::kRecovery;
   } else if (log_.is_full() && !context_.ledger.may_allocate()) {
     limit = SpaceLimit::kOverwrite;
+    has_overwrite_credit_ = true;
   }
   if (credit_.refill(credit_demand_, credit_minimum_, log_.get_uncommitted_blocks(), limit) ||
       credit_demand_ == 0) {

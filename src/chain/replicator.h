@@ -74,6 +74,7 @@ class Replicator {
   }
   [[nodiscard]] bool is_temporary() const;
   [[nodiscard]] std::uint64_t get_remaining_credit() const;
+  [[nodiscard]] bool needs_new_credit_round() const;
   [[nodiscard]] bool needs_prompt_commit(const Record& record) const;
   void await_commit(LogIndex index);
   void start_credit_round(std::uint32_t round);
@@ -116,6 +117,7 @@ class Replicator {
   std::uint32_t credit_round_ = 0;
   std::uint16_t credit_demand_ = 0;
   std::uint16_t credit_minimum_ = 0;
+  bool has_overwrite_credit_ = false;  // In this round, a member has been full.
   std::uint32_t probe_number_ = 0;
   std::optional<Commit> successor_state_;  // Its latest answer in this round.
   Timer refill_timer_;

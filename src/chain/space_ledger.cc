@@ -13,6 +13,8 @@ constexpr std::uint64_t kStandingCreditDivisor = 512;
 // One volume pins at most this fraction of the available space, even if its chain stalls.
 constexpr std::uint64_t kWindowDivisor = 8;
 constexpr std::uint64_t kMaxWindowBlocks = 16 * kMiB / kBlockSize;
+// A waiter then loses its priority, because stalled chains may hold the credit that it waits for.
+constexpr Duration kWaiterPriorityDuration = 500ms;
 
 std::uint64_t get_limit_blocks(const SpaceUsage& usage, SpaceLimit limit) {
   switch (limit) {
@@ -30,8 +32,10 @@ std::uint64_t get_limit_blocks(const SpaceUsage& usage, SpaceLimit limit) {
 
 }  // namespace
 
-SpaceLedger::SpaceLedger(const Store& store)
-    : store_(store), standing_credit_pool_(store.get_space_usage().withheld_blocks / 4) {}
+SpaceLedger::SpaceLedger(const EventLoop& loop, const Store& store)
+    : loop_(loop),
+      store_(store),
+      standing_credit_pool_(store.get_space_usage().withheld_blocks / 4) {}
 
 std::uint64_t SpaceLedger::get_available_blocks(SpaceLimit limit) const {
   const SpaceUsage usage = store_.get_space_usage();
@@ -60,6 +64,31 @@ bool SpaceLedger::is_credit_scarce() const {
   return get_available_blocks(SpaceLimit::kRecovery) < kMaxTransferBlockCount;
 }
 
+std::uint64_t SpaceLedger::count_awaited_blocks(const SpaceCredit& credit) const {
+  const TimePoint now = waiters_.empty() ? TimePoint() : loop_.get_time();
+  std::uint64_t block_count = 0;
+  for (const Waiter& waiter : waiters_) {
+    if (waiter.credit == &credit) {
+      break;
+    }
+    block_count += now - waiter.start_time < kWaiterPriorityDuration ? waiter.missing_blocks : 0;
+  }
+  return block_count;
+}
+
+void SpaceLedger::update_waiter(const SpaceCredit& credit, std::uint64_t missing_blocks) {
+  const auto waiter = std::ranges::find(waiters_, &credit, &Waiter::credit);
+  if (waiter == waiters_.end()) {
+    if (missing_blocks != 0) {
+      waiters_.push_back({&credit, loop_.get_time(), missing_blocks});
+    }
+  } else if (missing_blocks != 0) {
+    waiter->missing_blocks = missing_blocks;
+  } else {
+    waiters_.erase(waiter);
+  }
+}
+
 SpaceCredit::SpaceCredit(SpaceLedger& ledger)
     : ledger_(ledger),
       standing_(
@@ -77,6 +106,7 @@ SpaceCredit::~SpaceCredit() {
 void SpaceCredit::start_round() {
   consume(unused_);
   consumed_ = 0;
+  ledger_.update_waiter(*this, 0);
 }
 
 void SpaceCredit::consume(std::uint64_t block_count) {
@@ -91,9 +121,19 @@ void SpaceCredit::consume(std::uint64_t block_count) {
 
 bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t minimum,
                          std::uint64_t uncommitted_blocks, SpaceLimit limit) {
-  const std::uint64_t available = ledger_.get_available_blocks(limit);
+  const std::uint64_t available =
+      subtract_saturating(ledger_.get_available_blocks(limit), ledger_.count_awaited_blocks(*this));
   if (unused_ + available < minimum) {
+    // A temporary member is replaced instead of waiting.
+    const SpaceUsage usage = ledger_.store_.get_space_usage();
+    const bool can_wait = demand != 0 && limit != SpaceLimit::kRecovery &&
+                          usage.used_blocks + minimum <= get_limit_blocks(usage, limit);
+    ledger_.update_waiter(*this, can_wait ? minimum - unused_ : 0);
     return false;
+  }
+  ledger_.update_waiter(*this, 0);
+  if (!ledger_.waiters_.empty()) {
+    demand = std::min(demand, minimum);
   }
   const std::uint64_t max_window = std::clamp<std::uint64_t>(
       available / kWindowDivisor, kMaxTransferBlockCount, kMaxWindowBlocks);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
+#include "io/event_loop.h"
 #include "store/store.h"
 
 namespace catena {
@@ -22,10 +24,12 @@ enum class RecordLimit : std::uint8_t {
   kReconciliation = 99,
 };
 
+class SpaceCredit;
+
 // The space of one store that is promised but not yet written. All amounts are blocks.
 class SpaceLedger {
  public:
-  explicit SpaceLedger(const Store& store);
+  SpaceLedger(const EventLoop& loop, const Store& store);
 
   // Returns the blocks that are neither stored nor promised as credit, up to `limit`.
   [[nodiscard]] std::uint64_t get_available_blocks(SpaceLimit limit) const;
@@ -40,7 +44,21 @@ class SpaceLedger {
   friend class RecoveryReservation;
   friend class SpaceCredit;
 
+  // A write that lacks `missing_blocks` of credit, which other volumes hold.
+  struct Waiter {
+    const SpaceCredit* credit = nullptr;
+    TimePoint start_time;
+    std::uint64_t missing_blocks = 0;
+  };
+
+  // Returns the blocks that `credit` must leave to the waiters before it.
+  [[nodiscard]] std::uint64_t count_awaited_blocks(const SpaceCredit& credit) const;
+  // Removes the waiter if `missing_blocks` is 0.
+  void update_waiter(const SpaceCredit& credit, std::uint64_t missing_blocks);
+
+  const EventLoop& loop_;
   const Store& store_;
+  std::vector<Waiter> waiters_;  // Oldest first.
   std::uint64_t unused_credit_ = 0;
   std::uint64_t unused_recovery_credit_ = 0;  // The part that was granted under kRecovery.
   std::uint64_t standing_credit_pool_;
@@ -62,6 +80,7 @@ class SpaceCredit {
   // Raises the limit until unused credit plus `uncommitted_blocks` meets `demand`, or a small
   // standing amount without demand. Returns false if `limit` prevented that. Grants nothing if the
   // unused credit could not reach `minimum`, which leaves the space to others that can use it.
+  // While others wait for credit, it grants only `minimum`, and serves them in order.
   bool refill(std::uint64_t demand, std::uint64_t minimum, std::uint64_t uncommitted_blocks,
               SpaceLimit limit);
 

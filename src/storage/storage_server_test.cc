@@ -82,7 +82,8 @@ TEST_F(StorageServerTest, RestartedServerDoesNotResumeItsEpoch) {
 }
 
 TEST_F(StorageServerTest, OnlyTheCreditOfTemporaryMembersCountsAgainstTheReserve) {
-  SpaceLedger ledger(get_store(3));
+  const sim::SimulatedLoop loop(get_world());
+  SpaceLedger ledger(loop, get_store(3));
   const std::uint64_t available_blocks = ledger.get_available_blocks(SpaceLimit::kRecovery);
   SpaceCredit tenant_credit(ledger);
   ASSERT_TRUE(tenant_credit.refill(10, 0, 0, SpaceLimit::kAllocation));

@@ -11,14 +11,18 @@ LogIndex get_version_bound(const BlockBatch& batch, const Extent& extent, const 
   return versions.get_intervals().back().end - 1;
 }
 
+// A merged tombstone from version 0.2.0 or earlier may span a written block, so it ranks below
+// evidence of that write. A real trim of the block arrives through the log or a backfill.
+bool ranks_below_data(const BlockBatch& batch, const Extent& extent) {
+  return batch.is_repair && extent.kind == ExtentKind::kMergedTombstone;
+}
+
 // Returns whether `extent` of `batch` is newer than `entry`, or repairs it.
 bool replaces_entry(const BlockBatch& batch, const Extent& extent, const MapEntry& entry) {
   if (extent.kind == ExtentKind::kLost) {
     return !batch.is_repair && entry.get_version() < extent.version;
   }
-  // A merged tombstone from version 0.2.0 or earlier may span a written block, so it ranks below
-  // evidence of that write. A real trim of the block arrives through the log or a backfill.
-  if (batch.is_repair && extent.kind == ExtentKind::kMergedTombstone && entry.is_data()) {
+  if (ranks_below_data(batch, extent) && entry.is_data()) {
     return false;
   }
   if (entry.is_lost() ||
@@ -109,7 +113,8 @@ InstallPlan plan_install(BlockMap& map, const BlockBatch& batch) {
   Location block_index = 0;
   for (const Extent& extent : batch.extents) {
     // A range needs only the entries that may survive it, so older pages are not loaded.
-    plan.lookup.min_version = extent.kind == ExtentKind::kData ? 0 : extent.version;
+    plan.lookup.min_version =
+        extent.kind == ExtentKind::kData || ranks_below_data(batch, extent) ? 0 : extent.version;
     plan.lookup.entries.clear();
     map.look_up(extent.get_range(), plan.lookup);
     plan.needs_unreadable_page |=

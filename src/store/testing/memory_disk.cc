@@ -103,6 +103,10 @@ std::uint64_t DiskImage::flip_random_bit(std::uint64_t seed) {
 void MemoryDisk::read(std::uint64_t offset, Buffer destination, Completion completion) {
   check_request(offset, destination);
   ++counters_.read_count;
+  if (faults_.ignores_reads) {
+    ignored_reads_.push_back(std::move(completion));
+    return;
+  }
   const bool is_unreadable =
       faults_.unreadable_offsets.overlaps({offset, offset + destination.size()});
   run_request(

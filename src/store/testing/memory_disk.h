@@ -59,6 +59,7 @@ struct MemoryDiskFaults {
   Duration max_latency = 200us;
   double stall_probability = 0;  // Of a request taking 100 times as long.
   double read_error_probability = 0;
+  bool ignores_reads = false;          // They never complete.
   IntervalSet unreadable_offsets;      // A read that overlaps these bytes fails.
   double write_error_probability = 0;  // Also applies to flushes.
   bool ignores_flush = false;          // For showing that a test detects a missing flush.
@@ -97,6 +98,7 @@ class MemoryDisk final : public Disk {
   std::mt19937_64 random_;
   MemoryDiskFaults faults_;
   Counters counters_;
+  std::vector<Completion> ignored_reads_;
   Lifetime lifetime_;
 };
 

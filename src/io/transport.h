@@ -21,7 +21,8 @@ inline constexpr std::size_t kLaneCount = 3;
 // The values are defined in wire/message_type.h.
 enum class MessageType : std::uint16_t;
 
-inline constexpr std::size_t kMaxMessageSize = 8 * kMiB;
+// Holds 8 KiB for each replica of a server, and 4 KiB for each open volume of a gateway's thread.
+inline constexpr std::size_t kMaxMessageSize = 64 * kMiB;
 
 class TransportHandler {
  public:

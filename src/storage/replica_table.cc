@@ -22,8 +22,8 @@ constexpr Duration kSlowDiskDelay = 20ms;
 // The leader forgets a stall that is not reported for six heartbeats.
 constexpr std::size_t kHeartbeatsPerStallReport = 4;
 constexpr std::size_t kMinStallShare = 8;
-// A registration describes every replica in one message, in 430 bytes with the longest names.
-constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / kKiB;
+// A registration describes every replica in one message, with its gaps, damage and chain.
+constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / (8 * kKiB);
 // With 8 bytes each, their ids and kMaxServerSetSize fill the server's metadata slot of 4 KiB.
 constexpr int kMaxDeletedVolumeCount = 256;
 constexpr int kMaxPartlyDeletedVolumeCount = 128;

@@ -32,7 +32,7 @@ struct Hello {
   NodeId sender = NodeId::kNone;
   NodeId receiver = NodeId::kNone;
   std::uint64_t cluster_id = 0;
-  std::uint64_t incarnation = 0;  // Random; differs after the sender restarts.
+  std::uint64_t incarnation = 0;  // Differs after the sender restarts.
   Secret nonce{};
 };
 static_assert(sizeof(Hello) == 72);

@@ -74,9 +74,9 @@ void share_socket_file(const SocketAddress& address) {
 
 }  // namespace
 
-Result<SocketAddress> SocketAddress::parse_tcp(std::string_view host_and_port) {
+Result<SocketAddress> SocketAddress::parse_tcp(std::string_view host_and_port, int resolver_flags) {
   CATENA_ASSIGN_OR_RETURN(const HostAndPort parts, parse_host_and_port(host_and_port));
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = resolver_flags, .ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
   if (const int error = ::getaddrinfo(parts.host.c_str(), nullptr, &hints, &results); error != 0) {
     return make_error(ErrorCode::kInvalidArgument, "cannot resolve address '{}': {}", host_and_port,

@@ -19,7 +19,8 @@ namespace catena {
 class SocketAddress {
  public:
   // Parses "host:port" or "[IPv6]:port". Blocks on the resolver if the host is not numeric.
-  static Result<SocketAddress> parse_tcp(std::string_view host_and_port);
+  // `resolver_flags` are those of getaddrinfo.
+  static Result<SocketAddress> parse_tcp(std::string_view host_and_port, int resolver_flags = 0);
   static Result<SocketAddress> from_unix_path(std::string_view path);
   static Result<SocketAddress> get_local(const FileDescriptor& socket);
   static Result<SocketAddress> get_peer(const FileDescriptor& socket);

@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <deque>
 
 #include "base/backoff.h"
 #include "base/probe.h"
 #include "base/token_bucket.h"
+#include "io/address_resolver.h"
 #include "io/peer_connection.h"
 #include "io/socket.h"
 
@@ -84,11 +86,30 @@ struct Link {
 };
 
 struct Peer {
-  std::string address;
-  std::optional<SocketAddress> resolved_address;
+  // Returns whether a connection other than `excluded` exists.
+  bool probe_connections(const PeerConnection& excluded) {
+    bool has_connection = false;
+    for (const auto& link : links) {
+      if (link && link->sender != nullptr && link->sender != &excluded) {
+        link->sender->send_probe();
+        has_connection = true;
+      }
+    }
+    return has_connection;
+  }
+
+  AddressResolver resolver;
   std::uint64_t incarnation = 0;  // Of the authenticated connections.
+  std::uint64_t superseded_incarnation = 0;
   std::array<std::unique_ptr<Link>, kLaneCount> links;
 };
+
+// The start time is in the high bits, so that every node can tell the older of two processes.
+std::uint64_t generate_incarnation(EventLoop& loop) {
+  constexpr unsigned kRandomBitCount = 20;
+  const std::uint64_t time = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  return (time << kRandomBitCount) | (loop.get_random() >> (64 - kRandomBitCount));
+}
 
 class TcpTransport final : public SocketTransport, private PeerConnectionHandler {
  public:
@@ -96,7 +117,7 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
       : loop_(loop),
         identity_{.node = options.node,
                   .credentials = options.credentials,
-                  .incarnation = loop.get_random()},
+                  .incarnation = generate_incarnation(loop)},
         force_tls_(options.force_tls),
         log_budget_(kLogLinesPerSecond, kMaxLogBurst, TimePoint()),
         report_timer_(loop) {}
@@ -127,9 +148,8 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
 
   void set_address(NodeId peer_id, std::string_view address) override {
     Peer& peer = peers_[peer_id];
-    if (peer.address != address) {
-      peer.address = address;
-      peer.resolved_address.reset();
+    if (peer.resolver.get_text() != address) {
+      peer.resolver = AddressResolver(std::string(address));
       reset_backoff(peer);
     }
   }
@@ -206,7 +226,7 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
   // Returns whether a dial is in progress or scheduled.
   bool schedule_dial(Link& link) {
     if (!link.outgoing && !link.timer.is_running()) {
-      if (peers_[link.peer].address.empty()) {
+      if (peers_[link.peer].resolver.get_text().empty()) {
         return false;
       }
       start_dial_timer(link);
@@ -237,11 +257,13 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
 
   Status dial(Link& link) {
     link.next_dial_time = loop_.get_time() + link.backoff.take_delay(loop_.get_random());
-    Peer& peer = peers_[link.peer];
-    const Result<SocketAddress> address =
-        peer.resolved_address ? *peer.resolved_address : SocketAddress::parse_tcp(peer.address);
+    const auto resolution = peers_[link.peer].resolver.poll_address(loop_.get_time());
+    if (!resolution) {
+      start_dial_timer(link);
+      return {};
+    }
+    const Result<SocketAddress>& address = *resolution;
     CATENA_RETURN_IF_ERROR(address);
-    peer.resolved_address = *address;
     auto socket = connect_socket(*address, source_address_);
     CATENA_RETURN_IF_ERROR(socket);
     link.outgoing = create_connection(std::move(*socket));
@@ -281,8 +303,21 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
   void handle_authenticated(PeerConnection& connection, const Hello& peer_hello) override {
     Peer& peer = peers_[peer_hello.sender];
     Link& link = get_link(peer_hello.sender, peer_hello.lane);
+    // A process that returns after it was superseded has a duplicate. The config leader moves the
+    // chains off such a server, but a gateway's guests cannot move, so its older process is kept.
+    if (get_role(link.peer) == Role::kGateway &&
+        peer_hello.incarnation == peer.superseded_incarnation &&
+        peer_hello.incarnation > peer.incarnation && peer.probe_connections(connection)) {
+      if (has_log_budget()) {
+        spdlog::error("refused a connection: {} already runs as an older process", link.peer);
+      }
+      connection.close();
+      remove_handshake(connection);
+      return;
+    }
     std::vector<Link*> closed_links;
-    if (std::exchange(peer.incarnation, peer_hello.incarnation) != peer_hello.incarnation) {
+    if (peer.incarnation != peer_hello.incarnation) {
+      peer.superseded_incarnation = std::exchange(peer.incarnation, peer_hello.incarnation);
       closed_links = close_superseded_connections(peer, connection);
     }
     if (remove_handshake(connection)) {
@@ -297,11 +332,7 @@ class TcpTransport final : public SocketTransport, private PeerConnectionHandler
     link.logged_failure.reset();
     reset_backoff(peer);
     // A new connection may follow a partition in which the peer gave up the others too.
-    for (const auto& other : peer.links) {
-      if (other && other->sender != nullptr && other->sender != &connection) {
-        other->sender->send_probe();
-      }
-    }
+    peer.probe_connections(connection);
     for (Link* closed_link : closed_links) {
       count_probe("transport.connection_superseded");
       report_closed(*closed_link, {ErrorCode::kUnavailable, "replaced by a new connection"});

@@ -198,6 +198,43 @@ TEST_P(SocketTransportTest, RestartedPeerSupersedesItsOldConnectionsOnEveryLane)
   EXPECT_TRUE(wait_for_close(*old_gateway));
 }
 
+TEST_P(SocketTransportTest, NewerDuplicateOfAGatewayIsRefusedUntilTheOlderOneExits) {
+  const auto server = start_node(kFirstServer);
+  auto older = start_node(kGateway);
+  run_for(*loop_, 2ms);
+  const auto newer = start_node(kGateway);
+  older->set_address(kFirstServer, *server);
+  newer->set_address(kFirstServer, *server);
+  newer->send(kFirstServer, "first");
+  ASSERT_TRUE(wait_for_messages(*server, 1));
+  older->send(kFirstServer, "second");
+  ASSERT_TRUE(wait_for_messages(*server, 2) && wait_for_close(*newer));
+
+  newer->close_count = 0;
+  newer->send(kFirstServer, "refused");
+  ASSERT_TRUE(wait_for_close(*newer));
+  EXPECT_EQ(older->close_count, 0);
+
+  server->close_count = 0;
+  older.reset();
+  ASSERT_TRUE(wait_for_close(*server));
+  newer->send(kFirstServer, "third");
+  ASSERT_TRUE(wait_for_messages(*server, 3));
+  EXPECT_THAT(server->messages, ElementsAre("first", "second", "third"));
+}
+
+TEST_P(SocketTransportTest, MessageWaitsForTheResolutionOfAHostName) {
+  SocketTransportOptions options = make_options(kFirstServer);
+  options.address = "localhost:0";
+  const auto server = start_node(options);
+  const std::string address = server->transport->get_listen_address();
+  const auto gateway = start_node(kGateway);
+  gateway->transport->set_address(kFirstServer, "localhost" + address.substr(address.rfind(':')));
+  gateway->send(kFirstServer, "request");
+  EXPECT_TRUE(wait_for_messages(*server, 1));
+  EXPECT_EQ(gateway->close_count, 0);
+}
+
 TEST_P(SocketTransportTest, DisconnectInsideTheHandlerStopsDelivery) {
   const auto server = start_node(kFirstServer);
   const auto gateway = start_node(kGateway);

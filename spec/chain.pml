@@ -12,8 +12,12 @@
  * - A change of config leader abandons the proposal, as does a change of its servers.
  * - With MAX_DELEGATIONS 1, the head may run one change, concurrently with any later proposal. The
  *   config service adopts its decision at any time, or never unless a seal report carries it.
- * - With MAX_ROLLBACKS 1, the operator may confirm a lone witness while the other members are down.
- *   The writes that it lacks then no longer count as committed or acknowledged.
+ * - With MAX_ROLLBACKS 1, the operator may confirm a witness whenever the witnesses do not suffice.
+ *   The writes that it lacks then no longer count as committed or acknowledged. A Prepare may then
+ *   also be interrupted after it has raised the commit index.
+ * - A log that a restart has cut at a damaged record counts as an old disk.
+ * - With MAX_DISK_FAULTS 2, two old disks may hide a write that no other member has any more. The
+ *   search ends there, because no rule can detect that.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.
  */
@@ -28,6 +32,7 @@
 
 typedef Replica {
   byte prepared_epoch;
+  byte previous_epoch;        /* Of the last Prepare that it began; 0 without MAX_ROLLBACKS. */
   byte commit_index;
   byte last_index;
   bool has_decision;
@@ -62,6 +67,7 @@ byte active_members = INITIAL_MEMBERS;
 byte active_last_index;
 byte new_disks;               /* Members whose disk identity changed. */
 byte rollback_epoch;
+byte rollback_previous_epoch;
 byte rollback_last_index;
 
 /* The leader's proposal. */
@@ -100,8 +106,10 @@ Delegation delegation;
 /* History and bounds, which the protocol does not read. */
 byte committed_records[MAX_INDEX];
 byte acknowledged_index;
+bool has_discarded_commit;
 byte restart_count;
 byte disk_fault_count;
+byte old_disk_count;
 
 hidden byte i, j, count, value;
 hidden byte is_readable;
@@ -115,16 +123,26 @@ hidden byte is_readable;
   (servers[server].active_epoch == (epoch) && servers[server].sealed_epoch <= (epoch))
 #define IS_DECISION_PENDING(server) \
   (servers[server].replica.has_decision && delegation.previous_epoch == active_epoch)
+#ifdef MISTAKE_DECIDED_EPOCH_COUNTS_AS_COMMITTED
+#define KNOWN_EPOCH(server) \
+  (servers[server].replica.has_decision -> servers[server].replica.prepared_epoch \
+                                         : servers[server].replica.previous_epoch)
+#else
+#define KNOWN_EPOCH(server) servers[server].replica.previous_epoch
+#endif
 #ifdef MISTAKE_DIVERGENT_REPLICA_TRUSTED
 #define IS_DIVERGENT(server) false
 #else
 #define IS_DIVERGENT(server) \
   (servers[server].replica.prepared_epoch < rollback_epoch && \
-   servers[server].replica.commit_index > rollback_last_index)
+   KNOWN_EPOCH(server) < rollback_epoch && \
+   (KNOWN_EPOCH(server) > rollback_previous_epoch || \
+    servers[server].replica.commit_index > rollback_last_index))
 #endif
 
 inline copy_replica(destination, origin) {
   destination.prepared_epoch = origin.prepared_epoch;
+  destination.previous_epoch = origin.previous_epoch;
   destination.commit_index = origin.commit_index;
   destination.last_index = origin.last_index;
   destination.has_decision = origin.has_decision;
@@ -175,6 +193,7 @@ inline restart_process() {
 
 inline delete_replica(server) {
   servers[server].replica.prepared_epoch = 0;
+  servers[server].replica.previous_epoch = 0;
   servers[server].replica.commit_index = 0;
   servers[server].replica.has_decision = false;
   truncate_log(servers[server].replica, 0);
@@ -269,11 +288,11 @@ inline handle_seal() {
 #endif
   sealed_servers = sealed_servers | BIT(self);
   if
-  :: CONTAINS(active_members & ~new_disks, self) && !IS_DIVERGENT(self) ->
+  :: CONTAINS(active_members & ~new_disks, self) && !IS_DIVERGENT(self) &&
+     MINE.prepared_epoch >= active_epoch ->
      witnesses = witnesses | BIT(self);
      has_unrestarted_witness = has_unrestarted_witness ||
-         (SELF.first_prepared_epoch != 0 && SELF.first_prepared_epoch <= active_epoch &&
-          MINE.prepared_epoch >= active_epoch)
+         (SELF.first_prepared_epoch != 0 && SELF.first_prepared_epoch <= active_epoch)
   :: else
   fi;
   base_index =
@@ -289,7 +308,7 @@ inline handle_seal() {
   fi
 }
 
-inline prepare_replica(new_epoch, old_epoch, new_base, new_last, log_source) {
+inline begin_prepare(old_epoch, new_base) {
 #if MAX_DISK_FAULTS > 0
   copy_replica(SELF.old_replica, MINE);
 #endif
@@ -303,7 +322,14 @@ inline prepare_replica(new_epoch, old_epoch, new_base, new_last, log_source) {
 #endif
   :: else
   fi;
-  commit_through(new_base);
+#if MAX_ROLLBACKS > 0 && !defined(MISTAKE_INTERRUPTED_PREPARE_FORGETS_CHECK)
+  MINE.previous_epoch = old_epoch;
+#endif
+  commit_through(new_base)
+}
+
+inline prepare_replica(new_epoch, old_epoch, new_base, new_last, log_source) {
+  begin_prepare(old_epoch, new_base);
   FOR_INDEXES(j) {
     if
     :: j > new_base && j <= new_last -> RECORD(MINE, j) = RECORD(servers[log_source].replica, j)
@@ -445,6 +471,12 @@ end:
        handle_prepare()
      }
   :: d_step {
+       rollback_epoch != 0 && phase == PREPARING && SELF.sealed_epoch == proposed_epoch &&
+       CONTAINS(proposed_members & ~prepared_servers, self) ->
+       begin_prepare(active_epoch, base_index);
+       sync_store()
+     }
+  :: d_step {
        SELF.active_epoch == 0 && MINE.prepared_epoch == active_epoch &&
        SELF.sealed_epoch == active_epoch && SELF.first_prepared_epoch != 0 ->
        handle_activation()
@@ -465,7 +497,7 @@ end:
        disk_fault_count < MAX_DISK_FAULTS ->
        disk_fault_count++;
        if
-       :: restore_old_disk()
+       :: old_disk_count = old_disk_count + (MAX_DISK_FAULTS > 1); restore_old_disk()
        :: d_step {
             delete_replica(self);
             SELF.dropped_from_epoch = 0;
@@ -553,7 +585,9 @@ inline adopt_decision() {
 
 inline record_rollback() {
   rollback_epoch = proposed_epoch;
+  rollback_previous_epoch = active_epoch;
   rollback_last_index = last_index;
+  has_discarded_commit = (last_index < MAX_INDEX -> committed_records[last_index] != 0 : false);
   acknowledged_index = (acknowledged_index > last_index -> last_index : acknowledged_index);
   FOR_INDEXES(i) { committed_records[i - 1] = (i > last_index -> 0 : committed_records[i - 1]) }
   FOR_SERVERS(i) {
@@ -623,11 +657,29 @@ inline delete_retained_replicas() {
 #define HAS_WITNESSES true
 #elif defined(MISTAKE_LONE_RESTARTED_WITNESS)
 #define HAS_WITNESSES (witnesses != 0)
+#elif defined(MISTAKE_MISSING_MEMBER_IS_NOT_AWAITED)
+#define HAS_WITNESSES (has_unrestarted_witness || HAS_TWO(witnesses))
+#elif defined(MISTAKE_LAST_REMAINING_WITNESS_SUFFICES)
+#define HAS_WITNESSES (has_unrestarted_witness || (witnesses != 0 && MISSING_MEMBERS == 0))
 #else
-#define HAS_WITNESSES \
-  (has_unrestarted_witness || HAS_TWO(witnesses) || \
-   (witnesses != 0 && witnesses == (active_members & ~new_disks)))
+#define HAS_WITNESSES (has_unrestarted_witness || (HAS_TWO(witnesses) && MISSING_MEMBERS == 0))
 #endif
+#define MISSING_MEMBERS (active_members & ~new_disks & ~sealed_servers)
+
+/* A change without a confirmation lacks a committed record only if two old disks hide it, and no
+   member holds it. */
+inline start_prepare_phase() {
+  if
+  :: last_index < MAX_INDEX && committed_records[last_index] != 0 ->
+     assert(old_disk_count >= 2);
+     FOR_SERVERS(j) {
+       assert(!CONTAINS(active_members, j) ||
+              servers[j].replica.records[last_index] != committed_records[last_index])
+     }
+     skip
+  :: else -> phase = PREPARING
+  fi
+}
 
 proctype config_service() {
 end:
@@ -649,11 +701,12 @@ end:
   :: d_step {
        phase == SEALING && (proposed_members & ~sealed_servers) == 0 && HAS_WITNESSES &&
        !is_decision_reported ->
-       phase = PREPARING
+       start_prepare_phase()
      }
   :: d_step {
        MAX_ROLLBACKS > 0 && rollback_epoch == 0 && phase == SEALING &&
-       (proposed_members & ~sealed_servers) == 0 && witnesses != 0 && !HAS_WITNESSES ->
+       (proposed_members & ~sealed_servers) == 0 && witnesses != 0 && !HAS_WITNESSES &&
+       !is_decision_reported ->
        is_confirmed = true;
        phase = PREPARING
      }
@@ -703,10 +756,15 @@ inline check_readers() {
   }
 }
 
+/* I5: no replica is emptied unless a rollback has discarded a committed record. */
+inline check_divergence() {
+  FOR_SERVERS(j) { assert(has_discarded_commit || !IS_DIVERGENT(j)) }
+}
+
 proctype monitor() {
 end:
   do
-  :: d_step { check_holders(); check_readers(); skip }
+  :: d_step { check_holders(); check_readers(); check_divergence(); skip }
   od
 }
 

@@ -51,6 +51,11 @@ class LeaseBounds:
 
 AnyBounds = Bounds | AttachmentBounds | LeaseBounds
 ROLLBACK_BOUNDS = Bounds(initial_members=0b11, max_disk_faults=1, max_rollbacks=1)
+SKIPPED_EPOCH_BOUNDS = Bounds(
+    initial_members=0b11, max_restarts=1, max_delegations=1, max_rollbacks=1
+)
+TWO_DISK_BOUNDS = Bounds(max_epoch=2, max_disk_faults=2)
+SHORT_CHAIN_TWO_DISK_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=2)
 NAME_REUSE_BOUNDS = AttachmentBounds(max_version=2, max_deletions=1)
 
 FAST_BOUNDS: list[AnyBounds] = [
@@ -58,6 +63,9 @@ FAST_BOUNDS: list[AnyBounds] = [
     NAME_REUSE_BOUNDS,
     LeaseBounds(max_restarts=1),
     ROLLBACK_BOUNDS,
+    SKIPPED_EPOCH_BOUNDS,
+    TWO_DISK_BOUNDS,
+    SHORT_CHAIN_TWO_DISK_BOUNDS,
     Bounds(max_restarts=1),
     Bounds(initial_members=0b11, max_disk_faults=1),
     Bounds(max_index=2, max_epoch=2, max_restarts=1, max_disk_faults=1),
@@ -88,10 +96,14 @@ MISTAKES: dict[str, AnyBounds] = {
     "LEASE_SURVIVES_GATEWAY_RESTART": LeaseBounds(),
     "ONE_CONFIRMATION_ENDS_ALL_LEASES": LeaseBounds(),
     "RESTARTED_GRANTOR_FORGETS_LEASES": LeaseBounds(max_restarts=1),
+    "DECIDED_EPOCH_COUNTS_AS_COMMITTED": SKIPPED_EPOCH_BOUNDS,
     "DIVERGENT_REPLICA_TRUSTED": ROLLBACK_BOUNDS,
+    "INTERRUPTED_PREPARE_FORGETS_CHECK": ROLLBACK_BOUNDS,
+    "LAST_REMAINING_WITNESS_SUFFICES": SHORT_CHAIN_TWO_DISK_BOUNDS,
     "LEAVING_MEMBER_FORGETS_DECISION": Bounds(server_count=4, max_delegations=1),
     "LONE_RESTARTED_WITNESS": Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=1),
     "LONGEST_LOG_IGNORES_EPOCH": Bounds(),
+    "MISSING_MEMBER_IS_NOT_AWAITED": TWO_DISK_BOUNDS,
     "NO_LEASE_WAIT": Bounds(max_epoch=2),
     "NO_WITNESS_CHECK": Bounds(server_count=4, initial_members=0b11, max_epoch=2),
     "ONE_MEMBER_EPOCH": Bounds(max_epoch=2),

@@ -16,6 +16,7 @@ namespace {
 // A clock that jumps ahead would end the leases and grants that its process relies on too early, so
 // the process also pauses until they have expired, as it does when its host is suspended.
 constexpr Duration kConfigJumpPause = 5s;
+constexpr Duration kConfirmationInterval = 3s;
 
 }  // namespace
 
@@ -172,6 +173,13 @@ void FaultInjector::end_overload() {
   cluster_.get_network().get_options() = cluster_.get_options().network;
 }
 
+void FaultInjector::confirm_witnesses_periodically() {
+  confirmation_timer_.start(kConfirmationInterval, [this] {
+    users_.confirm_lone_witnesses(victim_);
+    confirm_witnesses_periodically();
+  });
+}
+
 void FaultInjector::stop() {
   spdlog::info("fault: all faults end");
   timer_.cancel();
@@ -180,6 +188,9 @@ void FaultInjector::stop() {
   cluster_.get_network().heal();
   end_overload();
   cluster_.get_metadata_cluster().get_options().ambiguous_commit_probability = 0;
+  if (has_destroyed_data_) {
+    confirm_witnesses_periodically();
+  }
   Node& victim = cluster_.get_node(victim_);
   if (victim.may_be_damaged || victim.is_decommissioned) {
     cluster_.stop_node(victim_, StopMode::kCrash);
@@ -257,6 +268,7 @@ void FaultInjector::inject_fault(NodeId preferred_node) {
   const Duration maximum_delay = random_.draw_choice<Duration>({200us, 1ms, 5ms});
   timer_.start(random_.draw_duration(0ns, maximum_delay), [this, fault, node] {
     if (may_destroy_data_ || !fault.destroys_data) {
+      has_destroyed_data_ |= fault.destroys_data;
       count_probe(fault.probe);
       spdlog::info("fault: {} at {}", fault.probe, node);
       fault.inject(*this, node);

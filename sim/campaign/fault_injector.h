@@ -38,7 +38,8 @@ class FaultInjector {
   // Ends that outage, and stops the servers that have recently served I/O until the call of stop.
   // The leader may then hear only from members that have left a chain without its knowledge.
   void replace_config_outage();
-  // Ends every fault, restarts the stopped nodes and replaces an unreadable disk.
+  // Ends every fault, restarts the stopped nodes and replaces an unreadable disk. From then on, the
+  // operator confirms a restarted member whose only peer was the victim.
   void stop();
 
   // Returns the server whose disk may hold damaged blocks, or kNone.
@@ -67,6 +68,7 @@ class FaultInjector {
   void set_disk_faults(NodeId server, const MemoryDiskFaults& faults);
   [[nodiscard]] MemoryDiskFaults get_normal_disk_faults() const;
   void end_overload();
+  void confirm_witnesses_periodically();
 
   void stop_node(NodeId node);
   void stop_many_nodes(NodeId node);
@@ -94,6 +96,7 @@ class FaultInjector {
   std::vector<Fault> faults_;  // An enabled fault occurs as often as its weight.
   NodeId victim_;
   bool is_victim_damaged_ = false;
+  bool has_destroyed_data_ = false;
   bool may_destroy_data_ = true;
   Duration mean_interval_{0};
   Duration maximum_duration_;
@@ -102,6 +105,7 @@ class FaultInjector {
   std::uint64_t change_message_count_ = 0;
   std::map<NodeId, Duration> append_times_;  // When each server last sent or was sent a record.
   Timer timer_;
+  Timer confirmation_timer_{world_.get_loop()};
   Lifetime lifetime_;
 };
 

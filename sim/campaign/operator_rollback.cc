@@ -37,7 +37,7 @@ class OperatorRollback {
     confirm_survivor();
   }
 
-  void accept_lone_witness() {
+  void confirm_lone_witness() {
     for (const NodeId server : restart_survivor_on_old_disk()) {
       if (random_.draw_chance(0.4)) {
         cluster_.erase_disk(server);
@@ -46,6 +46,7 @@ class OperatorRollback {
         remove_server(server);
       }
     }
+    confirm_survivor();
   }
 
   void force_rebuild() {
@@ -126,6 +127,7 @@ class OperatorRollback {
       get_guest().queue_operations(10);
       check_healed_volume();
     }
+    cluster_.get_monitor().finish_rollback(kVolume);
   }
 
  private:
@@ -200,7 +202,10 @@ class OperatorRollback {
   }
 
   void confirm_survivor() {
+    const Epoch epoch = get_record().epoch();
     world_.run_for(kCommitDelay);
+    require(get_record().epoch() == epoch, "rollback: epoch={} started without a confirmation",
+            get_record().epoch());
     execute_until_accepted(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", survivor_));
   }
 
@@ -271,7 +276,7 @@ void run_operator_rollback(Cluster& cluster, Workload& workload, RollbackKind ki
       break;
     case RollbackKind::kLoneWitness:
       count_probe("fault.lone_old_disk");
-      rollback.accept_lone_witness();
+      rollback.confirm_lone_witness();
       break;
     case RollbackKind::kForcedRebuild:
       count_probe("fault.forced_rebuild");

@@ -1,5 +1,7 @@
 #include "sim/campaign/user_actions.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
@@ -80,6 +82,27 @@ void UserActions::reconnect_guest() {
   draw_guest().reconnect(
       random_.draw_choice({Disconnect::kClean, Disconnect::kInterrupted, Disconnect::kSocketClosed,
                            Disconnect::kProcessKilled}));
+}
+
+void UserActions::confirm_lone_witnesses(NodeId victim) {
+  for (const auto& [name, id] : cluster_.get_metadata().get_volume_names()) {
+    const auto& members = cluster_.get_metadata().find_volume(id)->volume().members();
+    if (members.size() != 2 ||
+        std::ranges::count(members, std::to_underlying(victim), &proto::Member::server) == 0) {
+      continue;
+    }
+    const NodeId witness{members[NodeId{members[0].server()} == victim ? 1 : 0].server()};
+    submit_admin_request(
+        cluster_, parse_admin_request(fmt::format("explain_volume {{ name: '{}' }}", name)),
+        [this, name, witness](const Result<admin::Response>& response) {
+          if (response && response->explanation().command().starts_with("catena volume confirm") &&
+              response->explanation().reason().contains("the original disk")) {
+            count_probe("sim.lone_witness_confirmed");
+            submit_request(
+                fmt::format("confirm_witness {{ name: '{}' server: '{}' }}", name, witness));
+          }
+        });
+  }
 }
 
 void UserActions::wait_for_answers() {

@@ -24,6 +24,9 @@ class UserActions {
   void reuse_name(NodeId gateway);
   void attach_volume();
   void reconnect_guest();
+  // Confirms the other member of each chain of two in which `victim` has turned out to be no
+  // witness. No other wait for a witness may need the operator.
+  void confirm_lone_witnesses(NodeId victim);
 
   // Both run the world.
   void wait_for_answers();

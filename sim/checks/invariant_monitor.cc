@@ -80,7 +80,7 @@ void InvariantMonitor::handle_delivered_message(const Message& message) {
   if (message.type == MessageType::kServerCommands) {
     const auto commands = parse_body<proto::ServerCommands>(message);
     for (const proto::Prepare& prepare : commands.prepares()) {
-      prepared_epochs_[message.receiver].emplace(prepare.volume_id(), prepare.epoch());
+      record_prepare(message.receiver, prepare);
     }
   } else if (message.type == MessageType::kLeaseGrant) {
     const auto lease = get_header<Lease>(message);
@@ -89,6 +89,15 @@ void InvariantMonitor::handle_delivered_message(const Message& message) {
   } else if (message.type == MessageType::kChangeRequest) {
     if (const auto request = parse_body<proto::ChangeRequest>(message); request.has_prepare()) {
       prepared_epochs_[message.receiver].emplace(request.volume_id(), request.epoch());
+    }
+  }
+}
+
+void InvariantMonitor::record_prepare(NodeId server, const proto::Prepare& prepare) {
+  prepared_epochs_[server].emplace(prepare.volume_id(), prepare.epoch());
+  for (const proto::Rollback& rollback : prepare.rollbacks()) {
+    if (rollback.epoch() == prepare.epoch() && rollback.salvaged_server() != 0) {
+      volumes_[prepare.volume_id()].salvaged_server = NodeId{rollback.salvaged_server()};
     }
   }
 }
@@ -305,9 +314,24 @@ void InvariantMonitor::check_delete_orders(const proto::Volume& volume) {
   }
 }
 
+void InvariantMonitor::check_emptied_replica(NodeId server, VolumeId volume) {
+  VolumeState& state = volumes_[volume];
+  const proto::Volume& record = metadata_.find_volume(volume)->volume();
+  const bool has_full_member =
+      std::ranges::any_of(record.members(), [&](const proto::Member& member) {
+        const NodeId other{member.server()};
+        return other != server && state.replicas[other].last_full_epoch >= record.epoch();
+      });
+  require(has_full_member ||
+              (state.salvaged_server != NodeId::kNone && state.salvaged_server != server),
+          "I5: {} emptied volume={} while no other member of epoch={} is full", server, volume,
+          record.epoch());
+}
+
 void InvariantMonitor::handle_replica_removal(NodeId server, VolumeId volume) {
   VolumeState& state = volumes_[volume];
-  if (state.has_discarded_history) {
+  if (state.has_discarded_history && !state.is_deleted) {
+    check_emptied_replica(server, volume);
     return;
   }
   require(state.is_deleted || state.replicas[server].has_delete_order,

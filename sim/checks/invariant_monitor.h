@@ -37,8 +37,10 @@ class InvariantMonitor {
   void handle_committed_record(NodeId server, VolumeId volume, const RecordSummary& record);
   void handle_replica_removal(NodeId server, VolumeId volume);
   // The operator is about to accept the loss of committed records of `volume`. Their indexes may
-  // then be reused, and a replica may be emptied.
+  // then be reused, and a replica may be emptied beside a full member or in a salvage.
   void discard_history(VolumeId volume);
+  // No disk holds those records any more, so no further replica may be emptied.
+  void finish_rollback(VolumeId volume) { volumes_[volume].has_discarded_history = false; }
 
   // Returns the committed state of the config service.
   [[nodiscard]] const MetadataState& get_metadata() const { return metadata_; }
@@ -76,9 +78,12 @@ class InvariantMonitor {
     Epoch last_io_epoch = 0;  // In which a record was appended or a read was answered.
     bool is_deleted = false;
     bool has_discarded_history = false;
+    NodeId salvaged_server = NodeId::kNone;
     bool is_rolled_back = false;  // Until its record is next committed.
   };
 
+  void record_prepare(NodeId server, const proto::Prepare& prepare);
+  void check_emptied_replica(NodeId server, VolumeId volume);
   void record_write_request(const WriteRequest& request);
   void check_write_reply(NodeId server, const WriteReply& reply);
   void check_read_reply(NodeId server, const ReadReply& reply);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
 
 namespace catena::sim {
@@ -19,6 +20,39 @@ class RollbackTest : public ScenarioTest {
     cluster_->start_node(server);
   }
 
+  admin::VolumeExplanation explain_volume() {
+    return execute_request("explain_volume { name: 'v1' }")->explanation();
+  }
+
+  // Stops the whole zone after a write. The first `old_disk_count` members get disks that lack it.
+  // Returns the chain.
+  std::vector<NodeId> lose_power_with_old_disks(std::size_t old_disk_count) {
+    const std::vector<NodeId> chain = start_with_volume();
+    world_.run_for(3s);
+    std::vector<DiskImage> images;
+    images.reserve(old_disk_count);
+    for (std::size_t index = 0; index < old_disk_count; ++index) {
+      images.push_back(cluster_->get_node(chain[index]).image);
+    }
+    complete_write(kFirstBlock);
+    world_.run_for(3s);
+    stop_servers();
+    stop_config_service();
+    for (std::size_t index = 0; index < old_disk_count; ++index) {
+      cluster_->get_node(chain[index]).image = std::move(images[index]);
+    }
+    start_config_service();
+    return chain;
+  }
+
+  void start_servers_except(NodeId stopped_server) {
+    for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+      if (server != stopped_server) {
+        cluster_->start_node(server);
+      }
+    }
+  }
+
   // Returns the number of disk blocks that held `content`.
   int damage_block(NodeId server, const Buffer& content) {
     DiskImage& image = cluster_->get_node(server).image;
@@ -34,6 +68,91 @@ class RollbackTest : public ScenarioTest {
     return count;
   }
 };
+
+TEST_F(RollbackTest, TwoOldDisksWaitForTheThirdMember) {
+  const std::vector<NodeId> chain = lose_power_with_old_disks(2);
+  start_servers_except(chain[2]);
+  expect_read_to_wait(60s);
+  EXPECT_EQ(explain_volume().command(), fmt::format("catena server remove {}", chain[2]));
+
+  start_servers();
+  check_healing();
+  EXPECT_EQ(cluster_->get_metadata().find_volume(1)->volume().rollbacks_size(), 0);
+}
+
+TEST_F(RollbackTest, OldDiskWaitsForMembersWhoseDisksHaveFailed) {
+  const std::vector<NodeId> chain = lose_power_with_old_disks(1);
+  for (const NodeId server : {chain[1], chain[2]}) {
+    cluster_->get_node(server).may_be_damaged = true;
+    cluster_->get_node(server).disk_faults.read_error_probability = 1;
+  }
+  start_servers();
+  expect_read_to_wait(60s);
+
+  for (const NodeId server : {chain[1], chain[2]}) {
+    cluster_->stop_node(server, StopMode::kCrash);
+    cluster_->get_node(server).disk_faults.read_error_probability = 0;
+  }
+  start_servers();
+  check_healing();
+}
+
+TEST_F(RollbackTest, OldDiskWaitsForTheOriginalDisksOfBlankMembers) {
+  const std::vector<NodeId> chain = lose_power_with_old_disks(1);
+  DiskImage original_image = cluster_->get_node(chain[1]).image;
+  cluster_->erase_disk(chain[1]);
+  cluster_->erase_disk(chain[2]);
+  start_servers();
+  expect_read_to_wait(60s);
+  EXPECT_EQ(explain_volume().command(), fmt::format("catena volume confirm v1 {}", chain[0]));
+
+  restart_on_disk(chain[1], std::move(original_image));
+  check_healing();
+}
+
+TEST_F(RollbackTest, PowerLossWithOneLostDiskNeedsNoOperator) {
+  cluster_->erase_disk(lose_power_with_old_disks(0).front());
+  start_servers();
+  check_healing();
+}
+
+TEST_F(RollbackTest, RemovalOfTheMissingMemberEndsTheWait) {
+  const NodeId missing_server = lose_power_with_old_disks(0).front();
+  start_servers_except(missing_server);
+  expect_read_to_wait(20s);
+  ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", missing_server)));
+  workload_->wait_until_idle("a read after the removal", 2s);
+  EXPECT_FALSE(cluster_->get_metadata().find_volume(1)->volume().has_data_loss());
+}
+
+// The monitor reports it under I5 if the head is emptied.
+TEST_F(RollbackTest, HeadKeepsItsReplicaIfOnlyItHasStoredAnActivation) {
+  const std::vector<NodeId> chain = start_with_volume();
+  start_drain(chain[1]);
+  wait_for_message([](const Message& message) {
+    return message.type == MessageType::kChangeRequest &&
+           parse_body<proto::ChangeRequest>(message).has_activation();
+  });
+  cluster_->get_network().isolate(chain[0]);
+  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+    if (server != chain[0]) {
+      cluster_->stop_node(server, StopMode::kPowerLoss);
+    }
+  }
+  world_.run_for(100ms);
+  stop_servers();
+  cluster_->get_network().heal();
+  start_servers_except(chain[0]);
+  expect_read_to_wait(10s);
+  ASSERT_TRUE(
+      execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", chain[1])));
+  workload_->wait_until_idle("a read after the confirmation");
+  complete_write(kFirstBlock);
+
+  ASSERT_TRUE(execute_request(fmt::format("add_server {{ server: '{}' }}", chain[1])));
+  start_servers();
+  check_healing();
+}
 
 TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {
   const std::vector<NodeId> chain = start_with_volume();

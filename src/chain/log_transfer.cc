@@ -64,6 +64,10 @@ void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body)
   }
   const LogIndex previous_last_index = log_.get_last_index();
   if (previous_last_index < prepare_.base_index()) {
+    if (!prepare_.rollbacks().empty()) {
+      // The commit index may now pass a rollback's last index, and the Prepare may never complete.
+      log_.set_previous_epoch(prepare_.previous_epoch());
+    }
     log_.skip_to(prepare_.base_index(), *sessions);
   }
   const SpaceLimit limit =

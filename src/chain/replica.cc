@@ -135,6 +135,7 @@ void Replica::apply_prepare(const proto::Prepare& prepare, LogFetcher::Completio
     completion({});
     return;
   }
+  log_->discard_damaged_records();
   log_->commit_through(std::min(log_->get_last_index(), prepare.base_index()));
   if (log_->get_last_index() < prepare.base_index() &&
       log_->get_gaps().get_intervals().size() >= context_.limits.max_gap_count) {
@@ -378,6 +379,7 @@ proto::ReplicaStatus Replica::make_status() {
     status.set_activated_epoch(log_->get_activation().epoch());
     status.set_commit_index(log_->get_commit_index());
     status.set_last_index(log_->get_last_index());
+    status.set_dropped_last_index(log_->get_dropped_last_index());
     *status.mutable_gaps() = encode_intervals(log_->get_gaps());
     reported_used_blocks_ = context_.store.get_used_blocks(volume_);
     status.set_used_bytes(reported_used_blocks_ * kBlockSize);

@@ -1,5 +1,7 @@
 #include "chain/replica_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -102,6 +104,12 @@ void ReplicaLog::discard_uncommitted() {
   }
 }
 
+void ReplicaLog::discard_damaged_records() {
+  if (std::exchange(has_damaged_records_, false)) {
+    store_metadata();  // With dropped_last_index, which the records no longer show afterwards.
+  }
+}
+
 void ReplicaLog::skip_to(LogIndex index, const SessionTable& sessions) {
   count_probe(is_full() ? "chain.gap_created" : "chain.second_gap_created");
   commit_through(get_last_index());
@@ -117,13 +125,19 @@ void ReplicaLog::skip_to(LogIndex index, const SessionTable& sessions) {
 
 void ReplicaLog::set_prepared_epoch(Epoch epoch, Epoch previous_epoch) {
   metadata_.set_prepared_epoch(epoch);
+  metadata_.clear_dropped_last_index();
+  set_previous_epoch(previous_epoch);
+}
+
+void ReplicaLog::set_previous_epoch(Epoch previous_epoch) {
   metadata_.set_previous_epoch(previous_epoch);
   store_metadata();
 }
 
 LogPosition ReplicaLog::get_position() const {
   return {.prepared_epoch = get_prepared_epoch(),
-          .known_epoch = std::max(get_previous_epoch(), get_activation().epoch()),
+          .known_epoch =
+              get_known_epoch(get_previous_epoch(), get_activation().epoch(), metadata_.decision()),
           .commit_index = commit_index_};
 }
 

@@ -45,12 +45,18 @@ class ReplicaLog {
   // Does nothing if `index` is already committed. Requires index <= get_last_index().
   void commit_through(LogIndex index);
   void discard_uncommitted();
+  // The store keeps a damaged record and the later ones until this call, since the next start may
+  // be able to read them. It must precede the first append or skip_to after load.
+  void discard_damaged_records();
+  // See ReplicaStatus.
+  [[nodiscard]] LogIndex get_dropped_last_index() const { return metadata_.dropped_last_index(); }
   // Commits every record, then leaves a gap through `index`, at which the table is `sessions`.
   void skip_to(LogIndex index, const SessionTable& sessions);
 
   [[nodiscard]] Epoch get_prepared_epoch() const { return metadata_.prepared_epoch(); }
   [[nodiscard]] Epoch get_previous_epoch() const { return metadata_.previous_epoch(); }
   void set_prepared_epoch(Epoch epoch, Epoch previous_epoch);
+  void set_previous_epoch(Epoch previous_epoch);
   [[nodiscard]] LogPosition get_position() const;
   [[nodiscard]] const proto::Volume& get_activation() const { return metadata_.activation(); }
   // `decision` is null for a committed record.
@@ -103,6 +109,7 @@ class ReplicaLog {
   SessionTable sessions_;
   std::deque<Record> records_;
   std::uint64_t uncommitted_blocks_ = 0;
+  bool has_damaged_records_ = false;  // In the store, after `records_`.
 };
 
 }  // namespace catena

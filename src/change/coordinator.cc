@@ -74,27 +74,38 @@ bool ChangeCoordinator::handle_seal_report(Participant& participant,
   return true;
 }
 
-bool ChangeCoordinator::reconcile() {
-  log_ = choose_log();
-  if (log_ && (is_rebuilt_ || count_unproven_witnesses(participants_, record_->epoch()) != 0)) {
+bool ChangeCoordinator::reconcile(LogIndex known_commit_index) {
+  const Epoch last_epoch = record_->epoch();
+  const std::optional<Reconciliation> longest_log =
+      reconcile_logs(participants_, last_epoch, known_commit_index);
+  if (!longest_log) {
+    return false;
+  }
+  log_ = choose_log(*longest_log);
+  is_confirmation_used_ = !has_enough_witnesses(participants_, last_epoch, known_commit_index);
+  // The disk of a member that is no witness may return.
+  const bool is_proven = has_running_witness(participants_, last_epoch) ||
+                         count_intact_witnesses(participants_, last_epoch) ==
+                             std::ranges::count_if(participants_, &Participant::was_member);
+  if (is_rebuilt_ || is_confirmation_used_ || !is_proven) {
     set_rollback(log_->last_index);
   }
-  return log_.has_value();
+  return true;
 }
 
 // A member that leaves the chain may be unreachable for the others, so it is the source only if
-// the remaining members do not suffice.
-std::optional<Reconciliation> ChangeCoordinator::choose_log() const {
-  const std::optional<Reconciliation> of_all = reconcile_logs(participants_, record_->epoch());
-  if (!of_all || std::ranges::count(get_members(), of_all->source, &Participant::server) != 0) {
-    return of_all;
+// it may hold an acknowledged write that they lack.
+Reconciliation ChangeCoordinator::choose_log(const Reconciliation& longest_log) const {
+  if (std::ranges::count(get_members(), longest_log.source, &Participant::server) != 0) {
+    return longest_log;
   }
-  std::vector<Participant> participants = participants_;
-  for (Participant& leaving : std::span(participants).subspan(member_count_)) {
-    leaving.report.reset();
-  }
-  const std::optional<Reconciliation> of_members = reconcile_logs(participants, record_->epoch());
-  return of_members && of_members->last_index >= of_all->base_index ? of_members : of_all;
+  const Reconciliation of_members = find_longest_log(get_members(), record_->epoch());
+  const LogIndex required_index = has_running_witness(get_members(), record_->epoch())
+                                      ? longest_log.base_index
+                                      : longest_log.last_index;
+  return of_members.source != NodeId::kNone && of_members.last_index >= required_index
+             ? of_members
+             : longest_log;
 }
 
 void ChangeCoordinator::impose_log(const Reconciliation& log, LogIndex last_valid_index,

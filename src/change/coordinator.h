@@ -47,8 +47,11 @@ class ChangeCoordinator {
                                         TimePoint now) const;
 
   // Starts the prepare phase, and returns true, if the reports so far contain every acknowledged
-  // write.
-  bool reconcile();
+  // write, or the operator has confirmed a witness. The last active epoch is known to have
+  // committed `known_commit_index`.
+  bool reconcile(LogIndex known_commit_index = 0);
+  // Returns whether the log rests on the operator's confirmation.
+  [[nodiscard]] bool is_confirmation_used() const { return is_confirmation_used_; }
   // Starts it with a log that the operator has accepted.
   void impose_log(const Reconciliation& log, LogIndex last_valid_index, NodeId salvaged_server);
   // Both are decided once, at the start of the prepare phase.
@@ -63,12 +66,13 @@ class ChangeCoordinator {
   [[nodiscard]] proto::ChainDecision make_decision() const;
 
  private:
-  [[nodiscard]] std::optional<Reconciliation> choose_log() const;
+  [[nodiscard]] Reconciliation choose_log(const Reconciliation& longest_log) const;
   proto::Rollback& set_rollback(LogIndex last_valid_index);
 
   const proto::Volume* record_;
   Epoch epoch_;
   bool is_rebuilt_;
+  bool is_confirmation_used_ = false;
   std::vector<Participant> participants_;
   std::size_t member_count_ = 0;
   std::optional<Reconciliation> log_;

@@ -64,7 +64,31 @@ TEST_F(ChangeCoordinatorTest, LeavingMemberIsNoSourceIfTheOthersSuffice) {
   EXPECT_FALSE(coordinator_.get_rollback());
 }
 
-TEST_F(ChangeCoordinatorTest, RestartedWitnessesWithAMissingMemberMakeARollback) {
+TEST_F(ChangeCoordinatorTest, LeavingMemberIsTheSourceOfALongerLogIfTheOthersHaveRestarted) {
+  ASSERT_TRUE(report_seal(1, 6, true));
+  ASSERT_TRUE(report_seal(2, 6, true));
+  EXPECT_FALSE(coordinator_.reconcile());
+  ASSERT_TRUE(report_seal(0, 8, true));
+  ASSERT_TRUE(coordinator_.reconcile());
+
+  EXPECT_EQ(NodeId{coordinator_.make_prepare().source()}, make_server(0));
+  EXPECT_FALSE(coordinator_.get_rollback());
+}
+
+TEST_F(ChangeCoordinatorTest, ConfirmationMakesARollbackEvenIfEveryMemberHasReported) {
+  for (const std::uint32_t number : {0, 1, 2}) {
+    ASSERT_TRUE(report_seal(number, 6, true));
+  }
+  EXPECT_FALSE(coordinator_.reconcile(7));
+  get_participant(1).is_confirmed = true;
+  ASSERT_TRUE(coordinator_.reconcile(7));
+
+  EXPECT_TRUE(coordinator_.is_confirmation_used());
+  EXPECT_TRUE(coordinator_.get_rollback());
+}
+
+TEST_F(ChangeCoordinatorTest, RestartedWitnessesWithALostMemberMakeARollback) {
+  get_participant(0).is_disk_lost = true;
   ASSERT_TRUE(report_seal(1, 6, true));
   EXPECT_FALSE(coordinator_.reconcile());
   ASSERT_TRUE(report_seal(2, 4, true));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "base/probe.h"
 #include "wire/repeated_field.h"
 
 namespace catena {
@@ -15,30 +14,6 @@ bool is_sealed_member(const Participant& participant) {
 
 bool has_restarted(const proto::SealReport& report, Epoch last_epoch) {
   return report.first_prepared_epoch() == 0 || report.first_prepared_epoch() > last_epoch;
-}
-
-// A restarted witness may run on an old copy of its disk, so it does not suffice alone while
-// another member might know more.
-bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_epoch) {
-  int witness_count = 0;
-  bool is_member_missing = false;
-  bool is_confirmed = false;
-  for (const Participant& participant : participants) {
-    if (participant.report && is_witness(participant, last_epoch)) {
-      if (!has_restarted(*participant.report, last_epoch)) {
-        return true;
-      }
-      ++witness_count;
-      is_confirmed |= participant.is_confirmed;
-    } else if (participant.was_member && !participant.is_disk_lost && !participant.report) {
-      is_member_missing = true;
-    }
-  }
-  if (witness_count == 1 && (is_confirmed || !is_member_missing)) {
-    count_probe("config.lone_restarted_witness_accepted");
-    return true;
-  }
-  return witness_count >= 2;
 }
 
 // Returns the time at which the last lease that `witness` granted to `reader` expires, for the
@@ -88,19 +63,39 @@ bool is_witness(const Participant& participant, Epoch last_epoch) {
          participant.report->status().prepared_epoch() >= last_epoch;
 }
 
-int count_unproven_witnesses(std::span<const Participant> participants, Epoch last_epoch) {
-  int witness_count = 0;
-  for (const Participant& participant : participants) {
-    if (participant.report && is_witness(participant, last_epoch)) {
-      if (!has_restarted(*participant.report, last_epoch)) {
-        return 0;
-      }
-      ++witness_count;
-    }
+bool is_missing_member(const Participant& participant) {
+  return participant.was_member && !participant.is_disk_lost && !participant.report;
+}
+
+bool has_dropped_records_above(const Participant& participant, LogIndex last_index) {
+  return participant.report && participant.report->status().dropped_last_index() > last_index;
+}
+
+bool has_running_witness(std::span<const Participant> participants, Epoch last_epoch) {
+  return std::ranges::any_of(participants, [&](const Participant& participant) {
+    return participant.report && is_witness(participant, last_epoch) &&
+           !has_restarted(*participant.report, last_epoch);
+  });
+}
+
+int count_intact_witnesses(std::span<const Participant> participants, Epoch last_epoch) {
+  const LogIndex last_index = find_longest_log(participants, last_epoch).last_index;
+  return static_cast<int>(std::ranges::count_if(participants, [&](const Participant& participant) {
+    return is_witness(participant, last_epoch) &&
+           !has_dropped_records_above(participant, last_index);
+  }));
+}
+
+// A restarted witness may run on an old copy of its disk. It never suffices alone, and no number of
+// them does while another member might know more.
+bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_epoch,
+                          LogIndex known_commit_index) {
+  if (last_epoch == 0 || has_running_witness(participants, last_epoch)) {
+    return true;
   }
-  return witness_count < std::ranges::count_if(participants, &Participant::was_member)
-             ? witness_count
-             : 0;
+  return count_intact_witnesses(participants, last_epoch) >= kMinRestartedWitnessCount &&
+         std::ranges::none_of(participants, is_missing_member) &&
+         find_longest_log(participants, last_epoch).last_index >= known_commit_index;
 }
 
 // Uncommitted records of an older epoch may have been replaced by others with the same index.
@@ -109,8 +104,12 @@ LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch) 
 }
 
 std::optional<Reconciliation> reconcile_logs(std::span<const Participant> participants,
-                                             Epoch last_epoch) {
-  if (last_epoch != 0 && !has_enough_witnesses(participants, last_epoch)) {
+                                             Epoch last_epoch, LogIndex known_commit_index) {
+  const auto is_confirmed_witness = [&](const Participant& participant) {
+    return participant.is_confirmed && is_witness(participant, last_epoch);
+  };
+  if (!has_enough_witnesses(participants, last_epoch, known_commit_index) &&
+      std::ranges::none_of(participants, is_confirmed_witness)) {
     return std::nullopt;
   }
   return find_longest_log(participants, last_epoch);

@@ -14,13 +14,16 @@
 
 namespace catena {
 
+inline constexpr int kMinRestartedWitnessCount = 2;
+
 // A server that takes part in the change from the last active epoch to a new one.
 struct Participant {
   NodeId server = NodeId::kNone;
   bool was_member = false;  // Of the last active epoch.
-  // The disk that it had as a member is gone: it reports a new or failed one, or was removed.
+  // The disk that it had as a member is gone: it reports a new one, or was removed. A failed disk
+  // is not gone, because it may work at the next start.
   bool is_disk_lost = false;
-  bool is_confirmed = false;  // The operator accepts it as the only witness.
+  bool is_confirmed = false;  // The operator accepts it in place of sufficient witnesses.
   bool is_divergent = false;  // Its report describes a history that the volume has discarded.
   std::optional<proto::SealReport> report;
   TimePoint report_time;
@@ -39,9 +42,24 @@ struct Reconciliation {
 // Returns whether `participant` is the report of a member of `last_epoch` that still has its log.
 bool is_witness(const Participant& participant, Epoch last_epoch);
 
-// Returns the number of witnesses if all of them have restarted and some member is none, and
-// otherwise 0. Unless it is 0, the reports lack the latest writes if each witness has an old disk.
-int count_unproven_witnesses(std::span<const Participant> participants, Epoch last_epoch);
+// Returns whether `participant` is a member of the last epoch that has not reported, and whose disk
+// may still exist.
+bool is_missing_member(const Participant& participant);
+
+// Returns whether `participant` has dropped damaged records that lie above `last_index`.
+bool has_dropped_records_above(const Participant& participant, LogIndex last_index);
+
+// Returns whether some witness has run since it prepared `last_epoch`. Its log is then current.
+bool has_running_witness(std::span<const Participant> participants, Epoch last_epoch);
+
+// Returns the number of witnesses, without those whose dropped records the longest log lacks.
+int count_intact_witnesses(std::span<const Participant> participants, Epoch last_epoch);
+
+// Returns whether the reports contain every write that `last_epoch` acknowledged, without an
+// operator's confirmation. `participants` includes every member of `last_epoch`, which is known to
+// have committed `known_commit_index`.
+bool has_enough_witnesses(std::span<const Participant> participants, Epoch last_epoch,
+                          LogIndex known_commit_index);
 
 // Returns the last index of `status` that belongs to the log of `last_epoch`.
 LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch);
@@ -49,11 +67,10 @@ LogIndex get_usable_index(const proto::ReplicaStatus& status, Epoch last_epoch);
 // Returns the longest log among the reports, without checking that it is the latest.
 Reconciliation find_longest_log(std::span<const Participant> participants, Epoch last_epoch);
 
-// Returns the log of the new epoch, or nullopt if the reports do not prove that they contain every
-// write that `last_epoch` acknowledged. `participants` includes every member of `last_epoch`. Among
-// equally good sources the first is chosen.
+// Returns the log of the new epoch, or nullopt unless the witnesses suffice or the operator has
+// confirmed one. Among equally good sources the first is chosen.
 std::optional<Reconciliation> reconcile_logs(std::span<const Participant> participants,
-                                             Epoch last_epoch);
+                                             Epoch last_epoch, LogIndex known_commit_index = 0);
 
 // Returns the leases that the witnesses have granted to the unsealed members of `last_epoch`.
 std::vector<proto::LeaseExpiry> list_unsealed_leases(std::span<const Participant> participants,

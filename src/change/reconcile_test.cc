@@ -69,9 +69,32 @@ TEST(WitnessCheckTest, OneMemberThatHasNotRestartedSuffices) {
   EXPECT_TRUE(reconcile({make_running_member(1), make_silent_member(2), make_silent_member(3)}));
 }
 
-TEST(WitnessCheckTest, TwoRestartedMembersSuffice) {
+TEST(WitnessCheckTest, TwoRestartedMembersSufficeOnlyIfNoMemberIsMissing) {
+  const Participant first = make_restarted_member(1);
+  const Participant second = make_restarted_member(2);
+  EXPECT_TRUE(reconcile({first, second}));
+  EXPECT_TRUE(reconcile({first, second, lose_disk(make_silent_member(3))}));
   EXPECT_TRUE(
-      reconcile({make_restarted_member(1), make_restarted_member(2), make_silent_member(3)}));
+      reconcile({first, second, make_restarted_member(3, {.prepared_epoch = kLastEpoch - 1})}));
+  EXPECT_FALSE(reconcile({first, second, make_silent_member(3)}));
+}
+
+TEST(WitnessCheckTest, RestartedMembersBelowAKnownCommitIndexAreRefused) {
+  const std::vector participants = {make_restarted_member(1, {5, 9}),
+                                    make_restarted_member(2, {7, 7})};
+  EXPECT_TRUE(reconcile_logs(participants, kLastEpoch, 9));
+  EXPECT_FALSE(reconcile_logs(participants, kLastEpoch, 10));
+}
+
+TEST(WitnessCheckTest, MemberThatDroppedRecordsCountsOnlyIfTheLogCoversThem) {
+  Participant damaged = make_restarted_member(1, {2, 3});
+  damaged.report->mutable_status()->set_dropped_last_index(12);
+  EXPECT_TRUE(reconcile({damaged, make_restarted_member(2, {2, 12})}));
+  EXPECT_FALSE(reconcile({damaged, make_restarted_member(2, {2, 11})}));
+  EXPECT_TRUE(
+      reconcile({damaged, make_restarted_member(2, {2, 11}), make_restarted_member(3, {2, 11})}));
+  damaged.is_confirmed = true;
+  EXPECT_TRUE(reconcile({damaged, make_restarted_member(2, {2, 11})}));
 }
 
 TEST(WitnessCheckTest, LoneRestartedMemberIsRefusedWhileAnotherIsMissing) {
@@ -86,9 +109,10 @@ TEST(WitnessCheckTest, MemberThatFirstPreparedAnAbandonedEpochCountsAsRestarted)
   EXPECT_FALSE(reconcile({participant, make_silent_member(2)}));
 }
 
-TEST(WitnessCheckTest, LoneRestartedMemberIsAcceptedWhenEveryOtherDiskIsLostOrOld) {
-  EXPECT_TRUE(reconcile({make_restarted_member(1), lose_disk(make_silent_member(2)),
-                         make_restarted_member(3, {.prepared_epoch = kLastEpoch - 1})}));
+TEST(WitnessCheckTest, LoneRestartedMemberIsRefusedWhenEveryOtherDiskIsLostOrOld) {
+  EXPECT_FALSE(reconcile({make_restarted_member(1), lose_disk(make_silent_member(2))}));
+  EXPECT_FALSE(reconcile({make_restarted_member(1), lose_disk(make_silent_member(2)),
+                          make_restarted_member(3, {.prepared_epoch = kLastEpoch - 1})}));
 }
 
 TEST(WitnessCheckTest, LoneRestartedMemberIsAcceptedWhenTheOperatorConfirmsIt) {
@@ -101,6 +125,7 @@ TEST(WitnessCheckTest, NewDiskOldDiskAndJoiningServerAreNotWitnesses) {
   for (const Participant& other : {lose_disk(make_running_member(2)), make_joining_server(2, {}),
                                    make_running_member(2, {.prepared_epoch = kLastEpoch - 1})}) {
     EXPECT_FALSE(reconcile({make_restarted_member(1), other, make_silent_member(3)}));
+    EXPECT_FALSE(reconcile({make_restarted_member(1), other}));
     EXPECT_FALSE(reconcile({other}));
   }
 }

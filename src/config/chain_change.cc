@@ -63,7 +63,7 @@ bool bind_participants(Zone& zone, VolumeState& volume) {
     }
     if (participant.was_member) {
       participant.is_disk_lost =
-          is_disk_lost(server, find_member(volume.record.volume(), server.id)->disk_id());
+          is_disk_gone(server, find_member(volume.record.volume(), server.id)->disk_id());
     }
     if (std::exchange(participant.incarnation, incarnation) != incarnation && incarnation != 0) {
       volume.resend_time = kDistantPast;
@@ -103,30 +103,6 @@ void send_phase_commands(Zone& zone, VolumeState& volume) {
   }
 }
 
-Blocker describe_missing_witness(const VolumeState& volume) {
-  const proto::Volume& record = volume.record.volume();
-  std::vector<NodeId> missing;
-  NodeId witness = NodeId::kNone;
-  for (const Participant& participant : volume.change->coordinator.get_participants()) {
-    if (is_witness(participant, record.epoch())) {
-      witness = participant.server;
-    } else if (participant.was_member && !participant.is_disk_lost && !participant.report) {
-      missing.push_back(participant.server);
-    }
-  }
-  if (witness != NodeId::kNone) {
-    return {fmt::format("{} has restarted and may hold an old disk; waiting for {}", witness,
-                        fmt::join(missing, " or ")),
-            fmt::format("catena volume confirm {} {}", record.spec().name(), witness)};
-  }
-  if (!missing.empty()) {
-    return {fmt::format("no reachable server holds the latest writes; waiting for {}",
-                        fmt::join(missing, " or "))};
-  }
-  return {"every member has lost its disk or runs on an old one; restore the disk of one member",
-          fmt::format("catena volume salvage {}", record.spec().name())};
-}
-
 // The replies arrive while the members prepare. Without one, the change waits for the expiry.
 void revoke_leases(Zone& zone, const VolumeState& volume) {
   std::set<std::tuple<NodeId, std::uint64_t, Epoch>> clients;
@@ -150,7 +126,7 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
   }
   if (change.is_salvage) {
     reconcile_salvage(zone, volume);
-  } else if (coordinator.reconcile()) {
+  } else if (coordinator.reconcile(get_known_commit_index(volume))) {
     change.data_loss = find_possible_data_loss(zone, volume);
   }
   if (coordinator.get_log()) {
@@ -162,6 +138,10 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
     zone.blockers[volume.id] = describe_missing_witness(volume);
     abandon_change(zone, volume, kWitnessRetryDelay);
     return false;
+  } else if (zone.get_time() - change.phase_start_time >
+             kUnresponsiveFactor * zone.failure_timeout) {
+    // A leaving member sends heartbeats, but no report.
+    zone.blockers[volume.id] = describe_missing_witness(volume);
   }
   return true;
 }

@@ -1,6 +1,7 @@
 #include "config/rollback_policy.h"
 
 #include <fmt/chrono.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -9,19 +10,79 @@
 #include "wire/rollback.h"
 
 namespace catena::config {
+namespace {
+
+// Returns why the log of the restarted `witnesses` is known to be incomplete, or an empty string.
+std::string describe_incomplete_log(const VolumeState& volume,
+                                    std::span<const Participant* const> witnesses) {
+  const auto participants = volume.change->coordinator.get_participants();
+  const Epoch last_epoch = volume.record.volume().epoch();
+  const LogIndex last_index = find_longest_log(participants, last_epoch).last_index;
+  if (last_index < get_known_commit_index(volume)) {
+    return "the reachable members lack acknowledged writes, so they run on old or damaged disks";
+  }
+  const auto damaged = std::ranges::find_if(witnesses, [&](const Participant* witness) {
+    return has_dropped_records_above(*witness, last_index);
+  });
+  if (damaged == witnesses.end() ||
+      count_intact_witnesses(participants, last_epoch) >= kMinRestartedWitnessCount) {
+    return {};
+  }
+  return fmt::format("{} has found its last writes damaged, and no reachable member has them",
+                     (*damaged)->server);
+}
+
+}  // namespace
+
+LogIndex get_known_commit_index(const VolumeState& volume) {
+  const auto [epoch, commit_index] = volume.session_position;
+  return epoch == volume.record.volume().epoch() ? commit_index : 0;
+}
+
+Blocker describe_missing_witness(const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  std::vector<NodeId> missing;
+  std::vector<const Participant*> witnesses;
+  for (const Participant& participant : volume.change->coordinator.get_participants()) {
+    if (is_witness(participant, record.epoch())) {
+      witnesses.push_back(&participant);
+    } else if (is_missing_member(participant)) {
+      missing.push_back(participant.server);
+    }
+  }
+  const std::string awaited = missing.empty() ? "the original disk of another member"
+                                              : fmt::format("{}", fmt::join(missing, " and "));
+  if (witnesses.empty() && missing.empty()) {
+    return {"every member has lost its disk or runs on an old one; restore the disk of one member",
+            fmt::format("catena volume salvage {}", record.spec().name())};
+  }
+  if (witnesses.empty()) {
+    return {fmt::format("no reachable server holds the latest writes; waiting for {}", awaited)};
+  }
+  std::string reason = describe_incomplete_log(volume, witnesses);
+  if (reason.empty() && std::ssize(witnesses) >= kMinRestartedWitnessCount && !missing.empty()) {
+    // It names no witness, so that `catena status` groups the volumes that await one server.
+    return {fmt::format("the other members have restarted and may hold old disks; waiting for {}",
+                        awaited),
+            fmt::format("catena server remove {}", missing.front())};
+  }
+  const NodeId witness = witnesses.front()->server;
+  if (reason.empty()) {
+    reason = fmt::format("{} has restarted and may hold an old disk", witness);
+  }
+  return {fmt::format("{}; waiting for {}", reason, awaited),
+          fmt::format("catena volume confirm {} {}", record.spec().name(), witness)};
+}
 
 std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone,
                                                        const VolumeState& volume) {
-  const auto participants = volume.change->coordinator.get_participants();
-  const Epoch last_epoch = volume.record.volume().epoch();
-  if (count_unproven_witnesses(participants, last_epoch) != 1) {
+  if (!volume.change->coordinator.is_confirmation_used()) {
     return std::nullopt;
   }
-  const auto witness = std::ranges::find_if(
-      participants, [&](const Participant& other) { return is_witness(other, last_epoch); });
-  proto::DataLoss loss = make_data_loss(
-      zone, witness->is_confirmed ? proto::DataLoss::CONFIRM : proto::DataLoss::LONE_WITNESS,
-      witness->server);
+  count_probe("config.confirmation_used");
+  const auto witness = std::ranges::find_if(volume.change->coordinator.get_participants(),
+                                            &Participant::is_confirmed);
+  proto::DataLoss loss = make_data_loss(zone, proto::DataLoss::CONFIRM, witness->server);
   loss.set_may_lack_last_writes(true);
   return loss;
 }

@@ -6,8 +6,14 @@
 
 namespace catena::config {
 
-// Returns what the operator must know if the running change, which has chosen its log, rests on one
-// restarted witness.
+// Returns the highest index that a replica has reported as committed in the volume's last epoch.
+LogIndex get_known_commit_index(const VolumeState& volume);
+
+// Returns why the reports of the running change do not suffice, and what the operator can do.
+Blocker describe_missing_witness(const VolumeState& volume);
+
+// Returns what the operator must know if the running change, which has chosen its log, rests on a
+// confirmation.
 std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone, const VolumeState& volume);
 proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, NodeId server);
 

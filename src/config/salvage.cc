@@ -103,7 +103,7 @@ ServerList list_unreachable_holders(Zone& zone, const proto::Volume& record) {
   const auto add_servers = [&](const auto& replicas) {
     for (const auto& replica : replicas) {
       const ServerState& server = zone.get_server(NodeId{replica.server()});
-      if (!is_commandable(server) && !is_disk_lost(server, replica.disk_id())) {
+      if (!is_commandable(server) && !is_disk_gone(server, replica.disk_id())) {
         servers.push_back(server.id);
       }
     }

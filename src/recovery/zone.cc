@@ -27,7 +27,7 @@ void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
   replica.sequence = status.sequence();
   replica.prepared_epoch = status.prepared_epoch();
   replica.active_epoch = status.active_epoch();
-  replica.known_epoch = std::max(status.previous_epoch(), status.activated_epoch());
+  replica.known_epoch = get_log_position(status).known_epoch;
   replica.commit_index = status.commit_index();
   replica.last_index = status.last_index();
   replica.used_bytes = status.used_bytes();

@@ -13,9 +13,16 @@ using Rollbacks = google::protobuf::RepeatedPtrField<proto::Rollback>;
 // What places a replica's log in the history of its volume.
 struct LogPosition {
   std::uint64_t prepared_epoch = 0;
-  std::uint64_t known_epoch = 0;  // The highest that the replica knows to have been active.
+  std::uint64_t known_epoch = 0;  // The highest that the replica knows to be committed.
   std::uint64_t commit_index = 0;
 };
+
+// An `activated_epoch` that rests only on a head's `decision` does not count, because the config
+// service may skip it. Its log extends that of every member of `previous_epoch`, so the commit
+// index alone shows whether it has a discarded write.
+std::uint64_t get_known_epoch(std::uint64_t previous_epoch, std::uint64_t activated_epoch,
+                              const proto::ChainDecision& decision);
+LogPosition get_log_position(const proto::ReplicaStatus& status);
 
 // Returns whether the replica may hold a write that one of `rollbacks` has discarded.
 bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks);

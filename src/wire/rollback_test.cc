@@ -29,6 +29,31 @@ TEST(RollbackTest, OnlyAnUncheckedReplicaBeyondTheLastIndexOrOfASkippedEpochIsDi
       is_divergent({.prepared_epoch = 15, .known_epoch = 15, .commit_index = 500}, rollbacks));
 }
 
+TEST(RollbackTest, EpochThatOnlyAHeadHasActivatedIsNoSkippedEpoch) {
+  proto::Volume volume;
+  volume.set_epoch(15);
+  append_rollback(*volume.mutable_rollbacks(), make_rollback(10, 100));
+  proto::ReplicaStatus status;
+  status.set_prepared_epoch(12);
+  status.set_previous_epoch(10);
+  status.set_activated_epoch(12);
+  status.set_commit_index(100);
+  EXPECT_TRUE(is_divergent(status, volume));
+
+  status.mutable_decision()->set_epoch(12);
+  EXPECT_FALSE(is_divergent(status, volume));
+  status.set_commit_index(101);
+  EXPECT_TRUE(is_divergent(status, volume));
+}
+
+TEST(RollbackTest, InterruptedPrepareAfterTheRollbackHasCheckedTheReplica) {
+  Rollbacks rollbacks;
+  append_rollback(rollbacks, make_rollback(10, 100));
+
+  EXPECT_FALSE(
+      is_divergent({.prepared_epoch = 10, .known_epoch = 15, .commit_index = 200}, rollbacks));
+}
+
 TEST(RollbackTest, ReplicaStaysDivergentAfterAnyNumberOfLaterRollbacks) {
   Rollbacks rollbacks;
   for (std::uint64_t round = 1; round <= 50; ++round) {

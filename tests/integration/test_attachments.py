@@ -308,10 +308,9 @@ def test_fence_outlasts_a_rollback_to_an_older_disk(zone: Zone, operation: str) 
     cluster.kill(survivor, *others, *config_nodes)
     restore_data_directories(cluster, [survivor], zone.tls_directory)
     cluster.start(survivor, *config_nodes)
-    if operation == "confirm":
-        wait_until_accepted(cluster, "volume", "confirm", "disk", survivor)
-    else:
+    if operation == "lone_witness":
         remove_servers(cluster, others)
+    wait_until_accepted(cluster, "volume", "confirm", "disk", survivor)
     assert fenced_client.try_write("X") == FENCED
     assert writer.read_block() == "O"
     writer.write_block("M")

@@ -8,7 +8,7 @@ import pytest
 
 from cluster import MIB, wait_until
 from test_chain_changes import (read_data, restore_data_directories, save_data_directories,
-                                write_data)
+                                start_read, write_data)
 from test_tenant_access import METHODS, TlsClient
 
 BLOCK_SIZE = 4096
@@ -31,6 +31,18 @@ def wait_until_accepted(cluster, *arguments):
 def remove_servers(cluster, servers):
     for server in servers:
         wait_until_accepted(cluster, "server", "remove", server, "--force")
+
+
+def confirm_lone_witness(cluster, server):
+    """Requires that the volume waits for the confirmation."""
+    with start_read(cluster) as read:
+        try:
+            wait_until(lambda: "original disk" in cluster.run("volume", "explain", "disk").stdout,
+                       "no member is awaited any more")
+            assert read.poll() is None
+        finally:
+            cluster.run("volume", "confirm", "disk", server)
+    assert read.returncode == 0
 
 
 def readmit_servers(cluster, servers):
@@ -82,6 +94,7 @@ def test_writes_discarded_by_a_confirm_never_return(cluster, work_directory, wri
 def test_writes_discarded_by_a_removal_never_return(cluster, work_directory):
     chain, content = restart_head_on_old_disk(cluster, work_directory)
     remove_servers(cluster, chain[1:])
+    confirm_lone_witness(cluster, chain[0])
     write_blocks(cluster, content, 0, 80)
     assert "Data loss:" in cluster.run("volume", "show", "disk").stdout
     readmit_servers(cluster, chain[1:])

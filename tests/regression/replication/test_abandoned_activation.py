@@ -1,5 +1,5 @@
-"""A head that crashes while it activates a chain change is emptied; one disk loss then loses
-data."""
+"""A head that crashes while it activates a chain change must keep its replica, or one disk loss
+then loses data."""
 import os
 import shutil
 import time
@@ -20,7 +20,6 @@ def get_member_states(cluster):
 
 
 @pytest.mark.parametrize("interrupts_activation", [False, True], ids=["control", "interrupted"])
-@pytest.mark.open_bug("interrupted")
 def test_single_disk_loss_keeps_writes(start_cluster, interrupts_activation):
     cluster = start_cluster(server_count=4, settings=["recovery.server_bandwidth=64K"])
     cluster.run_command("volume", "create", "v", "--size", "8M")
@@ -42,7 +41,13 @@ def test_single_disk_loss_keeps_writes(start_cluster, interrupts_activation):
     set_filter_rules()
     cluster.run_command("server", "add", middle)
     cluster.start(*(server for server in SERVERS if server != head))
-    client.write_data(make_block("c"), BLOCK_COUNT)
+    cookie = client.start_write(make_block("c"), BLOCK_COUNT)
+
+    def confirm_until_written():
+        cluster.try_command("volume", "confirm", "v", middle)  # Continues without the head.
+        return client.wait_for_reply(cookie, 1)
+
+    require_condition(wait_until(confirm_until_written, 30), "no reply without the head")
     cluster.start(head)
     require_condition(wait_until(lambda: head in get_member_states(cluster), 30), "no rejoin")
     head_log = open(cluster.get_node(head)["log_file"]).read()

@@ -1,4 +1,4 @@
-"""Members that return on old disk images roll a volume back without an operator's confirmation."""
+"""Members that return on old disk images must not roll a volume back without an operator's confirmation."""
 import contextlib
 import os
 import shutil
@@ -60,9 +60,8 @@ def resume_process(process_id):
 @pytest.mark.parametrize("third_member, old_disk_count",
                          [("restarted", 2), ("paused", 2), ("restarted", 1), ("paused", 1)],
                          ids=["restarted", "paused", "control_restarted", "control_paused"])
-@pytest.mark.open_bug("paused", "restarted")
 def test_two_old_disks_do_not_discard_the_current_replica(cluster, third_member, old_disk_count):
-    """Two restarted witnesses suffice, and the third, current replica is then emptied."""
+    """Two restarted witnesses must wait for the third member."""
     *returning_members, current_member = chain = write_two_versions(cluster)
     process_id = cluster.get_node(current_member)["pid"]
     if third_member == "paused":
@@ -85,7 +84,6 @@ def test_two_old_disks_do_not_discard_the_current_replica(cluster, third_member,
 
 
 @pytest.mark.parametrize("peer_state", ["blank", "failed", "removed", "control_down"])
-@pytest.mark.open_bug("blank", "failed", "removed")
 def test_lone_old_disk_is_not_accepted_automatically(start_cluster, peer_state):
     """The peers are blank, cannot read their stores for one start, or are removed. The volume must
     stall. The stores of failed peers are intact, so "B" must be readable after their next start."""

@@ -48,9 +48,10 @@ void ObservedStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_stat
   store_->commit(volume, index, commit_state);
 }
 
-void ObservedStore::discard_uncommitted(VolumeId volume) {
-  uncommitted_records_.erase(volume);
-  store_->discard_uncommitted(volume);
+void ObservedStore::discard_uncommitted(VolumeId volume, LogIndex first_index) {
+  std::erase_if(uncommitted_records_[volume],
+                [&](const RecordSummary& record) { return record.index >= first_index; });
+  store_->discard_uncommitted(volume, first_index);
 }
 
 void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,

@@ -21,7 +21,7 @@ class ObservedStore final : public Store {
   void remove_replica(VolumeId volume) override;
   void append(VolumeId volume, const Record& record) override;
   void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) override;
-  void discard_uncommitted(VolumeId volume) override;
+  void discard_uncommitted(VolumeId volume, LogIndex first_index) override;
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
   void sync(Callback callback) override;

@@ -54,6 +54,13 @@ std::optional<ReplicaLog> ReplicaLog::load(Store& store, RecoveredReplica recove
     log.uncommitted_blocks_ += record.blocks.get_block_count();
     log.records_.push_back(std::move(record));
   }
+  if (recovered.dropped_last_index != 0) {
+    spdlog::warn("volume={} has a damaged record at index={}; its log had last_index={}",
+                 log.volume_, log.get_last_index() + 1, recovered.dropped_last_index);
+    log.has_damaged_records_ = true;
+    log.metadata_.set_dropped_last_index(
+        std::max(log.get_dropped_last_index(), recovered.dropped_last_index));
+  }
   return log;
 }
 
@@ -98,7 +105,7 @@ void ReplicaLog::commit_through(LogIndex index) {
 void ReplicaLog::discard_uncommitted() {
   if (!records_.empty()) {
     count_probe("chain.uncommitted_records_discarded");
-    store_->discard_uncommitted(volume_);
+    store_->discard_uncommitted(volume_, commit_index_ + 1);
     records_.clear();
     uncommitted_blocks_ = 0;
   }
@@ -107,6 +114,7 @@ void ReplicaLog::discard_uncommitted() {
 void ReplicaLog::discard_damaged_records() {
   if (std::exchange(has_damaged_records_, false)) {
     store_metadata();  // With dropped_last_index, which the records no longer show afterwards.
+    store_->discard_uncommitted(volume_, get_last_index() + 1);
   }
 }
 

@@ -39,6 +39,9 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
           return;
         }
       }
+      if (!std::exchange(has_checked_records_, true) && !check_records(*map_->second)) {
+        return;
+      }
       finish_map(*map_->second);
     }
     finish_report();
@@ -89,6 +92,29 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
     return false;
   }
 
+  // Verifies the data of the uncommitted records. Returns like check_next_range.
+  bool check_records(const BlockMap& map) {
+    if (map.is_removed) {
+      return true;
+    }
+    DataReferences blocks;
+    for (const StoredRecord& record : state_->replicas.find(map.volume)->uncommitted_records) {
+      for (const DataReference& block : record.list_data_references()) {
+        add_live_reference(block.location);
+        blocks.push_back(block);
+      }
+    }
+    if (blocks.empty()) {
+      return true;
+    }
+    replica_.uncommitted_blocks = blocks.size();
+    load_blocks(*state_, blocks, [self = shared_from_this()](const LoadedBlocks& loaded) {
+      self->replica_.damaged_blocks += loaded.damaged_indexes.size();
+      self->check_remaining_maps();
+    });
+    return false;
+  }
+
   void count_page(const BlockMap& map, PageCache::Page page) {
     if (page->second.is_damaged) {
       has_unknown_references_ = true;
@@ -109,18 +135,12 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
   void finish_map(const BlockMap& map) {
     ReplicaReport replica = std::exchange(replica_, {});
     block_ = 0;
+    has_checked_records_ = false;
     if (map.is_removed) {
       return;
     }
-    const StoredReplica& stored = *state_->replicas.find(map.volume);
     replica.volume = map.volume;
-    replica.commit_index = stored.commit_index;
-    for (const StoredRecord& record : stored.uncommitted_records) {
-      replica.uncommitted_blocks += record.blocks.size();
-      for (const StoredBlock& block : record.blocks) {
-        add_live_reference(block.location);
-      }
-    }
+    replica.commit_index = state_->replicas.find(map.volume)->commit_index;
     report_.used_blocks += replica.used_blocks;
     report_.damaged_blocks += replica.damaged_blocks;
     report_.damaged_pages += replica.damaged_pages;
@@ -149,6 +169,7 @@ class StoreChecker : public std::enable_shared_from_this<StoreChecker> {
   Store::Completion<StoreReport> completion_;
   MapRegistry::const_iterator map_;
   std::uint64_t block_ = 0;
+  bool has_checked_records_ = false;  // Of the current map's replica.
   PageCache::Pins pins_;
   ReferenceCounts page_references_;
   ReferenceCounts live_references_;

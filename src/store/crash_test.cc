@@ -153,7 +153,7 @@ class CrashRun {
       harness_.store->remove_replica(volume);
     } else if (choice < 7) {
       model_[volume].records.clear();
-      harness_.store->discard_uncommitted(volume);
+      harness_.store->discard_uncommitted(volume, 0);
     } else if (choice < 80) {
       append(volume);
     } else if (choice < 130) {

@@ -161,14 +161,6 @@ void DiskStore::start() {
   }
   // This group overwrites a torn one and confirms the recovered ones, before any block is reused.
   run_when_space_is_free({.is_mutation = true}, [this] { journal_.seal_group(); });
-  for (const RecoveredReplica& replica : recovered_) {
-    if (replica.uncommitted_records.size() !=
-        get_replica(replica.volume).uncommitted_records.size()) {
-      count_probe("store.record_damaged");
-      discard_records(replica.volume,
-                      replica.commit_index + replica.uncommitted_records.size() + 1);
-    }
-  }
   run_when_space_is_free({}, [this] { recovery_end_ = journal_.cut_log().position; });
 }
 
@@ -265,8 +257,6 @@ void DiskStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
     apply_commit(volume, index, state.get_bytes());
   });
 }
-
-void DiskStore::discard_uncommitted(VolumeId volume) { discard_records(volume, 0); }
 
 void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                         Completion<void> completion) {
@@ -464,7 +454,7 @@ void DiskStore::apply_entries(BlockMap& map, std::span<const MapEntry> entries) 
   checkpoints_.add_replay_work(entries.size());
 }
 
-void DiskStore::discard_records(VolumeId volume, LogIndex first_index) {
+void DiskStore::discard_uncommitted(VolumeId volume, LogIndex first_index) {
   submit_mutation(volume, sizeof(first_index), [this, volume, first_index] {
     StoredReplica* replica = state_->replicas.find(volume);
     if (replica != nullptr && !replica->uncommitted_records.empty()) {

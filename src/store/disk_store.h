@@ -40,7 +40,7 @@ class DiskStore final : public Store {
   void remove_replica(VolumeId volume) override;
   void append(VolumeId volume, const Record& record) override;
   void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) override;
-  void discard_uncommitted(VolumeId volume) override;
+  void discard_uncommitted(VolumeId volume, LogIndex first_index) override;
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
   void mark_complete(VolumeId volume) override;
@@ -96,7 +96,6 @@ class DiskStore final : public Store {
   void apply_append(VolumeId volume, const Record& record);
   void apply_commit(VolumeId volume, LogIndex index, ByteSpan commit_state);
   void apply_entries(BlockMap& map, std::span<const MapEntry> entries);
-  void discard_records(VolumeId volume, LogIndex first_index);
   void replace_damaged_page(const DamagedPage& page);
   void submit_install(std::unique_ptr<InstallTask> task);
   void run_install(std::unique_ptr<InstallTask> task);

@@ -1,5 +1,6 @@
 #include "store/open.h"
 
+#include "base/probe.h"
 #include "store/disk_store.h"
 #include "store/recovery.h"
 
@@ -70,6 +71,13 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
 
   void finish_load() {
     if (--pending_count_ == 0) {
+      for (RecoveredReplica& replica : replicas_) {
+        const auto& stored_records = state_->replicas.find(replica.volume)->uncommitted_records;
+        if (replica.uncommitted_records.size() != stored_records.size()) {
+          count_probe("store.record_damaged");
+          replica.dropped_last_index = stored_records.back().header.index;
+        }
+      }
       EventLoop& loop = state_->io.get_loop();
       wait_until_started(loop, std::make_unique<DiskStore>(std::move(state_), std::move(replicas_)),
                          loop.get_time() + kMaxMergeWait, std::move(completion_));

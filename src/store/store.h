@@ -36,6 +36,9 @@ struct RecoveredReplica {
   std::string commit_state;
   // Contiguous from commit_index + 1, with verified data. Ends before the first damaged record.
   std::vector<Record> uncommitted_records;
+  // If a record is damaged, the index of the last stored record; otherwise 0. The store keeps the
+  // records from the damaged one on. The caller discards them before it appends or commits there.
+  LogIndex dropped_last_index = 0;
 };
 
 // The values are those on the disk and on the wire.
@@ -190,7 +193,8 @@ class Store {
   // Applies the records through `index` to the committed blocks and stores `commit_state` (at most
   // 1 KiB) atomically with the new commit index. `index` may exceed the last record's index.
   virtual void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) = 0;
-  virtual void discard_uncommitted(VolumeId volume) = 0;
+  // Discards the uncommitted records from `first_index` on.
+  virtual void discard_uncommitted(VolumeId volume, LogIndex first_index) = 0;
 
   // Replaces each committed block or tombstone whose version is not above that in `batch`; an equal
   // version repairs a damaged block, and a lost extent needs a higher one. No version may exceed

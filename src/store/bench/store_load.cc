@@ -61,7 +61,7 @@ void StoreLoad::attach(Store& store) {
   store_ = &store;
   for (const RecoveredReplica& replica : store.take_recovered_replicas()) {
     volumes_.at(replica.volume).last_index = replica.commit_index;
-    store.discard_uncommitted(replica.volume);
+    store.discard_uncommitted(replica.volume, 0);
   }
   for (VolumeId volume = 0; volume < volumes_.size(); ++volume) {
     store.set_metadata(volume, "benchmark");

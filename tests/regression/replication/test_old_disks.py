@@ -1,4 +1,4 @@
-"""Members that return on old disk images must not roll a volume back without an operator's confirmation."""
+"""Members that return on old disk images roll a volume back only after a confirmation."""
 import contextlib
 import os
 import shutil

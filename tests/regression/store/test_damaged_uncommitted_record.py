@@ -50,10 +50,9 @@ def create_crashed_volume(cluster):
 
 
 @pytest.mark.parametrize("damaged_count", [1, 2], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
 def test_acknowledged_writes_survive_bit_flips_in_different_blocks(cluster, damaged_count):
-    """Each member silently drops its damaged record and all later ones, although later log groups
-    confirm them as durable. It still counts as a witness. Every block has two intact copies."""
+    """The logs of the damaged members end early, so the chain must wait for the intact tail. Every
+    block has two intact copies."""
     client, chain, blocks = create_crashed_volume(cluster)
     for index, server in enumerate(chain[:damaged_count]):
         flip_bit_in_block(cluster.get_store_path(server), blocks[3 + index])
@@ -71,7 +70,6 @@ def test_acknowledged_writes_survive_bit_flips_in_different_blocks(cluster, dama
 
 
 @pytest.mark.parametrize("is_damaged", [False, True], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
 def test_fsck_reports_damaged_uncommitted_block(cluster, is_damaged):
     _, chain, blocks = create_crashed_volume(cluster)
     if is_damaged:

@@ -76,10 +76,10 @@ A tenth of the simulator's seeds with four or more servers start with one of fiv
 is a copy of the volume's checker, taken when the old disk was, so it expects exactly the writes that remain and
 learns nothing from the code under test.
 
-## Open: replicas that are emptied without discarded writes
+## Replicas that were emptied without discarded writes
 
 Nine of a million seeds violate I5 at `776126b`, for example 50031, 56402, 310231 and 962050. In the traces that were
 read, the replica had prepared an epoch that was later abandoned. A change that only might be a rollback was recorded, and
 the replica was emptied although the checker knew of no discarded write. One member was full each time, so these seeds lost
 no write. They do lose a copy that a merge could have needed. The rule must tell an epoch that served I/O from one that was
-only prepared or decided, which needs the Spin model first.
+only prepared or decided, which needs the Spin model first. [skipped-activation.md](skipped-activation.md) has the fix.

@@ -149,7 +149,7 @@ TEST_P(StoreMigrationTest, DetectsDamageInOldBlocks) {
   }
   const StoreReport report = harness_.check().value();
   EXPECT_GT(report.used_blocks, 0);
-  EXPECT_EQ(report.damaged_blocks, report.used_blocks);
+  EXPECT_EQ(report.damaged_blocks, report.used_blocks + report.replicas.at(0).uncommitted_blocks);
 }
 
 INSTANTIATE_TEST_SUITE_P(Format1, StoreMigrationTest,

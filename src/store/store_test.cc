@@ -190,7 +190,16 @@ TEST(StoreDamageTest, UncommittedRecordsEndBeforeTheFirstDamagedOne) {
   test.wait_until_idle();
   test.damage_data_block(1);
   ASSERT_TRUE(test.restart());
-  EXPECT_EQ(test.store->take_recovered_replicas().at(0).uncommitted_records.size(), 1);
+  const RecoveredReplica replica = test.store->take_recovered_replicas().at(0);
+  EXPECT_EQ(replica.uncommitted_records.size(), 1);
+  EXPECT_EQ(replica.dropped_last_index, 3);
+  test.lose_power();
+  EXPECT_EQ(test.check()->damaged_blocks, 1);
+
+  ASSERT_TRUE(test.open());
+  EXPECT_EQ(test.store->take_recovered_replicas().at(0).dropped_last_index, 3);
+  test.store->discard_uncommitted(kVolume, 2);
+  test.wait_until_idle();
   test.damage_data_block(1);  // Restores the bit, which must not bring the record back.
   test.lose_power();
   EXPECT_EQ(test.check()->replicas.at(0).uncommitted_blocks, 1);

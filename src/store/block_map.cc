@@ -22,6 +22,10 @@ void add_if_selected(const MapEntry& entry, Interval range, MapLookup& lookup) {
 // Returns the entry for a prefix of `range` of a damaged page. With max_version=0 the page held no
 // write, so nothing is lost. No scan would select a lost entry of that version for repair.
 MapEntry BlockMap::make_substitute_entry(const PageSummary& summary, Interval range) const {
+  if (range.begin >= written_end) {
+    return MapEntry::for_range(range, 0, EntryKind::kTombstone);
+  }
+  range.end = std::min(range.end, written_end);
   if (const auto entry = lowered_entries.lower_bound(range.begin); entry != lowered_entries.end()) {
     if (entry->get_begin() <= range.begin) {
       return entry->clip(range);
@@ -59,10 +63,13 @@ std::vector<MapEntry> BlockMap::list_lost_entries(std::uint32_t page_key,
                                                   std::size_t max_count) const {
   std::vector<MapEntry> entries;
   const auto page = pages.find(page_key);
-  if (page == pages.end() || !page->second.is_damaged || page->second.is_unreadable) {
+  if (page == pages.end() || !page->second.is_damaged) {
     return entries;
   }
   Interval range = get_page_range(page);
+  if (page->second.is_unreadable) {
+    range.begin = std::max(range.begin, written_end);
+  }
   for (auto newer = overlay.lower_bound(range.begin);
        range.begin < range.end && entries.size() < max_count;) {
     const std::uint64_t end =

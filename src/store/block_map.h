@@ -100,7 +100,8 @@ struct BlockMap {
   Directory pages;                // Empty if the replica has no merged entry.
   std::uint64_t used_blocks = 0;  // Data entries in the overlay and in the pages.
   std::uint64_t overlay_data_count = 0;
-  bool is_complete = false;  // See Store::mark_complete.
+  std::uint64_t written_end = 0;  // No page holds a write or trim from this block on.
+  bool is_complete = false;       // See Store::mark_complete.
   bool is_removed = false;
 
   // State of the MapUpdater.
@@ -125,7 +126,7 @@ struct BlockMap {
   // Returns the position of the gap.
   Overlay::iterator erase_lowered_entries(Interval range);
   // Returns at most `max_count` lost entries for the blocks of a damaged page that have no entry in
-  // the overlay.
+  // the overlay. For an unreadable page it covers only the blocks from written_end on.
   [[nodiscard]] std::vector<MapEntry> list_lost_entries(std::uint32_t page_key,
                                                         std::size_t max_count) const;
 

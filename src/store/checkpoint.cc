@@ -37,7 +37,7 @@ class CheckpointReader {
         mapped_.request_sweep();
         return true;
       case EntryType::kPadding:
-        return true;
+        return entry.key == 0 || restore_written_end(entry);
       case EntryType::kCompressed:
         return restore_compressed_replicas(entry);
       default:
@@ -72,6 +72,7 @@ class CheckpointReader {
       return false;
     }
     BlockMap& map = *found->second;
+    map.written_end = kMaxVolumeBlockCount;
     while (const auto record = entry.payload.take_value<PageRecord>()) {
       const bool is_ordered = map.pages.empty() ? record->first_block == 0
                                                 : record->first_block > map.pages.rbegin()->first;
@@ -90,6 +91,16 @@ class CheckpointReader {
       map.used_blocks += record->data_count;
     }
     return entry.payload.empty();
+  }
+
+  bool restore_written_end(LogEntry& entry) {
+    const auto found = state_.maps.get_maps().find(entry.key - 1);
+    const auto block = entry.payload.take_value<std::uint64_t>();
+    if (found == state_.maps.get_maps().end() || !block) {
+      return false;
+    }
+    found->second->written_end = *block;
+    return true;
   }
 
   bool restore_mapped_blocks(LogEntry& entry) {
@@ -260,7 +271,7 @@ bool CheckpointWriter::encode_map() {
     return false;
   }
   MapSnapshot& snapshot = maps_[map_index_];
-  snapshot.overlay ? encode_overlay(snapshot) : encode_pages(snapshot.map->pages);
+  snapshot.overlay ? encode_overlay(snapshot) : encode_pages(*snapshot.map);
   return true;
 }
 
@@ -280,7 +291,8 @@ void CheckpointWriter::encode_overlay(MapSnapshot& snapshot) {
   }
 }
 
-void CheckpointWriter::encode_pages(const BlockMap::Directory& pages) {
+void CheckpointWriter::encode_pages(const BlockMap& map) {
+  const BlockMap::Directory& pages = map.pages;
   std::vector<PageRecord> records;
   auto page = pages.lower_bound(page_key_);
   for (; page != pages.end() && records.size() < kChunkSize / sizeof(PageRecord); ++page) {
@@ -290,6 +302,10 @@ void CheckpointWriter::encode_pages(const BlockMap::Directory& pages) {
   }
   if (!records.empty()) {
     encoder_.add_entry(EntryType::kPages, map_index_, std::as_bytes(std::span(records)));
+  }
+  if (page == pages.end() && !pages.empty()) {
+    // Version 0.2.0 skips this type of entry.
+    encoder_.add_entry(EntryType::kPadding, map_index_ + 1, get_object_bytes(map.written_end));
   }
   page_key_ = page == pages.end() ? 0 : page->first;
   map_index_ += page == pages.end() ? 1 : 0;
@@ -345,7 +361,7 @@ void CheckpointWriter::write_chunk() {
 void CheckpointWriter::commit() {
   phase_ = Phase::kCommitting;
   state_.io.flush([this] {
-    state_.io.write(0, encode_superblock(next_superblock_), Durability::kDurable, [this] {
+    state_.write_superblock(next_superblock_, [this] {
       state_.superblock = next_superblock_;
       if (!is_increment_) {
         state_.cache.finish_checkpoint();

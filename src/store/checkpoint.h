@@ -51,7 +51,7 @@ class CheckpointWriter {
   void add_padding();
   bool encode_map();
   void encode_overlay(MapSnapshot& snapshot);
-  void encode_pages(const BlockMap::Directory& pages);
+  void encode_pages(const BlockMap& map);
   bool encode_mapped_blocks();
   void finish_encoding();
   void write_chunk();

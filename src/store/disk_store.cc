@@ -34,7 +34,12 @@ BlockAllocator make_data_allocator(StoreState& state) {
   for (const Location location : state.cache.get_borrowed_blocks()) {
     allocated.add(location);
   }
-  return {state.superblock.geometry.get_data_blocks(), std::move(allocated)};
+  if (const Location location = state.get_backup_location(); allocated.contains(location)) {
+    allocated.add(
+        location);  // So that it is free for the backup once an earlier version's data is released.
+    state.backup_offset.reset();
+  }
+  return {state.count_data_locations(), std::move(allocated)};
 }
 
 }  // namespace
@@ -58,10 +63,8 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
   // The flush settles the recovered groups. The write replaces a stale or damaged superblock copy,
   // and raises the format version before any entry that needs it is written.
   const auto settle = [this] {
-    state_->data.flush([this] {
-      state_->io.write(0, encode_superblock(state_->superblock), Durability::kDurable,
-                       [this] { start(); });
-    });
+    state_->data.flush(
+        [this] { state_->write_superblock(state_->superblock, [this] { start(); }); });
   };
   state_->data.close_group(state_->log_end.position);
   state_->data.get_staged_count() == 0
@@ -171,6 +174,11 @@ Result<bool> DiskStore::is_started() const {
   return recovery_end_ && journal_.get_settled_position() >= *recovery_end_;
 }
 
+bool DiskStore::may_look_full() const {
+  return state_->maps.get_overlay_size() != 0 &&
+         state_->maps.get_policy().is_nearly_full(state_->maps.get_used_blocks());
+}
+
 void DiskStore::set_listener(StoreListener* listener) {
   listener_ = listener;
   read_errors_.set_listener(listener);
@@ -263,7 +271,7 @@ void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_all
   const std::size_t block_count = batch.blocks.get_block_count();
   Status status = validate_batch(batch);
   if (status && block_count != 0 &&
-      get_occupied_blocks() + block_count > state_->superblock.geometry.get_data_blocks()) {
+      get_occupied_blocks() + block_count > state_->count_data_locations()) {
     status = make_error(ErrorCode::kNoSpace, "no free space to install {} blocks", block_count);
   }
   if (!status) {
@@ -358,7 +366,7 @@ void DiskStore::provide_page_locations() {
                                     state_->replicas.get_uncommitted_blocks() +
                                     cache.get_borrowed_blocks().size();
   if (cache.is_area_full() && state_->maps.is_busy() &&
-      block_count >= state_->superblock.geometry.get_data_blocks()) {
+      block_count >= state_->count_data_locations()) {
     state_->io.fail({ErrorCode::kNoSpace,
                      fmt::format("block map area of {} pages is full, and so is the data area",
                                  state_->superblock.geometry.page_blocks)});

@@ -27,6 +27,8 @@ class DiskStore final : public Store {
   // Returns whether the recovered state is durable and confirmed, or the error that prevented it.
   [[nodiscard]] Result<bool> is_started() const;
   [[nodiscard]] bool is_merging() const { return state_->maps.is_busy(); }
+  // Returns whether unmerged overwrites may make the store look full, or close to its reserve.
+  [[nodiscard]] bool may_look_full() const;
 
   void set_listener(StoreListener* listener) override;
   [[nodiscard]] std::uint64_t get_disk_id() const override { return state_->superblock.disk_id; }

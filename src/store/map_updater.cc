@@ -210,6 +210,9 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
   std::vector<MapEntry>& entries = summary.cached->entries;
   cache_.mark_dirty(summary);
   summary.max_version = std::max(summary.max_version, entry.get_version());
+  if (entry.get_version() != 0) {
+    map.written_end = std::max(map.written_end, entry.get_end());
+  }
   const auto handle_removed = [&](const MapEntry& removed) {
     if (!mapped_.remove(map, removed)) {
       io_.fail({ErrorCode::kCorruption,
@@ -550,6 +553,11 @@ void MapUpdater::drop_page(BlockMap& map, Page page) {
 }
 
 void MapUpdater::handle_page_load(BlockMap& map, Page page) {
+  if (page->second.is_loaded() && std::next(page) == map.pages.end()) {
+    const std::vector<MapEntry>& entries = page->second.cached->entries;
+    map.written_end =
+        std::min(map.written_end, entries.empty() ? page->first : entries.back().get_end());
+  }
   if (policy_.get_deferral_limit(map) != 0 && !page->second.is_damaged &&
       !page->second.cached->is_merge_requested) {
     return;  // A merge after each read would write as many pages as no deferral.

@@ -31,8 +31,7 @@ void MergePolicy::record_put() {
 bool MergePolicy::update(std::uint64_t used_blocks, std::uint64_t overlay_size) {
   const bool was_deferring = is_deferring();
   if (!timer_.is_running() || is_suspended_ || used_blocks == 0 || !is_map_larger_than_cache() ||
-      used_blocks * 100 > geometry_.capacity_blocks * kMaxUsedPercent ||
-      overlay_size > get_overlay_limit(used_blocks)) {
+      is_nearly_full(used_blocks) || overlay_size > get_overlay_limit(used_blocks)) {
     entries_per_block_ = 0;
     is_suspended_ |= was_deferring && timer_.is_running();
     return was_deferring;
@@ -43,6 +42,10 @@ bool MergePolicy::update(std::uint64_t used_blocks, std::uint64_t overlay_size) 
   entries_per_block_ = std::min(1.0 / blocks_per_entry_, static_cast<double>(max_entry_count) /
                                                              static_cast<double>(used_blocks));
   return false;
+}
+
+bool MergePolicy::is_nearly_full(std::uint64_t used_blocks) const {
+  return used_blocks * 100 > geometry_.capacity_blocks * kMaxUsedPercent;
 }
 
 std::uint64_t MergePolicy::get_deferral_limit(const BlockMap& map) const {

@@ -23,6 +23,8 @@ class MergePolicy {
   bool update(std::uint64_t used_blocks, std::uint64_t overlay_size);
 
   [[nodiscard]] bool is_deferring() const { return entries_per_block_ != 0; }
+  // Returns whether overwritten blocks among `used_blocks` could soon hinder recovery or tenants.
+  [[nodiscard]] bool is_nearly_full(std::uint64_t used_blocks) const;
   // Returns the number of entries that may stay in the overlay of `map`.
   [[nodiscard]] std::uint64_t get_deferral_limit(const BlockMap& map) const;
   // Returns the data blocks of `map`, assuming that its deferred entries are overwrites.

@@ -8,7 +8,8 @@ namespace catena {
 namespace {
 
 constexpr Duration kPollInterval = 500us;
-// Until the replayed entries are merged, the used blocks include overwritten ones.
+// Until the replayed entries are merged, the used blocks include overwritten ones. A store that
+// may look full for that reason waits without a limit.
 constexpr Duration kMaxMergeWait = 250ms;
 
 using OpenCompletion = Store::Completion<std::unique_ptr<Store>>;
@@ -22,7 +23,8 @@ void wait_until_started(EventLoop& loop, std::unique_ptr<DiskStore> store, TimeP
     if (!is_started) {
       store.reset();
       completion(std::unexpected(is_started.error()));
-    } else if (*is_started && (!store->is_merging() || loop.get_time() >= merge_deadline)) {
+    } else if (*is_started && (!store->is_merging() ||
+                               (loop.get_time() >= merge_deadline && !store->may_look_full()))) {
       completion(std::move(store));
     } else {
       wait_until_started(loop, std::move(store), merge_deadline, std::move(completion));
@@ -64,6 +66,9 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
                     result[record_index].blocks = std::move(loaded.blocks);
                   } else if (record_index < result.size()) {
                     result.resize(record_index);
+                  }
+                  if (!loaded.io_status) {  // The record may be intact.
+                    self->state_->io.fail(loaded.io_status.error());
                   }
                   self->finish_load();
                 });

@@ -46,6 +46,7 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     GroupHeader header;
     Buffer payload;
     Buffer inline_blocks;
+    Status inline_status;  // Of their read, which matters only if the group is not settled.
   };
 
   void finish_step(Status status) {
@@ -103,11 +104,50 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
 
   Status handle_superblock() {
     const Result<Superblock> superblock = decode_superblock(buffer_, disk_.get_size());
-    if (!superblock) {
-      CATENA_RETURN_IF_ERROR(require_readable({0, buffer_.size()}));  // It may look blank.
-      return std::unexpected(superblock.error());
+    if (superblock) {
+      return load_checkpoint(*superblock);
     }
-    const StoreIdentity owner = superblock->get_identity();
+    superblock_status_ = std::unexpected(superblock.error());
+    if (superblock.error().code == ErrorCode::kCorruption || !has_superblock_magic(buffer_)) {
+      collect_log_disk_ids();
+    }
+    if (!log_disk_ids_.empty() && superblock.error().code != ErrorCode::kCorruption) {
+      superblock_status_ =
+          make_error(ErrorCode::kCorruption,
+                     "disk holds the log of a store, but its superblock at offset 0 is destroyed");
+    }
+    if (Status status = require_readable({0, buffer_.size()}); !status) {  // It may look blank.
+      superblock_status_ = std::move(status);
+    }
+    if (log_disk_ids_.empty()) {
+      return superblock_status_;
+    }
+    read_buffer(get_superblock_backup_offset(disk_.get_size()), kBlockSize,
+                &Recovery::handle_superblock_backup);
+    return {};
+  }
+
+  void collect_log_disk_ids() {
+    for (std::size_t offset = kBlockSize; offset < buffer_.size(); offset += kBlockSize) {
+      const auto header = *buffer_.slice(offset, kBlockSize).take_value<GroupHeader>();
+      if (header.disk_id != 0 && header.header_checksum == header.compute_header_checksum()) {
+        log_disk_ids_.insert(header.disk_id);
+      }
+    }
+  }
+
+  // The log must confirm the backup, which could be a guest's data or remain from an erased store.
+  Status handle_superblock_backup() {
+    const Result<Superblock> backup = decode_superblock(buffer_, disk_.get_size());
+    if (!backup || !log_disk_ids_.contains(backup->disk_id)) {
+      return superblock_status_;
+    }
+    count_probe("store.superblock_backup_used");
+    return load_checkpoint(*backup);
+  }
+
+  Status load_checkpoint(const Superblock& superblock) {
+    const StoreIdentity owner = superblock.get_identity();
     if (identity_ && owner.cluster_id != identity_->cluster_id) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "store belongs to cluster {:016x}, not to cluster {:016x}",
@@ -117,12 +157,12 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return make_error(ErrorCode::kFailedPrecondition, "store belongs to node {}, not to node {}",
                         owner.node, identity_->node);
     }
-    state_ = std::make_unique<StoreState>(loop_, disk_, *superblock, options_);
-    if (superblock->checkpoint_size == 0) {
+    state_ = std::make_unique<StoreState>(loop_, disk_, superblock, options_);
+    if (superblock.checkpoint_size == 0) {
       return handle_checkpoint();
     }
-    read_buffer(get_geometry().get_checkpoint_offset(superblock->checkpoint_sequence),
-                count_blocks(superblock->checkpoint_size) * kBlockSize,
+    read_buffer(get_geometry().get_checkpoint_offset(superblock.checkpoint_sequence),
+                count_blocks(superblock.checkpoint_size) * kBlockSize,
                 &Recovery::handle_checkpoint);
     return {};
   }
@@ -195,8 +235,11 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       if (!require_window(cursor_.position, header->get_end(), &Recovery::read_groups)) {
         return {};
       }
-      CATENA_RETURN_IF_ERROR(require_readable(
-          {get_window_offset(cursor_.position), get_window_offset(header->get_end())}));
+      const Interval inline_offsets{
+          get_window_offset(header->get_end() - header->inline_block_count),
+          get_window_offset(header->get_end())};
+      CATENA_RETURN_IF_ERROR(
+          require_readable({get_window_offset(cursor_.position), inline_offsets.begin}));
       Buffer payload = buffer_.slice(get_window_offset(cursor_.position) + sizeof(GroupHeader),
                                      header->payload_size);
       if (compute_crc32c(payload.get_bytes()) != header->payload_checksum) {
@@ -205,8 +248,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       cursor_ = {header->get_end(), header->id};
       groups_.push_back(
           {*header, std::move(payload),
-           buffer_.slice(get_window_offset(cursor_.position - header->inline_block_count),
-                         header->inline_block_count * kBlockSize)});
+           buffer_.slice(inline_offsets.begin, header->inline_block_count * kBlockSize),
+           require_readable(inline_offsets)});
       CATENA_RETURN_IF_ERROR(apply_confirmation(*header));
     }
     search_position_ = cursor_.position;
@@ -284,12 +327,18 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
     return {};
   }
 
-  [[nodiscard]] Result<DataReferences> list_blocks(const Group& group) const {
+  [[nodiscard]] Result<DataReferences> list_blocks(const Group& group) {
+    CATENA_RETURN_IF_ERROR(group.inline_status);
     auto blocks = list_group_blocks(group.payload, get_geometry().get_data_blocks());
     const std::size_t inline_count = group.header.inline_block_count;
     if (blocks && inline_count != 0 && inline_count != blocks->size()) {
       blocks = make_error(ErrorCode::kCorruption, "it has {} blocks but inline_block_count={}",
                           blocks->size(), inline_count);
+    }
+    // The next recovery may need these blocks too, even if they are released.
+    if (blocks &&
+        std::ranges::count(*blocks, state_->get_backup_location(), &DataReference::location) != 0) {
+      state_->backup_offset.reset();
     }
     return blocks ? blocks : describe_invalid_group(group, blocks.error());
   }
@@ -349,6 +398,8 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
   StoreOptions options_;
   Completion completion_;
   std::unique_ptr<StoreState> state_;
+  Status superblock_status_;                     // Why block 0 is unusable.
+  absl::btree_set<std::uint64_t> log_disk_ids_;  // Of the groups after an unusable block 0.
 
   Buffer buffer_;
   std::size_t pending_count_ = 0;

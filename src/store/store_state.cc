@@ -28,6 +28,25 @@ StoreState::StoreState(EventLoop& loop, Disk& disk, const Superblock& initial,
       cache(io, initial.geometry, std::max<std::uint64_t>(options.map_cache_pages, 1)),
       maps(io, cache, releases, initial.geometry, options),
       replicas(maps, releases),
-      log_end(initial.log_start) {}
+      backup_offset(get_superblock_backup_offset(disk.get_size())),
+      log_end(initial.log_start) {
+  if (initial.geometry.spare_blocks == 0 && get_backup_location() != kNoLocation) {
+    backup_offset.reset();
+  }
+}
+
+void StoreState::write_superblock(const Superblock& content, Callback callback) {
+  const Buffer block = encode_superblock(content);
+  io.write(0, block, Durability::kDurable, [this, block, callback = std::move(callback)]() mutable {
+    backup_offset ? io.write(*backup_offset, block, Durability::kDurable, std::move(callback))
+                  : callback();
+  });
+}
+
+Location StoreState::get_backup_location() const {
+  return backup_offset && *backup_offset < superblock.geometry.get_disk_size()
+             ? superblock.geometry.get_data_blocks() - 1
+             : kNoLocation;
+}
 
 }  // namespace catena

@@ -15,6 +15,14 @@ namespace catena {
 struct StoreState {
   StoreState(EventLoop& loop, Disk& disk, const Superblock& initial, const StoreOptions& requested);
 
+  // Writes block 0 and then its backup, so that a power loss leaves one of them intact.
+  void write_superblock(const Superblock& content, Callback callback);
+  // Returns kNoLocation unless the backup is in the data area.
+  [[nodiscard]] Location get_backup_location() const;
+  [[nodiscard]] std::uint64_t count_data_locations() const {
+    return std::min<std::uint64_t>(superblock.geometry.get_data_blocks(), get_backup_location());
+  }
+
   Superblock superblock;  // As it is on the disk.
   StoreOptions options;   // With the defaults filled in, except map_cache_pages.
   StoreIo io;
@@ -23,6 +31,8 @@ struct StoreState {
   PageCache cache;
   MapUpdater maps;
   ReplicaIndex replicas;
+  // Of the last block of the disk, unless guest data needs that block.
+  std::optional<std::uint64_t> backup_offset;
   LogCursor log_end;  // Where recovery stopped.
 };
 

@@ -71,11 +71,6 @@ TEST(StoreDamageTest, DamageInTheLastConfirmedGroupIsCorruption) {
 }
 
 TEST(StoreDamageTest, TornWriteIsDetectedAlthoughTheOldContentHasTheSameCrc) {
-  const auto make_self_checksummed_block = [](char content) {
-    std::string block(kBlockSize - kChecksumSize, content);
-    const std::uint32_t crc = compute_crc32c(to_bytes(block));
-    return Buffer::copy_from(to_bytes(block.append(to_string_view(get_object_bytes(crc)))));
-  };
   TestStore test;
   test.wait_until_idle();
   test.store->append(kVolume,

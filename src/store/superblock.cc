@@ -67,6 +67,12 @@ Buffer encode_superblock(const Superblock& superblock) {
   return block;
 }
 
+bool has_superblock_magic(const Buffer& disk_prefix) {
+  return std::ranges::any_of(kCopyOffsets, [&](std::size_t offset) {
+    return disk_prefix.slice(offset, kSectorSize).take_value<SuperblockSector>()->magic == kMagic;
+  });
+}
+
 Result<Superblock> decode_superblock(const Buffer& disk_prefix, std::uint64_t disk_size) {
   std::optional<Result<Superblock>> best;
   for (const std::size_t offset : kCopyOffsets) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/block.h"
 #include "base/buffer.h"
 #include "store/open.h"
 
@@ -30,6 +31,11 @@ struct Superblock {
 
 // Returns block 0 of the disk, which holds two copies of `superblock` in different sectors.
 Buffer encode_superblock(const Superblock& superblock);
+inline std::uint64_t get_superblock_backup_offset(std::uint64_t disk_size) {
+  return ((disk_size / kBlockSize) - 1) * kBlockSize;
+}
+// Returns whether a copy in block 0 begins like a superblock, of any version.
+bool has_superblock_magic(const Buffer& disk_prefix);
 // Returns the newest intact copy. `disk_prefix` is the start of a disk of `disk_size` bytes, at
 // least one block. The errors are those of open_store.
 Result<Superblock> decode_superblock(const Buffer& disk_prefix, std::uint64_t disk_size);

@@ -14,6 +14,13 @@ inline constexpr VolumeId kVolume = 1;
 inline constexpr std::uint64_t kTebibyteBlocks = kTiB / kBlockSize;
 inline const IntervalSet kAllVersions{{1, ~LogIndex{0}}};
 
+// Returns a block that ends with its own CRC32C. All such blocks have the same CRC32C.
+inline Buffer make_self_checksummed_block(char content) {
+  std::string block(kBlockSize - kChecksumSize, content);
+  const std::uint32_t crc = compute_crc32c(to_bytes(block));
+  return Buffer::copy_from(to_bytes(block.append(to_string_view(get_object_bytes(crc)))));
+}
+
 // An open store with a replica of kVolume, which numbers the records of each replica.
 class TestStore : public StoreHarness {
  public:

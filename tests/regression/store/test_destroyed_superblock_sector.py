@@ -1,5 +1,4 @@
-"""Both superblock copies share one 4 KiB physical sector, which each start and checkpoint
-rewrites."""
+"""A store survives the loss of its first 4 KiB, which each start and checkpoint rewrites."""
 import os
 import time
 
@@ -28,7 +27,6 @@ def overwrite_store_prefix(cluster, server, data):
 
 
 @DAMAGED_SIZE
-@pytest.mark.open_bug("whole_sector")
 def test_store_opens_after_loss_of_its_first_sector(cluster, damaged_size):
     _, (server, *_) = fill_and_kill_chain(cluster)
     overwrite_store_prefix(cluster, server, os.urandom(damaged_size))
@@ -38,7 +36,6 @@ def test_store_opens_after_loss_of_its_first_sector(cluster, damaged_size):
 
 
 @DAMAGED_SIZE
-@pytest.mark.open_bug("whole_sector")
 def test_volume_survives_loss_of_first_sector_on_each_member(cluster, damaged_size):
     """A second power loss hits the whole chain while its servers start. No data block is
     damaged."""

@@ -1,4 +1,4 @@
-"""A map page that is lost on every copy makes blocks beyond the volume's end unreadable."""
+"""A map page that is lost on every copy leaves blocks beyond the volume's end readable."""
 import mmap
 import struct
 import time
@@ -39,7 +39,6 @@ def damage_map_page(cluster, server, block_number):
 
 
 @pytest.mark.parametrize("damaged_copy_count", [3, 2], ids=["every_copy", "control"])
-@pytest.mark.open_bug("every_copy")
 def test_resize_after_lost_map_page_adds_readable_blocks(cluster, damaged_copy_count):
     """The last map page is damaged. The guest restores the lost range, and the volume then
     grows."""

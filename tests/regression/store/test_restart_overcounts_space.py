@@ -1,4 +1,4 @@
-"""After a restart, a store counts the blocks that were overwritten since its checkpoint as used."""
+"""After a restart, the blocks that were overwritten since the checkpoint cause no ENOSPC."""
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -28,7 +28,6 @@ def get_checkpoint_sequence(cluster, server):
 
 
 @pytest.mark.parametrize("is_overwritten", [False, True], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
 def test_no_enospc_after_restart(start_cluster, is_overwritten):
     """The servers are 85% full, and their disks take 15 ms for a read."""
     cluster = start_cluster(capacity="1G")

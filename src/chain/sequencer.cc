@@ -314,15 +314,35 @@ void Sequencer::start_overwrite_lookup(QueuedRequest& queued) {
   count_probe("chain.overwrite_lookup");
   const Interval range = queued.get_range();
   const Record* overlap = log_.find_last_overlap(range);
-  auto handle_scan = [this, range, sequence = dequeued_count_](const Result<RangeMap>& map) {
-    if (sequence == dequeued_count_) {
-      queue_.front().is_overwrite = map && map->get_allocated_blocks() == IntervalSet{range};
-      admit_requests();
+  replicator_.wait_for_commit(
+      overlap == nullptr ? 0 : overlap->index,
+      [this, range, sequence = dequeued_count_] { look_up_allocation(range, sequence, true); });
+}
+
+// A lost block may never have been written, which its repair reveals. If none succeeds, the block
+// counts as allocated, so that the guest can restore it.
+void Sequencer::look_up_allocation(Interval range, std::uint64_t sequence, bool should_repair) {
+  auto handle_scan = [this, range, sequence, should_repair](const Result<RangeMap>& map) {
+    if (sequence != dequeued_count_) {
+      return;
     }
+    IntervalSet new_blocks{range};
+    if (map) {
+      const IntervalSet lost_blocks = select_blocks(map->extents, ExtentKind::kLost);
+      if (should_repair && !lost_blocks.empty()) {
+        repairer_.read_repairing(
+            range, lifetime_.guard([this, range, sequence](const Result<ReadResult>&) {
+              look_up_allocation(range, sequence, false);
+            }));
+        return;
+      }
+      new_blocks.remove_all(lost_blocks);
+      new_blocks.remove_all(map->get_allocated_blocks());
+    }
+    queue_.front().is_overwrite = new_blocks.empty();
+    admit_requests();
   };
-  replicator_.wait_for_commit(overlap == nullptr ? 0 : overlap->index, [this, range, handle_scan] {
-    load_range_map(context_.store, log_.get_volume(), range, lifetime_.guard(handle_scan));
-  });
+  load_range_map(context_.store, log_.get_volume(), range, lifetime_.guard(handle_scan));
 }
 
 }  // namespace catena

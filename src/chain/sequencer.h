@@ -54,6 +54,7 @@ class Sequencer {
   void append_attachment();
   void acquire_block(std::uint64_t block);
   void start_overwrite_lookup(QueuedRequest& queued);
+  void look_up_allocation(Interval range, std::uint64_t sequence, bool should_repair);
 
   ChainContext& context_;
   const ReplicaLog& log_;

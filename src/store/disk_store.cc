@@ -496,6 +496,11 @@ void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
 
 void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
   InstallPlan plan = plan_install(*task->map, task->batch);
+  const StoreGeometry& geometry = state_->superblock.geometry;
+  if (task->batch.is_repair &&
+      get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
+    plan.allocated_blocks -= plan.restored_blocks;
+  }
   const std::optional<Error>& failure = state_->io.get_failure();
   if (Status status = failure ? std::unexpected(*failure) : check_map_exists(*task->map); !status) {
     task->completion(std::move(status));

@@ -58,6 +58,7 @@ void plan_data(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
       plan.data_entries.push_back(MapEntry::for_data(
           block, extent.version, {block_index, batch.blocks.get_checksum(block_index)}));
       plan.allocated_blocks += is_mapped && entry->is_data() ? 0 : 1;
+      plan.restored_blocks += is_mapped && entry->is_lost() ? 1 : 0;
     } else {
       plan_lower_bound(plan, batch, extent, entry->clip({block, block + 1}));
     }

@@ -206,6 +206,7 @@ class Store {
   // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
   // of its blocks would replace no data. Unless it is a repair, it fails with kIo while an
   // unreadable page hides whether an extent is newer.
+  // A repair of lost blocks allocates nothing in this sense, up to half of the withheld blocks.
   virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                        Completion<void> completion) = 0;
   // Declares that the replica holds every write through its commit index, which allows the store to

@@ -59,9 +59,8 @@ def try_overwrite(client, block):
 
 
 @pytest.mark.parametrize("is_damaged", [False, True], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
 def test_overwrite_succeeds_on_full_servers(start_cluster, is_damaged):
-    """The head takes the blocks of its damaged page for unallocated, so overwrites get ENOSPC."""
+    """The blocks of the head's damaged page are still allocated."""
     cluster = start_cluster(capacity="512M")
     cluster.run_command("volume", "create", "v", "--size", "20G")
     client = cluster.connect_client("v")
@@ -80,9 +79,8 @@ def test_overwrite_succeeds_on_full_servers(start_cluster, is_damaged):
 
 
 @pytest.mark.parametrize("fill_percent", [90, 96], ids=["control", "trigger"])
-@pytest.mark.open_bug("trigger")
 def test_damaged_map_page_is_repaired(start_cluster, fill_percent):
-    """A repair may allocate only up to 95%, although it replaces the blocks that the page frees."""
+    """A repair may go beyond 95%, because it replaces the blocks that the page frees."""
     cluster = start_cluster(capacity="512M")
     cluster.run_command("volume", "create", "v", "--size", "20G")
     client = cluster.connect_client("v")

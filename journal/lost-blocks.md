@@ -114,7 +114,4 @@ Reading the traces showed one more gap. Two members with undetected damage count
 replica could be deleted while the third member still had to ask it. It now stays until no full member has it as a
 source.
 
-## Open: one unexpected EIO
-
-Seed 964572 at `673fc6b` gets EIO from a read that the checker expects to succeed, about a second after many map pages of
-its volume were damaged. It is not diagnosed. The seed passes at `776126b`, which changed only placement, so that is no fix.
+The unexpected EIO of seed 964572 at `673fc6b` is explained in [outdated-delete-order.md](outdated-delete-order.md).

@@ -43,9 +43,11 @@ class DamageReportTest : public RepairTest {
   void damage_first_block(const std::vector<NodeId>& servers) {
     world_.run_for(1s);
     for (const NodeId server : servers) {
-      install_extent(server, {0, 1, load_map(server).get_version(9), ExtentKind::kLost});
+      const LogIndex version = load_map(server).get_version(0) + 1;
+      install_extent(server, {0, 1, version, ExtentKind::kLost});
     }
-    expect_read_to_wait(10s);
+    get_guest().read(kFirstBlock);
+    world_.run_for(10s);
   }
 
   std::uint64_t count_lost_volumes() {
@@ -60,6 +62,7 @@ TEST_F(DamageReportTest, BlockIsNotLostWhileAHolderHasYetToBeAsked) {
   cluster_->stop_node(chain[2], StopMode::kCrash);
   complete_write(get_sectors(9));
   damage_first_block({chain[0]});
+  EXPECT_FALSE(get_guest().is_idle());
   EXPECT_EQ(count_lost_volumes(), 0);
 
   cluster_->stop_node(kFirstGateway, StopMode::kCrash);
@@ -67,6 +70,60 @@ TEST_F(DamageReportTest, BlockIsNotLostWhileAHolderHasYetToBeAsked) {
   rejoin_server(chain[2]);
   EXPECT_EQ(get_cluster_status(*cluster_).volumes().with_damaged_copies(), 1);
   EXPECT_EQ(count_lost_volumes(), 0);
+}
+
+class DeleteOrderTest : public DamageReportTest {
+ protected:
+  // Leaves a delete order for the only replica that has the first block.
+  DeleteOrderTest() {
+    former_member_ = start_with_volume({.replace_delay = 2s}).back();
+    cluster_->stop_node(former_member_, StopMode::kCrash);
+    complete_write(get_sectors(9));
+    const auto has_order = [&] {
+      return cluster_->get_metadata().find_volume(kVolume)->volume().delete_orders_size() == 1;
+    };
+    EXPECT_TRUE(world_.run_until(has_order, 60s));
+    get_guest().get_volume().checker.set_lost_blocks({{0, 1}});
+  }
+
+  // A read may fail until the former member has returned.
+  void check_repair() {
+    workload_->wait_until_idle("read of a damaged block");
+    world_.run_for(30s);
+    get_guest().get_volume().checker.set_lost_blocks({});
+    check_healing();
+  }
+
+  NodeId former_member_ = NodeId::kNone;
+};
+
+TEST_F(DeleteOrderTest, IsWithdrawnWhenTheMembersFindDamage) {
+  damage_first_block(get_chain());
+  cluster_->start_node(former_member_);
+  check_repair();
+}
+
+TEST_F(DeleteOrderTest, WaitsUntilANewLeaderHasHeardTheMembers) {
+  const std::vector<NodeId> chain = get_chain();
+  stop_config_service();
+  damage_first_block(chain);
+  stop_servers();
+  start_config_service();
+  cluster_->start_node(former_member_);
+  world_.run_for(30s);
+  start_servers();
+  check_repair();
+}
+
+TEST_F(DeleteOrderTest, IsWithdrawnIfItsServerReturnsBesideOneReachableCopy) {
+  const std::vector<NodeId> chain = get_chain();
+  cluster_->stop_node(chain[1], StopMode::kPowerLoss);
+  cluster_->stop_node(chain[2], StopMode::kPowerLoss);
+  set_recovery_paused(true);
+  world_.run_for(5s);
+  cluster_->start_node(former_member_);
+  world_.run_for(5s);
+  EXPECT_GE(cluster_->get_node(former_member_).store->get_used_blocks(kVolume), kVolumeBlocks);
 }
 
 }  // namespace

@@ -42,6 +42,42 @@ Audience update_member(Zone& zone, const VolumeState& volume, proto::Member& mem
   return is_full && has_same_address ? Audience::kGateways : Audience::kMembers;
 }
 
+// A new leader knows of a member's damage only once it has registered.
+bool has_unknown_member(Zone& zone, const VolumeState& volume) {
+  return std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
+    return get_member_state(zone, volume, member) == MemberState::kUnknown;
+  });
+}
+
+// Returns whether the scheduler would no longer order the deletion of the replica on `server`.
+bool is_needed_again(Zone& zone, const VolumeState& volume, NodeId server) {
+  if (std::ranges::any_of(volume.replicas, &ReplicaState::has_damage) &&
+      zone.scheduler.is_needed_for_repair(volume.id, server)) {
+    return true;
+  }
+  const auto may_be_copy = [&](const proto::Member& member) {
+    return member.is_full() && get_member_state(zone, volume, member) != MemberState::kUnreachable;
+  };
+  return is_commandable(zone.get_server(server)) &&
+         std::cmp_less(std::ranges::count_if(volume.record.volume().members(), may_be_copy),
+                       kMinMemberCount);
+}
+
+// An order may wait for its server for any time. Returns whether it changed the record.
+bool withdraw_outdated_orders(Zone& zone, VolumeState& volume) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  ServerList servers;
+  for (const proto::DeleteOrder& order : record.delete_orders()) {
+    if (order.has_retained() && is_needed_again(zone, volume, NodeId{order.server()})) {
+      servers.push_back(NodeId{order.server()});
+    }
+  }
+  for (const NodeId server : servers) {
+    withdraw_delete_orders(record, server);
+  }
+  return !servers.empty();
+}
+
 // Returns whether it changed `record`.
 bool update_other_replicas(Zone& zone, proto::Volume& record) {
   if (!has_two_full_members(record)) {
@@ -63,7 +99,8 @@ void update_record(Zone& zone, VolumeState& volume) {
   for (proto::Member& member : *record.mutable_members()) {
     audience = std::max(audience, update_member(zone, volume, member));
   }
-  const bool has_other_change = update_other_replicas(zone, record);
+  bool has_other_change = withdraw_outdated_orders(zone, volume);
+  has_other_change |= update_other_replicas(zone, record);
   if (audience == Audience::kMembers) {
     zone.write_volume_for_members(volume);
   } else if (has_other_change || audience == Audience::kGateways) {
@@ -95,7 +132,8 @@ void deliver_record(Zone& zone, VolumeState& volume) {
     }
   }
   auto orders = record.delete_orders() | std::views::filter([&](const proto::DeleteOrder& order) {
-                  return is_commandable(zone.get_server(NodeId{order.server()}));
+                  return is_commandable(zone.get_server(NodeId{order.server()})) &&
+                         !has_unknown_member(zone, volume);
                 });
   if (members.empty() && orders.empty()) {
     zone.queue.cancel_wakeup(volume);
@@ -234,10 +272,13 @@ void order_replica_deletion(Zone& zone, VolumeState& volume, NodeId server) {
     zone.scheduler.update_volume(record);
     return;
   }
+  add_delete_order(record, server, get_highest_epoch(zone, volume));
+  if (const proto::RetainedReplica* retained = find_retained(record, server)) {
+    *record.mutable_delete_orders()->rbegin()->mutable_retained() = *retained;
+  }
   erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
     return NodeId{retained.server()} == server;
   });
-  add_delete_order(record, server, get_highest_epoch(zone, volume));
   zone.write_volume(volume, CommitPriority::kBackground);
 }
 

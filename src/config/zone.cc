@@ -340,7 +340,7 @@ RecoverySettings merge_settings(const ConfigOptions& options, const proto::Clust
   for (const auto& setting : cluster.settings()) {
     values[setting.first] = setting.second;
   }
-  RecoverySettings settings;
+  RecoverySettings settings{.limits = options.limits};
   for (const auto& [key, value] : values) {
     if (const Status status = set_recovery_setting(settings, key, value); !status) {
       spdlog::warn("setting ignored: {}", status.error().message);
@@ -399,9 +399,15 @@ bool has_two_full_members(const proto::Volume& volume) {
   return std::ranges::count_if(volume.members(), &proto::Member::is_full) >= 2;
 }
 
-bool withdraw_delete_orders(proto::Volume& volume) {
-  return erase_elements(*volume.mutable_delete_orders(), [](const proto::DeleteOrder&) {
+bool withdraw_delete_orders(proto::Volume& volume, NodeId server) {
+  return erase_elements(*volume.mutable_delete_orders(), [&](const proto::DeleteOrder& order) {
+    if (server != NodeId::kNone && server != NodeId{order.server()}) {
+      return false;
+    }
     count_probe("config.delete_order_withdrawn");
+    if (order.has_retained() && find_member(volume, NodeId{order.server()}) == nullptr) {
+      *volume.add_retained() = order.retained();
+    }
     return true;
   });
 }

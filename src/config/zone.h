@@ -165,9 +165,9 @@ const proto::RetainedReplica* find_retained(const proto::Volume& volume, NodeId 
 bool has_delete_order(const proto::Volume& volume, NodeId server);
 // The condition of I5 under which every other replica is redundant.
 bool has_two_full_members(const proto::Volume& volume);
-// For a volume whose other replicas may be needed again; the scheduler finds them in the
-// inventories. Returns whether there was an order.
-bool withdraw_delete_orders(proto::Volume& volume);
+// Retains the replicas with a delete order again, or only that on `server`, because they may be
+// needed. Returns whether there was an order.
+bool withdraw_delete_orders(proto::Volume& volume, NodeId server = NodeId::kNone);
 
 // Returns an epoch that is at least every one that was proposed for `volume`.
 Epoch get_highest_epoch(const Zone& zone, const VolumeState& volume);

@@ -1,5 +1,4 @@
-"""A pending delete order destroys the only intact copy of a block whose damage is already
-reported."""
+"""A pending delete order is withdrawn when the members report damage."""
 import mmap
 import os
 import time
@@ -26,7 +25,6 @@ def count_full_members(cluster):
 
 
 @pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "control_not_replaced"])
-@pytest.mark.open_bug("replaced")
 def test_returning_former_member_supplies_damaged_block(start_cluster, is_replaced):
     """The tail is down for longer than replace_delay. A block is then damaged on every member, and
     a read reports that. The former tail returns with an intact and current copy of that block."""

@@ -79,6 +79,7 @@ Result<admin::Response> AdminClient::call(admin::Request request, Duration timeo
   if (request.has_create_volume() && request.create_volume().request_id() == 0) {
     request.mutable_create_volume()->set_request_id(get_random());
   }
+  request.set_idempotency_key(fmt::format("{:016x}", get_random()));
   HttpRequest encoded = encode_request(request);
   return encoded.method == "GET" ? send_query(std::move(encoded), timeout, timeout)
                                  : send_change(encoded, timeout);
@@ -120,10 +121,7 @@ AdminResult AdminClient::send_change(const HttpRequest& request, Duration timeou
     // A change may wait for storage servers, but leaves time for an attempt at the next leader.
     AdminAttempt attempt = connection_.send_request(request, timeout / 2);
     if (!is_retryable(attempt.result)) {
-      const bool is_deleted = may_have_taken_effect && request.method == "DELETE" &&
-                              !attempt.result &&
-                              attempt.result.error().code == ErrorCode::kNotFound;
-      return is_deleted ? admin::Response() : std::move(attempt.result);
+      return std::move(attempt.result);
     }
     may_have_taken_effect |= attempt.result.error().code == ErrorCode::kTimeout;
     retry_after_count_ += attempt.retry_after > 0s ? 1 : 0;

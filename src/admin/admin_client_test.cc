@@ -132,12 +132,16 @@ TEST_F(AdminClientTest, RepeatsACreationWithTheSameRequestId) {
   EXPECT_EQ(requests[0].create_volume().request_id(), requests[1].create_volume().request_id());
 }
 
-TEST_F(AdminClientTest, DeletionIgnoresNotFoundOnlyAfterAnAmbiguousAttempt) {
+TEST_F(AdminClientTest, RepeatsADeletionWithItsKeyAndReportsNotFound) {
   AdminClient client = create_client(
       {start_replica({make_failure(ErrorCode::kTimeout), make_failure(ErrorCode::kNotFound)})});
   request_.mutable_delete_volume()->set_name("disk");
-  EXPECT_TRUE(client.call(request_));
+  ASSERT_FALSE(client.call(request_));
   EXPECT_EQ(client.call(request_).error().code, ErrorCode::kNotFound);
+  const auto requests = get_requests();
+  ASSERT_EQ(requests.size(), 3);
+  EXPECT_EQ(requests[0].idempotency_key(), requests[1].idempotency_key());
+  EXPECT_NE(requests[1].idempotency_key(), requests[2].idempotency_key());
 }
 
 TEST_F(AdminClientTest, SaysThatAnUnansweredChangeMayHaveTakenEffect) {

@@ -13,6 +13,7 @@
 #include "admin/message_json.h"
 #include "base/assign_or_return.h"
 #include "base/check.h"
+#include "config/admin_operation.h"
 
 namespace catena {
 namespace {
@@ -149,8 +150,13 @@ Result<Json> parse_fields(const std::string& query, const std::string& body) {
   return fields;
 }
 
-Result<admin::Request> build_request(const ApiRoute& route, const Json& fields) {
+Result<admin::Request> build_request(const ApiRoute& route, const Json& fields,
+                                     const std::string& idempotency_key) {
   admin::Request request;
+  if (!idempotency_key.empty()) {
+    CATENA_RETURN_IF_ERROR(validate_name("idempotency key", idempotency_key));
+    request.set_idempotency_key(idempotency_key);
+  }
   google::protobuf::Message& operation = *admin::Request::GetReflection()->MutableMessage(
       &request, admin::Request::GetDescriptor()->FindFieldByName(std::string(route.operation)));
   for (const auto& [name, value] : fields.items()) {
@@ -177,6 +183,10 @@ HttpRequest encode_api_request(const admin::Request& request) {
 
   Json fields = convert_selected_field(request);
   HttpRequest encoded{std::string(route->method), "", {{"accept", kProtobufMediaType}}};
+  // A replica of version 0.2.0 ignores the header, but would refuse an unknown field.
+  if (!request.idempotency_key().empty()) {
+    encoded.headers[kIdempotencyHeader] = request.idempotency_key();
+  }
   for (const std::string& segment : split_text(route->path.substr(1), '/')) {
     encoded.target += '/';
     if (segment.starts_with('{')) {
@@ -209,7 +219,8 @@ Result<admin::Request> decode_api_request(const HttpRequest& request) {
     if (path_fields) {
       CATENA_ASSIGN_OR_RETURN(Json fields, parse_fields(target.second, request.body));
       fields.update(*path_fields);
-      return build_request(route, fields);
+      return build_request(route, fields,
+                           std::string(get_header(request.headers, kIdempotencyHeader)));
     }
   }
   return make_error(ErrorCode::kNotFound, "no such operation: {} {}", request.method, target.first);

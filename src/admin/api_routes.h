@@ -15,6 +15,7 @@ namespace catena {
 inline constexpr const char* kJsonMediaType = "application/json";
 // A client that accepts this type gets a successful response as a serialized admin::Response.
 inline constexpr const char* kProtobufMediaType = "application/x-protobuf";
+inline constexpr const char* kIdempotencyHeader = "catena-idempotency-key";
 
 struct ApiRoute {
   std::string_view method;

@@ -29,7 +29,7 @@ void fill_fields(google::protobuf::Message& message) {
 }
 
 TEST(ApiRoutesTest, EveryOperationSurvivesEncodingWithEmptyAndAwkwardFields) {
-  const auto& descriptor = *admin::Request::descriptor();
+  const auto& descriptor = *admin::Request::descriptor()->oneof_decl(0);
   ASSERT_EQ(descriptor.field_count(), get_api_routes().size());
   for (int index = 0; index < 2 * descriptor.field_count(); ++index) {
     admin::Request request;

@@ -98,6 +98,12 @@ Json describe_route(const ApiRoute& route, Json& schemas) {
       body_fields[name] = schema;
     }
   }
+  if (route.method != "GET") {
+    operation["parameters"].push_back({{"name", kIdempotencyHeader},
+                                       {"in", "header"},
+                                       {"required", false},
+                                       {"schema", {{"type", "string"}}}});
+  }
   if (!body_fields.empty()) {
     operation["requestBody"]["content"] = wrap_content(
         {{"type", "object"}, {"additionalProperties", false}, {"properties", body_fields}});

@@ -16,11 +16,6 @@ namespace {
 constexpr std::size_t kMaxPendingRequestCount = 1024;
 constexpr Duration kPollInterval = 5ms;
 
-// Such an error may be caused by an earlier change, which is lost unless it is committed.
-bool depends_on_state(ErrorCode code) {
-  return code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout;
-}
-
 }  // namespace
 
 void AdminDispatcher::abort_requests() {
@@ -36,11 +31,13 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
     callback(std::move(*result));
   } else if (Status status = admit_change(); !status) {
     callback(std::unexpected(std::move(status.error())));
-  } else if (Result<AdminOperation> operation = start_change(request)) {
-    run_operation(std::move(*operation), std::move(callback));
   } else {
-    run_operation([error = operation.error()] { return AdminResult(std::unexpected(error)); },
-                  std::move(callback));
+    const auto start_operation = [&] {
+      Result<AdminOperation> operation = start_change(request);
+      return operation ? std::move(*operation)
+                       : make_finished_operation(std::unexpected(operation.error()));
+    };
+    run_operation(request_log_.start_attempt(request, start_operation), std::move(callback));
   }
 }
 
@@ -101,7 +98,7 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
     case admin::Request::kSalvageVolume:
       return start_salvage(zone_, request.salvage_volume());
     default:
-      return [result = apply_change(request)] { return result; };
+      return make_finished_operation(apply_change(request));
   }
 }
 
@@ -152,7 +149,8 @@ void AdminDispatcher::poll_request(std::list<PendingRequest>::iterator request) 
     return;
   }
   request->operation = nullptr;
-  const bool needs_commit = result->has_value() || depends_on_state(result->error().code);
+  // An error may be caused by an earlier change, which is lost unless it is committed.
+  const bool needs_commit = !is_retryable(*result);
   Callback answer = [this, request, result = std::move(*result)]() mutable {
     AdminCallback callback = std::move(request->callback);
     requests_.erase(request);

@@ -4,6 +4,7 @@
 
 #include "config/admin_operation.h"
 #include "config/failure_detector.h"
+#include "config/request_log.h"
 #include "config/zone.h"
 
 namespace catena::config {
@@ -12,7 +13,7 @@ namespace catena::config {
 class AdminDispatcher {
  public:
   AdminDispatcher(Zone& zone, FailureDetector& detector)
-      : zone_(zone), detector_(detector), poll_timer_(zone.loop) {}
+      : zone_(zone), detector_(detector), request_log_(zone), poll_timer_(zone.loop) {}
   ~AdminDispatcher() { abort_requests(); }
 
   void handle_request(const admin::Request& request, AdminCallback callback);
@@ -36,6 +37,7 @@ class AdminDispatcher {
 
   Zone& zone_;
   FailureDetector& detector_;
+  RequestLog request_log_;
   std::list<PendingRequest> requests_;
   Timer poll_timer_;
 };

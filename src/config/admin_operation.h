@@ -23,6 +23,10 @@ inline admin::Response make_empty_response() {
   return response;
 }
 
+inline AdminOperation make_finished_operation(AdminResult result) {
+  return [result = std::move(result)] { return result; };
+}
+
 // Checks the name of a volume, tenant or credential. `kind` is used in the message.
 Status validate_name(std::string_view kind, std::string_view name);
 

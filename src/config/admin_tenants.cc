@@ -217,7 +217,7 @@ AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& reques
 AdminResult revoke_credential(Zone& zone, const admin::CredentialName& request) {
   TenantState* tenant = find_credential_owner(zone, request.identity());
   if (tenant == nullptr && zone.revocations.contains(request.identity())) {
-    return make_empty_response();  // A repeated request.
+    return make_empty_response();  // A rebuild may have restored what the operator now repeats.
   }
   if (tenant == nullptr) {
     return make_error(ErrorCode::kNotFound, "credential {} does not exist",

@@ -48,6 +48,17 @@ Result<NameRange> make_name_range(const std::string& name, std::uint64_t count) 
   return NameRange{name, count};
 }
 
+std::vector<VolumeId> list_named_volumes(const Zone& zone, const NameRange& names) {
+  std::vector<VolumeId> ids;
+  for (std::uint64_t index = 0; index < names.get_size(); ++index) {
+    if (const auto named = zone.volume_names.find(names.get_name(index));
+        named != zone.volume_names.end()) {
+      ids.push_back(named->second);
+    }
+  }
+  return ids;
+}
+
 Status validate_size(std::uint64_t size_bytes) {
   if (size_bytes == 0 || size_bytes % kSectorSize != 0 || size_bytes > kMaxVolumeSize) {
     return make_error(
@@ -280,6 +291,25 @@ Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, cons
 
 }  // namespace
 
+std::vector<VolumeId> list_target_volumes(const Zone& zone, const admin::Request& request) {
+  switch (request.operation_case()) {
+    case admin::Request::kDeleteVolume:
+      return list_named_volumes(zone,
+                                {request.delete_volume().name(),
+                                 std::min(request.delete_volume().count(), kMaxVolumesPerRequest)});
+    case admin::Request::kUpdateVolume:
+      return list_named_volumes(zone, {request.update_volume().name()});
+    case admin::Request::kAttachVolume:
+      return list_named_volumes(zone, {request.attach_volume().name()});
+    case admin::Request::kConfirmWitness:
+      return list_named_volumes(zone, {request.confirm_witness().name()});
+    case admin::Request::kSalvageVolume:
+      return list_named_volumes(zone, {request.salvage_volume().name()});
+    default:
+      return {};
+  }
+}
+
 Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request) {
   CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
@@ -309,14 +339,8 @@ Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequ
     return make_error(ErrorCode::kUnavailable, "{} does not know yet which volumes are attached",
                       zone.options.self);
   }
-  std::vector<VolumeId> ids;
-  for (std::uint64_t index = 0; index < names.get_size(); ++index) {
-    // Missing names are skipped, so that an interrupted request can be repeated.
-    if (const auto named = zone.volume_names.find(names.get_name(index));
-        named != zone.volume_names.end()) {
-      ids.push_back(named->second);
-    }
-  }
+  // Missing names are skipped, so that an interrupted request can be repeated.
+  std::vector<VolumeId> ids = list_named_volumes(zone, names);
   if (ids.empty()) {
     return std::unexpected(find_named_volume(zone, names.get_name(0)).error());
   }

@@ -8,6 +8,9 @@
 
 namespace catena::config {
 
+// Returns the existing volumes that `request` would change.
+std::vector<VolumeId> list_target_volumes(const Zone& zone, const admin::Request& request);
+
 Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request);
 Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request);
 Result<AdminOperation> start_volume_update(Zone& zone, const admin::UpdateVolumeRequest& request);

@@ -13,6 +13,7 @@ constexpr std::string_view kServerPrefix = "server/";
 constexpr std::string_view kVolumePrefix = "volume/";
 constexpr std::string_view kIdRangePrefix = "ids/";
 constexpr std::string_view kRevocationPrefix = "revoked/";
+constexpr std::string_view kRequestPrefix = "request/";
 constexpr std::string_view kNamePrefix = "name/";
 constexpr std::string_view kGatewayPrefix = "gateway/";
 constexpr std::string_view kUsagePrefix = "usage/";
@@ -72,6 +73,10 @@ VolumeId parse_volume_key(std::string_view key) {
 
 std::string make_id_range_key(VolumeId first_id) {
   return fmt::format("{}{}", kIdRangePrefix, first_id);
+}
+
+std::string make_request_key(std::string_view name) {
+  return fmt::format("{}{}", kRequestPrefix, name);
 }
 
 std::string make_name_key(std::string_view volume_name) {
@@ -167,6 +172,8 @@ void MetadataState::apply_change(const MetadataChange& change, std::vector<Volum
     }
   } else if (change.key.starts_with(kNamePrefix)) {
     apply_map_change(deleted_names_, change.key.substr(kNamePrefix.size()), change);
+  } else if (change.key.starts_with(kRequestPrefix)) {
+    apply_map_change(requests_, change.key.substr(kRequestPrefix.size()), change);
   } else if (change.key == kClusterKey) {
     parse_record(change, cluster_);
     CATENA_CHECK(cluster_.format_version() <= kMetadataFormatVersion,

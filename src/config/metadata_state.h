@@ -32,6 +32,7 @@ std::string make_name_key(std::string_view volume_name);
 std::string make_tenant_key(std::string_view name);
 std::string make_revocation_key(std::string_view identity);
 std::string make_gateway_key(NodeId gateway);
+std::string make_request_key(std::string_view name);
 std::string make_usage_key(std::string_view tenant);
 
 // Returns 0 unless `key` is that of a volume.
@@ -56,6 +57,7 @@ class MetadataState {
   [[nodiscard]] const auto& get_id_ranges() const { return id_ranges_; }
   [[nodiscard]] const auto& get_tenants() const { return tenants_; }
   [[nodiscard]] const auto& get_revocations() const { return revocations_; }
+  [[nodiscard]] const auto& get_requests() const { return requests_; }
   [[nodiscard]] const auto& get_deleted_names() const { return deleted_names_; }
   [[nodiscard]] const RevocationLog& get_revocation_log() const { return revocation_log_; }
   [[nodiscard]] const auto& get_gateways() const { return gateways_; }
@@ -88,6 +90,7 @@ class MetadataState {
   std::map<VolumeId, proto::IdRangeRecord> id_ranges_;  // By the first id.
   std::map<std::string, proto::TenantRecord, std::less<>> tenants_;
   std::map<std::string, proto::RevocationRecord> revocations_;
+  std::map<std::string, proto::RequestRecord> requests_;
   std::map<std::string, proto::NameRecord> deleted_names_;
   RevocationLog revocation_log_;
   std::map<NodeId, proto::GatewayRecord> gateways_;

@@ -1,4 +1,4 @@
-"""After a 504, the commands report a later 404 of a DELETE as success with an empty response."""
+"""A 404 of a DELETE is an error, also after a 504."""
 import os
 import signal
 import threading
@@ -27,9 +27,8 @@ def run_during_etcd_pause(cluster, is_paused, *arguments):
 
 
 @IS_PAUSED
-@pytest.mark.open_bug("etcd_paused")
 def test_revocation_of_unknown_identity_fails(cluster, is_paused):
-    """A mistyped identity prints "Revoked credential", and the intended one stays valid."""
+    """A mistyped identity must not be reported as revoked while the intended one stays valid."""
     cluster.run_command("credential", "create", "laptop", "--tenant", "default")
     result = run_during_etcd_pause(cluster, is_paused, "credential", "revoke", "latpop")
     assert result.returncode == 1, result.stdout

@@ -1,4 +1,4 @@
-"""A repeated delete, update or resize addresses its volume by name, so it reaches a newer one."""
+"""A repeated delete, update or resize must not reach a newer volume of the same name."""
 import contextlib
 import json
 import re
@@ -51,7 +51,6 @@ class ReplyDroppingProxy:
 
 @pytest.mark.parametrize("is_reply_lost", [True, False], ids=["lost_reply", "control"])
 @pytest.mark.parametrize("operation", COMMANDS)
-@pytest.mark.open_bug("delete-lost_reply", "resize-lost_reply", "update-lost_reply")
 def test_command_changes_only_the_volume_that_it_first_reached(cluster, operation, is_reply_lost):
     """The command takes effect, but its reply is lost. Another operator reuses the name for another
     tenant before the command's attempt timeout of 15 s."""

@@ -1,0 +1,129 @@
+#include "config/request_log.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "config/admin_volumes.h"
+
+namespace catena::config {
+namespace {
+
+// They are separate records, because the committer keeps the queue position of a rewritten key, and
+// a result must not be committed before the changes that it reports.
+constexpr const char* kStartSuffix = "/start";
+constexpr const char* kResultSuffix = "/result";
+constexpr int kExpiryChecksPerRequest = 8;
+
+}  // namespace
+
+RequestLog::RequestLog(Zone& zone) : zone_(zone) {
+  for (const auto& [name, record] : zone.committed.get_requests()) {
+    Entry& entry = get_or_add_entry(name.substr(0, name.rfind('/')));
+    if (name.ends_with(kStartSuffix)) {
+      entry.volume_ids = {record.first_volume_id(), record.last_volume_id() + 1};
+    } else if (record.has_response()) {
+      entry.result = record.response();
+    } else {
+      entry.result = std::unexpected(
+          Error{static_cast<ErrorCode>(record.error_code()), record.error_message()});
+    }
+  }
+}
+
+RequestLog::Entry& RequestLog::get_or_add_entry(const std::string& id) {
+  const auto [entry, is_new] = entries_.try_emplace(id);
+  if (is_new) {
+    expiry_queue_.push_back(id);
+  }
+  entry->second.attempt_time = zone_.get_time();
+  return entry->second;
+}
+
+AdminOperation RequestLog::start_attempt(const admin::Request& request,
+                                         const std::function<AdminOperation()>& start_change) {
+  if (request.idempotency_key().empty()) {
+    return start_change();
+  }
+  // The checksum keeps a key that is reused for another request from returning the wrong result.
+  const std::string id = fmt::format("{}/{:08x}", request.idempotency_key(),
+                                     compute_crc32c(to_bytes(request.SerializeAsString())));
+  Entry& entry = get_or_add_entry(id);
+  erase_expired_entries();
+  if (entry.result) {
+    return make_finished_operation(*entry.result);
+  }
+  if (std::exchange(entry.is_running, true)) {
+    return make_finished_operation(
+        make_error(ErrorCode::kTimeout, "an earlier attempt of the request is still in progress"));
+  }
+  const std::optional<AdminResult> answer = check_volumes(id, request);
+  return
+      [this, id, operation = answer ? make_finished_operation(*answer) : start_change()]() mutable {
+        std::optional<AdminResult> result = operation();
+        if (result) {
+          finish_attempt(id, *result);
+        }
+        return result;
+      };
+}
+
+// Records the volumes of a first attempt. Returns the result of a later one that must not run.
+std::optional<AdminResult> RequestLog::check_volumes(const std::string& id,
+                                                     const admin::Request& request) {
+  Interval& expected_ids = entries_.at(id).volume_ids;
+  const std::vector<VolumeId> ids = list_target_volumes(zone_, request);
+  if (ids.empty()) {
+    admin::Response response;
+    response.mutable_deleted();
+    const bool is_deleted = expected_ids.end != 0 && request.has_delete_volume();
+    return is_deleted ? std::optional<AdminResult>(response) : std::nullopt;
+  }
+  const auto [first_id, last_id] = std::ranges::minmax(ids);
+  if (expected_ids.end == 0) {
+    expected_ids = {first_id, last_id + 1};
+    proto::RequestRecord record;
+    record.set_first_volume_id(first_id);
+    record.set_last_volume_id(last_id);
+    zone_.committer.write(make_request_key(id + kStartSuffix), record);
+  } else if (first_id < expected_ids.begin || last_id >= expected_ids.end) {
+    const VolumeState& volume = zone_.get_volume(last_id >= expected_ids.end ? last_id : first_id);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the name {} has passed to the volume with id={} since the request began",
+                      quote_text(volume.record.volume().spec().name()), volume.id);
+  }
+  return std::nullopt;
+}
+
+void RequestLog::finish_attempt(const std::string& id, const AdminResult& result) {
+  Entry& entry = get_or_add_entry(id);
+  entry.is_running = false;
+  if (is_retryable(result)) {
+    return;
+  }
+  entry.result = result;
+  proto::RequestRecord record;
+  if (result) {
+    *record.mutable_response() = *result;
+  } else {
+    record.set_error_code(std::to_underlying(result.error().code));
+    record.set_error_message(result.error().message);
+  }
+  zone_.committer.write(make_request_key(id + kResultSuffix), record);
+}
+
+void RequestLog::erase_expired_entries() {
+  for (int count = 0; count < kExpiryChecksPerRequest && !expiry_queue_.empty(); ++count) {
+    const std::string id = std::move(expiry_queue_.front());
+    expiry_queue_.pop_front();
+    if (const Entry& entry = entries_.at(id);
+        entry.is_running || zone_.get_time() - entry.attempt_time < kRetentionTime) {
+      expiry_queue_.push_back(id);
+      continue;
+    }
+    zone_.committer.erase(make_request_key(id + kStartSuffix));
+    zone_.committer.erase(make_request_key(id + kResultSuffix));
+    entries_.erase(id);
+  }
+}
+
+}  // namespace catena::config

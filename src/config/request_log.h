@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "config/admin_operation.h"
+#include "config/zone.h"
+
+namespace catena::config {
+
+// Commits the progress of the operator requests that have an idempotency key, so that a repetition
+// gets the first result and does not act on what others have changed since.
+class RequestLog {
+ public:
+  // How long a request is remembered after its last attempt, at least.
+  static constexpr Duration kRetentionTime = 300s;
+
+  explicit RequestLog(Zone& zone);
+
+  // Returns the operation that answers `request`. Calls `start_change` only if no earlier attempt
+  // has ended or still runs, and no volume name of the request has been reused since.
+  AdminOperation start_attempt(const admin::Request& request,
+                               const std::function<AdminOperation()>& start_change);
+
+ private:
+  struct Entry {
+    Interval volume_ids;  // Covers the volumes that the first attempt found.
+    std::optional<AdminResult> result;
+    bool is_running = false;
+    TimePoint attempt_time;
+  };
+
+  Entry& get_or_add_entry(const std::string& id);
+  std::optional<AdminResult> check_volumes(const std::string& id, const admin::Request& request);
+  void finish_attempt(const std::string& id, const AdminResult& result);
+  void erase_expired_entries();
+
+  Zone& zone_;
+  std::map<std::string, Entry> entries_;
+  std::deque<std::string> expiry_queue_;  // The keys of `entries_`, in the order of their checks.
+};
+
+}  // namespace catena::config

@@ -15,6 +15,8 @@ constexpr Duration kResendInterval = 250ms;
 // A joining server that is this many intervals slower than every old member is rejected. Requests
 // to an old member continue after that, once in this many intervals.
 constexpr int kMaxTimeoutCount = 8;
+// The delay before a standby runner starts, and between its requests.
+constexpr Duration kStandbyInterval = 1s;
 
 }  // namespace
 
@@ -40,6 +42,11 @@ ChangeRunner::ChangeRunner(ChainContext& context, const ReplicaLog& log,
   }
 }
 
+void ChangeRunner::start_standby() {
+  is_standby_ = true;
+  start_timer();
+}
+
 void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) {
   if (is_finished() || reply.epoch() != get_epoch() || reply.step() != step_ ||
       !awaited_servers_.contains(sender)) {
@@ -59,7 +66,7 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
     if (awaited_servers_.empty()) {
       finish_step();
     }
-  } else if (!participant.was_member) {
+  } else if (!participant.was_member && !is_standby_) {
     handle_join_failure(sender, reply.result() == proto::ChangeReply::OUT_OF_SPACE);
   } else if (reply.result() == proto::ChangeReply::SUPERSEDED) {
     count_probe("chain.delegated_change_superseded");
@@ -68,7 +75,7 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
 }
 
 void ChangeRunner::reject_joining_servers() {
-  if (is_finished() || step_ > Request::PREPARE) {
+  if (is_finished() || is_standby_ || step_ > Request::PREPARE) {
     return;
   }
   if (step_ == Request::PROBE) {
@@ -116,6 +123,20 @@ proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) 
   return request;
 }
 
+// Once this member is activated, the reports may include writes of the new epoch. The earlier
+// process of a restarted member may hold leases, for which only the leader waits.
+bool ChangeRunner::can_replace_leader() const {
+  return log_.get_activation().epoch() == get_previous_epoch() &&
+         std::ranges::all_of(coordinator_.get_participants(), [this](const Participant& other) {
+           const Epoch epoch = other.report.value().first_prepared_epoch();
+           return !other.was_member || (epoch != 0 && epoch <= get_previous_epoch());
+         });
+}
+
+void ChangeRunner::start_timer() {
+  timer_.start(is_standby_ ? kStandbyInterval : kResendInterval, [this] { handle_timeout(); });
+}
+
 void ChangeRunner::start_step(Step step) {
   step_ = step;
   timeout_count_ = 0;
@@ -129,13 +150,17 @@ void ChangeRunner::start_step(Step step) {
     finish_step();
     return;
   }
-  timer_.start(kResendInterval, [this] { handle_timeout(); });
+  start_timer();
   send_requests();
 }
 
 void ChangeRunner::finish_step() {
   if (step_ == Request::ACTIVATE) {
-    count_probe("chain.delegated_change_finished");
+    count_probe(is_standby_ ? "chain.standby_change_finished" : "chain.delegated_change_finished");
+    timer_.cancel();
+    return;
+  }
+  if (step_ == Request::SEAL && is_standby_ && !can_replace_leader()) {
     timer_.cancel();
     return;
   }
@@ -171,7 +196,15 @@ void ChangeRunner::send_requests() {
 }
 
 void ChangeRunner::handle_timeout() {
-  timer_.start(kResendInterval, [this] { handle_timeout(); });
+  if (is_standby_ && step_ == Request::PROBE) {
+    start_step(Request::SEAL);
+    return;
+  }
+  start_timer();
+  if (is_standby_) {
+    send_requests();
+    return;
+  }
   const bool awaits_old_member = std::ranges::any_of(awaited_servers_, [this](NodeId server) {
     return coordinator_.find_participant(server)->was_member;
   });

@@ -16,6 +16,11 @@ namespace catena {
 // Each step waits for all of its participants. The members make the decision durable in place of
 // the config service, and all of them are sealed, so no lease needs to expire. If a joining server
 // fails before the decision, the old members continue in the next epoch.
+//
+// A standby runner finishes a change that the leader runs, if every old member answers. The leader
+// and other members may decide the same epoch, so it never reverts, and gives up unless it reaches
+// the same members and last index. Both kinds start only on a member that serves the previous epoch
+// and both seal every member, so the members decide at most one successor of an epoch.
 class ChangeRunner {
  public:
   using LocalHandler = std::function<void(const proto::ChangeRequest&)>;
@@ -29,12 +34,14 @@ class ChangeRunner {
   ~ChangeRunner() = default;
 
   void start() { start_step(proto::ChangeRequest::PROBE); }
+  void start_standby();
   void handle_reply(NodeId sender, const proto::ChangeReply& reply);
   // Continues without the joining servers, unless the new epoch is already decided.
   void reject_joining_servers();
 
   [[nodiscard]] Epoch get_epoch() const { return coordinator_.get_epoch(); }
   [[nodiscard]] Epoch get_previous_epoch() const { return record_.epoch(); }
+  [[nodiscard]] bool is_standby() const { return is_standby_; }
   [[nodiscard]] bool is_finished() const { return !timer_.is_running(); }
 
  private:
@@ -42,6 +49,8 @@ class ChangeRunner {
 
   [[nodiscard]] bool takes_part(const Participant& participant) const;
   [[nodiscard]] proto::ChangeRequest make_request(const Participant& participant) const;
+  [[nodiscard]] bool can_replace_leader() const;
+  void start_timer();
   void start_step(Step step);
   void finish_step();
   void send_requests();
@@ -55,6 +64,7 @@ class ChangeRunner {
   proto::Volume record_;  // Of the previous epoch.
   ChangeCoordinator coordinator_;
 
+  bool is_standby_ = false;
   Step step_ = proto::ChangeRequest::PROBE;
   std::set<NodeId> awaited_servers_;
   int timeout_count_ = 0;  // Since the last reply.

@@ -73,6 +73,10 @@ void Replica::apply_seal(const proto::Seal& seal) {
 }
 
 void Replica::handle_seal(const proto::Seal& seal) {
+  if (seal.has_standby_change() && find_member(seal.standby_change().previous_epoch()) != nullptr) {
+    change_runner_ = make_change_runner(seal.standby_change());
+    change_runner_->start_standby();
+  }
   apply_seal(seal);
   *context_.host.get_reports().add_seals() = make_seal_report(seal.epoch());
 }
@@ -95,7 +99,10 @@ void Replica::handle_prepare(const proto::Prepare& prepare) {
   });
 }
 
-void Replica::apply_prepare(const proto::Prepare& prepare, LogFetcher::Completion completion) {
+void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completion completion) {
+  const proto::Prepare& prepare = fetched_prepare_ && fetched_prepare_->epoch() == command.epoch()
+                                      ? *fetched_prepare_
+                                      : command;
   const Epoch epoch = prepare.epoch();
   if (epoch == 0 || epoch != sealed_epoch_ || get_prepared_epoch() == epoch) {
     completion({});
@@ -148,6 +155,9 @@ void Replica::apply_prepare(const proto::Prepare& prepare, LogFetcher::Completio
     completion({});
     return;
   }
+  if (!fetched_prepare_) {
+    fetched_prepare_ = std::make_unique<proto::Prepare>(prepare);
+  }
   log_fetcher_ = std::make_unique<LogFetcher>(
       context_, *log_, prepare,
       [this, epoch, previous_epoch = prepare.previous_epoch(),
@@ -160,7 +170,13 @@ void Replica::apply_prepare(const proto::Prepare& prepare, LogFetcher::Completio
       });
 }
 
-void Replica::handle_activation(const proto::Volume& volume) { apply_activation(volume, nullptr); }
+void Replica::handle_activation(const proto::Volume& volume) {
+  if (change_runner_ && change_runner_->is_standby() &&
+      change_runner_->get_epoch() == volume.epoch()) {
+    change_runner_.reset();
+  }
+  apply_activation(volume, nullptr);
+}
 
 void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision) {
   auto position = find_position(volume, context_.self);
@@ -209,13 +225,16 @@ void Replica::handle_delegated_change(const proto::DelegatedChange& change) {
              !member->get_position().is_head()) {
     context_.host.report_status(volume_);
   } else {
-    change_runner_ =
-        std::make_unique<ChangeRunner>(context_, *log_, change, member->get_last_writer(),
-                                       [this](const proto::ChangeRequest& request) {
-                                         handle_change_request(context_.self, request);
-                                       });
+    change_runner_ = make_change_runner(change);
     change_runner_->start();
   }
+}
+
+std::unique_ptr<ChangeRunner> Replica::make_change_runner(const proto::DelegatedChange& change) {
+  return std::make_unique<ChangeRunner>(context_, *log_, change, member_->get_last_writer(),
+                                        [this](const proto::ChangeRequest& request) {
+                                          handle_change_request(context_.self, request);
+                                        });
 }
 
 void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
@@ -465,6 +484,7 @@ void Replica::stop_service() {
   member_.reset();
   held_requests_.clear();
   log_fetcher_.reset();
+  fetched_prepare_.reset();
 }
 
 void Replica::complete_prepare(Epoch epoch, Epoch previous_epoch) {

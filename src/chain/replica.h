@@ -78,10 +78,12 @@ class Replica {
  private:
   void create_log(ReplicaLog log);
   void stop_service();
+  [[nodiscard]] std::unique_ptr<ChangeRunner> make_change_runner(
+      const proto::DelegatedChange& change);
   void apply_seal(const proto::Seal& seal);
   [[nodiscard]] proto::SealReport make_seal_report(Epoch epoch);
   // Does not run `completion` if an earlier call is still fetching records.
-  void apply_prepare(const proto::Prepare& prepare, LogFetcher::Completion completion);
+  void apply_prepare(const proto::Prepare& command, LogFetcher::Completion completion);
   void apply_activation(const proto::Volume& volume, const proto::ChainDecision* decision);
   static void end_task(std::unique_ptr<GrantedTask>& task);
   void complete_prepare(Epoch epoch, Epoch previous_epoch);
@@ -109,6 +111,9 @@ class Replica {
   GrantedLeases leases_;
   std::optional<std::pair<TimePoint, TimePoint>> refusal_times_;  // First and last.
 
+  // Of the first fetch since the seal. The leader and a standby runner may choose different base
+  // indexes, and a late LogReply does not name its own.
+  std::unique_ptr<proto::Prepare> fetched_prepare_;
   std::unique_ptr<LogFetcher> log_fetcher_;
   std::unique_ptr<ChainMember> member_;
   std::unique_ptr<ChangeRunner> change_runner_;

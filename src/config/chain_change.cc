@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "config/chain_planner.h"
 #include "config/retry_policy.h"
 #include "config/rollback_policy.h"
 #include "config/salvage.h"
@@ -82,6 +83,24 @@ void handle_progress(Zone& zone, VolumeState& volume) {
   }
 }
 
+// Returns whether the old chain may still work, and its members would reach the leader's decision.
+// Full members come first in a chain, so only the last one may become full during the change.
+bool can_members_finish(const Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  const PlannedChain& members = volume.change->members;
+  const auto may_be_active = [&](const proto::Member& member) {
+    const MemberState state = get_member_state(zone, volume, member);
+    return state != MemberState::kInactive && state != MemberState::kLost;
+  };
+  const auto is_full = [&](const PlannedMember& planned) {
+    const proto::Member* member = find_member(record, planned.server);
+    return member != nullptr && member->is_full();
+  };
+  return record.epoch() != 0 && !volume.record.is_rebuilt() && !volume.change->is_salvage &&
+         std::ranges::all_of(record.members(), may_be_active) &&
+         std::all_of(members.begin(), members.end() - 1, is_full);
+}
+
 void send_phase_commands(Zone& zone, VolumeState& volume) {
   if (!check_resend_timer(zone, volume)) {
     return;
@@ -89,6 +108,7 @@ void send_phase_commands(Zone& zone, VolumeState& volume) {
   const ChangeCoordinator& coordinator = volume.change->coordinator;
   const std::optional<proto::Prepare> prepare =
       coordinator.get_log() ? std::optional(coordinator.make_prepare()) : std::nullopt;
+  const bool has_standby = !prepare && can_members_finish(zone, volume);
   for (const Participant& participant : coordinator.get_participants()) {
     if (!coordinator.is_awaited(participant)) {
       continue;
@@ -97,8 +117,11 @@ void send_phase_commands(Zone& zone, VolumeState& volume) {
     if (prepare) {
       zone.queue_command(server, proto::ServerCommands::kPreparesFieldNumber, *prepare);
     } else {
-      zone.queue_command(server, proto::ServerCommands::kSealsFieldNumber,
-                         coordinator.make_seal(participant));
+      proto::Seal seal = coordinator.make_seal(participant);
+      if (has_standby && participant.was_member && coordinator.is_member(participant)) {
+        *seal.mutable_standby_change() = make_delegation(zone, volume);
+      }
+      zone.queue_command(server, proto::ServerCommands::kSealsFieldNumber, seal);
     }
   }
 }
@@ -306,6 +329,23 @@ Epoch allocate_epoch(Zone& zone, VolumeState& volume) {
   // A delegated change takes two epochs.
   zone.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm >= kEpochsPerTerm - 2;
   return volume.proposed_epoch;
+}
+
+proto::DelegatedChange make_delegation(const Zone& zone, const VolumeState& volume) {
+  const ChainChange& change = *volume.change;
+  const proto::Volume& record = volume.record.volume();
+  proto::DelegatedChange command;
+  command.set_volume_id(volume.id);
+  command.set_epoch(change.coordinator.get_epoch());
+  command.set_previous_epoch(record.epoch());
+  command.set_member_count(change.members.size());
+  *command.mutable_retained() = record.retained();
+  for (const Participant& participant : change.coordinator.get_participants()) {
+    proto::DelegatedChange::Participant& identity = *command.add_participants();
+    identity.set_incarnation(zone.get_server(participant.server).heartbeat.incarnation());
+    *identity.mutable_member() = participant.member;
+  }
+  return command;
 }
 
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,

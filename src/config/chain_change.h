@@ -27,6 +27,8 @@ void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& v
                            ServerState& server, NodeId unreachable_source, bool is_out_of_space);
 
 Epoch allocate_epoch(Zone& zone, VolumeState& volume);
+// Describes the running change for a member that may run it.
+proto::DelegatedChange make_delegation(const Zone& zone, const VolumeState& volume);
 
 void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
                         const proto::SealReport& report);

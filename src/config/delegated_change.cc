@@ -32,20 +32,8 @@ bool can_delegate(Zone& zone, const VolumeState& volume, const PlannedChain& mem
 }
 
 void send_delegation(Zone& zone, const VolumeState& volume, bool is_cancelled) {
-  const ChainChange& change = *volume.change;
-  const proto::Volume& record = volume.record.volume();
-  proto::DelegatedChange command;
-  command.set_volume_id(volume.id);
-  command.set_epoch(change.coordinator.get_epoch());
-  command.set_previous_epoch(record.epoch());
-  command.set_member_count(change.members.size());
+  proto::DelegatedChange command = make_delegation(zone, volume);
   command.set_is_cancelled(is_cancelled);
-  *command.mutable_retained() = record.retained();
-  for (const Participant& participant : change.coordinator.get_participants()) {
-    proto::DelegatedChange::Participant& identity = *command.add_participants();
-    identity.set_incarnation(participant.incarnation);
-    *identity.mutable_member() = participant.member;
-  }
   zone.queue_command(zone.get_server(get_head(volume)),
                      proto::ServerCommands::kDelegatedChangesFieldNumber, command);
 }

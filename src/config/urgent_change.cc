@@ -52,6 +52,12 @@ void execute_plan(Zone& zone, VolumeState& volume, ChainPlan plan) {
   if (!plan.members) {
     return;
   }
+  // The chain may recover by itself, whereas a sealed one may have to wait for the store.
+  if (zone.committer.is_stalled() && !volume.is_sealed && volume.record.volume().epoch() != 0) {
+    count_probe("config.change_postponed_for_store");
+    zone.queue.push_at(volume, zone.get_time() + kPlanRetryDelay);
+    return;
+  }
   if (plan.is_new_placement) {
     set_first_members(zone, *volume.record.mutable_volume(), *plan.members);
     volume.avoided_servers.clear();

@@ -35,7 +35,6 @@ def pause_nodes(cluster, *node_ids):
 
 @pytest.mark.parametrize("etcd_fault, pause_seconds", [("hang", 0), ("kill", 0.6), ("hang", 0.6)],
                          ids=["control_no_pause", "control_no_leader", "pause"])
-@pytest.mark.open_bug("pause")
 def test_brief_pause_during_etcd_outage(cluster, etcd_fault, pause_seconds):
     """The pause is shorter than failure_timeout, and begins 3 s after etcd has lost its quorum."""
     cluster.run_command("volume", "create", "v", "--size", "4M")

@@ -60,12 +60,11 @@ def test_server_crash_while_leader_cannot_reach_survivors(start_cluster, is_lead
 
 @pytest.mark.parametrize("is_leader_cut, is_drained", [(True, True), (False, True), (True, False)],
                          ids=["leader_cut", "control_no_cut", "control_no_drain"])
-@pytest.mark.open_bug("leader_cut")
 def test_config_outage_during_drain_of_working_chain(start_cluster, is_leader_cut,
                                                      is_drained):
     """All three members serve I/O, but the leader does not hear the tail, so it runs the change of
     a drain itself. A brief pause of the joining server makes the outage fall between seal and
-    commit."""
+    commit. The members must finish the change."""
     cluster = start_cluster(server_count=4, settings=["failure_timeout=3s"])
     cluster.run_command("volume", "create", "v", "--size", "4M")
     client = cluster.connect_client("v")

@@ -7,6 +7,7 @@
  * - Clients 0 and 1 share a gateway, and client 2 has another. All use the plain name.
  * - The name belongs to OLD_VOLUME and later to NEW_VOLUME. Only the first has a session table.
  * - The table holds two sessions, so three clients cause evictions.
+ * - Clients connect in the order in which their sessions are opened; see session_order.pml.
  * - A client that disconnects cleanly and connects again is a new client.
  *
  * Each MISTAKE_* macro introduces one protocol error, which spec/check.py expects Spin to find.

@@ -40,6 +40,14 @@ class AttachmentBounds:
 
 
 @dataclasses.dataclass(frozen=True)
+class SessionOrderBounds:
+    """The same for the model of late sessions."""
+
+    model: ClassVar[str] = "session_order.pml"
+    max_epoch: int = 3
+
+
+@dataclasses.dataclass(frozen=True)
 class LeaseBounds:
     """The same for the model of read leases."""
 
@@ -49,7 +57,7 @@ class LeaseBounds:
     max_restarts: int = 0
 
 
-AnyBounds = Bounds | AttachmentBounds | LeaseBounds
+AnyBounds = Bounds | AttachmentBounds | LeaseBounds | SessionOrderBounds
 ROLLBACK_BOUNDS = Bounds(initial_members=0b11, max_disk_faults=1, max_rollbacks=1)
 SKIPPED_EPOCH_BOUNDS = Bounds(
     initial_members=0b11, max_restarts=1, max_delegations=1, max_rollbacks=1
@@ -61,6 +69,7 @@ NAME_REUSE_BOUNDS = AttachmentBounds(max_version=2, max_deletions=1)
 FAST_BOUNDS: list[AnyBounds] = [
     AttachmentBounds(),
     NAME_REUSE_BOUNDS,
+    SessionOrderBounds(),
     LeaseBounds(max_restarts=1),
     ROLLBACK_BOUNDS,
     SKIPPED_EPOCH_BOUNDS,
@@ -91,6 +100,11 @@ MISTAKES: dict[str, AnyBounds] = {
     "RECONNECT_BY_NAME": NAME_REUSE_BOUNDS,
     "SESSION_PER_GATEWAY": AttachmentBounds(),
     "WRITE_BEFORE_GENERATION_IS_SAVED": AttachmentBounds(),
+    "GATEWAY_OPENS_IN_ANY_ORDER": SessionOrderBounds(),
+    "LATE_SESSION_IS_NEWEST": SessionOrderBounds(),
+    "LATE_SESSION_PASSES_A_READER": SessionOrderBounds(),
+    "READER_PASSES_ON_ITS_FENCE": SessionOrderBounds(),
+    "UNKNOWN_ORDER_IS_GUESSED": SessionOrderBounds(),
     "CLIENT_ACCEPTS_REVOKED_REPLY": LeaseBounds(),
     "LEASE_SHARED_BETWEEN_GATEWAYS": LeaseBounds(),
     "LEASE_SURVIVES_GATEWAY_RESTART": LeaseBounds(),

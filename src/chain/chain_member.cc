@@ -33,7 +33,7 @@ bool StallDetector::update(bool is_waiting, std::uint64_t progress, TimePoint no
 }
 
 ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
-                         BlockRepairer& repairer)
+                         BlockRepairer& repairer, SessionOrder::History& session_history)
     : context_(context),
       position_(std::move(position)),
       log_(log),
@@ -49,7 +49,7 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
     context_.transport.reset_connection_backoff(member);
   }
   if (position_.is_head()) {
-    sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer);
+    sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer, session_history);
     handle_volume_update();
   }
 }

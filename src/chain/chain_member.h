@@ -32,7 +32,7 @@ class StallDetector {
 class ChainMember {
  public:
   ChainMember(ChainContext& context, ChainPosition position, ReplicaLog& log,
-              BlockRepairer& repairer);
+              BlockRepairer& repairer, SessionOrder::History& session_history);
 
   [[nodiscard]] const ChainPosition& get_position() const { return position_; }
   // Returns the gateway whose write the head received last, or kNone.

@@ -205,7 +205,8 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
     if (member_) {
       member_->handle_volume_update();
     } else {
-      member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_);
+      member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_,
+                                              session_history_);
       refusal_times_.reset();
       for (Callback& handler : std::exchange(held_requests_, {})) {
         handler();
@@ -413,9 +414,8 @@ proto::ReplicaStatus Replica::make_status() {
     }
     status.set_record_revision(log_->get_activation().revision());
     status.set_attachment_sequence(counters.attachment_sequence);
-    if (log_->get_sessions().has_fenced_session()) {
-      status.set_fence_generation(counters.writer_generation);
-    }
+    status.set_fence_generation(counters.writer_generation);
+    status.set_session_version(counters.version);
     for (const NodeId gateway : log_->get_sessions().list_attached_gateways()) {
       status.add_session_gateways(std::to_underlying(gateway));
     }

@@ -80,14 +80,20 @@ Interval Sequencer::QueuedRequest::get_range() const {
 }
 
 Sequencer::Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
-                     BlockRepairer& repairer)
+                     BlockRepairer& repairer, SessionOrder::History& session_history)
     : context_(context),
       log_(log),
       replicator_(replicator),
       repairer_(repairer),
-      sessions_(log.get_sessions()) {}
+      sessions_(log.get_sessions()),
+      session_order_(sessions_, session_history, log.get_previous_epoch(),
+                     log.get_activation().epoch(), context.loop.get_time()) {}
 
 void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffer payload) {
+  const ClaimDetails claim_details =
+      request.operation == Operation::kOpenSession
+          ? payload.take_value<ClaimDetails>().value_or(ClaimDetails{})
+          : ClaimDetails{};
   auto blocks = validate_request(request, std::move(payload));
   if (!blocks || queue_.size() >= kMaxQueuedRequestCount) {
     send_write_reply(context_.transport, sender, request,
@@ -95,7 +101,8 @@ void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffe
     return;
   }
   const QueuedRequest& queued = queue_.emplace_back(
-      QueuedRequest{sender, request, std::move(*blocks), replicator_.get_space_probe()});
+      QueuedRequest{sender, request, std::move(*blocks), replicator_.get_space_probe(),
+                    context_.loop.get_time(), claim_details});
   queued_blocks_ += queued.blocks.get_block_count();
   if (queued.is_sub_block()) {
     acquire_block(queued.get_range().begin);
@@ -128,6 +135,8 @@ bool Sequencer::try_complete(QueuedRequest& queued) {
   const RecordTag tag = make_tag(request);
   if (sessions_.has_applied(tag)) {
     answer_duplicate(queued);
+  } else if (request.operation == Operation::kOpenSession) {
+    open_session(queued);
   } else if (const auto error = find_session_error(request)) {
     reject(queued, *error);
   } else if (request.operation == Operation::kWrite) {
@@ -202,17 +211,15 @@ std::optional<ReplyStatus> Sequencer::find_session_error(const WriteRequest& req
   if (request.operation == Operation::kCloseSession) {
     return std::nullopt;
   }
-  if (request.operation == Operation::kOpenSession) {
-    return request.session_version == sessions_.get_counters().version
-               ? std::nullopt
-               : std::optional(ReplyStatus::kSessionMismatch);
-  }
   const Session* session = sessions_.find_session(request.session_token);
   if (session == nullptr || session->gateway != strip_shard(request.gateway)) {
     return ReplyStatus::kSessionMismatch;
   }
   if (sessions_.is_fenced(*session)) {
     count_probe("chain.write_fenced");
+    return ReplyStatus::kFenced;
+  }
+  if (log_.get_activation().spec().is_read_only()) {
     return ReplyStatus::kFenced;
   }
   const auto rejection = rejections_.find({request.request_number, request.session_token});
@@ -229,12 +236,14 @@ void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
       rejection_order_.pop_front();
     }
   }
+  const bool is_read_only =
+      status == ReplyStatus::kFenced && log_.get_activation().spec().is_read_only();
   // A session version is revealed only once it is committed. A chain change could otherwise undo
   // it, and a delayed kOpenSession with that version would later replace its successor's token.
   replicator_.wait_for_commit(
       status == ReplyStatus::kSessionMismatch ? log_.get_last_index() : 0,
       [&transport = context_.transport, sender = queued.sender, request = queued.request, status,
-       version = sessions_.get_counters().version] {
+       version = is_read_only ? kReadOnlyVolume : sessions_.get_counters().version] {
         send_write_reply(transport, sender, request, status, version);
       });
 }
@@ -257,6 +266,18 @@ void Sequencer::append(Record record, const RecordTag& tag) {
   }
 }
 
+void Sequencer::open_session(const QueuedRequest& queued) {
+  if (session_order_.needs_new_attempt(queued.request, queued.claim_details, queued.arrival_time)) {
+    reject(queued, ReplyStatus::kSessionMismatch);
+    return;
+  }
+  for (const RecordTag& tag :
+       session_order_.make_open_tags(queued.request, queued.claim_details, queued.arrival_time,
+                                     log_.get_activation().spec())) {
+    append({}, tag);
+  }
+}
+
 void Sequencer::append_attachment() {
   const proto::VolumeSpec& spec = log_.get_activation().spec();
   if (spec.fence().generation() > sessions_.get_counters().writer_generation &&
@@ -270,8 +291,9 @@ void Sequencer::append_attachment() {
     return;
   }
   count_probe("chain.session_attached");
-  append({},
-         sessions_.make_attach_tag(NodeId{spec.attached_gateway()}, spec.attachment_sequence()));
+  for (const RecordTag& tag : session_order_.make_attach_tags(spec, context_.loop.get_time())) {
+    append({}, tag);
+  }
 }
 
 void Sequencer::acquire_block(std::uint64_t block) {

@@ -6,6 +6,7 @@
 
 #include "chain/block_repairer.h"
 #include "chain/replicator.h"
+#include "chain/session_order.h"
 
 namespace catena {
 
@@ -15,7 +16,7 @@ namespace catena {
 class Sequencer {
  public:
   Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
-            BlockRepairer& repairer);
+            BlockRepairer& repairer, SessionOrder::History& session_history);
 
   // `sender` is the gateway or the member that relayed the request.
   void handle_request(NodeId sender, const WriteRequest& request, Buffer payload);
@@ -29,6 +30,8 @@ class Sequencer {
     WriteRequest request;
     BlockData blocks;
     std::uint32_t space_probe = 0;
+    TimePoint arrival_time;
+    ClaimDetails claim_details;  // Only for kOpenSession.
     bool is_lookup_started = false;
     std::optional<bool> is_overwrite;
 
@@ -51,6 +54,7 @@ class Sequencer {
   [[nodiscard]] std::optional<ReplyStatus> find_session_error(const WriteRequest& request) const;
   void reject(const QueuedRequest& queued, ReplyStatus status);
   void append(Record record, const RecordTag& tag);
+  void open_session(const QueuedRequest& queued);
   void append_attachment();
   void acquire_block(std::uint64_t block);
   void start_overwrite_lookup(QueuedRequest& queued);
@@ -62,6 +66,7 @@ class Sequencer {
   BlockRepairer& repairer_;
 
   SessionTable sessions_;  // As of the last record.
+  SessionOrder session_order_;
   std::deque<QueuedRequest> queue_;
   std::uint64_t queued_blocks_ = 0;
   std::uint64_t dequeued_count_ = 0;

@@ -72,38 +72,71 @@ void SessionTable::apply(const Record& record) {
   }
 }
 
-RecordTag SessionTable::make_session_tag(const WriteRequest& request) const {
+RecordTag SessionTable::make_session_tag(const WriteRequest& request, const ClaimDetails& details,
+                                         bool is_superseded) const {
   RecordTag tag = make_tag(request);
   if (request.operation == Operation::kOpenSession) {
     const SessionClaim claim = get_session_claim(request);
     tag.client = claim.client;
-    tag.watermark = choose_generation(strip_shard(request.gateway), claim);
+    tag.watermark = choose_generation(strip_shard(request.gateway), claim, details, is_superseded);
   } else if (const Session* session = find_session(request.session_token)) {
-    tag.watermark = session->generation;
+    // A gateway of version 0.2.0 would take the flag alone for a generation.
+    tag.watermark = session->generation |
+                    (session->generation != 0 && is_fenced(*session) ? kWasFencedFlag : 0);
   }
   return tag;
 }
 
-std::uint32_t SessionTable::choose_generation(NodeId gateway, const SessionClaim& claim) const {
-  const Session* own = find_client(gateway, claim.client);
-  if (own == nullptr && claim.generation == 0 && claim.may_adopt != 0) {
-    own = find_client(gateway, 0);
+// Returns nullopt for a new client.
+std::optional<std::uint32_t> SessionTable::find_claimed_generation(
+    NodeId gateway, const SessionClaim& claim, const ClaimDetails& details) const {
+  const Session* session = find_client(gateway, claim.client);
+  if (session == nullptr && details.predecessor_client != 0) {
+    session = find_client(gateway, details.predecessor_client);
   }
-  const std::uint32_t new_generation = counters_.version + 1;
+  if (session != nullptr) {
+    return session->generation;
+  }
+  if (details.is_fenced != 0) {
+    // `volume attach` takes a session of generation 0 for a new client.
+    const bool may_be_new = details.may_be_new != 0 && claim.renewal != Renewal::kNever;
+    return !may_be_new && is_fenced(claim.generation) ? claim.generation : 0;
+  }
   // A generation above the version is from a history that an operator has discarded.
-  if (own == nullptr && (claim.generation == 0 || claim.generation > counters_.version)) {
-    return new_generation;
+  return claim.generation == 0 || claim.generation > counters_.version
+             ? std::nullopt
+             : std::optional(claim.generation);
+}
+
+std::uint32_t SessionTable::choose_generation(NodeId gateway, const SessionClaim& claim,
+                                              const ClaimDetails& details,
+                                              bool is_superseded) const {
+  const std::optional<std::uint32_t> claimed = find_claimed_generation(gateway, claim, details);
+  const std::uint32_t generation = claimed.value_or(0);
+  Renewal renewal = claimed ? claim.renewal : Renewal::kAlways;
+  if (claimed && renewal == Renewal::kAlways && details.keeps_fence != 0 && is_fenced(generation)) {
+    renewal = Renewal::kIfUnused;
   }
-  const std::uint32_t generation = own == nullptr ? claim.generation : own->generation;
+  // A session of format 1 stood for all clients of its gateway, so one that is fenced stays in the
+  // table for those that have not returned yet.
+  if (const Session* shared = find_client(gateway, 0);
+      shared != nullptr && !claimed && claim.generation == 0 && claim.may_adopt != 0) {
+    if (is_fenced(*shared)) {
+      renewal = details.may_be_new != 0 ? Renewal::kIfUnused : Renewal::kNever;
+    } else if (details.may_be_new == 0) {
+      return shared->generation;
+    }
+  }
+  const Session* own = find_client(gateway, claim.client);
   const auto has_other_session = [&](auto predicate) {
     return std::ranges::any_of(
         sessions_, [&](const Session& session) { return &session != own && predicate(session); });
   };
-  if (claim.renewal == Renewal::kAlways ||
-      (claim.renewal == Renewal::kIfUnfenced && !is_fenced(generation)) ||
-      (claim.renewal == Renewal::kIfUnused &&
-       !has_other_session([this](const Session& session) { return !is_fenced(session); }))) {
-    return new_generation;
+  if (!is_superseded &&
+      (renewal == Renewal::kAlways || (renewal == Renewal::kIfUnfenced && !is_fenced(generation)) ||
+       (renewal == Renewal::kIfUnused &&
+        !has_other_session([this](const Session& session) { return !is_fenced(session); })))) {
+    return counters_.version + 1;
   }
   // Two sessions of one generation could both write.
   return has_other_session([&](const Session& session) { return session.generation == generation; })
@@ -111,15 +144,18 @@ std::uint32_t SessionTable::choose_generation(NodeId gateway, const SessionClaim
              : generation;
 }
 
+// Sessions are appended when they are opened. One with generation 0 was fenced from its start, and
+// one with a generation below that of an earlier session was evicted and has returned.
 RecordTag SessionTable::make_attach_tag(NodeId gateway, std::uint64_t sequence) const {
   RecordTag tag{.request_number = sequence, .operation = Operation::kAttachSession};
-  const auto get_rank = [&](const Session& session) {
-    return std::pair(session.gateway == gateway, session.generation);
-  };
-  if (const auto session = std::ranges::max_element(sessions_, {}, get_rank);
-      session != sessions_.end() && session->gateway == gateway) {
-    tag.gateway = gateway;
-    tag.client = session->client;
+  std::uint32_t highest_generation = 0;
+  for (const Session& session : sessions_) {
+    if (session.gateway == gateway && session.client != 0 &&
+        (session.generation == 0 || session.generation > highest_generation)) {
+      highest_generation = std::max(highest_generation, session.generation);
+      tag.gateway = gateway;
+      tag.client = session.client;
+    }
   }
   return tag;
 }
@@ -128,11 +164,6 @@ RecordTag SessionTable::make_fence_tag(std::uint32_t generation, std::uint64_t s
   return {.request_number = std::max(sequence, counters_.attachment_sequence),
           .watermark = generation,
           .operation = Operation::kAttachSession};
-}
-
-bool SessionTable::has_fenced_session() const {
-  return std::ranges::any_of(sessions_,
-                             [this](const Session& session) { return is_fenced(session); });
 }
 
 std::vector<NodeId> SessionTable::list_attached_gateways() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "chain/record.h"
+#include "wire/claim_details.h"
 
 namespace catena {
 
@@ -49,19 +50,23 @@ class SessionTable {
   void apply(const Record& record);
 
   // These return the tag of a record that is appended next.
-  [[nodiscard]] RecordTag make_session_tag(const WriteRequest& request) const;
+  // A session that `is_superseded` gets no new generation.
+  [[nodiscard]] RecordTag make_session_tag(const WriteRequest& request,
+                                           const ClaimDetails& details = {},
+                                           bool is_superseded = false) const;
   // Fences every session but the newest of `gateway`.
   [[nodiscard]] RecordTag make_attach_tag(NodeId gateway, std::uint64_t sequence) const;
   // Fences the sessions below `generation`, and counts the attachments through `sequence` as done.
   [[nodiscard]] RecordTag make_fence_tag(std::uint32_t generation, std::uint64_t sequence) const;
 
+  [[nodiscard]] const std::vector<Session>& get_sessions() const { return sessions_; }
   [[nodiscard]] const Session* find_session(std::uint64_t token) const;
+  [[nodiscard]] const Session* find_client(NodeId gateway, std::uint32_t client) const;
   [[nodiscard]] bool is_fenced(const Session& session) const {
     return is_fenced(session.generation);
   }
   // Returns the gateways of the sessions that are not fenced, in ascending order.
   [[nodiscard]] std::vector<NodeId> list_attached_gateways() const;
-  [[nodiscard]] bool has_fenced_session() const;
   // Returns whether the effect of the request is in this table.
   [[nodiscard]] bool has_applied(const RecordTag& tag) const;
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
@@ -70,8 +75,11 @@ class SessionTable {
   [[nodiscard]] bool is_fenced(std::uint32_t generation) const {
     return generation == 0 || generation < counters_.writer_generation;
   }
-  [[nodiscard]] const Session* find_client(NodeId gateway, std::uint32_t client) const;
-  [[nodiscard]] std::uint32_t choose_generation(NodeId gateway, const SessionClaim& claim) const;
+  [[nodiscard]] std::optional<std::uint32_t> find_claimed_generation(
+      NodeId gateway, const SessionClaim& claim, const ClaimDetails& details) const;
+  [[nodiscard]] std::uint32_t choose_generation(NodeId gateway, const SessionClaim& claim,
+                                                const ClaimDetails& details,
+                                                bool is_superseded) const;
   void apply_write(const RecordTag& tag);
   void apply_open(const RecordTag& tag);
   void apply_attach(const RecordTag& tag);

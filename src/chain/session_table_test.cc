@@ -21,17 +21,30 @@ class SessionTableTest : public testing::Test {
 
   // Returns the session's generation.
   std::uint32_t open_session(std::uint32_t gateway_number, std::uint64_t token,
-                             const SessionClaim& claim = {.client = 1}) {
+                             const SessionClaim& claim = {.client = 1},
+                             const ClaimDetails& details = {}) {
     WriteRequest request{.session_token = token,
                          .gateway = get_gateway(gateway_number),
                          .operation = Operation::kOpenSession};
     set_session_claim(request, claim);
-    apply(table_.make_session_tag(request));
+    apply(table_.make_session_tag(request, details));
     return table_.find_session(token)->generation;
   }
 
   void close_session(std::uint64_t token) {
     apply({.session_token = token, .operation = Operation::kCloseSession});
+  }
+
+  // The session has generation 1 and token 100.
+  void load_format_1_session(std::uint32_t writer_generation) {
+    struct {
+      SessionTable::Counters counters;
+      NodeId gateway = get_gateway(0);
+      std::uint32_t generation = 1;
+      std::uint64_t token = 100;
+      std::array<std::uint64_t, 5> applied_requests{};
+    } const stored{{.version = 2, .writer_generation = writer_generation}};
+    table_ = SessionTable::decode(get_object_bytes(stored)).value();
   }
 
   bool is_fenced(std::uint64_t token) { return table_.is_fenced(*table_.find_session(token)); }
@@ -151,21 +164,52 @@ TEST_F(SessionTableTest, TwoSessionsNeverShareAGeneration) {
   EXPECT_TRUE(is_fenced(200));
 }
 
-TEST_F(SessionTableTest, OnlyAnOlderClientAdoptsASessionOfFormat1) {
-  struct {
-    SessionTable::Counters counters{.version = 2, .writer_generation = 2};
-    NodeId gateway = get_gateway(0);
-    std::uint32_t generation = 1;
-    std::uint64_t token = 100;
-    std::array<std::uint64_t, 5> applied_requests{};
-  } const stored;
-  table_ = SessionTable::decode(get_object_bytes(stored)).value();
+TEST_F(SessionTableTest, AttachSelectsANewerClientThatStartedFenced) {
+  open_session(0, 100);
+  open_session(0, 200, {.client = 2}, {.is_fenced = 1});
+  ASSERT_TRUE(is_fenced(200));
+  apply(table_.make_attach_tag(get_gateway(0), 1));
+  EXPECT_FALSE(is_fenced(200));
+}
+
+TEST_F(SessionTableTest, AttachIgnoresAFencedClientThatHasReturned) {
+  const std::uint32_t generation = open_session(0, 100);
+  open_session(0, 200, {.client = 2});
+  apply(table_.make_attach_tag(get_gateway(0), 1));
+  close_session(100);
+  open_session(0, 101, {.client = 1, .generation = generation}, {.is_fenced = 1, .may_be_new = 1});
+  apply(table_.make_attach_tag(get_gateway(0), 2));
+  EXPECT_FALSE(is_fenced(200));
+}
+
+TEST_F(SessionTableTest, ClientThatMayBeTheFencedOneIsRenewedOnlyIfTheVolumeIsUnused) {
+  const SessionClaim claim{.client = 1, .renewal = Renewal::kAlways};
+  open_session(1, 200);
+  open_session(0, 100, claim, {.is_fenced = 1, .keeps_fence = 1});
+  EXPECT_TRUE(is_fenced(100));
+  close_session(200);
+  open_session(0, 101, claim, {.is_fenced = 1, .keeps_fence = 1});
+  EXPECT_FALSE(is_fenced(101));
+}
+
+TEST_F(SessionTableTest, FencedSessionOfFormat1FencesEveryOlderClient) {
+  load_format_1_session(2);
   EXPECT_TRUE(is_fenced(100));
 
   open_session(0, 200, {.client = 1});
   EXPECT_FALSE(is_fenced(200));
-  open_session(0, 300, {.client = 2, .may_adopt = 1});
-  EXPECT_TRUE(is_fenced(300));
+  for (const std::uint8_t may_be_new : {1, 0, 1, 0}) {
+    open_session(0, 300, {.client = 2, .may_adopt = 1}, {.may_be_new = may_be_new});
+    EXPECT_TRUE(is_fenced(300));
+    close_session(300);
+  }
+}
+
+TEST_F(SessionTableTest, OnlyAnOlderClientAdoptsASessionOfFormat1) {
+  load_format_1_session(1);
+  EXPECT_NE(open_session(0, 200, {.client = 1}), 1);
+  EXPECT_NE(open_session(0, 300, {.client = 2, .may_adopt = 1}, {.may_be_new = 1}), 1);
+  EXPECT_EQ(open_session(0, 400, {.client = 3, .may_adopt = 1}), 1);
   EXPECT_EQ(table_.find_session(100), nullptr);
 }
 

@@ -43,7 +43,25 @@ SessionGoal get_goal(const ClientSession& session) {
   if (session.record.state() != ClientRecord::ATTACHED) {
     return SessionGoal::kClosed;
   }
-  return session.connection_count == 0 ? SessionGoal::kUnchanged : SessionGoal::kOpen;
+  // Also without a connection, because the session keeps the volume attached.
+  return SessionGoal::kOpen;
+}
+
+bool is_interrupted(const ClientSession& session) {
+  return session.record.state() == ClientRecord::ATTACHED && session.connection_count == 0;
+}
+
+bool is_connected_writer(const ClientSession& session) {
+  return session.connection_count > 0 && session.record.has_written();
+}
+
+// Orders sessions by the right to write. One without a generation is about to get the highest.
+std::uint32_t get_rank(const ClientSession* session) {
+  const ClientRecord& record = session->record;
+  if (record.is_fenced()) {
+    return 0;
+  }
+  return record.generation() == 0 ? UINT32_MAX : record.generation();
 }
 
 }  // namespace
@@ -51,13 +69,31 @@ SessionGoal get_goal(const ClientSession& session) {
 ClientSession::ClientSession(GatewayContext& context, const proto::Volume& volume,
                              RequestWindow::Handler& handler, ClientRecord initial_record)
     : record(std::move(initial_record)),
-      write_window(context, volume, handler,
-                   {.client = record.id(),
-                    .generation = record.generation(),
-                    .may_adopt = record.identity().may_predate_gateway() ? 1U : 0U}),
+      write_window(context, volume, handler, record),
       process_timer(context.loop) {}
 
-bool ClientTable::is_bound(const ClientIdentity& identity) const {
+// A client that an earlier gateway process could not identify stays anonymous while its session may
+// be the client's.
+ClientIdentity ClientTable::resolve_identity(ClientIdentity identity) const {
+  const auto session = std::ranges::find_if(sessions_, [&](const ClientSession& candidate) {
+    const ClientIdentity& owner = candidate.record.identity();
+    return !identity.anonymous_program().empty() && is_anonymous(owner) &&
+           candidate.record.state() == ClientRecord::ATTACHED &&
+           owner.program().ends_with(identity.anonymous_program()) &&
+           owner.tenant() == identity.tenant() && is_pinned(owner) == is_pinned(identity);
+  });
+  if (session != sessions_.end() &&
+      std::ranges::none_of(sessions_, [&](const ClientSession& candidate) {
+        return is_session_of(candidate, identity);
+      })) {
+    identity.set_program(session->record.identity().program());
+    identity.clear_process();
+  }
+  return identity;
+}
+
+bool ClientTable::is_bound(const ClientIdentity& peer) const {
+  const ClientIdentity identity = resolve_identity(peer);
   return std::ranges::any_of(sessions_, [&](const ClientSession& session) {
     return is_session_of(session, identity) &&
            (is_pinned(identity) || ((may_reconnect(session) || is_released(session)) &&
@@ -67,9 +103,15 @@ bool ClientTable::is_bound(const ClientIdentity& identity) const {
 
 // QEMU rejects a read-only export for a disk that it has opened for writing, and reconnects
 // forever. Such a client is told that the volume is writable, and its writes fail.
-proto::VolumeSpec ClientTable::describe_volume(const ClientIdentity& identity) const {
+proto::VolumeSpec ClientTable::describe_volume(const ClientIdentity& peer) const {
+  const ClientIdentity identity = resolve_identity(peer);
   proto::VolumeSpec spec = volume_.spec();
-  if (is_pinned(identity) || std::ranges::any_of(sessions_, [&](const ClientSession& session) {
+  // Version 0.1.0 recorded neither clients nor the use of names.
+  const bool may_be_unrecorded = spec.name_history().first_use_time() == 0 &&
+                                 identity.start_time() != 0 &&
+                                 identity.start_time() < context_.client_store.get_start_time();
+  if (is_pinned(identity) || may_be_unrecorded ||
+      std::ranges::any_of(sessions_, [&](const ClientSession& session) {
         return is_session_of(session, identity) && !session.record.volume().is_read_only() &&
                may_reconnect(session);
       })) {
@@ -82,55 +124,105 @@ void ClientTable::restore_session(const ClientRecord& record) {
   count_probe("gateway.session_restored");
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, record);
   session.is_interrupted = session.was_interrupted = record.state() == ClientRecord::ATTACHED;
+  if (!session.record.has_has_written()) {
+    session.record.set_has_written(session.is_interrupted && is_anonymous(record.identity()));
+  }
   watch_process(session, 0ns);
 }
 
-ClientSession& ClientTable::add_connection(const ClientIdentity& identity) {
-  ClientSession* session = find_resumable_session(identity);
-  if (session == nullptr) {
-    session = &add_session(identity);
+ClientSession& ClientTable::add_connection(const ClientIdentity& peer) {
+  const ClientIdentity identity = resolve_identity(peer);
+  ClientSession* session = nullptr;
+  if (is_anonymous(identity)) {
+    session = &connect_anonymous_client(identity);
+  } else if (const auto own = select_sessions(identity, [](const ClientSession&) { return true; });
+             !own.empty()) {
+    session = &resume_session(*own.front(), identity);
   } else {
-    resume_session(*session, identity);
+    session = &add_session(identity);
   }
   ++session->connection_count;
+  session->has_succeeded = false;
   return *session;
 }
 
-// An anonymous client has one connection, so a further connection is another client. If several
-// such clients are disconnected, nothing tells which of them has returned, and only the session
-// with the lowest generation is safe to give it.
-ClientSession* ClientTable::find_resumable_session(const ClientIdentity& identity) {
-  ClientSession* lowest = nullptr;
-  ClientSession* released = nullptr;
-  bool has_connected_session = false;
+std::vector<ClientSession*> ClientTable::select_sessions(const ClientIdentity& identity,
+                                                         bool (*predicate)(const ClientSession&)) {
+  std::vector<ClientSession*> selected;
   for (ClientSession& session : sessions_) {
-    if (!is_session_of(session, identity)) {
-      continue;
-    }
-    if (!is_anonymous(identity)) {
-      return &session;
-    }
-    if (is_released(session) || session.connection_count > 0) {
-      released = is_released(session) ? &session : released;
-      has_connected_session |= session.connection_count > 0;
-      continue;
-    }
-    ClientSession* other = &session;
-    if (lowest == nullptr || session.record.generation() < lowest->record.generation()) {
-      std::swap(lowest, other);
-    }
-    if (other != nullptr) {
-      count_probe("gateway.ambiguous_session_ended");
-      end_session(*other, Departure::kSocketClosed);
+    if (is_session_of(session, identity) && predicate(session)) {
+      selected.push_back(&session);
     }
   }
-  return lowest != nullptr || has_connected_session ? lowest : released;
+  std::ranges::stable_sort(selected, {}, get_rank);
+  return selected;
 }
 
-ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
+// An anonymous client has one connection, and nothing tells whose a new one is. It therefore gets
+// the lowest rank of the clients that it may belong to.
+ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& identity) {
+  if (const auto interrupted = select_sessions(identity, is_interrupted); !interrupted.empty()) {
+    ClientSession* lowest = interrupted.front();
+    // `volume attach` raises a generation without the gateway's knowledge.
+    if (interrupted.size() > 1 && !lowest->record.is_fenced() &&
+        lowest->record.known_attachment_sequence() < volume_.spec().attachment_sequence()) {
+      lowest = &add_session(identity, lowest->record.generation(), true);
+      lowest->is_interrupted = true;
+    }
+    for (ClientSession* other : interrupted) {
+      if (other != lowest) {
+        count_probe("gateway.ambiguous_session_ended");
+        lowest->record.set_has_written(lowest->record.has_written() || other->record.has_written());
+        end_session(*other, Departure::kSocketClosed);
+      }
+    }
+    save_session(*lowest);
+    return resume_session(*lowest, identity);
+  }
+  const auto writers = select_sessions(identity, is_connected_writer);
+  if (const auto released = select_sessions(identity, is_released);
+      !released.empty() && (writers.empty() || (released.front()->record.has_written() &&
+                                                released.front()->record.is_fenced()))) {
+    const auto fenced = std::ranges::find_if(
+        released, [](const ClientSession* session) { return session->record.has_written(); });
+    return resume_session(**(fenced == released.end() ? released.begin() : fenced), identity);
+  }
+  if (writers.empty()) {
+    return add_session(identity);
+  }
+  // This may be the client whose place a connected writer has taken.
+  const ClientRecord& predecessor = writers.front()->record;
+  if (std::ranges::any_of(writers, [](const ClientSession* writer) {
+        return writer->may_have_other_owner && writer->has_succeeded;
+      })) {
+    return add_session(identity, predecessor.generation(), true);
+  }
+  // Or a connected one that has lost its connection without the gateway's knowledge.
+  ClientSession& session = add_session(identity, predecessor.generation(), predecessor.is_fenced());
+  session.write_window.request_renewal(Renewal::kIfUnfenced, get_connect_time(identity),
+                                       predecessor.id());
+  return session;
+}
+
+TimePoint ClientTable::get_connect_time(const ClientIdentity& identity) const {
+  const TimePoint now = context_.loop.get_time();
+  return identity.accept_time_ns() == 0
+             ? now
+             : std::min(now, TimePoint(Duration(identity.accept_time_ns())));
+}
+
+void ClientTable::set_known_history(ClientRecord& record) const {
+  record.set_known_session_version(
+      std::max({known_session_version_, last_generation_, volume_.spec().fence().generation()}));
+  record.set_known_attachment_sequence(volume_.spec().attachment_sequence());
+}
+
+ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uint32_t generation,
+                                        bool is_fenced) {
   ClientRecord record;
   *record.mutable_volume() = describe_volume(identity);
   *record.mutable_identity() = identity;
+  record.mutable_identity()->clear_accept_time_ns();
   // The id follows from the identity, so the chain recognizes a client whose record was lost.
   record.set_id(compute_crc32c(to_bytes(identity.program())));
   while (record.id() == 0 || std::ranges::any_of(sessions_, [&](const ClientSession& session) {
@@ -138,27 +230,25 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity) {
          })) {
     record.set_id(record.id() + 1);
   }
-  // This may be a connected anonymous client that has lost its connection without the gateway's
-  // knowledge. It must not escape its fence that way.
-  const auto predecessor = std::ranges::find_if(sessions_, [&](const ClientSession& session) {
-    return is_session_of(session, identity) && !is_released(session);
-  });
-  const bool has_predecessor = predecessor != sessions_.end();
-  record.set_generation(has_predecessor ? predecessor->record.generation() : 0);
+  record.set_generation(generation);
+  record.set_is_fenced(is_fenced);
+  record.set_has_written(false);
+  set_known_history(record);
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, std::move(record));
-  if (has_predecessor) {
-    session.write_window.request_renewal(Renewal::kIfUnfenced);
-  }
+  session.write_window.mark_new(get_connect_time(identity));
   save_session(session);
   return session;
 }
 
-void ClientTable::resume_session(ClientSession& session, const ClientIdentity& identity) {
+ClientSession& ClientTable::resume_session(ClientSession& session, const ClientIdentity& identity) {
   ClientRecord& record = session.record;
   const std::string previous = record.SerializeAsString();
-  if (is_released(session) && !is_pinned(identity)) {
-    session.write_window.request_renewal(is_anonymous(identity) ? Renewal::kAlways
-                                                                : Renewal::kIfUnused);
+  if (is_released(session) && (is_anonymous(identity) || !is_pinned(identity))) {
+    session.write_window.request_renewal(
+        is_anonymous(identity) ? Renewal::kAlways : Renewal::kIfUnused, get_connect_time(identity));
+    set_known_history(record);
+    session.has_inherited_fence = record.has_written();
+    session.may_have_other_owner = record.has_written() && record.is_fenced();
   }
   const bool was_read_only = record.volume().is_read_only();
   const bool is_only_connection = session.connection_count == 0;
@@ -173,11 +263,39 @@ void ClientTable::resume_session(ClientSession& session, const ClientIdentity& i
   }
   record.set_state(ClientRecord::ATTACHED);
   if (std::exchange(session.is_interrupted, false) && is_anonymous(identity)) {
-    session.is_unconfirmed = true;
+    session.is_unconfirmed = session.may_have_other_owner = true;
   }
   session.process_timer.cancel();
   if (record.SerializeAsString() != previous) {
     save_session(session);
+  }
+  return session;
+}
+
+void ClientTable::handle_write_submitted(ClientSession& session) {
+  if (!session.record.has_written() && is_anonymous(session.record.identity())) {
+    session.record.set_has_written(true);
+    save_session(session);
+  }
+}
+
+// The writer now stands for every client of its identity that another session only waited for.
+void ClientTable::handle_write_succeeded(ClientSession& session) {
+  if (std::exchange(session.has_succeeded, true) || !is_anonymous(session.record.identity())) {
+    return;
+  }
+  session.is_unconfirmed = session.has_inherited_fence = false;
+  for (ClientSession& other : sessions_) {
+    if (&other == &session || !is_session_of(other, session.record.identity()) ||
+        !(other.is_unconfirmed || other.has_inherited_fence ||
+          (is_released(other) && other.record.has_written()))) {
+      continue;
+    }
+    session.may_have_other_owner = true;
+    other.is_unconfirmed = other.has_inherited_fence = false;
+    if (other.connection_count == 0) {
+      end_session(other, Departure::kDisconnected);
+    }
   }
 }
 
@@ -195,20 +313,24 @@ void ClientTable::remove_connection(ClientSession& session, Departure departure)
   watch_process(session, kProcessCheckInterval);
 }
 
-// Without NBD_CMD_DISC the client may still run. An anonymous one then needs a record only to bind
-// its plain name, and one record does that for all clients of its identity.
+// Without NBD_CMD_DISC the client may still run. An anonymous one then needs a record to keep its
+// fence, if it has one, and to bind its plain name, which one record does for its whole identity.
 void ClientTable::end_session(ClientSession& session, Departure departure) {
   ClientRecord& record = session.record;
   bool may_return = departure != Departure::kDisconnected || record.was_released();
-  if (may_return && is_anonymous(record.identity())) {
-    may_return = !is_pinned(record.identity()) &&
-                 std::ranges::none_of(sessions_, [&](const ClientSession& other) {
-                   return &other != &session && other.record.was_released() &&
-                          is_session_of(other, record.identity());
-                 });
-    record.set_was_released(may_return);
+  if (is_anonymous(record.identity())) {
+    record.set_was_released(may_return && !is_pinned(record.identity()) &&
+                            std::ranges::none_of(sessions_, [&](const ClientSession& other) {
+                              return &other != &session && other.record.was_released() &&
+                                     is_session_of(other, record.identity());
+                            }));
+    if (departure == Departure::kDisconnected && !session.has_inherited_fence) {
+      record.set_has_written(false);
+    }
+    may_return = record.was_released() || record.has_written();
   }
   session.is_interrupted = session.is_unconfirmed = false;
+  session.has_inherited_fence = session.may_have_other_owner = false;
   set_state(session, may_return ? ClientRecord::RELEASED : ClientRecord::ENDED);
 }
 
@@ -241,15 +363,38 @@ void ClientTable::watch_process(ClientSession& session, Duration delay) {
   });
 }
 
+void ClientTable::update_record(ClientSession& session) {
+  ClientRecord& record = session.record;
+  const WriteWindow& window = session.write_window;
+  if (record.generation() != window.get_generation() || record.is_fenced() != window.is_fenced()) {
+    record.set_generation(window.get_generation());
+    record.set_is_fenced(window.is_fenced());
+    save_session(session);
+  }
+  if (is_released(session) && record.has_written() &&
+      (volume_.is_deleted() || (window.is_closed() && !window.is_fenced()))) {
+    end_session(session, Departure::kDisconnected);
+  }
+}
+
+// The head relies on the sessions of one gateway being opened in the order of their clients.
 void ClientTable::update_sessions() {
+  bool has_unopened_predecessor = false;
   for (ClientSession& session : sessions_) {
-    if (session.record.generation() != session.write_window.get_generation()) {
-      session.record.set_generation(session.write_window.get_generation());
-      save_session(session);
+    update_record(session);
+    WriteWindow& window = session.write_window;
+    const SessionGoal goal = get_goal(session);
+    if (window.was_opened()) {
+      last_generation_ = std::max(last_generation_, window.get_generation());
+    } else if (session.record.known_session_version() < last_generation_) {
+      session.record.set_known_session_version(last_generation_);
     }
-    if (!volume_.is_deleted() && session.is_saved()) {
-      session.write_window.update_session(get_goal(session));
+    if (!volume_.is_deleted() && session.is_saved() &&
+        (window.was_opened() || !has_unopened_predecessor)) {
+      window.update_session(goal);
     }
+    has_unopened_predecessor |=
+        !window.was_opened() && (goal == SessionGoal::kOpen || window.is_opening());
     if (is_removable(session) && !removal_timer_.is_running()) {
       removal_timer_.start(0ns, [this] { remove_sessions(); });
     }

@@ -33,6 +33,11 @@ struct ClientSession {
   // Set while an anonymous connection has resumed the session and has not written. It may belong to
   // another program than the one that is expected, so its disconnect does not end the session.
   bool is_unconfirmed = false;
+  // The same for a fence that the session had when its client closed the socket.
+  bool has_inherited_fence = false;
+  // An anonymous connection has taken the place of a client that may still return.
+  bool may_have_other_owner = false;
+  bool has_succeeded = false;  // A write has, since the last connection started.
   Timer process_timer;
   Lifetime lifetime;
 };
@@ -58,16 +63,28 @@ class ClientTable {
   // Returns the volume as `identity` must see it when it connects.
   [[nodiscard]] proto::VolumeSpec describe_volume(const proto::ClientIdentity& identity) const;
 
+  // `version` is that of the chain's session table, as the config leader has last reported it.
+  void set_known_session_version(std::uint32_t version) { known_session_version_ = version; }
   void restore_session(const proto::ClientRecord& record);
   ClientSession& add_connection(const proto::ClientIdentity& identity);
   void remove_connection(ClientSession& session, Departure departure);
+  void handle_write_submitted(ClientSession& session);
+  void handle_write_succeeded(ClientSession& session);
   // Opens and closes the sessions in the chain, as their states require.
   void update_sessions();
 
  private:
-  ClientSession* find_resumable_session(const proto::ClientIdentity& identity);
-  ClientSession& add_session(const proto::ClientIdentity& identity);
-  void resume_session(ClientSession& session, const proto::ClientIdentity& identity);
+  [[nodiscard]] proto::ClientIdentity resolve_identity(proto::ClientIdentity identity) const;
+  // Returns the sessions of `identity` that `predicate` selects, the lowest generation first.
+  std::vector<ClientSession*> select_sessions(const proto::ClientIdentity& identity,
+                                              bool (*predicate)(const ClientSession&));
+  ClientSession& connect_anonymous_client(const proto::ClientIdentity& identity);
+  ClientSession& add_session(const proto::ClientIdentity& identity, std::uint32_t generation = 0,
+                             bool is_fenced = false);
+  ClientSession& resume_session(ClientSession& session, const proto::ClientIdentity& identity);
+  void set_known_history(proto::ClientRecord& record) const;
+  [[nodiscard]] TimePoint get_connect_time(const proto::ClientIdentity& identity) const;
+  void update_record(ClientSession& session);
   void end_session(ClientSession& session, Departure departure);
   void set_state(ClientSession& session, proto::ClientRecord::State state);
   void save_session(ClientSession& session);
@@ -79,6 +96,8 @@ class ClientTable {
   const proto::Volume& volume_;
   RequestWindow::Handler& handler_;
   std::list<ClientSession> sessions_;
+  std::uint32_t known_session_version_ = 0;
+  std::uint32_t last_generation_ = 0;  // The highest of the sessions that this table has opened.
   Timer removal_timer_;
 };
 

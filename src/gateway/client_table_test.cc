@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/gateway_fixture.h"
+#include "wire/claim_details.h"
 
 namespace catena {
 namespace {
@@ -16,6 +17,16 @@ class ClientTableTest : public GatewayFixture {
     reply_to(take_write(), ReplyStatus::kOk, generation);
     run_for(1ms);
     return attachment;
+  }
+
+  void complete_write(Attachment& attachment) {
+    write_blocks(attachment, 1);
+    run_for(2ms);  // The first write of an anonymous client is saved.
+    reply_to(take_write());
+  }
+
+  static ClaimDetails get_details(SentWrite open) {
+    return open.payload.take_value<ClaimDetails>().value();
   }
 
   void use_anonymous_identity() {
@@ -78,11 +89,62 @@ TEST_F(ClientTableTest, InterruptedClientKeepsItsVolumeWhenTheNameIsReused) {
 TEST_F(ClientTableTest, SecondAnonymousConnectionIsAnotherClientUnlessTheFirstIsFenced) {
   use_anonymous_identity();
   const auto first = attach_with_generation(5);
+  complete_write(*first);
   const auto second = attach_volume();
   const SessionClaim claim = get_session_claim(take_write());
   EXPECT_THAT(client_store_.records, SizeIs(2));
   EXPECT_EQ(claim.generation, 5);
   EXPECT_EQ(claim.renewal, Renewal::kIfUnfenced);
+}
+
+TEST_F(ClientTableTest, SessionsAreOpenedInTheOrderOfTheirClientsAndStateTheirAge) {
+  const auto first = attach_volume();
+  const SentWrite first_open = take_write();
+  identity_ = make_identity("second");
+  const auto second = attach_volume();
+  run_for(100ms);
+  EXPECT_THAT(take_writes(), IsEmpty());
+  reply_to(first_open, ReplyStatus::kOk, 5);
+  EXPECT_GE(Duration(get_details(take_write()).connection_age_ns), 100ms);
+}
+
+TEST_F(ClientTableTest, ClientThatLeavesBeforeItsSessionIsRequestedSendsNothing) {
+  const auto first = attach_volume();
+  const SentWrite first_open = take_write();
+  identity_ = make_identity("second");
+  attach_volume()->close([] {});
+  run_for(1ms);
+  reply_to(first_open, ReplyStatus::kOk, 5);
+  run_for(10ms);
+  EXPECT_THAT(take_writes(), IsEmpty());
+  EXPECT_THAT(client_store_.records, SizeIs(1));
+}
+
+TEST_F(ClientTableTest, AnonymousClientIsFencedWhileAWriterHasTheSessionThatMayBeItsOwn) {
+  use_anonymous_identity();
+  attach_with_generation(5).reset();
+  const auto successor = attach_volume();
+  complete_write(*successor);
+  const auto returned = attach_volume();
+  const SentWrite open = take_write();
+  EXPECT_EQ(get_session_claim(open).renewal, Renewal::kNever);
+  EXPECT_EQ(get_details(open).is_fenced, 1);
+}
+
+TEST_F(ClientTableTest, AnonymousWriterKeepsItsFenceAfterItsSocketIsClosed) {
+  use_anonymous_identity();
+  auto attachment = attach_with_generation(5);
+  complete_write(*attachment);
+  attachment->mark_socket_closed();
+  attachment.reset();
+  run_for(2ms);
+  reply_to(take_write(), ReplyStatus::kOk, 5 | kWasFencedFlag);
+  run_for(2ms);
+
+  attachment = attach_volume();
+  const ClaimDetails details = get_details(take_write());
+  EXPECT_EQ(details.is_fenced, 1);
+  EXPECT_EQ(details.keeps_fence, 1);
 }
 
 TEST_F(ClientTableTest, AmbiguousAnonymousClientGetsTheLowerGeneration) {
@@ -109,8 +171,7 @@ TEST_F(ClientTableTest, AnonymousReaderDoesNotEndAnInterruptedSession) {
   EXPECT_THAT(take_writes(), IsEmpty());
 
   const auto writer = attach_volume();
-  write_blocks(*writer, 1);
-  reply_to(take_write());
+  complete_write(*writer);
   writer->close([] {});
   run_for(1ms);
   EXPECT_EQ(take_write().operation, Operation::kCloseSession);

@@ -163,7 +163,8 @@ class GatewayFixture : public testing::Test {
 
   std::unique_ptr<Attachment> attach_with_session() {
     auto attachment = attach_volume();
-    reply_to(take_write());
+    reply_to(take_write(), ReplyStatus::kOk, 1);
+    run_for(1ms);  // The generation is saved.
     return attachment;
   }
 

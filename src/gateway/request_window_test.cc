@@ -35,6 +35,20 @@ TEST_F(RequestWindowTest, TailAcknowledgesOnlyWhileItIsConnected) {
   EXPECT_EQ(take_write().reply_server, kHead);
 }
 
+TEST_F(RequestWindowTest, WriteWaitsForAnOverlappingOneOfAnotherConnection) {
+  const auto sibling = attach_volume();
+  write_blocks(*sibling, 1);
+  reply_to(take_write());
+  write_blocks(*attachment_, 1);
+  const SentWrite original = take_write();
+
+  sibling->write(kBlockSize, make_data(kBlockSize), record_result());
+  write_blocks(*sibling, 1);
+  EXPECT_EQ(take_write().offset, kBlockSize);
+  reply_to(original);
+  EXPECT_EQ(take_write().offset, 0);
+}
+
 TEST_F(RequestWindowTest, LateAnswerRestoresThePreferredRoute) {
   write_blocks(*attachment_, 2);
   const auto slow_writes = take_writes();

@@ -27,6 +27,7 @@ VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
       read_window_(context, record_, *this),
       clients_(context, record_, *this),
       rate_timer_(context.loop) {
+  clients_.set_known_session_version(record.session_version());
   set_member_addresses();
   rate_limiter_.set_limits(get_spec(), detach_time_);
 }
@@ -56,6 +57,9 @@ void VolumeClient::update_record(const proto::Volume& record) {
     handle_deletion();
     return;
   }
+  if (record.has_session_version()) {
+    clients_.set_known_session_version(record.session_version());
+  }
   if (std::pair(record.epoch(), record.revision()) <=
       std::pair(record_.epoch(), record_.revision())) {
     return;
@@ -66,6 +70,9 @@ void VolumeClient::update_record(const proto::Volume& record) {
     *record_.mutable_spec() = previous.spec();
     record_.set_revision(previous.revision());
   }
+  // A size from a ClientRecord has no revision, and may be newer than a config follower's.
+  record_.mutable_spec()->set_size_bytes(
+      std::max(get_spec().size_bytes(), previous.spec().size_bytes()));
   set_member_addresses();
   if (get_spec().SerializeAsString() != previous.spec().SerializeAsString()) {
     handle_spec_change();
@@ -222,6 +229,9 @@ void VolumeClient::submit_request(GuestRequest request) {
   request.arrival_time = context_.loop.get_time();
   request.transfer_size = get_transfer_size(request.kind, request.remaining_range);
   ClientSession& session = request.attachment->get_session();
+  if (request.is_write() && status == IoStatus::kOk) {
+    clients_.handle_write_submitted(session);
+  }
   GuestRequestList& reads = session.is_saved() ? waiting_reads_ : session.held_reads;
   GuestRequestList& waiting = request.is_write() ? session.waiting_writes : reads;
   const auto position = waiting.insert(waiting.end(), std::move(request));
@@ -316,7 +326,7 @@ void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
     request.result.status = status;
   }
   if (status == IoStatus::kOk && request.is_write() && request.attachment != nullptr) {
-    request.attachment->get_session().is_unconfirmed = false;
+    clients_.handle_write_succeeded(request.attachment->get_session());
   }
   if (++request.finished_fragment_count == request.fragment_count &&
       !request.has_remaining_range()) {

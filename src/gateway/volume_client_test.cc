@@ -82,7 +82,8 @@ TEST_F(VolumeClientTest, HoldsWritesButNotReadsUntilTheSessionIsOpen) {
   reply_to(first);
   EXPECT_THAT(take_writes(), IsEmpty());
 
-  reply_to(second);
+  reply_to(second, ReplyStatus::kOk, 6);
+  run_for(1ms);  // The generation is saved.
   const SentWrite write = take_write();
   EXPECT_EQ(write.session_token, second.session_token);
   EXPECT_EQ(write.request_number, 1);

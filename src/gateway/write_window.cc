@@ -11,14 +11,14 @@ namespace {
 constexpr std::uint64_t kSessionRequestNumber = 0;
 
 // Returns nullopt if the write must be sent again.
-std::optional<IoStatus> get_final_status(ReplyStatus status) {
-  switch (status) {
+std::optional<IoStatus> get_final_status(const WriteReply& reply) {
+  switch (reply.status) {
     case ReplyStatus::kOk:
       return IoStatus::kOk;
     case ReplyStatus::kNoSpace:
       return IoStatus::kNoSpace;
     case ReplyStatus::kFenced:
-      return IoStatus::kFenced;
+      return reply.session_version == kReadOnlyVolume ? IoStatus::kReadOnly : IoStatus::kFenced;
     case ReplyStatus::kDamaged:
       return IoStatus::kDamaged;
     default:
@@ -28,8 +28,34 @@ std::optional<IoStatus> get_final_status(ReplyStatus status) {
 
 }  // namespace
 
+WriteWindow::WriteWindow(GatewayContext& context, const proto::Volume& volume, Handler& handler,
+                         const proto::ClientRecord& record)
+    : RequestWindow(context, volume, handler),
+      record_(record),
+      claim_{.client = record.id(), .generation = record.generation()},
+      is_fenced_(record.is_fenced()) {
+  // The ClientStore was created when the gateway stopped using sessions of format 1.
+  const proto::ClientIdentity& identity = record.identity();
+  if (identity.may_predate_gateway() &&
+      identity.start_time() <= context.client_store.get_start_time()) {
+    claim_.may_adopt = 1;
+  }
+}
+
+void WriteWindow::mark_new(TimePoint connect_time) {
+  session_state_ = SessionState::kClosed;
+  connect_time_ = connect_time;
+}
+
+void WriteWindow::request_renewal(Renewal renewal, TimePoint connect_time,
+                                  std::uint32_t predecessor_client) {
+  requested_renewal_ = renewal;
+  connect_time_ = connect_time;
+  predecessor_client_ = predecessor_client;
+}
+
 void WriteWindow::update_session(SessionGoal goal) {
-  if (!is_empty() || goal == SessionGoal::kUnchanged) {
+  if (!is_empty()) {
     return;
   }
   const bool is_open = session_state_ == SessionState::kOpen;
@@ -44,6 +70,17 @@ void WriteWindow::update_session(SessionGoal goal) {
   } else if (session_state_ == SessionState::kUnknown) {
     open_session();  // Closing requires a token.
   }
+}
+
+ClaimDetails WriteWindow::make_claim_details() const {
+  return {.connection_age_ns = connect_time_ ? (context_.loop.get_time() - *connect_time_).count()
+                                             : ClaimDetails::kUnknownAge,
+          .known_attachment_sequence = record_.known_attachment_sequence(),
+          .known_session_version = record_.known_session_version(),
+          .predecessor_client = claim_.renewal == Renewal::kIfUnfenced ? predecessor_client_ : 0,
+          .is_fenced = static_cast<std::uint8_t>(is_fenced_),
+          .keeps_fence = static_cast<std::uint8_t>(record_.has_written()),
+          .may_be_new = static_cast<std::uint8_t>(record_.identity().start_time() == 0)};
 }
 
 void WriteWindow::open_session() {
@@ -70,8 +107,26 @@ bool WriteWindow::can_admit(const GuestRequest& request) const {
     return false;
   }
   const std::uint64_t watermark = get_watermark();
+  // A client that has resent a write on another connection does not wait for the original.
+  if ((request.attachment != last_attachment_ || watermark < attachment_change_number_) &&
+      std::ranges::any_of(entries_, [&](const auto& item) {
+        const std::optional<Fragment>& fragment = item.second.fragment;
+        return fragment && fragment->range.begin < request.remaining_range.end &&
+               request.remaining_range.begin < fragment->range.end &&
+               fragment->request->attachment != request.attachment;
+      })) {
+    return false;
+  }
   return watermark >= drain_number_ && last_number_ - watermark < kRequestWindow &&
          has_byte_capacity(request);
+}
+
+void WriteWindow::add_fragment(Fragment fragment, TimePoint now) {
+  if (std::exchange(last_attachment_, fragment.request->attachment) !=
+      fragment.request->attachment) {
+    attachment_change_number_ = last_number_;
+  }
+  add_entry(++last_number_, std::move(fragment), now);
 }
 
 // The preferred route enters at the head and returns from the tail. Each other route enters at and
@@ -115,7 +170,13 @@ void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
                        .session_version = session_version_};
   if (request.operation == Operation::kOpenSession) {
     set_session_claim(request, claim_);
-  } else if (entry.fragment && fragment.request->kind == RequestKind::kWrite) {
+    const ClaimDetails details = make_claim_details();
+    context_.transport.send(entry.route.server, Lane::kData, MessageType::kWriteRequest,
+                            get_object_bytes(request),
+                            Buffer::copy_from(get_object_bytes(details)));
+    return;
+  }
+  if (entry.fragment && fragment.request->kind == RequestKind::kWrite) {
     request.session_version = kAllocatingWrite;
   }
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kWriteRequest,
@@ -147,7 +208,7 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     open_session();
     return;
   }
-  const std::optional<IoStatus> status = get_final_status(reply.status);
+  const std::optional<IoStatus> status = get_final_status(reply);
   if (!status) {
     refuse_entry(entry, std::chrono::milliseconds(reply.retry_after_ms));
     return;
@@ -156,6 +217,12 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     // Another copy of the failed write may still be in transit. Later writes must carry a watermark
     // that rejects it, or it could overwrite them.
     drain_number_ = std::max(drain_number_, reply.request_number);
+  }
+  if (*status == IoStatus::kFenced) {
+    is_fenced_ = true;
+    fenced_number_ = last_number_;
+  } else if (*status == IoStatus::kOk && reply.request_number > fenced_number_) {
+    is_fenced_ = false;  // After `volume attach`.
   }
   finish_entry(position, *status, reply.contention);
 }
@@ -169,9 +236,12 @@ void WriteWindow::handle_session_reply(EntryMap::iterator position, const WriteR
     position->second.send_count = 0;
     transmit_entry(*position, context_.loop.get_time());
   } else if (reply.status == ReplyStatus::kOk) {
-    if (reply.session_version != 0) {
-      claim_.generation = static_cast<std::uint32_t>(reply.session_version);
+    const auto generation = static_cast<std::uint32_t>(reply.session_version);
+    claim_.generation = generation == 0 ? claim_.generation : generation;
+    if (is_opening || reply.session_version != 0) {
+      is_fenced_ = generation == 0 || (reply.session_version & kWasFencedFlag) != 0;
     }
+    was_opened_ = true;
     claim_.renewal = Renewal::kNever;
     session_state_ = is_opening ? SessionState::kOpen : SessionState::kClosed;
     finish_entry(position, IoStatus::kOk);

@@ -2,19 +2,17 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <linux/inet_diag.h>
-#include <linux/netlink.h>
-#include <linux/sock_diag.h>
-#include <netinet/in.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
 #include <filesystem>
 #include <vector>
 
+#include "base/assign_or_return.h"
 #include "base/file.h"
+#include "gateway_process/hidden_process.h"
 #include "io/socket.h"
+#include "io/socket_diagnostics.h"
 
 namespace catena {
 namespace {
@@ -30,10 +28,15 @@ struct ProcessStatus {
   std::string command;
 };
 
-// Fails with kNotFound if the process has exited.
+// Fails with kNotFound if the process has exited or is hidden.
 Result<ProcessStatus> read_process_status(pid_t id) {
-  const Result<std::string> text = read_file(fmt::format("/proc/{}/stat", id));
+  const std::string path = fmt::format("/proc/{}/stat", id);
+  const Result<std::string> text = read_file(path);
   if (!text) {
+    // Unlike the read, this needs no file descriptor.
+    if (::access(path.c_str(), R_OK) != 0 && !is_resource_error(errno)) {
+      return make_error(ErrorCode::kNotFound, "process {} has exited or is hidden", id);
+    }
     return std::unexpected(text.error());
   }
   const std::size_t begin = text->find('(');
@@ -50,10 +53,20 @@ Result<ProcessStatus> read_process_status(pid_t id) {
   return status;
 }
 
-std::string format_process(const ProcessStatus& status) {
+const std::string& get_boot_id() {
   static const std::string boot_id =
       read_file("/proc/sys/kernel/random/boot_id").value_or("").substr(0, 13);
-  return fmt::format("{} {} {}", status.id, status.start_time, boot_id);
+  return boot_id;
+}
+
+std::uint64_t get_gateway_start_time() {
+  static const std::uint64_t start_time =
+      read_process_status(::getpid()).value_or(ProcessStatus{}).start_time;
+  return start_time;
+}
+
+std::string format_process(const ProcessStatus& status) {
+  return fmt::format("{} {} {}", status.id, status.start_time, get_boot_id());
 }
 
 // Returns Unix time in seconds. It rounds up, because the kernel has rounded down to a tick.
@@ -74,96 +87,82 @@ proto::ClientIdentity make_anonymous_identity(std::string name) {
   return identity;
 }
 
-proto::ClientIdentity make_local_identity(std::optional<pid_t> id, uid_t user) {
-  const Result<ProcessStatus> process = read_process_status(id.value_or(0));
+Result<proto::ClientIdentity> make_hidden_identity(const FileDescriptor& socket, uid_t user) {
+  proto::ClientIdentity identity = make_anonymous_identity(fmt::format("user {}", user));
+  CATENA_ASSIGN_OR_RETURN(const auto process, identify_hidden_process(socket, get_boot_id()));
+  if (process) {
+    identity.set_anonymous_program(identity.program());
+    identity.set_program(*process);
+    identity.set_process(*process);
+  }
+  return identity;
+}
+
+// Returns nullopt if the process has exited or is hidden.
+Result<std::optional<ProcessStatus>> find_process(pid_t id) {
+  Result<ProcessStatus> status = read_process_status(id);
+  if (!status && status.error().code == ErrorCode::kNotFound) {
+    return std::nullopt;
+  }
+  return status;
+}
+
+Result<proto::ClientIdentity> make_local_identity(const FileDescriptor& socket, pid_t id,
+                                                  uid_t user) {
+  CATENA_ASSIGN_OR_RETURN(const auto process, find_process(id));
   if (!process) {
-    return make_anonymous_identity(fmt::format("user {}", user));
+    return make_hidden_identity(socket, user);
   }
   // The jobs of fio, for example, are forked processes that write one volume together.
   ProcessStatus program = *process;
   while ((program.flags & kForkedWithoutExec) != 0) {
-    const Result<ProcessStatus> parent = read_process_status(program.parent_id);
+    CATENA_ASSIGN_OR_RETURN(const auto parent, find_process(program.parent_id));
     if (!parent || parent->command != program.command) {
       break;
     }
     program = *parent;
   }
-  static const ProcessStatus gateway = read_process_status(::getpid()).value_or(ProcessStatus{});
   proto::ClientIdentity identity;
   identity.set_program(format_process(program));
   identity.set_process(format_process(*process));
   identity.set_start_time(get_start_time(program));
-  identity.set_may_predate_gateway(process->start_time <= gateway.start_time);
+  identity.set_may_predate_gateway(process->start_time <= get_gateway_start_time());
   return identity;
 }
 
-void copy_endpoint(const SocketAddress& address, __be32* host, __be16& port) {
-  port = htons(address.get_port());
-  if (address.get_native()->sa_family == AF_INET) {
-    *host = reinterpret_cast<const sockaddr_in*>(address.get_native())->sin_addr.s_addr;
-  } else {
-    std::memcpy(host, &reinterpret_cast<const sockaddr_in6*>(address.get_native())->sin6_addr,
-                sizeof(in6_addr));
-  }
-}
-
-// Asks the kernel for the local TCP socket that is connected from `source` to `destination`.
-std::optional<inet_diag_msg> query_tcp_socket(const SocketAddress& source,
-                                              const SocketAddress& destination) {
-  struct {
-    nlmsghdr header;
-    inet_diag_req_v2 body;
-  } request{{.nlmsg_len = sizeof(request),
-             .nlmsg_type = SOCK_DIAG_BY_FAMILY,
-             .nlmsg_flags = NLM_F_REQUEST},
-            {.sdiag_family = static_cast<__u8>(source.get_native()->sa_family),
-             .sdiag_protocol = IPPROTO_TCP,
-             .id = {.idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
-  copy_endpoint(source, request.body.id.idiag_src, request.body.id.idiag_sport);
-  copy_endpoint(destination, request.body.id.idiag_dst, request.body.id.idiag_dport);
-  struct {
-    nlmsghdr header;
-    inet_diag_msg body;
-  } reply{};
-  const FileDescriptor socket(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  if (::send(socket.get(), &request, sizeof(request), 0) < 0 ||
-      ::recv(socket.get(), &reply, sizeof(reply), 0) != sizeof(reply) ||
-      reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) {
-    return std::nullopt;
-  }
-  return reply.body;
-}
-
-// A directory that vanishes or may not be read counts as ended.
+// A directory that vanishes or may not be read counts as ended. Fails only with a resource error.
 template <typename Function>
-void for_each_entry(const std::filesystem::path& directory, Function function) {
+Status for_each_entry(const std::filesystem::path& directory, Function function) {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
     function(entry->path());
   }
+  return is_resource_error(error.value()) ? make_file_error("list", directory, error.value())
+                                          : Status();
 }
 
-absl::flat_hash_set<ino_t> list_socket_inodes(pid_t process) {
+Result<absl::flat_hash_set<ino_t>> list_socket_inodes(pid_t process) {
   absl::flat_hash_set<ino_t> inodes;
-  for_each_entry(fmt::format("/proc/{}/fd", process), [&](const std::filesystem::path& path) {
-    constexpr std::string_view kPrefix = "socket:[";
-    std::error_code error;
-    if (const std::string target = read_symlink(path, error); target.starts_with(kPrefix)) {
-      inodes.insert(std::strtoull(&target[kPrefix.size()], nullptr, 10));
-    }
-  });
+  CATENA_RETURN_IF_ERROR(
+      for_each_entry(fmt::format("/proc/{}/fd", process), [&](const std::filesystem::path& path) {
+        constexpr std::string_view kPrefix = "socket:[";
+        std::error_code error;
+        if (const std::string target = read_symlink(path, error); target.starts_with(kPrefix)) {
+          inodes.insert(std::strtoull(&target[kPrefix.size()], nullptr, 10));
+        }
+      }));
   return inodes;
 }
 
 // Returns the most recently started first, unless the ids have wrapped.
-std::vector<pid_t> list_processes() {
+Result<std::vector<pid_t>> list_processes() {
   std::vector<pid_t> processes;
-  for_each_entry("/proc", [&](const std::filesystem::path& path) {
+  CATENA_RETURN_IF_ERROR(for_each_entry("/proc", [&](const std::filesystem::path& path) {
     if (pid_t id = 0; absl::SimpleAtoi(path.filename().string(), &id)) {
       processes.push_back(id);
     }
-  });
+  }));
   std::ranges::sort(processes, std::greater());
   return processes;
 }
@@ -171,6 +170,9 @@ std::vector<pid_t> list_processes() {
 }  // namespace
 
 bool is_process_running(const std::string& process) {
+  if (is_hidden_process(process)) {
+    return is_hidden_process_running(process, get_boot_id());
+  }
   const Result<ProcessStatus> status =
       read_process_status(static_cast<pid_t>(std::strtol(process.c_str(), nullptr, 10)));
   // Another error, such as a lack of file descriptors, proves no exit.
@@ -182,37 +184,48 @@ proto::ClientIdentity identify_remote_peer(const FileDescriptor& socket) {
   return make_anonymous_identity(peer ? peer->replace_port(0).to_string() : "");
 }
 
-proto::ClientIdentity LocalPeerFinder::identify_peer(const FileDescriptor& socket) {
-  const Result<SocketAddress> local = SocketAddress::get_local(socket);
-  ucred peer{};
-  socklen_t size = sizeof(peer);
-  if (local && local->is_unix() &&
-      ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0) {
-    return make_local_identity(peer.pid, peer.uid);
-  }
-  const Result<SocketAddress> remote = SocketAddress::get_peer(socket);
-  const auto peer_socket = local && remote ? query_tcp_socket(*remote, *local) : std::nullopt;
-  if (!peer_socket || peer_socket->idiag_inode == 0) {
-    return identify_remote_peer(socket);
-  }
-  return make_local_identity(find_socket_owner(peer_socket->idiag_inode), peer_socket->idiag_uid);
+// Both values are read once, which must not coincide with a lack of file descriptors.
+LocalPeerFinder::LocalPeerFinder() {
+  get_boot_id();
+  get_gateway_start_time();
 }
 
-std::optional<pid_t> LocalPeerFinder::find_socket_owner(ino_t inode) {
-  const auto is_owner = [&](pid_t process) {
-    absl::flat_hash_set<ino_t> inodes = list_socket_inodes(process);
-    if (inodes.erase(inode) == 0) {
-      return false;
+Result<proto::ClientIdentity> LocalPeerFinder::identify_peer(const FileDescriptor& socket) {
+  CATENA_ASSIGN_OR_RETURN(const SocketAddress local, SocketAddress::get_local(socket));
+  if (local.is_unix()) {
+    ucred peer{};
+    socklen_t size = sizeof(peer);
+    if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) {
+      return make_system_error("cannot read the credentials of the peer");
     }
-    last_owner_ = process;
-    last_owner_inodes_ = std::move(inodes);
-    return true;
-  };
-  if (last_owner_inodes_.erase(inode) != 0 || is_owner(last_owner_) ||
-      std::ranges::any_of(list_processes(), is_owner)) {
+    return make_local_identity(socket, peer.pid, peer.uid);
+  }
+  CATENA_ASSIGN_OR_RETURN(const auto peer_socket, query_peer_socket(socket));
+  if (!peer_socket || peer_socket->inode == 0) {
+    return identify_remote_peer(socket);
+  }
+  CATENA_ASSIGN_OR_RETURN(const pid_t owner, find_socket_owner(peer_socket->inode));
+  return make_local_identity(socket, owner, peer_socket->user);
+}
+
+Result<pid_t> LocalPeerFinder::find_socket_owner(ino_t inode) {
+  if (last_owner_inodes_.erase(inode) != 0) {
     return last_owner_;
   }
-  return std::nullopt;
+  std::vector<pid_t> processes{last_owner_};
+  for (std::size_t index = 0; index < processes.size(); ++index) {
+    CATENA_ASSIGN_OR_RETURN(auto inodes, list_socket_inodes(processes[index]));
+    if (inodes.erase(inode) != 0) {
+      last_owner_ = processes[index];
+      last_owner_inodes_ = std::move(inodes);
+      return last_owner_;
+    }
+    if (index == 0) {
+      CATENA_ASSIGN_OR_RETURN(const auto others, list_processes());
+      processes.insert(processes.end(), others.begin(), others.end());
+    }
+  }
+  return 0;
 }
 
 }  // namespace catena

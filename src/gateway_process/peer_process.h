@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 #include <sys/types.h>
 
-#include <optional>
 #include <string>
 
+#include "base/error.h"
 #include "gateway/client_record.pb.h"
 #include "io/file_descriptor.h"
 
@@ -21,12 +21,16 @@ proto::ClientIdentity identify_remote_peer(const FileDescriptor& socket);
 
 class LocalPeerFinder {
  public:
-  // `socket` is a Unix socket or a loopback TCP connection. The identity is anonymous if the peer's
-  // process is invisible: in an outer PID namespace, or for TCP of another user.
-  proto::ClientIdentity identify_peer(const FileDescriptor& socket);
+  LocalPeerFinder();
+
+  // `socket` is a Unix socket or a loopback TCP connection. The identity is anonymous if the kernel
+  // does not reveal the peer's process, as for TCP of another user. Fails if the gateway lacks the
+  // resources to find out, because the same client may be known by its process.
+  Result<proto::ClientIdentity> identify_peer(const FileDescriptor& socket);
 
  private:
-  std::optional<pid_t> find_socket_owner(ino_t inode);
+  // Returns 0 if no visible process has the socket.
+  Result<pid_t> find_socket_owner(ino_t inode);
 
   // The process that was found last, and its sockets at that time. A client that opens thousands of
   // connections is searched once for all that are waiting.

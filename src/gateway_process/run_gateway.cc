@@ -21,6 +21,7 @@ namespace {
 
 // Frees the connections of a client host that lost power. A paused client still acknowledges.
 constexpr Duration kDeadClientTimeout = 120s;
+constexpr Duration kRefusalLogInterval = 10s;
 
 struct Endpoint {
   SocketAddress address;
@@ -142,8 +143,15 @@ class GatewayProcess {
       return;
     }
     identification_loop_->get().post([this, add_connection, socket = std::move(socket)]() mutable {
-      proto::ClientIdentity identity = peer_finder_.identify_peer(socket);
-      add_connection(std::move(socket), std::move(identity));
+      Result<proto::ClientIdentity> identity = peer_finder_.identify_peer(socket);
+      if (identity) {
+        add_connection(std::move(socket), *std::move(identity));
+      } else if (const TimePoint now = identification_loop_->get().get_time();
+                 now >= next_refusal_log_time_) {
+        next_refusal_log_time_ = now + kRefusalLogInterval;
+        spdlog::warn("closing a connection whose client cannot be identified: {}",
+                     identity.error().message);
+      }
     });
   }
 
@@ -151,6 +159,7 @@ class GatewayProcess {
   // Both background threads post to the shards, so they end before the shards are destroyed.
   std::unique_ptr<ClientFile> client_file_;
   LocalPeerFinder peer_finder_;
+  TimePoint next_refusal_log_time_ = TimePoint::min();
   std::unique_ptr<BackgroundLoop> identification_loop_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   std::size_t accepted_count_ = 0;

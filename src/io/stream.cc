@@ -71,6 +71,13 @@ std::size_t Stream::discard_input(std::size_t length) {
   return length;
 }
 
+void Stream::pause_reading() {
+  is_paused_ = true;
+  if (hangup_) {
+    schedule_receive();
+  }
+}
+
 void Stream::resume_reading() {
   if (is_paused_ && !is_closing_) {
     is_paused_ = false;
@@ -128,6 +135,11 @@ void Stream::handle_poll_events(std::uint32_t events) {
   if ((events & ~EPOLLOUT) != 0) {
     is_readable_ = true;
     has_peer_closed_ = has_peer_closed_ || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if (closes_on_hangup_ && !hangup_ && (events & EPOLLHUP) != 0) {
+      hangup_ = (events & EPOLLERR) != 0
+                    ? Error{ErrorCode::kIo, "connection reset"}
+                    : Error{ErrorCode::kUnavailable, "connection closed by the peer"};
+    }
     schedule_receive();
   }
   if (is_send_blocked_ && (events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0) {
@@ -159,6 +171,9 @@ void Stream::receive() {
     return;
   }
   if (is_paused_) {
+    if (hangup_) {
+      close(Error(*hangup_));
+    }
     return;
   }
   // Input that was left at a pause goes first, so that repeated pauses accumulate none.
@@ -241,6 +256,7 @@ std::size_t Stream::receive_bytes(std::span<std::byte> destination) {
   if (length > 0) {
     // A short read empties the socket, but the end of input may have arrived with the data.
     is_readable_ = std::cmp_equal(length, destination.size()) || has_peer_closed_;
+    received_bytes_ += length;
     return length;
   }
   is_readable_ = false;

@@ -59,11 +59,19 @@ class Stream {
   // Drops up to `length` bytes of input and returns how many it dropped.
   std::size_t discard_input(std::size_t length);
   [[nodiscard]] std::size_t get_input_size() const { return connection_.input.size(); }
+  // Returns how many bytes this object has read from the socket.
+  [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
+  // Returns whether the socket may hold more input than was read.
+  [[nodiscard]] bool is_readable() const { return is_readable_; }
 
   // While paused, the socket is not read and handle_input is not called. After resuming,
   // handle_input is called if any input is buffered.
-  void pause_reading() { is_paused_ = true; }
+  void pause_reading();
   void resume_reading();
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // Makes a paused stream close, and drop its unread input, once the peer can neither send nor
+  // receive. A peer that has only shut down its sending side does not count.
+  void close_on_hangup() { closes_on_hangup_ = true; }
   // Lowers kReceiveSize, and with it the input that a paused stream holds.
   void limit_receive_size(std::size_t size) { receive_size_ = size; }
   // Lets TCP acknowledge input with later output, which saves packets on a sparse connection.
@@ -117,9 +125,12 @@ class Stream {
   std::shared_ptr<bool> is_open_ = std::make_shared<bool>(true);
 
   std::size_t receive_size_ = kReceiveSize;
+  std::uint64_t received_bytes_ = 0;
   std::size_t awaited_length_ = 0;  // The length of the last read, if it returned nullopt.
   Buffer large_buffer_;             // Receives a large awaited range in place.
   std::optional<Error> input_end_;  // Why no more input will arrive.
+  std::optional<Error> hangup_;     // Only if closes_on_hangup_.
+  bool closes_on_hangup_ = false;
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
   bool has_unreported_input_ = false;

@@ -19,10 +19,15 @@ constexpr std::size_t kMaxBlockStatusBytes = 512 * kKiB;
 // A client that transfers this much is slow, and not stalled.
 constexpr std::uint64_t kMinProgressBytes = kMiB;
 
-// More than the send and receive buffers of a TCP connection hold with Linux's default limits.
-constexpr std::uint64_t kMaxBacklogBytes = 16 * kMiB;
-// After backpressure, the client's send buffer needs a round trip to refill an empty socket.
+// The kernel reports what a socket holds, but not what a proxy before it does.
+constexpr std::uint64_t kMaxProxyBacklogBytes = 16 * kMiB;
+// After backpressure, a proxy needs a round trip to refill an empty socket.
 constexpr Duration kRefillDelay = 200ms;
+constexpr Duration kHeldReplyCheckInterval = 1ms;
+// Two connections that both stopped reading at this count would wait for each other.
+constexpr std::size_t kMaxHeldReplyCount = 2048;
+// Of replies that were held, and so have no reserved memory.
+constexpr std::size_t kMaxUnreservedReplyBytes = 64 * kKiB;
 constexpr Duration kPredecessorCheckInterval = 10ms;
 
 bool is_modifying(Command command) {
@@ -96,8 +101,12 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       volume_(std::move(volume)),
       stream_(loop, std::move(stream), *this),
       writer_(stream_, state_.has_structured_replies),
+      backlog_(std::make_shared<Backlog>(loop, stream_)),
       predecessor_timer_(loop),
+      reply_timer_(loop),
       memory_account_(memory_budget, volume_.id(), volume_.tenant(), *this) {
+  // The held writes of a killed client must not run long after its successor has started.
+  stream_.close_on_hangup();
   stream_.pause_reading();
 }
 
@@ -112,6 +121,9 @@ void Connection::start(std::unique_ptr<Attachment> attachment) {
   handle_spec_changed();
   is_paused_ = false;
   stream_.resume_reading();
+  if (backlog_ != nullptr) {
+    backlog_->handle_input_processed(stream_.get_input_size() == 0);
+  }
 }
 
 bool Connection::is_disconnecting() const {
@@ -126,18 +138,38 @@ bool Connection::poll_socket(short events) const {
   return ::poll(&request, 1, 0) > 0;
 }
 
-void Connection::mark_backlog() {
-  backlog_end_ = received_bytes_ + kMaxBacklogBytes;
-  has_marked_backlog();
+bool Connection::must_precede(const Connection& later) const {
+  if (phase_ == Phase::kServing && is_paused_ && stream_.is_send_blocked()) {
+    return false;  // Only its client can end that.
+  }
+  return may_write_ || state_.identity.program() == later.state_.identity.program();
+}
+
+bool Connection::is_sibling(const Connection& other) const {
+  const proto::ClientIdentity& identity = state_.identity;
+  return &other != this && other.backlog_ != nullptr && !identity.process().empty() &&
+         (other.state_.identity.program() == identity.program() ||
+          other.state_.identity.process() == identity.process());
+}
+
+void Connection::mark_backlog(Connection& successor) {
+  if (!successor.is_sibling(*this)) {
+    return;
+  }
+  successor.predecessor_barrier_.add_backlog(backlog_);
+  if (may_write_) {
+    backlog_end_ = transferred_bytes_ + kMaxProxyBacklogBytes;
+    has_marked_backlog();
+  }
 }
 
 bool Connection::has_marked_backlog() {
   const bool has_unread_input =
       is_paused_ || loop_.get_time() < resume_time_ + kRefillDelay || poll_socket(POLLIN);
-  if (!has_unread_input || phase_ == Phase::kClosingStream) {
+  if (!has_unread_input || stream_.is_send_blocked()) {
     backlog_end_ = 0;
   }
-  return received_bytes_ < backlog_end_;
+  return transferred_bytes_ < backlog_end_;
 }
 
 int Connection::count_stalled_checks() {
@@ -163,21 +195,31 @@ void Connection::handle_spec_changed() {
 bool Connection::has_capacity() const {
   return phase_ == Phase::kServing && attachment_ != nullptr && !predecessor_timer_.is_running() &&
          !is_waiting_for_memory_ &&
-         (pending_request_ || (request_count_ < kMaxRequestCount &&
-                               memory_account_.get_reserved_bytes() < kMaxBufferedBytes));
+         (pending_request_ ||
+          (request_count_ < kMaxRequestCount &&
+           stream_.get_queued_bytes() < queued_reply_bytes_ + kMaxUnreservedReplyBytes &&
+           memory_account_.get_reserved_bytes() < kMaxBufferedBytes));
 }
 
 void Connection::handle_input() {
-  while (has_capacity()) {
-    if (!read_request()) {
-      return;
-    }
+  bool needs_input = false;
+  while (!needs_input && has_capacity()) {
+    needs_input = !read_request();
   }
-  is_paused_ = true;
-  stream_.pause_reading();
+  if (!needs_input) {
+    is_paused_ = true;
+    stream_.pause_reading();
+  }
+  if (backlog_ != nullptr) {
+    backlog_->handle_input_processed(needs_input ||
+                                     (!pending_request_ && stream_.get_input_size() == 0));
+  }
 }
 
 void Connection::handle_output_sent() {
+  if (backlog_ != nullptr) {
+    backlog_->handle_output_sent();
+  }
   while (!queued_replies_.empty() &&
          queued_reply_bytes_ - queued_replies_.front().byte_count >= stream_.get_queued_bytes()) {
     queued_reply_bytes_ -= queued_replies_.front().byte_count;
@@ -239,8 +281,17 @@ bool Connection::read_request() {
   if (!payload) {
     return false;
   }
+  if (is_modifying(command) && backlog_->is_overtaken()) {
+    spdlog::warn(
+        "closing a connection to volume {}: while its client did not read its replies, "
+        "another connection of that client overtook its writes",
+        volume_.name());
+    close_stream();
+    return true;
+  }
   pending_request_.reset();
   received_bytes_ += sizeof(Request) + payload_length;
+  transferred_bytes_ += std::max<std::uint64_t>(get_payload_memory(request), kBlockSize);
   const std::size_t queued_bytes = stream_.get_queued_bytes();
   if (command == Command::kDisconnect) {
     pending_memory_.reset();
@@ -287,7 +338,15 @@ void Connection::hold_reply_memory(MemoryBudget::Reservation memory, std::size_t
 }
 
 bool Connection::check_predecessors() {
-  may_write_ = may_write_ || !handler_.has_backlogged_predecessor(*this);
+  if (!may_write_ && predecessor_barrier_.check_passed()) {
+    const auto& connections = handler_.get_connections(volume_.id());
+    may_write_ = std::ranges::none_of(
+        connections.begin(),
+        std::ranges::find(connections, this, &std::unique_ptr<Connection>::get),
+        [this](const auto& earlier) {
+          return is_sibling(*earlier) && earlier->has_marked_backlog();
+        });
+  }
   if (!may_write_) {
     count_probe("nbd.wait_for_backlog");
     predecessor_timer_.start(kPredecessorCheckInterval, [this] {
@@ -394,7 +453,12 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
   if (result.status == IoStatus::kOk) {
     statistics_.commands[std::to_underlying(command)].add_request(request.length.get(),
                                                                   loop_.get_time() - start_time);
-    writer_.send_success(request, result);
+    if (is_modifying(command)) {
+      held_replies_.push_back(request);
+      release_write_replies();
+    } else {
+      writer_.send_success(request, result);
+    }
   } else {
     const Failure failure = describe_failure(result.status, command);
     send_error(request, failure.error, failure.cause);
@@ -410,6 +474,38 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
   resume_if_possible();
 }
 
+void Connection::release_write_replies() {
+  if (held_replies_.size() >= kMaxHeldReplyCount) {
+    send_held_replies(held_replies_.size());
+  }
+  while (!held_replies_.empty() && !reply_timer_.is_running()) {
+    if (barrier_reply_count_ == 0) {
+      barrier_reply_count_ = held_replies_.size();
+      for (const auto& other : handler_.get_connections(volume_.id())) {
+        // One that has not started may wait for this connection.
+        if (is_sibling(*other) && other->has_started_ && other->backlog_->may_have_requests()) {
+          reply_barrier_.add_backlog(other->backlog_);
+        }
+      }
+    }
+    if (reply_barrier_.check_passed()) {
+      send_held_replies(barrier_reply_count_);
+    } else {
+      count_probe("nbd.write_reply_held");
+      reply_timer_.start(kHeldReplyCheckInterval, [this] { release_write_replies(); });
+    }
+  }
+}
+
+void Connection::send_held_replies(std::size_t reply_count) {
+  const auto end = held_replies_.begin() + static_cast<std::ptrdiff_t>(reply_count);
+  std::for_each(held_replies_.begin(), end,
+                [this](const Request& request) { writer_.send_success(request, {}); });
+  held_replies_.erase(held_replies_.begin(), end);
+  barrier_reply_count_ = 0;
+  reply_barrier_ = {};
+}
+
 void Connection::send_error(const Request& request, ErrorNumber error, std::string_view message) {
   ++statistics_.error_counts[error];
   writer_.send_error(
@@ -419,6 +515,7 @@ void Connection::send_error(const Request& request, ErrorNumber error, std::stri
 
 void Connection::disconnect_cleanly() {
   phase_ = Phase::kClosingAttachment;
+  backlog_.reset();
   attachment_->close([this] {
     if (is_stream_closed_) {
       handler_.remove_connection(this);
@@ -430,6 +527,7 @@ void Connection::disconnect_cleanly() {
 
 void Connection::disconnect_for_reconnect() {
   phase_ = Phase::kDraining;
+  backlog_.reset();
   if (request_count_ == 0) {
     close_stream();
   }
@@ -437,6 +535,8 @@ void Connection::disconnect_for_reconnect() {
 
 void Connection::close_stream() {
   phase_ = Phase::kClosingStream;
+  backlog_.reset();
+  send_held_replies(held_replies_.size());
   attachment_.reset();
   stream_.close_after_flush();
   handler_.start_waiting_connections(volume_.id());

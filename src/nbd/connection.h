@@ -6,6 +6,7 @@
 
 #include "gateway/attachment.h"
 #include "io/stream.h"
+#include "nbd/backlog.h"
 #include "nbd/memory_budget.h"
 #include "nbd/negotiation.h"
 #include "nbd/reply_writer.h"
@@ -22,8 +23,8 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
     virtual ~Handler() = default;
     // Called when a connection of the volume has released its attachment.
     virtual void start_waiting_connections(VolumeId volume) = 0;
-    // Returns whether an earlier connection of the same client and volume has_marked_backlog.
-    virtual bool has_backlogged_predecessor(const Connection& connection) = 0;
+    // Returns the oldest first.
+    virtual const std::vector<std::unique_ptr<Connection>>& get_connections(VolumeId volume) = 0;
     // Destroys the connection.
     virtual void remove_connection(Connection* connection) = 0;
   };
@@ -38,11 +39,11 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   [[nodiscard]] bool has_started() const { return has_started_; }
   // Returns whether the client has left, although not all that it sent may have been executed.
   [[nodiscard]] bool is_disconnecting() const;
-  // Marks the requests that the client has sent and this connection has not read. A TCP client may
-  // have abandoned them without any sign, because its FIN waits behind them or was lost.
-  void mark_backlog();
-  // Returns whether some of the marked requests may still be unread.
-  bool has_marked_backlog();
+  // Returns whether `later` may start only when this connection is not is_disconnecting.
+  [[nodiscard]] bool must_precede(const Connection& later) const;
+  // Makes the first write of `successor` wait for the requests that its client has sent here. A TCP
+  // client may have abandoned them without any sign, because its FIN waits behind them or was lost.
+  void mark_backlog(Connection& successor);
   // Called periodically. Returns for how many calls in a row the client has kept memory from other
   // connections, by not sending a payload or not reading its replies.
   int count_stalled_checks();
@@ -68,6 +69,14 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void hold_reply_memory(MemoryBudget::Reservation memory, std::size_t queued_bytes);
   // Returns false, and pauses the connection, while it may not start to write.
   bool check_predecessors();
+  // Returns whether `other` reads requests for the same session. Other sessions are fenced instead.
+  [[nodiscard]] bool is_sibling(const Connection& other) const;
+  // Returns whether a proxy may still hold writes from before the last mark_backlog.
+  bool has_marked_backlog();
+  // The client may have sent a write again because its original waits on a sibling. Once answered,
+  // it may overwrite the range, so the reply waits until the original has started.
+  void release_write_replies();
+  void send_held_replies(std::size_t reply_count);
   std::optional<Buffer> read_write_payload(std::size_t length);
   [[nodiscard]] bool validate_request(const Request& request);
   void execute_request(const Request& request, Buffer payload);
@@ -101,9 +110,17 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
 
   TimePoint resume_time_ = TimePoint::min();  // When reading last resumed after backpressure.
   std::uint64_t received_bytes_ = 0;
-  std::uint64_t backlog_end_ = 0;  // A value of received_bytes_.
+  std::uint64_t transferred_bytes_ = 0;  // Of reads and writes; at least a block for each request.
+  std::uint64_t backlog_end_ = 0;        // A value of transferred_bytes_.
+  std::shared_ptr<Backlog> backlog_;     // Null after Phase::kServing.
   bool may_write_ = false;
+  BacklogBarrier predecessor_barrier_;
   Timer predecessor_timer_;
+
+  std::vector<Request> held_replies_;    // The successful writes that are not answered yet.
+  std::size_t barrier_reply_count_ = 0;  // The first of them, which wait for reply_barrier_.
+  BacklogBarrier reply_barrier_;
+  Timer reply_timer_;
 
   std::optional<Request> pending_request_;  // It waits for a predecessor, memory or its payload.
   std::size_t discarded_byte_count_ = 0;    // Of the payload of an oversized write.

@@ -58,6 +58,7 @@ void Server::limit_negotiations(bool requires_tls) {
 
 void Server::add_connection(FileDescriptor socket, bool requires_tls,
                             proto::ClientIdentity identity) {
+  identity.set_accept_time_ns(loop_.get_time().time_since_epoch().count());
   add_negotiation(std::move(socket),
                   ClientState{.requires_tls = requires_tls, .identity = std::move(identity)});
 }
@@ -116,6 +117,9 @@ void Server::close_stalled_connections() {
     ++statistics_.stalled_connection_count;
     remove_connection(connection);
   }
+  for (const VolumeId volume : connections_ | std::views::keys) {
+    start_waiting_connections(volume);
+  }
   stall_timer_.start(kStallCheckInterval, [this] { close_stalled_connections(); });
 }
 
@@ -136,45 +140,34 @@ void Server::start_transmission(Negotiation* negotiation, DetachedStream stream,
   remove_negotiation(negotiation);
   Connection::Handler& handler = *this;
   ConnectionList& connections = connections_[volume.id()];
-  for (const auto& connection : connections) {
-    connection->mark_backlog();
-  }
   connections.push_back(std::make_unique<Connection>(loop_, std::move(stream), std::move(state),
                                                      volume, memory_budget_, statistics_, handler));
+  for (const auto& connection : connections) {
+    connection->mark_backlog(*connections.back());
+  }
   ++statistics_.connection_count;
   start_waiting_connections(volume.id());
 }
 
 void Server::remove_negotiation(Negotiation* negotiation) { negotiations_.erase(negotiation); }
 
-// A client that reconnects may have left unread writes in its previous socket. They must not run
-// after its new writes, so a connection starts only when no earlier one is disconnecting.
+// A client may have left unread writes and NBD_CMD_DISC in its socket. They decide what the next
+// client reads and which session the next connection gets, so that one waits for them.
 void Server::start_waiting_connections(VolumeId volume) {
   const ConnectionList& connections = connections_.at(volume);
-  if (connections.back()->has_started()) {
-    return;
-  }
-  for (auto connection = connections.begin(); connection != connections.end(); ++connection) {
-    if (!(*connection)->has_started()) {
-      (*connection)->start(directory_.attach_volume(volume, (*connection)->get_state().identity));
+  for (auto position = connections.begin(); position != connections.end(); ++position) {
+    Connection& connection = **position;
+    if (connection.has_started()) {
+      continue;
     }
-    if (std::next(connection) != connections.end() && (*connection)->is_disconnecting()) {
+    if (std::any_of(connections.begin(), position, [&](const auto& earlier) {
+          return earlier->must_precede(connection) && earlier->is_disconnecting();
+        })) {
       count_probe("nbd.wait_for_previous_connection");
-      return;
+    } else {
+      connection.start(directory_.attach_volume(volume, connection.get_state().identity));
     }
   }
-}
-
-bool Server::has_backlogged_predecessor(const Connection& connection) {
-  const ConnectionList& connections = connections_.at(connection.get_volume_id());
-  return std::ranges::any_of(
-      connections.begin(),
-      std::ranges::find(connections, &connection, &std::unique_ptr<Connection>::get),
-      [&](const auto& earlier) {  // The writes of another client are fenced instead.
-        return earlier->get_state().identity.program() ==
-                   connection.get_state().identity.program() &&
-               earlier->has_marked_backlog();
-      });
 }
 
 void Server::remove_connection(Connection* connection) {

@@ -47,7 +47,9 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
                           const proto::VolumeSpec& volume) override;
   void remove_negotiation(Negotiation* negotiation) override;
   void start_waiting_connections(VolumeId volume) override;
-  bool has_backlogged_predecessor(const Connection& connection) override;
+  const ConnectionList& get_connections(VolumeId volume) override {
+    return connections_.at(volume);
+  }
   void remove_connection(Connection* connection) override;
 
   template <typename... Arguments>

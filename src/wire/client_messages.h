@@ -60,7 +60,7 @@ enum class ReplyStatus : std::uint32_t {
   kRetryLater = 2,
   // Write: a block is not allocated and a member is full. Final.
   kNoSpace = 3,
-  // Write: a newer session has written. Final.
+  // Write: a newer session has written, or see kReadOnlyVolume. Final.
   kFenced = 4,
   // kOpenSession: repeat with the reply's `session_version`. Write: the token is unknown, because
   // the session was dropped from a full session table. Open it again and resend the write.
@@ -121,6 +121,10 @@ struct WriteReply {
   std::uint64_t session_version = 0;
 };
 static_assert(sizeof(WriteReply) == 56);
+
+// The `session_version` of a kFenced reply if the volume is read-only. A gateway of version 0.2.0
+// would resend a write with any other status forever.
+inline constexpr std::uint32_t kReadOnlyVolume = 0xFFFF'FFFF;
 
 enum class ReadKind : std::uint32_t {
   kData = 0,        // At most kMaxTransferBlockCount blocks.

@@ -1,4 +1,4 @@
-"""The first write of a connection waits for requests that an earlier connection sends later."""
+"""A connection's first write does not wait for requests that an earlier one sends later."""
 import json
 import subprocess
 import time
@@ -24,7 +24,6 @@ def get_socket_uri(cluster):
 
 
 @pytest.mark.parametrize("reader_iodepth", [16, 2], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_fio_writer_job_progresses_beside_sequential_reader_job(cluster, reader_iodepth):
     """One fio process: a job reads with bs=1M, and a job that starts 2 s later writes 4 KiB."""
     create_filled_volume(cluster)
@@ -43,7 +42,6 @@ def test_fio_writer_job_progresses_beside_sequential_reader_job(cluster, reader_
 
 
 @pytest.mark.parametrize("reader_identity", ["host", "backup"], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_tls_vm_writes_while_nbdcopy_reads_from_same_host(cluster, reader_identity):
     """nbdcopy reads the volume over TLS, and a VM with the same credential and address starts.
 

@@ -1,4 +1,4 @@
-"""A reader that stops while it disconnects blocks every later connection to its volume."""
+"""A reader that stops while it disconnects blocks no later connection to its volume."""
 import nbd
 import pytest
 
@@ -6,7 +6,6 @@ from harness import IO_TIMEOUT, parse_qemu_arguments
 
 
 @pytest.mark.parametrize("is_disconnecting", [True, False], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_vm_reads_beside_stopped_reader(cluster, is_disconnecting):
     """The reader requests 8 MiB and does not read the reply, like a suspended process."""
     cluster.run_command("volume", "create", "v", "--size", "16M")

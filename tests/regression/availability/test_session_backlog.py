@@ -1,4 +1,4 @@
-"""Clients that connect and disconnect build an unbounded backlog of sessions in the gateway."""
+"""Clients that connect and disconnect leave no backlog of sessions in the gateway."""
 import statistics
 import subprocess
 import sys
@@ -34,7 +34,6 @@ def measure_median_latency(client, duration_seconds):
 
 
 @pytest.mark.parametrize("interval_seconds", [0, 0.05], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_other_tenant_keeps_its_latency_after_connection_loop(cluster, interval_seconds):
     """Four processes reconnect to volume v. Volume a, of another tenant, has the same thread."""
     for tenant, volume in (("alice", "v"), ("bob", "a")):

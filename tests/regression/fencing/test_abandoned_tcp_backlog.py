@@ -1,4 +1,4 @@
-"""An abandoned write follows a write of the next connection if over 16 MiB precede it in TCP."""
+"""An abandoned write precedes those of the next connection, however much TCP has buffered."""
 import contextlib
 import re
 import socket
@@ -54,7 +54,6 @@ def open_loaded_connection(host, port, min_buffer_size):
 
 
 @pytest.mark.parametrize("is_loaded", [True, False], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_abandoned_write_precedes_write_of_next_connection(start_cluster, is_loaded):
     """It needs net.ipv4.tcp_rmem with a maximum of 32 MiB, the default of recent Linux kernels."""
     max_buffer_size = int(Path("/proc/sys/net/ipv4/tcp_rmem").read_text().split()[2])

@@ -1,4 +1,4 @@
-"""`volume attach` does not fence a client that connected while its host was partitioned."""
+"""`volume attach` also fences a client that connected while its host was partitioned."""
 import time
 
 import pytest
@@ -8,7 +8,6 @@ from packet_filter import end_partition, list_hosts, start_partition
 
 
 @pytest.mark.parametrize("is_restarted_in_partition", [True, False], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_attach_fences_vm_on_unreachable_host(cluster,
                                               is_restarted_in_partition):
     """The procedure "The source host is out of reach" of docs/live-migration.md. In the trigger

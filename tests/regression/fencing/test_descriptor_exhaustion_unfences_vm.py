@@ -1,4 +1,4 @@
-"""A fenced VM that reconnects while the gateway is out of file descriptors becomes the writer."""
+"""A fenced VM stays fenced if it reconnects while the gateway is out of file descriptors."""
 import os
 import resource
 import socket
@@ -12,7 +12,6 @@ DESCRIPTOR_LIMIT = 256
 
 
 @pytest.mark.parametrize("free_descriptor_count", [1, 8], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_fenced_vm_stays_fenced(cluster, free_descriptor_count):
     cluster.run_command("volume", "create", "v", "--size", "16M")
     fenced_vm = cluster.start_vm("v", "gateway-1")

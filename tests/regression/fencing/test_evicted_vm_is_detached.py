@@ -1,4 +1,4 @@
-"""After a gateway restart, a VM whose session was evicted no longer keeps its volume attached."""
+"""After a gateway restart, a VM whose session was evicted keeps its volume attached."""
 import time
 
 import pytest
@@ -7,7 +7,6 @@ from harness import require_condition
 
 
 @pytest.mark.parametrize("other_vm_count", [16, 15], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_delete_refuses_volume_of_running_vm(cluster, other_vm_count):
     """Volume v is a shared base image. All VMs but the first have exited."""
     cluster.run_command("volume", "create", "v", "--size", "16M")

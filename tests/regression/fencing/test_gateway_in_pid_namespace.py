@@ -1,5 +1,4 @@
-"""A gateway in its own PID namespace, as in a container, treats Unix socket clients as
-anonymous."""
+"""The clients of a gateway in its own PID namespace, as in a container."""
 import os
 import signal
 import subprocess
@@ -54,7 +53,6 @@ def assert_later_vm_stays_writer(cluster, qemu_arguments, restart_gateway):
 
 
 @for_namespaces
-@pytest.mark.open_bug("trigger")
 def test_later_vm_fences_idle_vm_after_gateway_restart(cluster, has_pid_namespace):
     cluster.run_command("volume", "create", "v", "--size", "16M")
     gateway = GatewayProcess(cluster, has_pid_namespace)
@@ -78,7 +76,6 @@ def test_fio_jobs_write_through_unix_socket(cluster, has_pid_namespace):
 
 
 @pytest.mark.parametrize("options", [(), ("--local",)], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_later_tls_vm_fences_idle_vm_after_gateway_restart(cluster, options):
     """The same overwrite for remote TLS clients, with an ordinary gateway."""
     key_path = cluster.directory / "tls" / "keys.psk"

@@ -1,4 +1,4 @@
-"""The held write of a killed client later opens the newest session and fences the live VM."""
+"""The held write of a killed client neither overwrites nor fences the VM that replaces it."""
 import time
 
 import pytest
@@ -26,7 +26,6 @@ def assert_vm_keeps_its_data(machine):
 
 
 @for_write_sizes
-@pytest.mark.open_bug("trigger")
 def test_killed_client_never_writes_after_partition(cluster, write_size):
     """gateway-1 cannot reach the storage servers. Its client is killed, and only then does a VM
     start on gateway-2."""
@@ -41,7 +40,6 @@ def test_killed_client_never_writes_after_partition(cluster, write_size):
 
 
 @for_write_sizes
-@pytest.mark.open_bug("trigger")
 def test_killed_client_never_writes_after_restart_of_chain(cluster, write_size):
     """The storage servers restart. The two sessions race, so the test uses several volumes."""
     volume_count = 8

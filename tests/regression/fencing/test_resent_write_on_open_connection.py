@@ -1,4 +1,4 @@
-"""A timed-out write that is resent on a connection that is already open is applied twice."""
+"""The original of a write that is resent on another open connection overwrites no later write."""
 import contextlib
 import socket
 import struct
@@ -52,7 +52,6 @@ def write_data(connection, offset, data):
 @pytest.mark.parametrize("abandonment", ["left_open", "shutdown"])
 @pytest.mark.parametrize("is_already_open", [True, False],
                          ids=["open_connection", "control_new_connection"])
-@pytest.mark.open_bug("open_connection-left_open")
 def test_original_write_does_not_follow_its_resent_copy(start_cluster, is_already_open,
                                                         abandonment):
     """The chain stalls while the first connection has a full queue of writes. The client abandons

@@ -1,4 +1,4 @@
-"""A restarted gateway takes the volume's old size from a config replica that is partitioned."""
+"""A restarted gateway ignores the volume's old size in a config replica that is partitioned."""
 import subprocess
 import time
 
@@ -46,7 +46,6 @@ def partition_config_host(cluster):
 
 @pytest.mark.parametrize("operation", ["read", "write"])
 @pytest.mark.parametrize("is_replica_stale", [True, False], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger-read", "trigger-write")
 def test_vm_uses_grown_volume_after_gateway_restart(cluster, is_replica_stale,
                                                     operation):
     """config-3 is partitioned before the resize, or after it in the control. gateway-1 then

@@ -1,4 +1,4 @@
-"""A gateway that cannot reach the config service ignores the read-only flag and a resize."""
+"""The read-only flag and a resize apply to a gateway that cannot reach the config service."""
 import time
 
 import pytest
@@ -14,7 +14,6 @@ def partition_from_config(cluster, gateway):
 
 
 @pytest.mark.parametrize("is_partitioned", [True, False], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_write_fails_after_read_only_update(cluster, is_partitioned):
     cluster.run_command("volume", "create", "v", "--size", "16M")
     machine = cluster.start_vm("v", "gateway-1")

@@ -1,5 +1,4 @@
-"""A fenced TLS client whose TCP proxy closes its connection in order returns as the newest
-writer."""
+"""A fenced TLS client stays fenced when its TCP proxy closes its connection in order."""
 import contextlib
 import select
 import socket
@@ -47,7 +46,6 @@ class TcpProxy:
 
 @pytest.mark.parametrize("fence", ["later_writer", "volume_attach"])
 @pytest.mark.parametrize("is_reset", [False, True], ids=["orderly_close", "control_reset"])
-@pytest.mark.open_bug("orderly_close-later_writer", "orderly_close-volume_attach")
 def test_fenced_tls_client_stays_fenced_after_reconnect(cluster, is_reset, fence):
     cluster.run_command("volume", "create", "v", "--size", "4M")
     cluster.run_command("credential", "create", "host1", "--tenant", "default",

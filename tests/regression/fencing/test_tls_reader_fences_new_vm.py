@@ -1,4 +1,4 @@
-"""A read-only TLS client makes a later VM with its credential and address start fenced."""
+"""A TLS client that only reads does not fence a later VM with its credential and address."""
 
 import pytest
 
@@ -20,7 +20,6 @@ def create_tls_volume(cluster):
 
 
 @pytest.mark.parametrize("reader_identity", ["host", "backup"], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_restarted_vm_writes_while_reader_is_connected(cluster, reader_identity):
     """No fault: a reader connects, a VM starts, writes and quits, and the VM starts again."""
     options = create_tls_volume(cluster)
@@ -34,7 +33,6 @@ def test_restarted_vm_writes_while_reader_is_connected(cluster, reader_identity)
 
 
 @pytest.mark.parametrize("has_reader", [True, False], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_restarted_vm_writes_after_reader_connected_during_gateway_restart(cluster, has_reader):
     """A reader connects after a gateway restart, before the idle VM has reconnected. Every client
     then ends with NBD_CMD_DISC, and the VM starts again."""
@@ -57,7 +55,6 @@ def test_restarted_vm_writes_after_reader_connected_during_gateway_restart(clust
 
 
 @pytest.mark.parametrize("reader_identity", ["host", "backup"], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_attach_selects_newest_client(cluster, reader_identity):
     """The documented remedy fails too: `volume attach` selects the older reader."""
     options = create_tls_volume(cluster)

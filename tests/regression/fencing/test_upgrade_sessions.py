@@ -35,10 +35,8 @@ def run_nbdinfo(cluster, tls_directory):
 @pytest.mark.parametrize("history, has_reader", [
     ("upgrade", True), ("upgrade", False), ("control_restart", True)],
     ids=["upgrade_and_reader", "control_without_reader", "control_without_upgrade"])
-@pytest.mark.open_bug("upgrade_and_reader-tls", "upgrade_and_reader-unix_socket")
 def test_fence_survives_upgrade(start_cluster, history, has_reader, transport):
-    """The first TLS client of a gateway adopts the format 1 session of a fenced VM and closes it.
-    The fenced VM then gets a new session, overwrites the live VM's data and fences the live VM."""
+    """The format 1 session of a fenced VM outlasts another TLS client of its gateway."""
     cluster = start_cluster(binary=FIRST_BINARIES[history])
     tls_directory = create_tenant_volume(cluster)
     options = ["--tls-dir", tls_directory] if transport == "tls" else []
@@ -61,10 +59,9 @@ def test_fence_survives_upgrade(start_cluster, history, has_reader, transport):
 
 
 @pytest.mark.parametrize("history", FIRST_BINARIES)
-@pytest.mark.open_bug("upgrade")
 def test_new_tls_machine_writes_after_upgrade(start_cluster, history):
     """A VM was killed on gateway-1, and later ran and quit on gateway-2. After the upgrade, a new
-    TLS client of gateway-1 adopts the fenced format 1 session, and its writes get EPERM."""
+    TLS client of gateway-1 can write despite the fenced format 1 session."""
     cluster = start_cluster(binary=FIRST_BINARIES[history])
     tls_directory = create_tenant_volume(cluster)
     killed_machine = cluster.start_vm("v", "gateway-1", "--tls-dir", tls_directory)
@@ -82,9 +79,8 @@ def test_new_tls_machine_writes_after_upgrade(start_cluster, history):
 
 @pytest.mark.parametrize("gateway", ["gateway-1", "gateway-2"],
                          ids=["same_gateway", "control_other_gateway"])
-@pytest.mark.open_bug("same_gateway")
 def test_attach_ends_attachment_of_killed_client(start_cluster, gateway):
-    """`volume attach` renews the format 1 session of the named gateway instead of ending it."""
+    """`volume attach` also ends the format 1 session of the named gateway."""
     cluster = start_cluster(binary=CATENA_OLD_BINARY)
     cluster.run_command("volume", "create", "v", "--size", "8M")
     machine = cluster.start_vm("v", "gateway-1")
@@ -99,10 +95,9 @@ def test_attach_ends_attachment_of_killed_client(start_cluster, gateway):
 
 
 @pytest.mark.parametrize("history", FIRST_BINARIES)
-@pytest.mark.open_bug("upgrade")
 def test_machine_reads_read_only_volume_after_upgrade(start_cluster, history):
     """A VM with the plain name of 0.1.0 has no client record until it reconnects. If its volume is
-    read-only by then, QEMU rejects the export and reconnects without end, so even reads wait."""
+    read-only by then, the export must still be writable, or QEMU reconnects without end."""
     cluster = start_cluster(binary=FIRST_BINARIES[history])
     cluster.run_command("volume", "create", "v", "--size", "8M")
     machine = cluster.start_vm("v")

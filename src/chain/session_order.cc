@@ -1,0 +1,158 @@
+#include "chain/session_order.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace catena {
+namespace {
+
+// It grows with each attempt that exceeds it, so that a slow link only delays a session.
+constexpr Duration kInitialRoundTripLimit = 25ms;
+
+}  // namespace
+
+SessionOrder::SessionOrder(const SessionTable& sessions, History& history, Epoch previous_epoch,
+                           Epoch epoch, TimePoint now)
+    : sessions_(sessions), history_(history) {
+  if (history.epoch == 0 || history.epoch != previous_epoch ||
+      history.final_version != sessions.get_counters().version) {
+    history = {.start_time = now};
+  }
+  history.epoch = epoch;
+}
+
+bool SessionOrder::needs_new_attempt(const WriteRequest& request, const ClaimDetails& details,
+                                     TimePoint arrival_time) {
+  const bool is_outdated = request.session_version != sessions_.get_counters().version;
+  const SessionClaim claim = get_session_claim(request);
+  if (details.connection_age_ns <= 0 ||
+      (claim.generation != 0 && claim.renewal == Renewal::kNever)) {
+    return is_outdated;
+  }
+  const Attempt first{request.session_token, arrival_time, kInitialRoundTripLimit};
+  Attempt& previous = attempts_.try_emplace(request.gateway, first).first->second;
+  if (previous.token == request.session_token) {
+    return true;
+  }
+  const bool is_late = arrival_time - previous.arrival_time > previous.round_trip_limit;
+  if (is_late || is_outdated) {
+    previous = {request.session_token, arrival_time, previous.round_trip_limit * (is_late ? 4 : 1)};
+    return true;
+  }
+  attempts_.erase(request.gateway);
+  return false;
+}
+
+std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
+                                                    ClaimDetails details, TimePoint arrival_time,
+                                                    const proto::VolumeSpec& spec) {
+  const SessionTable::Counters& counters = sessions_.get_counters();
+  std::erase_if(history_.origins, [&](const auto& entry) {
+    return entry.first != counters.writer_generation && find_generation(entry.first) == nullptr;
+  });
+  const Origin client{strip_shard(request.gateway),
+                      details.connection_age_ns < 0
+                          ? TimePoint::min()
+                          : arrival_time - Duration(details.connection_age_ns)};
+  if (is_attached_without_client(client.gateway, spec)) {
+    details.may_be_new = 1;
+  }
+  std::vector<Session> newer_sessions;  // That have not written.
+  std::ranges::copy_if(sessions_.get_sessions(), std::back_inserter(newer_sessions),
+                       [&](const Session& session) {
+                         return session.generation > counters.writer_generation &&
+                                session.client != 0 && session.gateway != client.gateway &&
+                                is_newer_generation(session.generation, client, details);
+                       });
+  // Either guess at the order would let the older client overwrite the newer one.
+  const bool is_order_unknown = std::ranges::any_of(newer_sessions, [&](const Session& session) {
+    return client.connect_time == TimePoint::min() ||
+           !history_.origins.contains(session.generation);
+  });
+  std::vector tags{sessions_.make_session_tag(
+      request, details, is_order_unknown || is_superseded(client, details, spec))};
+  std::uint32_t generation = counters.version + 1;
+  if (tags.front().watermark != generation) {
+    return tags;
+  }
+  // They move above this one, and keep their tokens.
+  std::ranges::sort(newer_sessions, {}, &Session::generation);
+  history_.origins[generation] = client;
+  for (const Session& session : newer_sessions) {
+    count_probe("chain.session_reordered");
+    history_.origins[++generation] = history_.origins.at(session.generation);
+    tags.push_back({.session_token = session.token,
+                    .watermark = generation,
+                    .gateway = session.gateway,
+                    .operation = Operation::kOpenSession,
+                    .client = session.client});
+  }
+  return tags;
+}
+
+std::vector<RecordTag> SessionOrder::make_attach_tags(const proto::VolumeSpec& spec,
+                                                      TimePoint now) {
+  history_.attachment_time = now;
+  const NodeId gateway{spec.attached_gateway()};
+  const RecordTag tag = sessions_.make_attach_tag(gateway, spec.attachment_sequence());
+  // Only the attachment supersedes other clients, and not the generation that it assigns.
+  history_.origins[sessions_.get_counters().version + 1] = {gateway, TimePoint::min()};
+  // The operator has chosen the client that a session of format 1 had fenced, so that session has
+  // no further client to wait for.
+  const Session* shared = sessions_.find_client(gateway, 0);
+  if (shared != nullptr && shared->token != 0 && tag.client != 0 &&
+      sessions_.find_client(gateway, tag.client)->generation == 0) {
+    return {tag, {.session_token = shared->token, .operation = Operation::kCloseSession}};
+  }
+  return {tag};
+}
+
+// `event_time` is absent for an event from before the History.
+bool SessionOrder::is_newer(std::optional<TimePoint> event_time, bool is_known_to_client,
+                            const Origin& client) const {
+  return !is_known_to_client && event_time.value_or(history_.start_time) > client.connect_time;
+}
+
+bool SessionOrder::is_newer_generation(std::uint32_t generation, const Origin& client,
+                                       const ClaimDetails& details) const {
+  const auto origin = history_.origins.find(generation);
+  return is_newer(
+      origin == history_.origins.end() ? std::nullopt : std::optional(origin->second.connect_time),
+      generation <= details.known_session_version, client);
+}
+
+// Returns whether the last change was an attachment of `gateway` that found no session of it.
+bool SessionOrder::is_attached_without_client(NodeId gateway, const proto::VolumeSpec& spec) const {
+  const SessionTable::Counters& counters = sessions_.get_counters();
+  return NodeId{spec.attached_gateway()} == gateway &&
+         counters.writer_generation == counters.version &&
+         find_generation(counters.version) == nullptr;
+}
+
+// Returns whether a newer client has written, or an operator has since attached another gateway.
+bool SessionOrder::is_superseded(const Origin& client, const ClaimDetails& details,
+                                 const proto::VolumeSpec& spec) const {
+  if (NodeId{spec.attached_gateway()} != client.gateway &&
+      is_newer(history_.attachment_time,
+               spec.attachment_sequence() <= details.known_attachment_sequence, client)) {
+    return true;
+  }
+  const std::uint32_t generation = sessions_.get_counters().writer_generation;
+  NodeId writer_gateway = NodeId::kNone;
+  if (const auto origin = history_.origins.find(generation); origin != history_.origins.end()) {
+    writer_gateway = origin->second.gateway;
+  } else if (const Session* writer = find_generation(generation)) {
+    writer_gateway = writer->gateway;
+  }
+  return writer_gateway != client.gateway && !is_attached_without_client(client.gateway, spec) &&
+         is_newer_generation(generation, client, details);
+}
+
+const Session* SessionOrder::find_generation(std::uint32_t generation) const {
+  const std::vector<Session>& sessions = sessions_.get_sessions();
+  const auto session = std::ranges::find(sessions, generation, &Session::generation);
+  return session == sessions.end() ? nullptr : &*session;
+}
+
+}  // namespace catena

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "chain/session_table.h"
+#include "io/event_loop.h"
+#include "wire/volume.pb.h"
+
+namespace catena {
+
+// Chooses the head's session records during one epoch, so that the generations follow the order in
+// which the clients connected, however late their requests arrive. Each gateway opens its own
+// clients' sessions in that order.
+//
+// An event from before its History counts as newer than a client of that time, unless the client's
+// ClaimDetails show that it is older.
+class SessionOrder {
+ public:
+  // The client that got a generation. TimePoint::min() is a connection to an earlier gateway
+  // process.
+  struct Origin {
+    NodeId gateway = NodeId::kNone;
+    TimePoint connect_time;
+  };
+
+  // The events since `start_time`. It lasts for as long as one process remains the head.
+  struct History {
+    Epoch epoch = 0;
+    std::uint32_t final_version = 0;  // Of the table, once `epoch` has ended.
+    TimePoint start_time;
+    std::map<std::uint32_t, Origin> origins;  // By generation; of the sessions and the last writer.
+    std::optional<TimePoint> attachment_time;
+  };
+
+  // `sessions` is the table as of the last record.
+  SessionOrder(const SessionTable& sessions, History& history, Epoch previous_epoch, Epoch epoch,
+               TimePoint now);
+  SessionOrder(const SessionOrder&) = delete;
+  SessionOrder& operator=(const SessionOrder&) = delete;
+  ~SessionOrder() { history_.final_version = sessions_.get_counters().version; }
+
+  // Returns whether the head must answer kSessionMismatch, so that the gateway states the age
+  // again. An age lacks the time in transit, which only the time since the previous attempt bounds.
+  bool needs_new_attempt(const WriteRequest& request, const ClaimDetails& details,
+                         TimePoint arrival_time);
+  // Each returns the tags of the records that the caller appends next.
+  std::vector<RecordTag> make_open_tags(const WriteRequest& request, ClaimDetails details,
+                                        TimePoint arrival_time, const proto::VolumeSpec& spec);
+  std::vector<RecordTag> make_attach_tags(const proto::VolumeSpec& spec, TimePoint now);
+
+ private:
+  // A gateway's last kOpenSession request that got kSessionMismatch.
+  struct Attempt {
+    std::uint64_t token = 0;
+    TimePoint arrival_time;
+    Duration round_trip_limit;
+  };
+
+  [[nodiscard]] bool is_newer(std::optional<TimePoint> event_time, bool is_known_to_client,
+                              const Origin& client) const;
+  [[nodiscard]] bool is_newer_generation(std::uint32_t generation, const Origin& client,
+                                         const ClaimDetails& details) const;
+  [[nodiscard]] bool is_attached_without_client(NodeId gateway,
+                                                const proto::VolumeSpec& spec) const;
+  [[nodiscard]] bool is_superseded(const Origin& client, const ClaimDetails& details,
+                                   const proto::VolumeSpec& spec) const;
+  [[nodiscard]] const Session* find_generation(std::uint32_t generation) const;
+
+  const SessionTable& sessions_;
+  History& history_;
+  std::map<NodeId, Attempt> attempts_;
+};
+
+}  // namespace catena

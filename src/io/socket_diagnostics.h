@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "base/error.h"
+#include "io/file_descriptor.h"
+
+namespace catena {
+
+// The other end of a TCP connection within one network namespace.
+struct PeerSocket {
+  ino_t inode = 0;  // 0 once every process has closed it.
+  uid_t user = 0;
+  std::uint32_t unacknowledged_bytes = 0;  // Includes those that it has not sent yet.
+};
+
+// Returns whether `error_number` reports a lack of file descriptors or memory.
+bool is_resource_error(int error_number);
+
+// Returns nullopt if the kernel knows no such socket or has no socket diagnostics. Fails only with
+// a resource error.
+Result<std::optional<PeerSocket>> query_peer_socket(const FileDescriptor& socket);
+
+}  // namespace catena

@@ -1,0 +1,70 @@
+#include "nbd/backlog.h"
+
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "io/socket_diagnostics.h"
+
+namespace catena::nbd {
+namespace {
+
+// How long a client that does not read the replies of one connection delays its other connections.
+constexpr Duration kBlockedOutputTimeout = 1s;
+
+// The 1 stands for input that the stream took over from the negotiation.
+std::uint64_t get_received_position(const Stream& stream) {
+  return stream.get_received_bytes() + 1;
+}
+
+}  // namespace
+
+void Backlog::handle_input_processed(bool is_parsed) {
+  if (is_parsed) {
+    parsed_position_ = get_received_position(stream_);
+  }
+  may_have_requests_ |= stream_.is_paused() || stream_.is_readable();
+}
+
+std::uint64_t Backlog::measure_end() {
+  // The peer's queue comes first, so bytes that move in between count twice and are not missed.
+  const auto peer = query_peer_socket(stream_.get_socket());
+  int unread_bytes = 0;
+  if (!peer || ::ioctl(stream_.get_socket().get(), FIONREAD, &unread_bytes) != 0) {
+    return UINT64_MAX;
+  }
+  const std::uint64_t end = get_received_position(stream_) + unread_bytes +
+                            peer->value_or(PeerSocket{}).unacknowledged_bytes;
+  may_have_requests_ = stream_.is_paused() || end > parsed_position_;
+  return end;
+}
+
+bool Backlog::check_position(std::uint64_t& end) {
+  if (end > parsed_position_ && (!stream_.is_paused() || end == UINT64_MAX)) {
+    end = std::min(end, measure_end());
+  }
+  if (end > parsed_position_ && stream_.is_paused() && stream_.is_send_blocked() &&
+      loop_.get_time() - progress_time_ >= kBlockedOutputTimeout) {
+    count_probe("nbd.backlog_overtaken");
+    overtaken_end_ = std::max(overtaken_end_, end);
+  }
+  return end <= std::max(parsed_position_, overtaken_end_);
+}
+
+void BacklogBarrier::add_backlog(const std::shared_ptr<Backlog>& backlog) {
+  entries_.push_back({backlog, backlog->measure_end()});
+}
+
+bool BacklogBarrier::check_passed() {
+  while (!entries_.empty()) {
+    const std::shared_ptr<Backlog> backlog = entries_.back().backlog.lock();
+    if (backlog != nullptr && !backlog->check_position(entries_.back().end)) {
+      return false;
+    }
+    entries_.pop_back();
+  }
+  return true;
+}
+
+}  // namespace catena::nbd

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "io/stream.h"
+
+namespace catena::nbd {
+
+// The requests that a local client has sent on one connection and the gateway has not started. The
+// client may have abandoned them without any sign. A position counts the bytes of the socket.
+class Backlog {
+ public:
+  Backlog(EventLoop& loop, const Stream& stream) : loop_(loop), stream_(stream) {}
+
+  // `is_parsed`: every complete request among the received bytes has started.
+  void handle_input_processed(bool is_parsed);
+  void handle_output_sent() { progress_time_ = loop_.get_time(); }
+
+  // A result of false is certain, except for input that has arrived in this iteration of the loop.
+  [[nodiscard]] bool may_have_requests() const { return may_have_requests_; }
+  // Returns the position after the last byte that the client has sent, or a higher one.
+  std::uint64_t measure_end();
+  // Returns whether no write before `end` can start any more. It may lower `end`.
+  bool check_position(std::uint64_t& end);
+  // Returns whether the next request must not be a write, because another connection has stopped
+  // waiting for it.
+  [[nodiscard]] bool is_overtaken() const { return parsed_position_ < overtaken_end_; }
+
+ private:
+  EventLoop& loop_;
+  const Stream& stream_;
+  std::uint64_t parsed_position_ = 0;
+  std::uint64_t overtaken_end_ = 0;
+  TimePoint progress_time_ = loop_.get_time();
+  bool may_have_requests_ = true;
+};
+
+// Waits for what some backlogs held when they were added, and for nothing that is sent later.
+class BacklogBarrier {
+ public:
+  void add_backlog(const std::shared_ptr<Backlog>& backlog);
+  bool check_passed();
+
+ private:
+  struct Entry {
+    std::weak_ptr<Backlog> backlog;  // It expires when its connection stops reading requests.
+    std::uint64_t end;
+  };
+  std::vector<Entry> entries_;
+};
+
+}  // namespace catena::nbd

@@ -238,6 +238,7 @@ TEST_P(CutOffLeaderTest, LeaderThatCanCommitButHearsNoServerYields) {
 INSTANTIATE_TEST_SUITE_P(AlsoFromItsPeers, CutOffLeaderTest, ::testing::Bool());
 
 TEST_F(ConfigServiceTest, LeaderWithoutTheStoreLearnsOfItsSuccessorFromTheFollowers) {
+  world_.run_for(3s);  // A failed commit of the usage totals would end its leadership first.
   const NodeId leader = get_leader();
   const std::uint64_t initial_count = get_probe_counts()["config.successor_reported"];
   get_network().partition(leader, kMetadataNode);

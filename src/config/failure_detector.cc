@@ -272,9 +272,10 @@ void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
   }
   link.last_report_time = now;
   link.last_reporter = reporter;
-  // A peer that has crashed answers no probe either, and sends no further heartbeat.
+  // A peer that has crashed answers no probe either, and sends no further heartbeat. After a
+  // zone-wide silence, a connection may stay in exponential backoff for as long again.
   if (link.confirmation_time >= link.first_report_time ||
-      second.heartbeat_time > link.first_report_time + timeout + get_noise_delay()) {
+      second.heartbeat_time > link.first_report_time + timeout + (2 * get_noise_delay())) {
     link.confirmation_time = now;
   }
   second.link_failures[reporter] = link;

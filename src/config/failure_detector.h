@@ -23,7 +23,7 @@ class FailureDetector {
   // `reporter` is a server, or kNone for a gateway or an operator request.
   void handle_stall_report(NodeId reporter, VolumeState& volume,
                            const proto::StalledVolume& report);
-  // Takes effect once it has been repeated for the failure timeout and the noise delay.
+  // Takes effect once it has been repeated for the failure timeout and twice the noise delay.
   void handle_link_failure(NodeId reporter, NodeId peer);
   LagJudge& get_lag_judge() { return lag_judge_; }
   // Returns how much longer than usual a reachable server may be silent, because much of the zone

@@ -20,6 +20,8 @@ class RollbackTest : public ScenarioTest {
     cluster_->start_node(server);
   }
 
+  const proto::Volume& get_record() { return cluster_->get_metadata().find_volume(1)->volume(); }
+
   admin::VolumeExplanation explain_volume() {
     return execute_request("explain_volume { name: 'v1' }")->explanation();
   }
@@ -77,7 +79,7 @@ TEST_F(RollbackTest, TwoOldDisksWaitForTheThirdMember) {
 
   start_servers();
   check_healing();
-  EXPECT_EQ(cluster_->get_metadata().find_volume(1)->volume().rollbacks_size(), 0);
+  EXPECT_EQ(get_record().rollbacks_size(), 0);
 }
 
 TEST_F(RollbackTest, OldDiskWaitsForMembersWhoseDisksHaveFailed) {
@@ -122,7 +124,7 @@ TEST_F(RollbackTest, RemovalOfTheMissingMemberEndsTheWait) {
   expect_read_to_wait(20s);
   ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", missing_server)));
   workload_->wait_until_idle("a read after the removal", 2s);
-  EXPECT_FALSE(cluster_->get_metadata().find_volume(1)->volume().has_data_loss());
+  EXPECT_FALSE(get_record().has_data_loss());
 }
 
 // The monitor reports it under I5 if the head is emptied.
@@ -151,6 +153,73 @@ TEST_F(RollbackTest, HeadKeepsItsReplicaIfOnlyItHasStoredAnActivation) {
 
   ASSERT_TRUE(execute_request(fmt::format("add_server {{ server: '{}' }}", chain[1])));
   start_servers();
+  check_healing();
+}
+
+TEST_F(RollbackTest, ReturnOfARemovedMemberWithLaterWritesIsReportedAsDataLoss) {
+  const std::vector<NodeId> chain = lose_power_with_old_disks(2);
+  cluster_->get_monitor().discard_history(1);
+  start_servers_except(chain[2]);
+  world_.run_for(10s);
+  ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", chain[2])));
+  world_.run_for(10s);
+  ASSERT_EQ(get_record().rollbacks_size(), 1);
+
+  cluster_->start_node(chain[2]);
+  ASSERT_TRUE(execute_request(fmt::format("add_server {{ server: '{}' }}", chain[2])));
+  world_.run_for(30s);
+  EXPECT_EQ(NodeId{get_record().data_loss().server()}, chain[2]);
+}
+
+TEST_F(RollbackTest, SalvageWaitsForAHolderWhoseDiskHasFailed) {
+  const std::vector<NodeId> chain = start_with_volume();
+  cluster_->stop_node(chain[0], StopMode::kCrash);
+  complete_write(kFirstBlock);
+  for (const NodeId server : {chain[1], chain[2]}) {
+    cluster_->stop_node(server, StopMode::kCrash);
+    cluster_->get_node(server).may_be_damaged = true;
+    cluster_->get_node(server).disk_faults.read_error_probability = 1;
+  }
+  start_servers();
+  world_.run_for(20s);
+
+  const auto response =
+      execute_request("salvage_volume { name: 'v1' accept_loss: true force: true }");
+  ASSERT_FALSE(response);
+  EXPECT_TRUE(response.error().message.contains("may hold more")) << response.error().message;
+}
+
+TEST_F(RollbackTest, OnlyFullReplicaStaysValidThroughAnyNumberOfRollbacks) {
+  const std::vector<NodeId> chain = start_with_volume({.server_count = 20});
+  ASSERT_TRUE(execute_request("pause_recovery {}"));
+  const auto confirm_after_restart = [&](NodeId witness) {
+    const std::vector<NodeId> members = get_chain();
+    const Epoch epoch = get_record().epoch();
+    for (const NodeId server : members) {
+      cluster_->stop_node(server, StopMode::kCrash);
+    }
+    cluster_->start_node(witness);
+    world_.run_for(70s);  // Every hold-down ends.
+    const auto response =
+        execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", witness));
+    ASSERT_TRUE(response) << response.error().message;
+    ASSERT_TRUE(world_.run_until([&] { return get_record().epoch() > epoch; }, 20s));
+  };
+  confirm_after_restart(chain[0]);
+  complete_write(kFirstBlock);
+  cluster_->start_node(chain[1]);
+  const NodeId lost_server = get_chain()[1];
+  cluster_->stop_node(lost_server, StopMode::kCrash);
+  cluster_->erase_disk(lost_server);
+  complete_write({kSectorsPerBlock, 2 * kSectorsPerBlock});
+
+  for (int round = 0; round < 10; ++round) {
+    start_servers_except(chain[0]);
+    world_.run_for(70s);
+    confirm_after_restart(get_chain().back());
+  }
+  start_servers();
+  ASSERT_TRUE(execute_request("resume_recovery {}"));
   check_healing();
 }
 
@@ -204,7 +273,7 @@ TEST_F(RollbackTest, FirstChangeAfterARebuildNeedsNoConfigService) {
   workload_->wait_until_idle("I7", 2s);
   start_config_service();
   check_healing();
-  EXPECT_EQ(cluster_->get_metadata().find_volume(1)->volume().rollbacks_size(), 1);
+  EXPECT_EQ(get_record().rollbacks_size(), 1);
 }
 
 TEST_F(RollbackTest, RebuildDeletesTheReplicaOfAVolumeThatTheStoreKnowsToBeDeleted) {

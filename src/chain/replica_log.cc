@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "wire/codec.h"
+#include "wire/repeated_field.h"
 
 namespace catena {
 namespace {
@@ -157,6 +158,10 @@ void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision
     }
   }
   volume.clear_delete_orders();
+  // The former disk of a member cannot be asked for a repair.
+  erase_elements(*volume.mutable_retained(), [&](const proto::RetainedReplica& retained) {
+    return std::ranges::count(volume.members(), retained.server(), &proto::Member::server) != 0;
+  });
   while (volume.retained_size() > kMaxStoredRetainedCount) {
     volume.mutable_retained()->RemoveLast();
   }

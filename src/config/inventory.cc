@@ -9,6 +9,7 @@
 #include "config/chain_change.h"
 #include "config/delegated_change.h"
 #include "config/host_groups.h"
+#include "config/rollback_policy.h"
 #include "config/volume_prefetch.h"
 #include "wire/codec.h"
 
@@ -89,6 +90,7 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   } else if (status.sequence() < replica->sequence) {
     return volume;
   }
+  check_replica_history(zone, *volume, server.id, status);
   apply_session_report(zone, *volume, status);
   const ReplicaState previous = *replica;
   *replica = {.server = server.id,

@@ -6,6 +6,7 @@
 #include "config/chain_change.h"
 #include "config/delegated_change.h"
 #include "config/rebuild_blocker.h"
+#include "config/rollback_policy.h"
 #include "config/volume_controller.h"
 
 namespace catena::config {
@@ -56,7 +57,7 @@ void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {
                !has_delete_order(volume->record.volume(), member.server);
       });
   if (are_members_usable && can_start_change(zone_, *volume) &&
-      !find_rebuild_blocker(zone_, *volume)) {
+      !find_rebuild_blocker(zone_, *volume) && !has_undelivered_rollbacks(zone_, *volume)) {
     start_background_change(zone_, *volume, request.members);
   } else {
     count_probe("config.chain_request_refused");

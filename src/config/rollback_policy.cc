@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "config/chain_planner.h"
 #include "wire/rollback.h"
 
 namespace catena::config {
@@ -30,6 +31,39 @@ std::string describe_incomplete_log(const VolumeState& volume,
   }
   return fmt::format("{} has found its last writes damaged, and no reachable member has them",
                      (*damaged)->server);
+}
+
+// Version 0.1.0 stored neither a name history nor the previous epoch of a Prepare.
+bool is_format_1_replica(const proto::Volume& record, const proto::ReplicaStatus& status) {
+  return !record.spec().has_name_history() && status.previous_epoch() == 0;
+}
+
+// Version 0.1.0 recorded no rollback, so the indexes that a replica has committed beyond the base
+// index of the change that dropped it may have been reused. Returns whether it changed `record`.
+bool add_format_1_rollback(proto::Volume& record, NodeId server,
+                           const proto::ReplicaStatus& status) {
+  const Epoch epoch = status.prepared_epoch();
+  const proto::RetainedReplica* retained = find_retained(record, server);
+  const LogIndex valid_index = retained == nullptr ? 0 : retained->base_index();
+  // Without a full member, the volume needs this replica for its merge.
+  if (status.commit_index() <= valid_index || epoch >= record.epoch() ||
+      find_member(record, server) != nullptr ||
+      std::ranges::none_of(record.members(), &proto::Member::is_full) ||
+      std::ranges::count(record.rollbacks(), epoch, &proto::Rollback::previous_epoch) != 0 ||
+      is_divergent(status, record)) {
+    return false;
+  }
+  proto::Rollback assumed_rollback;
+  assumed_rollback.set_epoch(epoch + 1);
+  assumed_rollback.set_previous_epoch(epoch);
+  assumed_rollback.set_last_index(valid_index);
+  append_rollback(*record.mutable_rollbacks(), assumed_rollback, record.retained());
+  return true;
+}
+
+void set_data_loss(proto::Volume& record, const proto::DataLoss& loss) {
+  *record.mutable_data_loss() = loss;
+  spdlog::warn("volume {}: {}", record.spec().name(), describe_data_loss(loss));
 }
 
 }  // namespace
@@ -99,21 +133,58 @@ void record_rollback(VolumeState& volume, const proto::Rollback& rollback,
                      const std::optional<proto::DataLoss>& data_loss) {
   count_probe("config.rollback_recorded");
   proto::Volume& record = *volume.record.mutable_volume();
-  append_rollback(*record.mutable_rollbacks(), rollback);
+  append_rollback(*record.mutable_rollbacks(), rollback, record.retained());
   // A retained replica commits its records through this index, which may now be reused.
   for (proto::RetainedReplica& retained : *record.mutable_retained()) {
     retained.set_base_index(std::min(retained.base_index(), rollback.last_index()));
   }
   volume.record.clear_is_rebuilt();
   if (data_loss) {
-    *record.mutable_data_loss() = *data_loss;
-    spdlog::warn("volume {}: {}", record.spec().name(), describe_data_loss(*data_loss));
+    set_data_loss(record, *data_loss);
   }
 }
 
+void check_replica_history(Zone& zone, VolumeState& volume, NodeId server,
+                           const proto::ReplicaStatus& status) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  if (record.is_deleted()) {
+    return;
+  }
+  if (is_format_1_replica(record, status)) {
+    if (add_format_1_rollback(record, server, status)) {
+      zone.write_volume_for_members(volume);
+    }
+  } else if (!record.has_data_loss() &&
+             is_divergent(get_log_position(status), record.rollbacks())) {
+    count_probe("config.discarded_writes_found");
+    proto::DataLoss loss = make_data_loss(zone, proto::DataLoss::DIVERGENT_REPLICA, server);
+    loss.set_may_lack_last_writes(true);
+    set_data_loss(record, loss);
+    zone.write_volume_for_members(volume);
+  }
+}
+
+bool has_undelivered_rollbacks(const Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  if (record.rollbacks().empty() || record.members().empty() || volume.is_sealed) {
+    return false;
+  }
+  const proto::Member& head = record.members(0);
+  return get_member_state(zone, volume, head) == MemberState::kActive &&
+         find_replica(volume, NodeId{head.server()})->record_revision <
+             volume.record.activation_revision();
+}
+
 std::string describe_data_loss(const proto::DataLoss& loss) {
-  const std::string origin = fmt::format("from {} at {:%F %T} UTC", NodeId{loss.server()},
-                                         fmt::gmtime(static_cast<std::time_t>(loss.time())));
+  const std::string time =
+      fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<std::time_t>(loss.time())));
+  if (loss.cause() == proto::DataLoss::DIVERGENT_REPLICA) {
+    return fmt::format(
+        "{} returned at {} with a later state than the volume had continued from; the writes "
+        "between the two are lost",
+        NodeId{loss.server()}, time);
+  }
+  const std::string origin = fmt::format("from {} at {}", NodeId{loss.server()}, time);
   if (loss.cause() != proto::DataLoss::SALVAGE) {
     return fmt::format(
         "resumed {} ({}); if that disk was an old copy, the later writes are lost", origin,

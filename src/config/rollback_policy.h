@@ -21,6 +21,13 @@ proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, N
 void record_rollback(VolumeState& volume, const proto::Rollback& rollback,
                      const std::optional<proto::DataLoss>& data_loss);
 
+// Updates the record if the `status` of `server` shows a rollback or a loss that the record lacks.
+void check_replica_history(Zone& zone, VolumeState& volume, NodeId server,
+                           const proto::ReplicaStatus& status);
+
+// Returns whether the head may lack a rollback, and would then let a divergent replica join.
+bool has_undelivered_rollbacks(const Zone& zone, const VolumeState& volume);
+
 // Returns a sentence for the operator.
 std::string describe_data_loss(const proto::DataLoss& loss);
 

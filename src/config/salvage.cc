@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
+#include "base/block.h"
 #include "base/probe.h"
 #include "config/admin_reports.h"
 #include "config/attachments.h"
@@ -17,6 +18,8 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kSalvageTimeout = 8s;
+// A store omits up to 1/32 of a replica's blocks from used_bytes while it defers their merge.
+constexpr std::uint64_t kUsageMarginDivisor = 16;
 
 struct SalvagePlan {
   Reconciliation log;
@@ -49,6 +52,19 @@ std::vector<Holder> list_holders(std::span<const Participant> participants) {
   return {std::ranges::max(divergent, {}, [](const Holder& holder) {
     return std::pair(holder.status->prepared_epoch(), holder.status->commit_index());
   })};
+}
+
+// A lost record is a write of a limited size, or a trim of any size. The latter leaves older data
+// only where a holder has data.
+std::uint64_t get_max_lost_bytes(std::uint64_t lost_record_count, std::span<const Holder> holders) {
+  if (lost_record_count == 0) {
+    return 0;
+  }
+  std::uint64_t bytes = lost_record_count * kMaxTransferBlockCount * kBlockSize;
+  for (const Holder& holder : holders) {
+    bytes += holder.status->used_bytes() + (holder.status->used_bytes() / kUsageMarginDivisor);
+  }
+  return bytes;
 }
 
 Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoch last_epoch) {
@@ -84,12 +100,12 @@ Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoc
   for (const Interval interval : lost.get_intervals()) {
     plan.lost_record_count += interval.end - interval.begin;
   }
+  plan.max_lost_bytes = get_max_lost_bytes(plan.lost_record_count, holders);
   for (const Holder& holder : holders) {
     if (get_missing_indexes(holder) == lost && is_current(holder) == plan.has_witness &&
         get_last_index(holder) >= plan.log.base_index) {
       plan.is_merged = true;
       plan.log = {plan.log.base_index, get_last_index(holder), holder.participant->server};
-      plan.max_lost_bytes = holder.status->missing_bytes();
       plan.used_bytes = holder.status->used_bytes();
       break;
     }
@@ -122,8 +138,7 @@ class Salvage {
         deadline_(zone.get_time() + kSalvageTimeout) {
     volume.status_collector = statuses_;
     for (const ReplicaState& replica : volume.replicas) {
-      if (replica.prepared_epoch != 0 && is_commandable(zone.get_server(replica.server)) &&
-          holders_.size() < kMaxMemberCount) {
+      if (replica.prepared_epoch != 0 && is_commandable(zone.get_server(replica.server))) {
         holders_.push_back(replica.server);
         zone.request_status(replica.server, id_);
       }
@@ -202,7 +217,8 @@ class Salvage {
     report.set_server(format_node_id(plan.log.source));
     report.set_remaining_bytes(plan.used_bytes);
     report.set_lost_write_count(plan.lost_record_count);
-    report.set_max_lost_bytes(plan.max_lost_bytes);
+    report.set_max_lost_bytes(
+        std::min(plan.max_lost_bytes, volume.record.volume().spec().size_bytes()));
     report.set_lacks_last_writes(!plan.has_witness);
     report.set_needs_merge(!plan.is_merged);
     for (const Participant& participant : make_participants(volume)) {
@@ -225,7 +241,8 @@ class Salvage {
           fmt::join(servers, ", "));
     }
     const auto is_member = [&](NodeId server) { return find_member(record, server) != nullptr; };
-    if (plan.has_witness && !plan.is_merged && std::ranges::all_of(holders_, is_member)) {
+    if (plan.has_witness && !plan.is_merged &&
+        (std::ranges::all_of(holders_, is_member) || zone_.scheduler.is_merging(id_))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "its replicas are still being merged; repeat the command later");
     }
@@ -248,6 +265,15 @@ class Salvage {
         members.push_back({participant.server});
       }
     }
+    // The change would discard what only an omitted holder has.
+    if (members.size() > kMaxMemberCount && !plan.is_merged) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "{} servers hold parts of it, and one salvage merges at most {}; repeat the "
+          "command later, or give one up with `catena server remove`",
+          members.size(), kMaxMemberCount);
+    }
+    members.resize(std::min(members.size(), kMaxMemberCount));
     for (const auto& [id, server] : zone_.servers) {
       if (members.size() < kMinMemberCount && is_commandable(server) &&
           find_replica(volume, id) == nullptr && !has_delete_order(volume.record.volume(), id)) {

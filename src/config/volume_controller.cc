@@ -1,6 +1,7 @@
 #include "config/volume_controller.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "base/probe.h"
@@ -80,13 +81,20 @@ bool withdraw_outdated_orders(Zone& zone, VolumeState& volume) {
 
 // Returns whether it changed `record`.
 bool update_other_replicas(Zone& zone, proto::Volume& record) {
+  const auto is_gone = [&](const proto::RetainedReplica& retained) {
+    return is_disk_gone(zone.get_server(NodeId{retained.server()}), retained.disk_id());
+  };
   if (!has_two_full_members(record)) {
-    return withdraw_delete_orders(record);
+    const bool has_withdrawn_orders = withdraw_delete_orders(record);
+    if (std::ranges::is_partitioned(record.retained(), std::not_fn(is_gone))) {
+      return has_withdrawn_orders;
+    }
+    // Only the first entry of a server is used, so that must be the one of its current disk.
+    std::stable_partition(record.mutable_retained()->begin(), record.mutable_retained()->end(),
+                          std::not_fn(is_gone));
+    return true;
   }
-  const bool has_erased_retained =
-      erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
-        return is_disk_gone(zone.get_server(NodeId{retained.server()}), retained.disk_id());
-      });
+  const bool has_erased_retained = erase_elements(*record.mutable_retained(), is_gone);
   return erase_elements(
              *record.mutable_delete_orders(),
              [&](const proto::DeleteOrder& order) { return is_removed(zone, order.server()); }) ||

@@ -1,6 +1,7 @@
 #include "wire/rollback.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace catena {
 namespace {
@@ -36,13 +37,35 @@ bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volum
          is_divergent(get_log_position(status), volume.rollbacks());
 }
 
-void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback) {
+void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback,
+                     const google::protobuf::RepeatedPtrField<proto::RetainedReplica>& retained) {
   *rollbacks.Add() = rollback;
-  if (rollbacks.size() > kMaxRollbackCount) {
-    rollbacks[1].set_previous_epoch(rollbacks[0].previous_epoch());
-    rollbacks[1].set_last_index(std::min(rollbacks[0].last_index(), rollbacks[1].last_index()));
-    rollbacks.erase(rollbacks.begin());
+  for (int index = rollbacks.size() - 1;
+       index > 0 && rollbacks[index - 1].epoch() > rollback.epoch(); --index) {
+    rollbacks.SwapElements(index - 1, index);
   }
+  if (rollbacks.size() <= kMaxRollbackCount) {
+    return;
+  }
+  // Counts the full and then all replicas between the rollbacks at `index - 1` and `index`.
+  const auto count_affected_replicas = [&](int index) {
+    std::pair counts(0, 0);
+    for (const proto::RetainedReplica& replica : retained) {
+      if (replica.dropped_from_epoch() >= rollbacks[index - 1].epoch() &&
+          replica.dropped_from_epoch() < rollbacks[index].epoch()) {
+        counts.first += replica.was_full() ? 1 : 0;
+        ++counts.second;
+      }
+    }
+    return counts;
+  };
+  const int index =
+      std::ranges::min(std::views::iota(1, rollbacks.size()), {}, count_affected_replicas);
+  const proto::Rollback& earlier = rollbacks[index - 1];
+  proto::Rollback& later = rollbacks[index];
+  later.set_previous_epoch(std::min(earlier.previous_epoch(), later.previous_epoch()));
+  later.set_last_index(std::min(earlier.last_index(), later.last_index()));
+  rollbacks.DeleteSubrange(index - 1, 1);
 }
 
 }  // namespace catena

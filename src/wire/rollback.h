@@ -29,8 +29,11 @@ bool is_divergent(const LogPosition& position, const Rollbacks& rollbacks);
 // Also true if the replica belongs to a successor of the volume's epoch that a rebuild has missed.
 bool is_divergent(const proto::ReplicaStatus& status, const proto::Volume& volume);
 
-// Appends `rollback`. Beyond a limit it merges the two oldest, which makes no replica less
-// divergent.
-void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback);
+// Adds `rollback` in the order of the epochs. Beyond a limit it merges two neighbors, which makes
+// no replica less divergent, and only one whose last epoch lies between them more so. It therefore
+// prefers two with none of the `retained` replicas between them.
+void append_rollback(
+    Rollbacks& rollbacks, const proto::Rollback& rollback,
+    const google::protobuf::RepeatedPtrField<proto::RetainedReplica>& retained = {});
 
 }  // namespace catena

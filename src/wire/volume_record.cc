@@ -7,8 +7,12 @@
 namespace catena {
 
 void apply_decision(proto::Volume& volume, proto::ChainDecision decision) {
+  // A server that joins on another disk may still return on its former one.
   const auto is_new_member = [&](const auto& replica) {
-    return std::ranges::count(decision.members(), replica.server(), &proto::Member::server) != 0;
+    return std::ranges::any_of(decision.members(), [&](const proto::Member& member) {
+      return member.server() == replica.server() &&
+             (member.disk_id() == replica.disk_id() || replica.disk_id() == 0);
+    });
   };
   erase_elements(*volume.mutable_retained(), is_new_member);
   for (const proto::Member& member : volume.members()) {

@@ -1,4 +1,4 @@
-"""A replica on a server's original disk is ignored after that server has joined on a blank one."""
+"""A replica on a server's original disk still counts after the server has joined on a blank one."""
 import pytest
 from harness import IO_TIMEOUT, make_block, require_condition, wait_until
 
@@ -7,7 +7,6 @@ SPARE_SERVER = "storage-4"
 
 
 @pytest.mark.parametrize("starts_blank", [False, True], ids=["control", "blank_start"])
-@pytest.mark.open_bug("blank_start")
 def test_merge_uses_returned_original_disk(start_cluster, starts_blank):
     """A server starts once on a blank disk, and then on its original one again. No write is sent
     meanwhile. Afterwards another server is lost, which is the only permanent fault."""

@@ -13,7 +13,6 @@ def get_salvage_report(cluster, *options):
 
 
 @pytest.mark.parametrize("case", ["control", "write_zeroes", "before_merge"])
-@pytest.mark.open_bug("before_merge", "write_zeroes")
 def test_max_lost_bytes_is_upper_bound(start_cluster, case):
     """Both servers that hold 1 MiB of acknowledged writes are lost."""
     cluster = start_cluster(server_count=5, capacity="16M", settings=["max_poll_duration=0"])

@@ -25,10 +25,9 @@ def read_characters(cluster):
 
 @pytest.mark.parametrize("first_binary", [CATENA_OLD_BINARY, CATENA_BINARY],
                          ids=["upgrade", "control_restart"])
-@pytest.mark.open_bug("upgrade")
 def test_discarded_writes_stay_discarded_after_upgrade(start_cluster, first_binary):
-    """Version 0.1.0 records no rollback, and the conversion does not distrust its retained
-    replicas. Version 0.2.0 catches them up as if they were only behind."""
+    """Version 0.1.0 records no rollback, so a retained replica that is ahead of the change that
+    dropped it must not catch up as if it were only behind."""
     cluster = start_cluster(server_count=4, binary=first_binary)
     cluster.run_command("volume", "create", "v", "--size", "16M")
     client = cluster.connect_client("v")
@@ -52,4 +51,6 @@ def test_discarded_writes_stay_discarded_after_upgrade(start_cluster, first_bina
 
     cluster.restart_with_binary(CATENA_BINARY)  # This also starts the two other members.
     time.sleep(3)  # Returning replicas may still change position in the chain.
+    assert read_characters(cluster) == expected_characters
+    assert cluster.wait_for_health(), cluster.explain_volume("v")
     assert read_characters(cluster) == expected_characters

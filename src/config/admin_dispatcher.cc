@@ -58,6 +58,7 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
     case admin::Request::kListTop:
       return list_top(zone_, request.list_top());
     case admin::Request::kListUsage:
+      return list_usage(zone_, &zone_.guests);
     case admin::Request::kListTenants:
     case admin::Request::kGetSettings:
       return answer_from_committed_state(zone_, request);

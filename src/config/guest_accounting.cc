@@ -122,7 +122,15 @@ void GuestAccounting::write_usage_records() {
 }
 
 bool GuestAccounting::write_usage_record(const std::string& name, const TenantState& tenant) {
-  const GuestMonitor::RequestTotals totals = std::exchange(zone_.guests.tenants[name].unbilled, {});
+  GuestMonitor::Tenant& monitored = zone_.guests.tenants[name];
+  // At most one record of a tenant is uncommitted, so that list_usage() can stop at its time.
+  if (const auto committed = zone_.committed.get_usage_records().find(name);
+      committed != zone_.committed.get_usage_records().end()
+          ? committed->second.time() < monitored.usage_time
+          : monitored.usage_time != 0) {
+    return false;
+  }
+  const GuestMonitor::RequestTotals totals = std::exchange(monitored.unbilled, {});
   admin::TenantUsage& usage = usage_records_[name];
   std::uint64_t used_bytes = used_bytes_ ? (*used_bytes_)[name] : usage.used_bytes();
   used_bytes = tenant.volume_count == 0 ? 0 : used_bytes;
@@ -132,6 +140,7 @@ bool GuestAccounting::write_usage_record(const std::string& name, const TenantSt
     return false;
   }
   accrue_usage(usage, zone_.options.get_unix_time());
+  monitored.usage_time = usage.time();
   usage.set_name(name);
   usage.set_volume_count(tenant.volume_count);
   usage.set_provisioned_bytes(tenant.provisioned_bytes);
@@ -144,11 +153,18 @@ bool GuestAccounting::write_usage_record(const std::string& name, const TenantSt
   return true;
 }
 
-admin::Response list_usage(const ReplicaContext& replica) {
+admin::Response list_usage(const ReplicaContext& replica, const GuestMonitor* guests) {
   admin::Response response;
   admin::UsageList& list = *response.mutable_usage_list();
   for (const auto& [name, usage] : replica.committed.get_usage_records()) {
-    accrue_usage(*list.add_tenants() = usage, replica.options.get_unix_time());
+    double end_time = replica.options.get_unix_time();
+    if (guests != nullptr) {
+      if (const auto tenant = guests->tenants.find(name);
+          tenant != guests->tenants.end() && tenant->second.usage_time > usage.time()) {
+        end_time = tenant->second.usage_time;
+      }
+    }
+    accrue_usage(*list.add_tenants() = usage, end_time);
   }
   return response;
 }

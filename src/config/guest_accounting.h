@@ -42,7 +42,9 @@ class GuestAccounting {
   PeriodicTask tick_task_;
 };
 
-admin::Response list_usage(const ReplicaContext& replica);
+// Advances the committed totals to now, or at the leader, which passes `guests`, to the time of a
+// tenant's uncommitted record: its sizes may be smaller.
+admin::Response list_usage(const ReplicaContext& replica, const GuestMonitor* guests = nullptr);
 // Forgets a gateway that was retired, so that status no longer reports it.
 AdminResult remove_gateway(Zone& zone, const admin::GatewayName& request);
 // Returns since when the leader has not heard `gateway`, if that is long enough to report.

@@ -37,6 +37,7 @@ class GuestMonitor {
   struct Tenant {
     GuestLoad load;
     RequestTotals unbilled;  // Not yet added to its usage record.
+    double usage_time = 0;   // Of the last usage record that this leader has queued.
   };
   struct Report {
     NodeId gateway = NodeId::kNone;

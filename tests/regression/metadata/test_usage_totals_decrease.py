@@ -1,4 +1,4 @@
-"""GET /v1/usage extrapolates beyond a record that is not committed yet, so a total can decrease."""
+"""A total of GET /v1/usage must not decrease when a record with smaller sizes is committed."""
 import time
 
 import pytest
@@ -8,7 +8,6 @@ from metadata_support import connect_admin_api, get_status
 
 
 @pytest.mark.parametrize("is_deleted", [True, False], ids=["volumes_deleted", "control"])
-@pytest.mark.open_bug("volumes_deleted")
 def test_usage_total_only_rises(cluster, is_deleted):
     connection, headers = connect_admin_api(cluster, get_status(cluster)["config"]["leader"])
     totals = []

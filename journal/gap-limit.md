@@ -24,3 +24,9 @@ grant, so it waits for the upgrade of the config replicas.
 **Tests.** `GapLimitTest` in `sim/cluster/replica_limits_test.cc`, and `test_gap_limit.py`. The latter required every
 restart to end in a rejoin while recovery is paused. It now stops restarting at the first refusal beyond 64 gaps, and makes
 the same check of the data.
+
+**In the simulator.** Seeds with ample space now draw a limit of 1, 2 or 64 gaps, and of 2, 3 or 8 members in a merge. That
+found a wait without an end in the first version of this fix: a member on an old disk refused its prepare, and the scheduler
+gave no grant to a volume whose change kept failing. Any replica at the limit that is not active now gets one, also during a
+change. On full disks a replica at the limit cannot catch up, so its volume may wait for capacity; 2 of about 800 such seeds
+stalled at a lowered bound, and those seeds keep the real ones.

@@ -54,6 +54,11 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   options.server_bandwidth = random.draw_choice({256 * kKiB, kMiB, 64 * kMiB});
   options.zone_bandwidth = options.server_bandwidth * random.draw_choice({1, 4});
   options.replace_delay = random.draw_choice<Duration>({500ms, 3s, 10min});
+  // Progress at a bound needs space for a backfill, which the space oracle does not model.
+  if (options.capacity_blocks == kLargeCapacityBlocks) {
+    options.limits = {.max_gap_count = random.draw_choice({1UL, 2UL, options.limits.max_gap_count}),
+                      .max_merge_member_count = random.draw_choice({2UL, 3UL, kMaxMemberCount})};
+  }
   return options;
 }
 

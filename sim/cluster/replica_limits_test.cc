@@ -36,6 +36,25 @@ TEST_F(GapLimitTest, WritesSurviveTheLossOfTheFullMemberWithoutASpareServer) {
   check_healing();
 }
 
+TEST_F(RepairTest, MemberOnAnOldDiskAtTheGapLimitCatchesUpDuringTheChange) {
+  const std::vector<NodeId> chain =
+      start_with_volume({.server_count = 3, .rack_count = 3, .limits = {.max_gap_count = 2}});
+  set_recovery_paused(true);
+  create_alternating_gaps(chain, 2);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write(get_sectors(1));
+  const DiskImage old_image = cluster_->get_node(chain[1]).image;
+  complete_write(get_sectors(2));
+  world_.run_for(1s);
+  cluster_->stop_node(chain[1], StopMode::kPowerLoss);
+  cluster_->get_node(chain[1]).image = old_image;
+  cluster_->start_node(chain[1]);
+  get_guest().write(get_sectors(3));
+  world_.run_for(10s);
+  set_recovery_paused(false);
+  workload_->wait_until_idle("write");
+}
+
 class MergeLimitTest : public RepairTest {
  protected:
   // Each temporary member has a write that only the head has too. The head is then stopped.

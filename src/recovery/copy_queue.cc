@@ -98,6 +98,11 @@ void CopyQueue::set_backfills(VolumeId volume_id, const ReplicaList& destination
   }
 }
 
+void CopyQueue::add_backfill(const Volume& volume, const Replica& destination) {
+  add_or_update_copy({volume.id, destination.server}, volume, destination,
+                     volume.get_urgency(volume.copy_count));
+}
+
 void CopyQueue::add_scrub(const Volume& volume) {
   for (const Replica& replica : volume.replicas) {
     if (volume.is_full(replica)) {
@@ -478,15 +483,15 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   }
   const Volume* volume = zone_.find_volume(key.volume_id);
   const Replica* destination = volume != nullptr ? volume->find_replica(key.destination) : nullptr;
-  if (volume != nullptr && volume->is_changing) {
+  const bool is_at_gap_limit = destination != nullptr && is_backfill(key.kind) &&
+                               zone_.is_at_gap_limit(*volume, *destination);
+  if (volume != nullptr && volume->is_changing && !is_at_gap_limit) {
     // A change that waits for an operator must not keep other volumes out of the scrub queue.
     return is_scrub(key.kind) && zone_.now >= volume->change_time + kReportTimeout
                ? StartResult::kObsolete
                : StartResult::kSkipped;
   }
-  if (destination == nullptr ||
-      !(volume->is_active(*destination) ||
-        (is_backfill(key.kind) && zone_.is_at_gap_limit(*volume, *destination))) ||
+  if (destination == nullptr || !(volume->is_active(*destination) || is_at_gap_limit) ||
       !zone_.is_present(*destination) ||
       (key.kind == proto::Grant::REPAIR ? find_repair_sources(zone_, *volume, *destination).empty()
                                         : volume->is_full(*destination) == is_backfill(key.kind)) ||

@@ -36,6 +36,7 @@ class CopyQueue {
 
   // Makes the backfills of a volume equal to `destinations`, and cancels the others.
   void set_backfills(VolumeId volume_id, const ReplicaList& destinations);
+  void add_backfill(const Volume& volume, const Replica& destination);
   void add_scrub(const Volume& volume);
   // Queues a repair of each member that has damaged blocks and a source for them.
   void update_repairs(const Volume& volume);

@@ -244,18 +244,6 @@ std::size_t count_new_copies(const Zone& zone, const Volume& volume, const Volum
   return std::max<std::size_t>(deficit, needs_second_copy ? 1 : 0);
 }
 
-// A replica at the gap limit cannot rejoin, so it closes gaps while it is retained.
-void add_backfills_at_gap_limit(const Zone& zone, const Volume& volume, ReplicaList& backfills) {
-  for (const Replica& replica : volume.replicas) {
-    if (is_available_holder(zone, replica) && zone.is_at_gap_limit(volume, replica) &&
-        volume.copy_count < (replica.is_temporary ? kMinMemberCount : kCopyCount) &&
-        !find_backfill_sources(zone, volume, replica).empty()) {
-      count_probe("recovery.backfill_at_gap_limit");
-      backfills.push_back(&replica);
-    }
-  }
-}
-
 // Implements the condition for deleting a replica of a live volume: two members of the active
 // epoch have reported that they are full. A former copy is kept until all three have.
 ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const VolumePlan& plan) {
@@ -335,9 +323,10 @@ ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
                                   const Replica& destination) {
   return select_replicas(volume, [&](const Replica& source) {
     // A replica at the gap limit exchanges blocks without joining, even if no chain can be formed.
-    const bool is_usable = destination.is_member() && !zone.is_at_gap_limit(volume, source)
-                               ? volume.is_active(source)
-                               : source.is_member() || source.role == ReplicaRole::kRetained;
+    const bool is_usable =
+        !zone.is_at_gap_limit(volume, destination) && !zone.is_at_gap_limit(volume, source)
+            ? volume.is_active(source)
+            : source.is_member() || source.role == ReplicaRole::kRetained;
     if (&source == &destination || !is_usable || !zone.is_present(source)) {
       return false;
     }
@@ -347,6 +336,15 @@ ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
     IntervalSet covered = destination.gaps;
     covered.remove_all(find_uncovered_indexes(volume, {&source}));
     return !covered.empty();
+  });
+}
+
+ReplicaList find_backfills_at_gap_limit(const Zone& zone, const Volume& volume) {
+  return select_replicas(volume, [&](const Replica& replica) {
+    return zone.is_at_gap_limit(volume, replica) &&
+           (replica.is_member() ? zone.is_present(replica) : is_available_holder(zone, replica)) &&
+           volume.copy_count < (replica.is_temporary ? kMinMemberCount : kCopyCount) &&
+           !find_backfill_sources(zone, volume, replica).empty();
   });
 }
 
@@ -379,7 +377,7 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
       plan.backfills.push_back(member);
     }
   }
-  add_backfills_at_gap_limit(zone, volume, plan.backfills);
+  std::ranges::copy(find_backfills_at_gap_limit(zone, volume), std::back_inserter(plan.backfills));
   if (volume.copy_count == 0 && plan.new_copy_count > 0 &&
       plan.members.size() >= zone.settings.limits.max_merge_member_count &&
       (plan.change || !remove_redundant_member(volume, plan.members))) {

@@ -30,6 +30,9 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume);
 const Replica& find_member_with_most_space(const Zone& zone, const Volume& volume,
                                            const ReplicaList& members);
 
+// Returns the replicas that must close a gap before they can take part in a chain change.
+ReplicaList find_backfills_at_gap_limit(const Zone& zone, const Volume& volume);
+
 // Returns the replicas that hold some of what `destination` lacks.
 ReplicaList find_backfill_sources(const Zone& zone, const Volume& volume,
                                   const Replica& destination);

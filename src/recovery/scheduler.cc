@@ -137,6 +137,10 @@ class RecoveryScheduler::Implementation {
       return;
     }
     if (volume->is_changing || volume->epoch == 0) {
+      // The change may be failing for want of these.
+      for (const Replica* replica : find_backfills_at_gap_limit(zone, *volume)) {
+        copies.add_backfill(*volume, *replica);
+      }
       return;
     }
     VolumePlan plan = plan_volume(zone, *volume);

@@ -250,9 +250,9 @@ class Zone {
   [[nodiscard]] bool is_present(const Replica& replica) const {
     return servers_[replica.server].view.is_reachable && !is_destroyed(replica);
   }
-  // Whether `replica` would refuse to join, because it could not record what it has missed.
+  // Whether `replica` may refuse a new epoch, because it could not record what it has missed.
   [[nodiscard]] bool is_at_gap_limit(const Volume& volume, const Replica& replica) const {
-    return !replica.is_member() &&
+    return !volume.is_active(replica) &&
            replica.gaps.get_intervals().size() >= settings.limits.max_gap_count &&
            !volume.is_divergent(replica);
   }

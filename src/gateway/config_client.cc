@@ -51,10 +51,11 @@ ConfigClient::ConfigClient(EventLoop& loop, Transport& transport, std::vector<No
   schedule_request();
 }
 
-void ConfigClient::look_up_volume(const std::string& name, Duration timeout,
-                                  FollowerAnswer follower_answer, LookupCallback callback) {
+void ConfigClient::look_up_volume(const std::string& name, const std::string& tenant,
+                                  Duration timeout, FollowerAnswer follower_answer,
+                                  LookupCallback callback) {
   const TimePoint now = loop_.get_time();
-  lookups_.emplace(name, Lookup{now, now + timeout, follower_answer, std::move(callback)});
+  lookups_.emplace(name, Lookup{tenant, now, now + timeout, follower_answer, std::move(callback)});
   start_deadline_timer();
   schedule_request();
 }
@@ -308,12 +309,11 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
     const bool is_current = leader_ == replica_ && !reply.is_leadership_unconfirmed();
     for (const proto::Volume& volume : reply.volumes()) {
       if (!volume.is_deleted()) {
-        finish_lookups(volume.spec().name(), is_current ? Status() : make_timeout_error(), now);
+        finish_lookups(volume.spec().name(), &volume.spec(), is_current);
       }
     }
     for (const std::string& name : reply.unknown_names()) {
-      finish_lookups(name, make_error(ErrorCode::kNotFound, "volume does not exist"),
-                     is_current ? now : now - kFollowerLag);
+      finish_lookups(name, nullptr, is_current);
     }
     continue_listing(reply);
   }
@@ -329,20 +329,27 @@ Duration ConfigClient::take_poll_delay() {
   return leader_ == replica_ ? kKeepAliveInterval : poll_backoff_.take_delay(loop_.get_random());
 }
 
-void ConfigClient::finish_lookups(const std::string& name, const Status& status,
-                                  TimePoint max_start_time) {
-  std::vector<LookupCallback> callbacks;
+void ConfigClient::finish_lookups(const std::string& name, const proto::VolumeSpec* spec,
+                                  bool is_current) {
+  std::vector<std::pair<LookupCallback, bool>> callbacks;
   for (auto entry = lookups_.lower_bound(name); entry != lookups_.end() && entry->first == name;) {
-    if (entry->second.request_id == request_id_ && entry->second.start_time <= max_start_time &&
-        !(is_retryable(status) && entry->second.follower_answer == FollowerAnswer::kIsIgnored)) {
-      callbacks.push_back(std::move(entry->second.callback));
+    Lookup& lookup = entry->second;
+    const bool is_found = spec != nullptr && is_visible_to(*spec, lookup.tenant);
+    const bool accepts_follower = is_found ? lookup.follower_answer != FollowerAnswer::kIsIgnored
+                                           : lookup.start_time <= loop_.get_time() - kFollowerLag;
+    if (lookup.request_id == request_id_ && (is_current || accepts_follower)) {
+      callbacks.emplace_back(std::move(lookup.callback), is_found);
       entry = lookups_.erase(entry);
     } else {
       ++entry;
     }
   }
-  for (LookupCallback& callback : callbacks) {
-    callback(status);
+  for (auto& [callback, is_found] : callbacks) {
+    if (is_found) {
+      callback(is_current ? Status() : make_timeout_error());
+    } else {
+      callback(make_error(ErrorCode::kNotFound, "volume does not exist"));
+    }
   }
 }
 

@@ -17,6 +17,11 @@
 
 namespace catena {
 
+// An empty `tenant` is a client without a credential, which sees every volume.
+inline bool is_visible_to(const proto::VolumeSpec& spec, const std::string& tenant) {
+  return tenant.empty() || tenant == spec.tenant();
+}
+
 // The gateway's connection to the config service. It has at most one request in flight, which
 // carries everything that is pending. It prefers the leader and fails over to any other replica.
 // Moving repeats every subscription, so it never leaves a leader just for being slow.
@@ -43,9 +48,9 @@ class ConfigClient {
                Handler& handler);
 
   // Succeeds if the leader has the volume. The handler receives the volume, also from a follower,
-  // before `callback` runs.
-  void look_up_volume(const std::string& name, Duration timeout, FollowerAnswer follower_answer,
-                      LookupCallback callback);
+  // before `callback` runs. A volume that `tenant` may not see is answered like an unknown name.
+  void look_up_volume(const std::string& name, const std::string& tenant, Duration timeout,
+                      FollowerAnswer follower_answer, LookupCallback callback);
   // An empty `tenant` lists the volumes of all tenants.
   void list_volumes(const std::string& tenant, Duration timeout, ListCallback callback);
 
@@ -68,6 +73,7 @@ class ConfigClient {
     bool is_attached = false;
   };
   struct Lookup {
+    std::string tenant;
     TimePoint start_time;
     TimePoint deadline;
     FollowerAnswer follower_answer;
@@ -97,7 +103,8 @@ class ConfigClient {
   void apply_update(const proto::GatewayUpdate& update);
   void handle_reply(const proto::GatewayUpdate& reply);
   Duration take_poll_delay();
-  void finish_lookups(const std::string& name, const Status& status, TimePoint max_start_time);
+  // `spec` is null for an unknown name.
+  void finish_lookups(const std::string& name, const proto::VolumeSpec* spec, bool is_current);
   void continue_listing(const proto::GatewayUpdate& reply);
   void start_deadline_timer();
   void expire_queries();

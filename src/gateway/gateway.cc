@@ -31,9 +31,6 @@ Status check_name_history(const proto::VolumeSpec& spec, const proto::ClientIden
                           double store_time) {
   const proto::NameHistory& history = spec.name_history();
   const bool has_credential = !identity.tenant().empty();
-  if (has_credential && identity.tenant() != spec.tenant()) {
-    return make_error(ErrorCode::kNotFound, "wrong tenant");
-  }
   const bool may_be_unrecorded =
       identity.start_time() < history.reuse_time() &&
       std::max(identity.start_time(), history.first_use_time()) < store_time;
@@ -90,13 +87,13 @@ void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& 
                           LookupCallback callback) {
   const bool is_pinned = identity.pinned_volume_id() != 0;
   const bool is_cached = find_bound_client(name, identity) != nullptr ||
-                         (!is_pinned && find_newest_client(name) != nullptr);
+                         (!is_pinned && find_newest_client(name, identity) != nullptr);
   config_.look_up_volume(
-      name, is_cached ? kCachedLookupTimeout : kConfigTimeout,
+      name, identity.tenant(), is_cached ? kCachedLookupTimeout : kConfigTimeout,
       ConfigClient::FollowerAnswer::kIsUnavailable,
       [this, name, identity, callback = std::move(callback)](Status status) mutable {
         Result<proto::VolumeSpec> spec = resolve_name(name, identity, std::move(status));
-        VolumeClient* cached = find_newest_client(name);
+        VolumeClient* cached = find_newest_client(name, identity);
         if (is_retryable(spec) && identity.pinned_volume_id() == 0 && cached != nullptr) {
           confirm_cached_volume(*cached, identity, std::move(callback));
         } else {
@@ -118,7 +115,8 @@ void Gateway::confirm_cached_volume(VolumeClient& client, const proto::ClientIde
         }
       });
   client.probe_chain(finish_lookup);
-  config_.look_up_volume(name, kConfigTimeout, ConfigClient::FollowerAnswer::kIsIgnored,
+  config_.look_up_volume(name, identity.tenant(), kConfigTimeout,
+                         ConfigClient::FollowerAnswer::kIsIgnored,
                          [finish_lookup](Status status) { (*finish_lookup)(std::move(status)); });
 }
 
@@ -128,7 +126,7 @@ Result<proto::VolumeSpec> Gateway::resolve_name(const std::string& name,
   VolumeClient* client = find_bound_client(name, identity);
   if (client == nullptr) {
     CATENA_RETURN_IF_ERROR(lookup_status);
-    client = identity.pinned_volume_id() == 0 ? find_newest_client(name) : nullptr;
+    client = identity.pinned_volume_id() == 0 ? find_newest_client(name, identity) : nullptr;
     if (client == nullptr) {
       return make_error(ErrorCode::kNotFound, "volume is deleted");
     }
@@ -148,6 +146,9 @@ VolumeClient* Gateway::find_bound_client(const std::string& name,
   const VolumeId pinned_id = identity.pinned_volume_id();
   for (const VolumeId volume : entry->second) {
     VolumeClient& client = *clients_.at(volume);
+    if (!is_visible_to(client.get_spec(), identity.tenant())) {
+      continue;
+    }
     if ((volume == pinned_id && client.has_chain()) ||
         ((volume == pinned_id || pinned_id == 0) && client.get_clients().is_bound(identity))) {
       return &client;
@@ -156,14 +157,16 @@ VolumeClient* Gateway::find_bound_client(const std::string& name,
   return nullptr;
 }
 
-VolumeClient* Gateway::find_newest_client(const std::string& name) const {
+VolumeClient* Gateway::find_newest_client(const std::string& name,
+                                          const proto::ClientIdentity& identity) const {
   const auto entry = volume_ids_.find(name);
   if (entry == volume_ids_.end()) {
     return nullptr;
   }
   for (const VolumeId volume : std::views::reverse(entry->second)) {
     if (VolumeClient* client = find_client(volume); client->get_spec().name() == name) {
-      return client->has_chain() ? client : nullptr;
+      return client->has_chain() && is_visible_to(client->get_spec(), identity.tenant()) ? client
+                                                                                         : nullptr;
     }
   }
   return nullptr;
@@ -274,6 +277,7 @@ void Gateway::handle_credentials(const proto::GatewayUpdate::Credentials& creden
   for (const proto::Revocation& revocation : later_revocations) {
     update.add_revoked_identities(revocation.identity());
   }
+  update.set_may_lack_revocations(!relayed_revocations_.is_complete_after(credentials_revision_));
   if (credentials_callback_) {
     credentials_callback_(update);
   }

@@ -65,7 +65,8 @@ class Gateway final : public VolumeDirectory,
   [[nodiscard]] VolumeClient* find_client(VolumeId volume) const;
   [[nodiscard]] VolumeClient* find_bound_client(const std::string& name,
                                                 const proto::ClientIdentity& identity) const;
-  [[nodiscard]] VolumeClient* find_newest_client(const std::string& name) const;
+  [[nodiscard]] VolumeClient* find_newest_client(const std::string& name,
+                                                 const proto::ClientIdentity& identity) const;
   void confirm_cached_volume(VolumeClient& client, const proto::ClientIdentity& identity,
                              LookupCallback callback);
   [[nodiscard]] Result<proto::VolumeSpec> resolve_name(const std::string& name,

@@ -71,6 +71,7 @@ Status Authenticator::initialize_tls(const CertificateFiles& files) {
 
 void Authenticator::set_credentials(const proto::GatewayUpdate::Credentials& credentials) {
   revision_ = credentials.revision();
+  may_lack_revocations_ = credentials.may_lack_revocations();
   if (credentials.base_revision() == 0) {
     credentials_.clear();
     identities_.clear();
@@ -124,7 +125,7 @@ unsigned Authenticator::find_pre_shared_key(SSL* ssl, const char* identity, unsi
 
 std::optional<Principal> Authenticator::find_principal(const std::string& identity) const {
   const auto entry = credentials_.find(identity);
-  if (entry == credentials_.end()) {
+  if (entry == credentials_.end() || may_lack_revocations_) {
     return std::nullopt;
   }
   return Principal{entry->second, revision_};
@@ -146,6 +147,9 @@ std::optional<Principal> Authenticator::identify_client(
 }
 
 bool Authenticator::is_revoked(const Principal& principal) const {
+  if (may_lack_revocations_) {
+    return true;
+  }
   if (revision_ <= principal.revision) {
     return revoked_identities_.contains(principal.credential.identity());
   }

@@ -58,6 +58,7 @@ class Authenticator {
   absl::flat_hash_map<std::string, std::vector<std::string>> identities_;  // By tenant.
   std::uint64_t revision_ = 0;
   std::set<std::string> revoked_identities_;  // After `revision_`.
+  bool may_lack_revocations_ = false;
 };
 
 }  // namespace catena::nbd

@@ -9,7 +9,7 @@ constexpr std::size_t kMaxRevocationCount = 1024;
 
 void RevocationLog::add_revocation(std::uint64_t revision, const std::string& identity) {
   identities_[revision] = identity;
-  if (identities_.size() > kMaxRevocationCount) {
+  if (identities_.size() > kMaxRevocationCount + 1) {  // The extra entry reveals an overflow.
     identities_.erase(identities_.begin());
   }
 }
@@ -26,6 +26,10 @@ void RevocationLog::copy_after(std::uint64_t revision, Revocations& output) cons
     revocation.set_revision(entry->first);
     revocation.set_identity(entry->second);
   }
+}
+
+bool RevocationLog::is_complete_after(std::uint64_t revision) const {
+  return identities_.size() <= kMaxRevocationCount || identities_.begin()->first <= revision;
 }
 
 std::uint64_t RevocationLog::get_highest_revision() const {

@@ -17,6 +17,8 @@ class RevocationLog {
   void add_revocations(const Revocations& revocations);
   // Appends the entries above `revision` to `output`, oldest first.
   void copy_after(std::uint64_t revision, Revocations& output) const;
+  // Returns false if an entry above `revision` may have been dropped.
+  [[nodiscard]] bool is_complete_after(std::uint64_t revision) const;
   // Returns 0 if the log is empty.
   [[nodiscard]] std::uint64_t get_highest_revision() const;
 

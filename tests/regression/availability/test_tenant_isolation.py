@@ -1,0 +1,81 @@
+"""Credentials and tenant isolation on a gateway that does not reach the config service."""
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import (CONFIG_NODES, HELD_REQUEST_TIMEOUT, IO_TIMEOUT, parse_qemu_arguments,
+                     wait_until)
+from packet_filter import end_partition, list_hosts, start_partition
+
+CREDENTIALS_PER_TENANT = 64
+RELAYED_REVOCATION_COUNT = 1024
+
+
+def create_tls_volume(cluster, name):
+    """Creates a tenant, a credential and a volume of that name. Returns the `qemu-args` options."""
+    key_path = cluster.directory / f"tls-{name}" / "keys.psk"
+    key_path.parent.mkdir()
+    cluster.run_command("tenant", "create", name)
+    cluster.run_command("credential", "create", name, "--tenant", name, "--psk-file", key_path)
+    cluster.run_command("volume", "create", name, "--size", "1M", "--tenant", name)
+    return "--tls-dir", key_path.parent, "--psk-identity", name
+
+
+def start_tls_vm(cluster, name):
+    machine = cluster.start_vm(name, "gateway-1", *create_tls_volume(cluster, name))
+    machine.write_block("a")
+    return machine
+
+
+def wait_for_denial(machine):
+    return wait_until(lambda: not machine.try_write("b", HELD_REQUEST_TIMEOUT), IO_TIMEOUT / 2)
+
+
+@pytest.mark.parametrize("is_pinned", [False, True], ids=["plain", "pinned"])
+def test_other_tenants_volume_looks_nonexistent_in_a_config_outage(cluster, is_pinned):
+    arguments = cluster.get_qemu_arguments("own", "gateway-1", *create_tls_volume(cluster, "own"))
+    own_export = parse_qemu_arguments(arguments)[1]["export"]
+    cluster.run_command("volume", "create", "other", "--size", "1M")
+    cluster.start_vm("other").write_block("a")
+    pinned_export = parse_qemu_arguments(cluster.get_qemu_arguments("other"))[1]["export"]
+    other_export = pinned_export if is_pinned else "other"
+    cluster.kill(*CONFIG_NODES)
+
+    def get_refusal(export):
+        machine = cluster.start_qemu([item.replace(own_export, export) for item in arguments])
+        return machine.output.split(f"volume '{export}'")[1]
+
+    assert get_refusal(other_export) == get_refusal(other_export.replace("other", "missing"))
+
+
+def test_gateway_that_missed_more_revocations_than_are_relayed_denies_them(cluster):
+    revoked_vm, valid_vm = start_tls_vm(cluster, "revoked"), start_tls_vm(cluster, "valid")
+    gateway_hosts = list_hosts(cluster, "gateway-1")
+    start_partition(gateway_hosts, list_hosts(cluster, "config", "storage"))
+    cluster.run_command("credential", "revoke", "revoked")
+
+    def revoke_new_credentials(tenant):
+        cluster.run_command("tenant", "create", tenant)
+        for index in range(CREDENTIALS_PER_TENANT):
+            cluster.run_command("credential", "create", f"{tenant}-{index}", "--tenant", tenant)
+        cluster.run_command("tenant", "delete", tenant)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(revoke_new_credentials,
+                          range(RELAYED_REVOCATION_COUNT // CREDENTIALS_PER_TENANT + 1)))
+    cluster.pause("gateway-1")
+    end_partition()
+    start_partition(gateway_hosts, list_hosts(cluster, "config"))
+    cluster.resume("gateway-1")
+    assert wait_for_denial(revoked_vm)
+    end_partition()
+    assert valid_vm.try_write("c")
+
+
+@pytest.mark.open_bug
+def test_revocation_applies_without_an_informed_server(cluster):
+    """The gateway and the servers are cut off when the credential is revoked."""
+    machine = start_tls_vm(cluster, "revoked")
+    start_partition(list_hosts(cluster, "gateway-1", "storage"), list_hosts(cluster, "config"))
+    cluster.run_command("credential", "revoke", "revoked")
+    assert wait_for_denial(machine)

@@ -38,6 +38,7 @@ class Authenticator {
   // Must succeed before create_ssl is called.
   Status initialize_tls(const CertificateFiles& files);
   void set_credentials(const proto::GatewayUpdate::Credentials& credentials);
+  [[nodiscard]] bool has_received_credentials() const { return revision_ != 0; }
 
   // Returns the server's side of a new connection, or null if OpenSSL fails. The handshake stores
   // the credential whose key it uses in `offered_principal`, which must outlive the handshake.

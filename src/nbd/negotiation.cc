@@ -11,6 +11,9 @@ namespace catena::nbd {
 namespace {
 
 constexpr Duration kNegotiationTimeout = 30s;
+// A gateway that has just started would refuse a valid credential.
+constexpr Duration kCredentialTimeout = 10s;
+constexpr Duration kCredentialPollInterval = 20ms;
 constexpr std::size_t kMaxOptionSize = 16 * kKiB;
 constexpr std::size_t kReceiveSize = 4 * kKiB;
 constexpr std::size_t kMaxQueuedOutputBytes = 4 * kKiB;
@@ -201,7 +204,7 @@ void Negotiation::handle_option(Option option, Buffer data) {
     send_error(option, OptionReplyType::kInvalid,
                fmt::format("option has length={}, expected 0", data.size()));
   } else if (option == Option::kStartTls) {
-    handle_start_tls();
+    handle_start_tls(context_.loop.get_time() + kCredentialTimeout);
   } else if (option == Option::kList) {
     handle_list();
   } else {
@@ -211,11 +214,18 @@ void Negotiation::handle_option(Option option, Buffer data) {
 }
 
 // No other option is accepted before this one, so there is no negotiated state to reset.
-void Negotiation::handle_start_tls() {
+void Negotiation::handle_start_tls(TimePoint credential_deadline) {
   if (!state_.requires_tls) {
     send_error(Option::kStartTls, OptionReplyType::kPolicy, "this address does not offer TLS");
   } else if (stream_.get_ssl() != nullptr) {
     send_error(Option::kStartTls, OptionReplyType::kInvalid, "TLS is already active");
+  } else if (!context_.authenticator.has_received_credentials() &&
+             context_.loop.get_time() < credential_deadline) {
+    set_waiting(true);
+    context_.loop.start_timer(kCredentialPollInterval, lifetime_.guard([this, credential_deadline] {
+      set_waiting(false);
+      handle_start_tls(credential_deadline);
+    }));
   } else if (SslPointer ssl = context_.authenticator.create_ssl(offered_principal_)) {
     send_reply(Option::kStartTls, OptionReplyType::kAck);
     stream_.start_tls(std::move(ssl));

@@ -82,7 +82,7 @@ class Negotiation final : private StreamHandler {
 
   bool authenticate_client();
   void handle_option(Option option, Buffer data);
-  void handle_start_tls();
+  void handle_start_tls(TimePoint credential_deadline);
   void handle_list();
   void handle_meta_context(Option option, Buffer data);
   void handle_export_option(Option option, Buffer data);

@@ -1,4 +1,5 @@
 """Credentials and tenant isolation on a gateway that does not reach the config service."""
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -46,6 +47,18 @@ def test_other_tenants_volume_looks_nonexistent_in_a_config_outage(cluster, is_p
         return machine.output.split(f"volume '{export}'")[1]
 
     assert get_refusal(other_export) == get_refusal(other_export.replace("other", "missing"))
+
+
+def test_client_waits_until_a_started_gateway_has_the_credentials(cluster):
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *create_tls_volume(cluster, "v"))
+    start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "config"))
+    cluster.stop("gateway-1")
+    cluster.start("gateway-1")
+    timer = threading.Timer(1, end_partition)
+    timer.start()
+    machine = cluster.start_qemu(arguments)
+    timer.join()
+    assert machine.try_write("a"), machine.output
 
 
 def test_gateway_that_missed_more_revocations_than_are_relayed_denies_them(cluster):

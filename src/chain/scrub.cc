@@ -15,6 +15,7 @@ void Scrub::run() {
       remaining_blocks_ = get_log().get_damaged_blocks();
     } else {
       remaining_blocks_ = {{0, kMaxVolumeBlockCount}};
+      get_context().store.scrub_metadata(get_log().get_volume());
       get_log().clear_repair_sources();
     }
     damage_sequence_ = get_log().get_damage_sequence();

@@ -152,6 +152,11 @@ CheckpointWriter::CheckpointWriter(StoreState& state, Journal& journal)
   journal_.set_payload_handler([this](ByteSpan entries) { extend_increment(entries); });
 }
 
+void CheckpointWriter::request_full_checkpoint() {
+  add_replay_work(kMaxReplayWork);
+  state_.io.request_progress();
+}
+
 void CheckpointWriter::make_progress() {
   if (phase_ == Phase::kIdle && is_due()) {
     start();

@@ -22,6 +22,7 @@ class CheckpointWriter {
 
   // Counts work that recovery would have to repeat: 1 for a map entry, and 2 more for a record.
   void add_replay_work(std::uint64_t work) { replay_work_ += work; }
+  void request_full_checkpoint();
   void make_progress();
   // The limit falls as a checkpoint approaches. That keeps the checkpoint short, and with it the
   // additional log that a crash during the checkpoint leaves to replay.

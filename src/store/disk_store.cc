@@ -48,6 +48,7 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
     : state_(std::move(state)),
       journal_(*state_, make_data_allocator(*state_)),
       checkpoints_(*state_, journal_),
+      scrubber_(*state_, checkpoints_),
       reader_(*state_, [this](const auto& map,
                               std::uint64_t block) { read_errors_.watch_block(map, block); }),
       read_errors_(*state_, reader_),
@@ -302,6 +303,12 @@ void DiskStore::mark_complete(VolumeId volume) {
       state_->maps.mark_complete(*replica->map);
     }
   });
+}
+
+void DiskStore::scrub_metadata(VolumeId volume) {
+  if (const StoredReplica* replica = state_->replicas.find(volume)) {
+    scrubber_.scrub_map(replica->map);
+  }
 }
 
 void DiskStore::sync(Callback callback) {

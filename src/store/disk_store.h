@@ -10,6 +10,7 @@
 #include "store/install_plan.h"
 #include "store/journal.h"
 #include "store/memory_trimmer.h"
+#include "store/metadata_scrubber.h"
 #include "store/read_error_monitor.h"
 #include "store/store.h"
 #include "store/store_state.h"
@@ -46,6 +47,7 @@ class DiskStore final : public Store {
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
   void mark_complete(VolumeId volume) override;
+  void scrub_metadata(VolumeId volume) override;
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;
   void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override;
@@ -106,6 +108,7 @@ class DiskStore final : public Store {
   std::unique_ptr<StoreState> state_;
   Journal journal_;
   CheckpointWriter checkpoints_;
+  MetadataScrubber scrubber_;
   BlockReader reader_;
   ReadErrorMonitor read_errors_;
   BulkScheduler scheduler_;

@@ -146,6 +146,29 @@ TEST_F(RecoveryTest, UnreadableLastPageIsDroppedOnceItsWritesAreReplaced) {
   expect_clean(10);
 }
 
+TEST_F(RecoveryTest, ScrubRemovesDamageFromAllThatOnlyARestartReads) {
+  for (std::uint64_t block = 0; block < 500; block += 50) {
+    write({block, block + 50});
+  }
+  store->scrub_metadata(kVolume);
+  wait_until_idle();
+  write({0, 1});  // The checkpoint's first page is now superseded. The others are cached.
+  wait_until_idle();
+  damage_blocks({0, geometry.get_data_offset()});
+  store->scrub_metadata(kVolume);
+  expect_clean(500);
+}
+
+TEST_F(RecoveryTest, ScrubOfAllReplicasWritesOneCheckpoint) {
+  const std::uint64_t start_count = get_probe_counts()["store.checkpoint"];
+  for (VolumeId index = 0; index < 30; ++index) {
+    store->set_metadata(index % 10, "");
+    store->scrub_metadata(index % 10);
+    wait_until_idle();
+  }
+  EXPECT_EQ(get_probe_counts()["store.checkpoint"], start_count + 3);
+}
+
 // The following two assert that a known issue still occurs. See journal/ambiguous-log-tail.md.
 
 TEST_F(RecoveryTest, KnownIssueDamageToTheLastGroupDropsASyncedRecord) {

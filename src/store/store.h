@@ -213,6 +213,9 @@ class Store {
   // merge neighbouring tombstones and so bounds the size of the block map. It holds until a commit
   // skips an index.
   virtual void mark_complete(VolumeId volume) = 0;
+  // Call at each scrub of a replica. It verifies or rewrites, in the background, what a restart
+  // needs for the replica and a scan does not read from the disk.
+  virtual void scrub_metadata(VolumeId volume) = 0;
 
   // Starts a group commit and runs `callback` when all earlier mutations are durable. Callbacks
   // run in call order.

@@ -76,8 +76,9 @@ bool has_content(ByteSpan bytes, Interval range, LogIndex version) {
 
 class CrashRun {
  public:
-  explicit CrashRun(std::uint64_t seed)
-      : random_(seed),
+  explicit CrashRun(std::uint64_t seed, bool has_small_page_area = false)
+      : has_small_page_area_(has_small_page_area),
+        random_(seed),
         harness_(make_geometry(),
                  {1 + draw(12), static_cast<std::uint32_t>(8 + draw(24)), draw(3) * draw(8),
                   static_cast<std::uint32_t>(2U << (seed % 4))},
@@ -106,7 +107,8 @@ class CrashRun {
 
   StoreGeometry make_geometry() {
     StoreGeometry geometry = StoreGeometry::for_test(40 + draw(400), 16);
-    geometry.page_blocks = 300;
+    geometry.page_blocks = has_small_page_area_ ? 16 : 300;
+    geometry.spare_blocks = 300 - geometry.page_blocks;
     geometry.log_blocks <<= draw(4);
     return geometry;
   }
@@ -388,7 +390,11 @@ class CrashRun {
       EXPECT_EQ(harness_.store->get_used_blocks(volume), count_used_blocks(replica));
       used_blocks += count_used_blocks(replica);
     }
-    EXPECT_EQ(harness_.store->get_space_usage().used_blocks, used_blocks);
+    if (has_small_page_area_ && !model_.empty()) {  // Pages of tombstones count as used.
+      EXPECT_GE(harness_.store->get_space_usage().used_blocks, used_blocks);
+    } else {
+      EXPECT_EQ(harness_.store->get_space_usage().used_blocks, used_blocks);
+    }
   }
 
   // The test geometry has no spare block, so filling the store needs every location.
@@ -401,13 +407,21 @@ class CrashRun {
     }
     verify_idle_store();
     harness_.store->set_metadata(0, "");
-    for (LogIndex index = 1; index <= harness_.geometry.get_data_blocks(); ++index) {
+    std::uint64_t block_count = harness_.geometry.get_data_blocks();
+    if (has_small_page_area_) {
+      --block_count;                      // The superblock's backup.
+      harness_.store->scrub_metadata(0);  // Its checkpoint frees the locations of removed pages.
+    }
+    for (LogIndex index = 1; index <= block_count; ++index) {
       harness_.store->append(0, {index, index, 1, {}, make_test_blocks({index, index + 1}, index)});
-      harness_.store->commit(0, index, {});
+      if (!has_small_page_area_) {  // Otherwise its pages would need some of the blocks.
+        harness_.store->commit(0, index, {});
+      }
     }
     harness_.sync();
   }
 
+  bool has_small_page_area_;
   std::mt19937_64 random_;
   StoreHarness harness_;
   Model model_;
@@ -422,20 +436,29 @@ std::uint64_t get_environment_number(const char* name, std::uint64_t default_val
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
+void run_seeds(bool has_small_page_area, std::initializer_list<const char*> expected_probes) {
   const std::uint64_t first_seed = get_environment_number("CATENA_FIRST_SEED", 0);
   const std::uint64_t seed_count = get_environment_number("CATENA_SEED_COUNT", 200);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed;
+       seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    CrashRun(seed).run();
+    CrashRun(seed, has_small_page_area).run();
   }
-  for (const char* probe :
-       {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
-        "store.bulk_waited", "store.pages_joined", "store.tombstones_compacted",
-        "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved",
-        "store.checkpoint_increment", "store.pages_read_together"}) {
+  for (const char* probe : expected_probes) {
     EXPECT_TRUE(seed_count < 100 || get_probe_counts()[probe] > 0) << probe;
   }
+}
+
+TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
+  run_seeds(false,
+            {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
+             "store.bulk_waited", "store.pages_joined", "store.tombstones_compacted",
+             "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved",
+             "store.checkpoint_increment", "store.pages_read_together"});
+}
+
+TEST(StoreCrashTest, RecoversWithMapPagesInTheDataArea) {
+  run_seeds(true, {"store.data_block_borrowed"});
 }
 
 }  // namespace

@@ -7,7 +7,8 @@
 **Cause.** Each guest read repaired its block, and verified the repair with a read that the store answered from its write
 buffer. So no damage was ever recorded.
 
-**Fix.** The store reads every repaired block back once its write has completed. A failure is reported as damage, which causes
+**Fix.** The store reads every repaired block back after a flush, and first evicts it from the kernel's
+page cache, which would answer under `storage.buffered_io`. A failure is reported as damage, which causes
 the next repair. Three or more consecutive failures over at least 10 s fail the store, and its replicas are replaced.
 
 The read-back runs in the background. Making the repair wait for it would have stalled a guest's read for which two members
@@ -15,8 +16,6 @@ have the data. Read errors alone never fail the store: if they hit all members a
 stores continue when the errors end.
 
 **Cost.** One flush and one read for each repaired batch.
-
-**Limit.** With `storage.buffered_io` the read-back comes from the page cache.
 
 **Tests.** `ReadErrorTest.StoreFailsIfRepairedBlocksStayUnreadable`, and `test_unreadable_disk_is_not_counted_as_copy` in
 `tests/regression/store/test_read_errors.py`.

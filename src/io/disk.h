@@ -30,6 +30,8 @@ class Disk {
             status ? flush(std::move(completion)) : completion(std::move(status));
           });
   }
+  // Drops flushed content from the operating system's cache, so that its next read uses the disk.
+  virtual void evict_cached_range(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
   // Returns false if a flush does nothing, as on tmpfs.
   [[nodiscard]] virtual bool needs_flush() const { return true; }
 };

@@ -221,6 +221,11 @@ void FileDisk::write_durably(std::uint64_t offset, Buffer source, Completion com
   file_->transfer(File::Direction::kDurableWrite, offset, std::move(source), std::move(completion));
 }
 
+void FileDisk::evict_cached_range(std::uint64_t offset, std::uint64_t size) {
+  posix_fadvise(file_->descriptor.get(), static_cast<off_t>(offset), static_cast<off_t>(size),
+                POSIX_FADV_DONTNEED);
+}
+
 bool FileDisk::needs_flush() const { return !file_->is_in_memory; }
 
 void FileDisk::flush(Completion completion) { file_->flush(std::move(completion)); }

@@ -71,10 +71,12 @@ void ReadErrorMonitor::verify_repair(const std::shared_ptr<BlockMap>& map,
 }
 
 void ReadErrorMonitor::make_progress() {
-  for (; !repairs_.empty() && repairs_.front().position <= state_.data.get_written_position();
+  for (; !repairs_.empty() && repairs_.front().position <= state_.data.get_flushed_position();
        repairs_.pop_front()) {
     DataReferences blocks;
     for (const MapEntry& entry : repairs_.front().entries) {
+      state_.io.evict_cached_block(state_.superblock.geometry.get_data_offset() +
+                                   (entry.get_location() * kBlockSize));
       blocks.push_back(entry.get_data_reference());
     }
     load_blocks(state_, blocks,

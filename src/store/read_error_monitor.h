@@ -21,7 +21,7 @@ class ReadErrorMonitor {
   void watch_page(const DamagedPage& page, Backoff backoff = kBackoff);
   // Watches one block of each map at a time.
   void watch_block(const std::shared_ptr<BlockMap>& map, std::uint64_t block);
-  // Reads the data of `entries` from the disk once it is written, which is when the data of the log
+  // Reads the data of `entries` from the disk once it is flushed, which is when the data of the log
   // below `position` is. Until then a read would return it from memory.
   void verify_repair(const std::shared_ptr<BlockMap>& map, std::vector<MapEntry> entries,
                      std::uint64_t position);

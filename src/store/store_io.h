@@ -64,6 +64,7 @@ class StoreIo {
   // Runs `callback` when a request may be repeated after the failure of `attempt`.
   void retry_later(int attempt, Callback callback);
 
+  void evict_cached_block(std::uint64_t offset) { disk_.evict_cached_range(offset, kBlockSize); }
   void read(std::uint64_t offset, Buffer destination, Disk::Completion completion);
   // The following three fail the store on an error, and then never call `callback`. A cached write
   // is retried first. A flush is not, because its failure may have discarded earlier writes, and

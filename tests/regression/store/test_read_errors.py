@@ -57,15 +57,21 @@ def test_data_survives_transient_read_errors(start_cluster, map_memory, faulty_c
     assert is_content_correct, f"the data is not returned:\n{cluster.run_process('status').stdout}"
 
 
-@pytest.mark.parametrize("fault_kind", [NO_FAULT, FAIL_READS], ids=["control", "trigger"])
-def test_unreadable_disk_is_not_counted_as_copy(start_cluster, fault_kind):
+@pytest.mark.parametrize("fault_kind, buffered_io", [
+    pytest.param(NO_FAULT, "false", id="control"),
+    pytest.param(FAIL_READS, "false", id="trigger"),
+    pytest.param(FAIL_READS, "true", id="trigger_buffered"),
+])
+def test_unreadable_disk_is_not_counted_as_copy(start_cluster, fault_kind, buffered_io):
     """A disk that fails every read is reported or replaced, although it accepts repairs."""
-    cluster = start_cluster(server_count=4)
+    cluster = start_cluster(server_count=4, settings=[f"storage.buffered_io={buffered_io}"])
     faults = {server: move_store_to_faulty_device(cluster, server)
               for server in [*SERVERS, "storage-4"]}
     client, content = write_volume(cluster)
     tail = cluster.get_chain("v")[-1]
     faults[tail].value = fault_kind
+    with open(cluster.get_store_path(tail), "rb") as store:
+        os.posix_fadvise(store.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     end_time = time.monotonic() + HEAL_TIMEOUT
     while time.monotonic() < end_time:
         assert client.read_data(0, 64) == content[:64 * BLOCK_SIZE]

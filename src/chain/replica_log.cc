@@ -12,7 +12,7 @@
 namespace catena {
 namespace {
 
-// These limits keep the metadata within the store's 4 KiB.
+// These limits keep the metadata within the store's 32 KiB.
 constexpr std::size_t kMaxIntervalCount = 64;
 constexpr std::size_t kMaxDamagedIntervalCount = 32;
 constexpr int kMaxStoredRetainedCount = 16;

@@ -6,7 +6,7 @@ namespace catena {
 
 inline constexpr std::size_t kMaxMemberCount = 8;
 
-// Bounds that keep a replica's metadata within the store's 4 KiB. Only tests lower them.
+// Bounds that keep a replica's metadata within the store's 32 KiB. Only tests lower them.
 struct ReplicaLimits {
   // A replica with this many gaps joins no chain until a backfill has closed one.
   std::size_t max_gap_count = 64;

@@ -8,4 +8,6 @@
 
 **Fix.** Volumes that wait for a server in maintenance have no deadline, like blocked ones.
 
+The first version also exempted a volume with one copy, which does get another. A tester found that.
+
 **Tests.** `test_maintenance_misses_no_deadline`.

@@ -10,4 +10,6 @@ degraded.
 **Fix.** A replica on an unreachable draining server is written off once its deletion is ordered. That server's
 `replica_count` counts only the volumes that are not yet healthy without it.
 
+A tester then showed that a deleted volume counted as unhealthy for ever (`test_drain_and_deadline.py`).
+
 **Tests.** `test_drain_of_failed_server.py`.

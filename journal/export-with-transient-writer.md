@@ -13,4 +13,8 @@ reports are asynchronous. Comparing the chain's write position would be exact, b
 it. What remains is clients that write during both passes, leave each time, and undo their writes so that both passes
 read the same mixture.
 
+**The first version was very slow for vmdk, vdi and vhdx,** as a tester showed: 17 s for an empty 20 GiB vhdx, because
+`qemu-img compare` reads what these formats report as allocated. They are now converted from a verified qcow2, and their
+import is not compared (`test_sparse_transfer_time.py`).
+
 **Tests.** `test_export_detects_writer_during_copy`.

@@ -19,4 +19,8 @@ whether the server was removed, and refuses if it gets no answer. And if the fir
 inventory after all, ports moved. They are now read from the generated files, and a retired server's are not reused
 (`test_init_corrections.py`).
 
+If no `init` runs between a retirement and an addition, the inventory is unchanged, and the server keeps its id and stays
+removed until `server add`. A tester reported that. We left it, because a removed server may be readmitted, and added the
+missing `init` to the manual's steps.
+
 **Tests.** `test_init_again.py`, and three cases in `deployment_test.cc`.

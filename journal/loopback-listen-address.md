@@ -9,4 +9,7 @@
 **Fix.** A node refuses to start on a loopback address if a config replica has another kind. Choosing an interface
 instead would be a guess.
 
+**Open.** A gateway's TLS port has the same problem (`test_gateway_loopback_address.py`). A refusal there would stop working
+hosts whose guests use only the Unix sockets.
+
 **Tests.** `test_server_without_address_key`.

@@ -71,6 +71,11 @@ Status copy_image(std::vector<std::string> arguments, std::uint64_t size_bytes,
   return {};
 }
 
+// For other formats, `qemu-img compare` takes time in proportion to the provisioned size.
+bool has_sparse_comparison(const std::string& format) {
+  return format == "raw" || format == "qcow2";
+}
+
 // Reads both again. The larger one must end with zeroes. `cause` explains a difference.
 Status compare_image(const std::filesystem::path& path, const std::string& format,
                      const std::string& volume_image_name, std::uint64_t size_bytes,
@@ -116,7 +121,10 @@ Status fill_volume(const ClusterConfig& cluster, const ImageOptions& options,
   CATENA_RETURN_IF_ERROR(copy_image({"-n", "-W", "--target-is-zero", "-f", format, "-O", "raw",
                                      get_image_name(path, format), destination},
                                     image_size, options));
-  const Status status = compare_image(path, format, destination, image_size, options, modified);
+  const Status status =
+      has_sparse_comparison(format) || is_block_file(path)
+          ? compare_image(path, format, destination, image_size, options, modified)
+          : Status();
   if (get_file_version(path) != inspected_version) {
     return make_error(ErrorCode::kFailedPrecondition, "{}", modified);
   }
@@ -218,6 +226,32 @@ Status check_exported_size(const std::string& source, const admin::VolumeInfo& v
   return {};
 }
 
+Status write_image(const std::string& source, const std::string& source_format,
+                   const std::filesystem::path& path, const std::string& format,
+                   std::uint64_t size_bytes, const ImageOptions& options) {
+  CATENA_RETURN_IF_ERROR(write_file(path, "", kSecretFileMode));
+  std::vector<std::string> arguments = {"-f", source_format, "-O", format, source, path};
+  if (format == "vpc") {
+    arguments.insert(arguments.begin(), {"-o", "force_size=on"});
+  }
+  return copy_image(std::move(arguments), size_bytes, options);
+}
+
+// Detects a damaged file, and a client that attached, wrote and left during the copy. May leave
+// another file beside `path`.
+Status write_verified_image(const std::string& source, const std::filesystem::path& path,
+                            const std::string& format, std::uint64_t size_bytes,
+                            const ImageOptions& options) {
+  const bool is_direct = has_sparse_comparison(format);
+  const std::string first_format = is_direct ? format : "qcow2";
+  const std::string first_path = path.string() + (is_direct ? "" : ".qcow2");
+  CATENA_RETURN_IF_ERROR(write_image(source, "raw", first_path, first_format, size_bytes, options));
+  CATENA_RETURN_IF_ERROR(compare_image(first_path, first_format, source, size_bytes, options,
+                                       "a client wrote during the export, or the file is damaged"));
+  return is_direct ? Status()
+                   : write_image(first_path, first_format, path, format, size_bytes, options);
+}
+
 Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path,
                           follow_symlinks(std::filesystem::absolute(options.file)));
@@ -236,19 +270,14 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   }
   const std::filesystem::path temporary_path = directory / path.filename();
   const absl::Cleanup remover = [&] {
-    unlink(temporary_path.c_str());
-    rmdir(directory.c_str());
+    std::error_code ignored;
+    std::filesystem::remove_all(directory, ignored);
   };
-  CATENA_RETURN_IF_ERROR(write_file(temporary_path, "", kSecretFileMode));
   const std::string format = get_image_format(options.file, options.format);
-  CATENA_RETURN_IF_ERROR(copy_image({"-f", "raw", "-O", format, source, temporary_path},
-                                    volume.size_bytes(), options));
-  // Detects a damaged file, and a client that attached, wrote and left during the copy.
-  if (!options.is_forced || !may_have_writer(volume)) {
-    CATENA_RETURN_IF_ERROR(
-        compare_image(temporary_path, format, source, volume.size_bytes(), options,
-                      "a client wrote during the export, or the file is damaged"));
-  }
+  CATENA_RETURN_IF_ERROR(
+      options.is_forced && may_have_writer(volume)
+          ? write_image(source, "raw", temporary_path, format, volume.size_bytes(), options)
+          : write_verified_image(source, temporary_path, format, volume.size_bytes(), options));
   // A client may have attached during the copy.
   CATENA_RETURN_IF_ERROR(get_exportable_volume(client, options));
   CATENA_RETURN_IF_ERROR(options.is_forced ? rename_file_durably(temporary_path, path)

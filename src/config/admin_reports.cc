@@ -53,8 +53,9 @@ std::uint64_t count_replicas(Zone& zone, const ServerState& server) {
   if (server.record.mode() != proto::ServerRecord::DRAINING || is_commandable(server)) {
     return server.volumes.size();
   }
-  return std::ranges::count_if(server.volumes,
-                               [&](VolumeId id) { return !zone.scheduler.is_healthy(id); });
+  return std::ranges::count_if(server.volumes, [&](VolumeId id) {
+    return !zone.get_volume(id).record.volume().is_deleted() && !zone.scheduler.is_healthy(id);
+  });
 }
 
 // Returns null for a server that an uncommitted request has added. One that has registered is

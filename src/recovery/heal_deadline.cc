@@ -126,17 +126,18 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
     add_copy(volume.used_bytes, kNoServer);
   }
   estimate.change_count += missing_count + (plan.change ? 1 : 0);
-  bool awaits_maintenance = false;
+  std::size_t maintenance_count = 0;
   for (const Replica* replica : plan.awaited) {
     const Server& server = zone_.get_server(replica->server);
     if (server.view.is_in_maintenance && !server.view.is_reachable) {
-      awaits_maintenance = true;
+      ++maintenance_count;
     } else if (missing_count > 0 && server.outage_start_time) {
       estimate.hold_down_end =
           std::max(estimate.hold_down_end, hold_down_.get_replacement_time(server));
     }
   }
-  if (awaits_maintenance && volume.copy_count > 0 && !blocked_volumes_.contains(volume.id)) {
+  if (maintenance_count > 0 && volume.copy_count >= kMinMemberCount &&
+      !blocked_volumes_.contains(volume.id)) {
     ++estimate.maintenance_volume_count;
   }
   for (const Replica& replica : volume.replicas) {

@@ -111,4 +111,7 @@ def test_cluster_of_a_released_version_opens_whole(address_lock, register_cluste
         # like a VM that ran during the upgrade.
         with pytest.raises(nbd.Error, match="policy"), cluster.connect("idle"):
             pass
+    else:
+        with cluster.connect("idle") as handle:
+            assert handle.pread(BLOCK_SIZE, 0) == bytes(BLOCK_SIZE)
     run_program("nbdinfo", cluster.get_nbd_uri("idle"))

@@ -72,6 +72,25 @@ TEST_F(DamageReportTest, BlockIsNotLostWhileAHolderHasYetToBeAsked) {
   EXPECT_EQ(count_lost_volumes(), 0);
 }
 
+TEST_F(DamageReportTest, BlockIsNotLostWhileItsReadWaitsForAFailedDisk) {
+  const NodeId former_member = start_with_volume().back();
+  cluster_->get_node(former_member).disk->get_faults().write_error_probability = 1;
+  cluster_->get_node(former_member).disk_faults.write_error_probability = 1;
+  complete_write(get_sectors(9));
+  world_.run_for(30s);
+  damage_first_block(get_chain());
+  EXPECT_FALSE(get_guest().is_idle());
+  EXPECT_EQ(count_lost_volumes(), 0);
+}
+
+// An expected failure: see Known issues in README.md.
+TEST_F(DamageReportTest, RepairForAGuestStillBypassesTheRecoveryBudget) {
+  const std::vector<NodeId> chain = start_with_volume();
+  set_recovery_paused(true);
+  damage_first_block({chain.back()});
+  EXPECT_TRUE(load_map(chain.back()).list_lost_extents().empty());
+}
+
 class DeleteOrderTest : public DamageReportTest {
  protected:
   // Leaves a delete order for the only replica that has the first block.

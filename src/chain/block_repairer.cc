@@ -18,6 +18,9 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
   if (!is_new) {
     return;
   }
+  // Only the leader knows the retained replicas beyond this limit.
+  repair.may_have_unreachable_copy =
+      log_.get_activation().retained_size() >= ReplicaLog::kMaxStoredRetainedCount;
   // The last peer is asked first. A retained replica may hold the only other copy of the block, and
   // the store ignores its version if that is outdated.
   for (const proto::RetainedReplica& retained : log_.get_activation().retained()) {

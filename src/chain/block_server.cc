@@ -172,7 +172,9 @@ BlockServer::ReplyLimits BlockServer::get_reply_limits(const proto::Grant& grant
 void BlockServer::load_reply(Request request, ReplyLimits limits, ReplyCallback callback) {
   const VolumeId volume = request.message.volume_id();
   const Replica* replica = find_replica_(volume);
-  if (replica == nullptr || replica->find_log() == nullptr) {
+  // A divergent replica may be emptied during the scan, and is then no longer divergent.
+  if (replica == nullptr || replica->find_log() == nullptr ||
+      is_divergent(replica->find_log()->get_position(), request.message.rollbacks())) {
     handle_scan(std::move(request), limits, {},
                 make_error(ErrorCode::kNotFound, "volume={}", volume), std::move(callback));
     return;

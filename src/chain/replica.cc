@@ -354,7 +354,9 @@ LogIndex Replica::get_retained_index(const proto::RetainedReplica& retained) con
 }
 
 void Replica::commit_retained_records(const proto::RetainedReplica& retained) {
-  if (!log_ || log_fetcher_ || get_prepared_epoch() != retained.dropped_from_epoch()) {
+  // It may have prepared a successor of that epoch, which was abandoned.
+  if (!log_ || log_fetcher_ || get_prepared_epoch() < retained.dropped_from_epoch() ||
+      log_->get_previous_epoch() > retained.dropped_from_epoch()) {
     return;
   }
   if (const LogIndex index = get_retained_index(retained); index > log_->get_commit_index()) {

@@ -15,7 +15,6 @@ namespace {
 // These limits keep the metadata within the store's 32 KiB.
 constexpr std::size_t kMaxIntervalCount = 64;
 constexpr std::size_t kMaxDamagedIntervalCount = 32;
-constexpr int kMaxStoredRetainedCount = 16;
 
 void join_closest_intervals(IntervalSet& set, std::size_t max_count) {
   while (set.get_intervals().size() > max_count) {

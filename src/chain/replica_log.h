@@ -25,6 +25,8 @@ struct BackfillCursor {
 // except for its gaps.
 class ReplicaLog {
  public:
+  static constexpr int kMaxStoredRetainedCount = 16;  // In the activation.
+
   // Creates an empty replica in the store.
   ReplicaLog(Store& store, VolumeId volume);
   // Returns nullopt if the stored state is malformed.

@@ -15,6 +15,15 @@ constexpr std::size_t kMaxExplainedRangeCount = 4;
 VolumeDamage get_damage(const Zone& zone, const VolumeState& volume) {
   const IntervalSet all_blocks{{0, count_blocks(volume.record.volume().spec().size_bytes())}};
   VolumeDamage damage = zone.scheduler.describe_damage(volume.id);
+  // The scheduler writes a failed disk off, but reads wait for it, since it may open again.
+  for (const proto::RetainedReplica& retained : volume.record.volume().retained()) {
+    const ServerState& server = zone.get_server(NodeId{retained.server()});
+    if (!damage.lost_blocks.empty() && is_disk_lost(server, retained.disk_id()) &&
+        !is_disk_gone(server, retained.disk_id())) {
+      damage.unavailable_blocks = std::exchange(damage.lost_blocks, {});
+      damage.unasked_server = server.id;
+    }
+  }
   damage.lost_blocks = damage.lost_blocks.intersect(all_blocks);
   damage.unavailable_blocks = damage.unavailable_blocks.intersect(all_blocks);
   for (auto& [server, blocks] : damage.members) {

@@ -332,13 +332,20 @@ TEST_F(StorageServerTest, BackfillCopiesLostBlocksOnlyIfItsGrantAcceptsThem) {
   EXPECT_FALSE(get_status(3).has_damage());
 }
 
-TEST_F(StorageServerTest, RetainedReplicaRepairsABlockFromItsUncommittedRecord) {
+// The parameter tells whether the retained replica has prepared an epoch that was abandoned.
+class RetainedRecordTest : public StorageServerTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RetainedRecordTest, testing::Bool());
+
+TEST_P(RetainedRecordTest, RetainedReplicaRepairsABlockFromItsUncommittedRecord) {
   write_blocks(1, 1, 'b');
   get_network().block_link(get_node(1), get_node(2));
   ASSERT_FALSE(write_block(0, 'a'));
   get_network().heal();
   prepare_chain({0, 1, 2});
   activate(2);  // Commits the write, of which server 0 never learns.
+  if (GetParam()) {
+    prepare_abandoned_epoch(0);
+  }
   const proto::ReplicaStatus status = get_status(0);
   ASSERT_LT(status.commit_index(), status.last_index());
   change_chain({2, 3});
@@ -349,6 +356,53 @@ TEST_F(StorageServerTest, RetainedReplicaRepairsABlockFromItsUncommittedRecord) 
 
   EXPECT_FALSE(run_grant(0, 2, kFastRate, 5s, proto::Grant::REPAIR).status().has_damage());
   expect_block(2, 0, make_block('a'));
+}
+
+TEST_F(StorageServerTest, DivergentReplicaThatIsEmptiedDuringItsScanRepairsNothing) {
+  write_blocks(0, 1, 'a');
+  get_world().run_for(1s);
+  const Epoch first_epoch = get_epoch();
+  change_chain({1, 2});
+  write_blocks(0, 1, 'x');
+  delete_replica(1, get_epoch());
+  prepare_chain({0, 3});
+  const Epoch epoch = get_epoch();
+  add_rollback(first_epoch, get_status(0).last_index());
+  activate(0);
+  activate(3);
+  write_blocks(1, 2, 'b');
+  get_world().run_for(1s);
+  corrupt_block(0, 'a');
+
+  get_disk(2).get_faults() = {.min_latency = 300ms, .max_latency = 300ms};
+  send_read(0, 0);
+  get_world().run_for(20ms);
+  get_disk(2).get_faults() = {};
+  delete_replica(2, epoch);
+  prepare_chain({1, 2});
+
+  EXPECT_FALSE(read_block(0, 0, epoch) == make_block('x'));
+}
+
+TEST(RetainedLimitTest, ReadWaitsForARetainedReplicaThatTheMemberCannotList) {
+  constexpr std::uint32_t kHolder = ReplicaLog::kMaxStoredRetainedCount + 1;
+  ScriptedChain chain(kHolder + 2);
+  for (std::uint32_t server = 1; server <= kHolder; ++server) {
+    chain.change_chain({0, server});
+  }
+  chain.open_session();
+  ASSERT_EQ(chain.write_block(0, 'a'), ReplyStatus::kOk);
+  chain.change_chain({0, kHolder + 1});
+  chain.get_world().run_for(1s);
+  chain.corrupt_block(0, 'a');
+  ASSERT_EQ(chain.read_block(0, 0), std::unexpected(ReplyStatus::kRetryLater));
+  for (std::uint32_t server = 1; server < kHolder; ++server) {
+    chain.run_grant(server, 0, kFastRate, 5s, proto::Grant::REPAIR);
+  }
+
+  EXPECT_EQ(chain.read_block(0, 0), std::unexpected(ReplyStatus::kRetryLater));
+  chain.run_grant(kHolder, 0, kFastRate, 5s, proto::Grant::REPAIR);
+  EXPECT_EQ(chain.read_block(0, 0), make_block('a'));
 }
 
 TEST_F(StorageServerTest, MemberThatCoversNothingReportsNoSourceAsAsked) {

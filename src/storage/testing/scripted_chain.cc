@@ -171,11 +171,18 @@ void ScriptedChain::prepare_chain(const std::vector<std::uint32_t>& members) {
   world_.run_for(StorageOptions().lease_duration);
 }
 
+void ScriptedChain::prepare_abandoned_epoch(std::uint32_t server) {
+  const Epoch active_epoch = epoch_++;
+  prepare({server}, active_epoch);
+  epoch_ = active_epoch;
+}
+
 void ScriptedChain::activate(std::uint32_t server) {
   proto::ServerCommands commands;
   proto::Volume& volume = *commands.add_activations();
   volume.mutable_spec()->set_id(kVolume);
   volume.set_epoch(epoch_);
+  *volume.mutable_rollbacks() = rollbacks_;
   for (const std::uint32_t number : members_) {
     proto::Member& member = *volume.add_members();
     member.set_server(std::to_underlying(get_node(number)));
@@ -191,6 +198,13 @@ void ScriptedChain::activate(std::uint32_t server) {
   wait_for_reports(server, [this](const auto& reports) {
     return reports.statuses_size() > 0 && reports.statuses(0).active_epoch() == epoch_;
   });
+}
+
+void ScriptedChain::add_rollback(Epoch previous_epoch, LogIndex last_index) {
+  proto::Rollback& rollback = *rollbacks_.Add();
+  rollback.set_epoch(epoch_);
+  rollback.set_previous_epoch(previous_epoch);
+  rollback.set_last_index(last_index);
 }
 
 proto::ReplicaStatus ScriptedChain::get_status(std::uint32_t server) {

@@ -37,7 +37,10 @@ class ScriptedChain {
   void change_chain(const std::vector<std::uint32_t>& members);
   // The same, without the activations.
   void prepare_chain(const std::vector<std::uint32_t>& members);
+  void prepare_abandoned_epoch(std::uint32_t server);
   void activate(std::uint32_t server);
+  // Makes the prepared epoch a rollback to `last_index` of `previous_epoch`.
+  void add_rollback(Epoch previous_epoch, LogIndex last_index);
   proto::SealReport seal(std::uint32_t server, Epoch epoch);
   proto::ReplicaStatus get_status(std::uint32_t server);
   // `record_epoch` defaults to `epoch`.
@@ -102,6 +105,7 @@ class ScriptedChain {
   Epoch epoch_ = 0;
   std::vector<std::uint32_t> members_;
   std::map<std::uint32_t, proto::RetainedReplica> retained_;
+  Rollbacks rollbacks_;
   std::uint64_t request_count_ = 0;
   std::uint64_t grant_count_ = 0;
   IntervalSet unrepairable_blocks_;

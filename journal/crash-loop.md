@@ -14,4 +14,7 @@ chains again. A server that is merely slow starts none: the automatic drain has 
 longer awaited counted as superseded, and was deleted before its replacement had been copied. That copy then found a
 block damaged on both members. A former full copy on a held-down server now stays until three members are full.
 
+**The second version missed a server that crashes in each catch-up,** as a tester showed: it may join, so its outage
+ended. An outage that starts within a minute of the last one now adds to it (`test_drain_and_deadline.py`).
+
 **Tests.** `test_crash_loop.py`, and `FormerCopyInACrashLoopIsReplacedButNotYetDeleted`.

@@ -10,14 +10,44 @@
 #include "config/volume_controller.h"
 
 namespace catena::config {
+namespace {
+
+// An election loses at most this much of a hold-down.
+constexpr Duration kProgressSaveInterval = 10s;
+
+}  // namespace
 
 RecoveryExecutor::RecoveryExecutor(Zone& zone)
     : zone_(zone),
       inherited_copied_bytes_(zone.committer.get_cluster().copied_bytes()),
       inherited_new_copy_count_(zone.committer.get_cluster().new_copies_started()),
+      next_save_time_(zone.get_time() + kProgressSaveInterval),
       reassignment_task_(zone.loop, [this] {
         issue_grants(zone_.scheduler.reassign_bandwidth(zone_.get_time()));
-      }) {}
+      }) {
+  const proto::ClusterRecord& cluster = zone.committer.get_cluster();
+  RecoveryProgress progress{.scrub_cursor = cluster.scrub_cursor(),
+                            .scrub_credit = cluster.scrub_credit()};
+  for (const proto::ClusterRecord::Outage& outage : cluster.outages()) {
+    progress.outage_durations.emplace_back(NodeId{outage.server()}, from_seconds(outage.seconds()));
+  }
+  zone.scheduler.restore_progress(progress);
+}
+
+void RecoveryExecutor::save_progress() {
+  next_save_time_ = zone_.get_time() + kProgressSaveInterval;
+  const RecoveryProgress progress = zone_.scheduler.get_progress();
+  proto::ClusterRecord& cluster = zone_.committer.get_cluster();
+  cluster.set_scrub_cursor(progress.scrub_cursor);
+  cluster.set_scrub_credit(progress.scrub_credit);
+  cluster.clear_outages();
+  for (const auto& [server, duration] : progress.outage_durations) {
+    proto::ClusterRecord::Outage& outage = *cluster.add_outages();
+    outage.set_server(std::to_underlying(server));
+    outage.set_seconds(to_seconds(duration));
+  }
+  zone_.committer.write_cluster();
+}
 
 void RecoveryExecutor::run_scheduler() {
   RecoveryDecisions decisions =
@@ -39,6 +69,9 @@ void RecoveryExecutor::run_scheduler() {
   proto::ClusterRecord& cluster = zone_.committer.get_cluster();
   cluster.set_copied_bytes(inherited_copied_bytes_ + status.copied_bytes);
   cluster.set_new_copies_started(inherited_new_copy_count_ + status.new_copies_started);
+  if (zone_.get_time() >= next_save_time_) {
+    save_progress();
+  }
   // While copies run, the commits that confirm the leadership save the counters.
   if (status.running_grant_count == 0 &&
       std::exchange(saved_copied_bytes_, status.copied_bytes) != status.copied_bytes) {

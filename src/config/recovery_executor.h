@@ -23,6 +23,7 @@ class RecoveryExecutor {
     proto::Grant grant;
   };
 
+  void save_progress();
   void execute_chain_request(const ChainRequest& request);
   void issue_grants(std::vector<proto::Grant> grants);
   void queue_grant(proto::Grant grant);
@@ -32,6 +33,7 @@ class RecoveryExecutor {
   const std::uint64_t inherited_copied_bytes_;
   const std::uint64_t inherited_new_copy_count_;
   std::uint64_t saved_copied_bytes_ = 0;
+  TimePoint next_save_time_;
   std::vector<AddressedGrant> queued_grants_;
   // Until then, no other leader can have issued a grant.
   TimePoint authority_end_ = kDistantPast;

@@ -221,8 +221,12 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
     cancel_grant(report.id());
   }
   enqueue(key, copy);
-  if (is_complete || is_scrub(key.kind) ||
-      (key.kind == proto::Grant::REPAIR && !report.status().has_damage())) {
+  const bool is_scrub_retried =
+      is_scrub(key.kind) && !is_finished && ++copy.failure_count < kMaxFailureCount;
+  if (is_scrub_retried) {
+    copy.retry_time = zone_.now + get_retry_delay(copy.failure_count);
+  } else if (is_complete || is_scrub(key.kind) ||
+             (key.kind == proto::Grant::REPAIR && !report.status().has_damage())) {
     remove_copy(key);
   }
 }

@@ -265,6 +265,20 @@ TEST_F(PlannerTest, GrantsNothingWhileNoHolderCoversAGap) {
   EXPECT_THAT(scheduler_.explain_volume(kVolume, now_), ::testing::HasSubstr("start the servers"));
 }
 
+TEST_F(PlannerTest, FailedScrubIsRepeated) {
+  for (std::uint32_t number = 1; number <= kCopyCount; ++number) {
+    add_member(number);
+  }
+  scheduler_.set_settings({});
+  scheduler_.restore_progress({.scrub_credit = 1});
+  std::size_t grant_count = 0;
+  fail_grants_until([&](const RecoveryDecisions& decisions) {
+    grant_count += decisions.grants.size();
+    return false;
+  });
+  EXPECT_EQ(grant_count, 4 * kCopyCount);
+}
+
 // The new copy may find blocks that are damaged on both members.
 TEST_F(PlannerTest, FormerCopyInACrashLoopIsReplacedButNotYetDeleted) {
   add_member(1);

@@ -4,7 +4,6 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
-#include <random>
 
 #include "recovery/catch_up_space.h"
 #include "recovery/change_queue.h"
@@ -48,9 +47,7 @@ class RecoveryScheduler::Implementation {
       : zone(settings, now),
         placement(zone, term),
         // The extra second keeps the bursts of both leaders' grants in separate windows.
-        copies(zone, term, term > 1 ? now + kGrantDuration + 1s : now),
-        // Each leader starts elsewhere, so that frequent elections leave no volume unscrubbed.
-        scrub_seed_(std::mt19937_64(term)()) {}
+        copies(zone, term, term > 1 ? now + kGrantDuration + 1s : now) {}
 
   RecoveryDecisions schedule(bool may_change_chains) {
     if (zone.now >= next_server_scan_time_) {
@@ -105,6 +102,8 @@ class RecoveryScheduler::Implementation {
   recovery::ChangeQueue changes{zone, placement, hold_down, copies};
   recovery::HealDeadline deadline{zone, hold_down, copies, changes.get_blocked_volumes()};
   absl::btree_set<VolumeId> damaged_volumes;
+  VolumeId scrub_cursor = 0;
+  double scrub_credit = 0;
 
  private:
   struct Retry {
@@ -219,18 +218,14 @@ class RecoveryScheduler::Implementation {
     if (zone.settings.scrub_interval == 0s || ids.empty()) {
       return;
     }
-    if (scrub_cursor_ == 0) {
-      scrub_cursor_ =
-          *std::next(ids.begin(), static_cast<std::ptrdiff_t>(scrub_seed_ % ids.size()));
-    }
     const auto volume_count = static_cast<double>(ids.size());
-    scrub_credit_ = std::min({scrub_credit_ + (volume_count * to_seconds(kMaintenanceInterval) /
-                                               to_seconds(zone.settings.scrub_interval)),
-                              volume_count, double{kVolumesPerCall}});
-    while (scrub_credit_ >= 1 && copies.get_scrub_count() < kMaxPeriodicScrubCount) {
-      scrub_credit_ -= 1;
-      const Volume& volume = zone.get_next_volume(scrub_cursor_);
-      scrub_cursor_ = volume.id;
+    scrub_credit = std::min({scrub_credit + (volume_count * to_seconds(kMaintenanceInterval) /
+                                             to_seconds(zone.settings.scrub_interval)),
+                             volume_count, double{kVolumesPerCall}});
+    while (scrub_credit >= 1 && copies.get_scrub_count() < kMaxPeriodicScrubCount) {
+      scrub_credit -= 1;
+      const Volume& volume = zone.get_next_volume(scrub_cursor);
+      scrub_cursor = volume.id;
       copies.add_scrub(volume);
     }
   }
@@ -243,9 +238,6 @@ class RecoveryScheduler::Implementation {
   std::uint64_t topology_version_ = 0;
   TimePoint next_server_scan_time_;
   TimePoint next_maintenance_time_;
-  std::uint64_t scrub_seed_;
-  VolumeId scrub_cursor_ = 0;
-  double scrub_credit_ = 0;
 };
 
 RecoveryScheduler::RecoveryScheduler(const RecoverySettings& settings, std::uint64_t term,
@@ -253,6 +245,33 @@ RecoveryScheduler::RecoveryScheduler(const RecoverySettings& settings, std::uint
     : implementation_(std::make_unique<Implementation>(settings, term, now)) {}
 
 RecoveryScheduler::~RecoveryScheduler() = default;
+
+RecoveryProgress RecoveryScheduler::get_progress() const {
+  const recovery::Zone& zone = implementation_->zone;
+  RecoveryProgress progress{.scrub_cursor = implementation_->scrub_cursor,
+                            .scrub_credit = implementation_->scrub_credit};
+  for (const recovery::Server& server : zone.get_servers()) {
+    if (server.outage_start_time && !server.view.is_lost) {
+      progress.outage_durations.emplace_back(server.view.id, zone.now - *server.outage_start_time);
+    }
+  }
+  return progress;
+}
+
+void RecoveryScheduler::restore_progress(const RecoveryProgress& progress) {
+  recovery::Zone& zone = implementation_->zone;
+  implementation_->scrub_cursor = progress.scrub_cursor;
+  implementation_->scrub_credit = progress.scrub_credit;
+  for (const auto& [node, duration] : progress.outage_durations) {
+    const recovery::ServerIndex index = zone.find_server(node);
+    if (index == recovery::kNoServer) {
+      continue;
+    }
+    if (std::optional<TimePoint>& start_time = zone.get_server(index).outage_start_time) {
+      *start_time -= duration;
+    }
+  }
+}
 
 void RecoveryScheduler::set_settings(const RecoverySettings& settings) {
   recovery::Zone& zone = implementation_->zone;

@@ -29,6 +29,10 @@ class RecoveryScheduler {
   RecoveryScheduler& operator=(const RecoveryScheduler&) = delete;
   ~RecoveryScheduler();
 
+  [[nodiscard]] RecoveryProgress get_progress() const;
+  // Call it before the first call to schedule.
+  void restore_progress(const RecoveryProgress& progress);
+
   void set_settings(const RecoverySettings& settings);
   [[nodiscard]] bool is_plain_retry_enabled() const;
 

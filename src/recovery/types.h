@@ -44,6 +44,13 @@ struct ServerView {
   bool is_held_down = false;       // Flapping, slow or stopping: joins no chain for now.
 };
 
+// What a new leader continues from, so that elections postpone neither replacements nor the scrub.
+struct RecoveryProgress {
+  std::vector<std::pair<NodeId, Duration>> outage_durations;
+  VolumeId scrub_cursor = 0;
+  double scrub_credit = 0;  // In volumes.
+};
+
 struct PlannedMember {
   NodeId server = NodeId::kNone;
   bool is_temporary = false;

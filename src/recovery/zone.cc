@@ -13,6 +13,9 @@
 namespace catena::recovery {
 namespace {
 
+// A server that fails again sooner, as during its catch-up, continues its last outage.
+constexpr Duration kMinStableDuration = 1min;
+
 auto get_state(const ServerView& view) {
   return std::tie(view.disk_id, view.is_reachable, view.is_lost, view.is_draining,
                   view.is_in_maintenance, view.is_held_down, view.row, view.rack, view.host);
@@ -115,8 +118,13 @@ void Zone::update_server(const ServerView& view) {
     server.reachability_time = now;
   }
   if (!view.is_reachable) {
-    server.outage_start_time = server.outage_start_time.value_or(now);
-  } else if (!view.is_held_down) {
+    const bool is_repeated =
+        now - server.outage_end_time < std::min(kMinStableDuration, settings.replace_delay);
+    server.outage_start_time =
+        server.outage_start_time.value_or(is_repeated ? now - server.last_outage_duration : now);
+  } else if (!view.is_held_down && server.outage_start_time) {
+    server.outage_end_time = now;
+    server.last_outage_duration = now - *server.outage_start_time;
     server.outage_start_time.reset();
     server.is_overdue = false;
     server.is_overdue_for_single_copy = false;

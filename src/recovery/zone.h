@@ -42,6 +42,8 @@ struct Server {
   // Set when it becomes unreachable, and until it may join chains again. A crash loop is therefore
   // one outage.
   std::optional<TimePoint> outage_start_time;
+  TimePoint outage_end_time;
+  Duration last_outage_duration{};
   bool is_overdue = false;  // Its outage has outlasted its hold-down.
   bool is_overdue_for_single_copy = false;
 

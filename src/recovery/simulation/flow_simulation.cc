@@ -161,6 +161,7 @@ void FlowSimulation::delete_volume(VolumeId id) {
 // The flows of the previous leader run until they expire.
 void FlowSimulation::change_leader() {
   changes_.clear();
+  const RecoveryProgress progress = scheduler_->get_progress();
   scheduler_ = std::make_unique<RecoveryScheduler>(options_.settings, ++term_, now_);
   for (const Volume& volume : volumes_) {
     publish_record(volume);
@@ -168,6 +169,7 @@ void FlowSimulation::change_leader() {
   for (std::size_t index = 0; index < servers_.size(); ++index) {
     register_server(index);
   }
+  scheduler_->restore_progress(progress);
 }
 
 void FlowSimulation::set_settings(const RecoverySettings& settings) {

@@ -363,6 +363,16 @@ TEST(SchedulerTest, SeparatesReplicasThatShareARackOnceAnotherRackReturns) {
   expect_heal_by_deadline(simulation);
 }
 
+TEST(SchedulerTest, ScrubContinuesAcrossElections) {
+  FlowSimulation simulation(
+      {.server_count = 6, .volume_count = 4, .usage = 0.01, .settings = {.scrub_interval = 40min}});
+  for (int count = 0; count < 9; ++count) {
+    simulation.run_for(5min);
+    simulation.change_leader();
+  }
+  EXPECT_EQ(simulation.get_measurements().scrub_count, 4 * kCopyCount);
+}
+
 TEST(SchedulerTest, ScrubsEveryReplicaOncePerInterval) {
   FlowOptions options = make_options();
   options.usage = 0.01;

@@ -33,3 +33,16 @@ def test_replica_catches_up_above_the_reserve(cluster, initial_block_count):
     cluster.start("storage-3")
 
     assert cluster.wait_for_health(), cluster.explain_volume("disk")
+
+
+@pytest.mark.open_bug
+def test_volume_heals_in_a_zone_that_is_inside_the_reserve(cluster):
+    cluster.run_command("volume", "create", "disk", "--size", "64M")
+    client = cluster.connect_client("disk")
+    for index in range(124):
+        client.write_data(os.urandom(CHUNK_BLOCK_COUNT * BLOCK_SIZE), index * CHUNK_BLOCK_COUNT)
+    cluster.kill("storage-3")
+    client.write_blocks("b", 124 * CHUNK_BLOCK_COUNT, MISSED_BLOCK_COUNT)
+    cluster.start("storage-3")
+
+    assert cluster.wait_for_health(35)

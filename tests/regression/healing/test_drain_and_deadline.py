@@ -44,7 +44,6 @@ def test_copy_of_single_copy_volume_has_deadline(start_cluster, is_maintained):
 
 
 @pytest.mark.parametrize("is_restarted", [True, False], ids=["crash_at_rejoin", "control"])
-@pytest.mark.open_bug("crash_at_rejoin")
 def test_server_that_crashes_in_its_catch_up_is_replaced(start_cluster, is_restarted):
     """The server stays up while it is idle, and crashes whenever it has joined the chain."""
     cluster = start_cluster(5, settings=["recovery.replace_delay=25s",

@@ -1,0 +1,31 @@
+// Each test asserts that a known issue of README.md still occurs.
+
+#include <gtest/gtest.h>
+
+#include "recovery/simulation/flow_simulation.h"
+
+namespace catena::recovery {
+namespace {
+
+TEST(KnownIssuesTest, SlowChainChangesMissTheHealDeadline) {
+  FlowSimulation simulation({.change_latency = 1min});
+  const auto servers = simulation.choose_servers(9);
+  simulation.stop_servers(servers);
+  simulation.run_for(90s);
+  simulation.start_servers(servers);
+  simulation.run_for(6s);
+  const TimePoint deadline = simulation.get_scheduler().get_status().heal_deadline.value();
+  EXPECT_FALSE(simulation.run_until_healthy(deadline - simulation.get_time()));
+  EXPECT_TRUE(simulation.run_until_healthy(10min));
+}
+
+TEST(KnownIssuesTest, VolumeThatOutgrowsTheRecoveryBudgetRunsOutOfSpaceInAHalfEmptyZone) {
+  FlowSimulation simulation({.usage = 0.5, .settings = {.server_bandwidth = 16 * kMiB}});
+  simulation.run_for(15s);
+  simulation.set_growth_rate(1, 64 * kMiB);
+  ASSERT_TRUE(simulation.run_until([&] { return simulation.is_out_of_space(1); }, 1min));
+  EXPECT_LT(simulation.get_volume_bytes(1), kGiB * 3 / 4);
+}
+
+}  // namespace
+}  // namespace catena::recovery

@@ -55,8 +55,20 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
                       details.connection_age_ns < 0
                           ? TimePoint::min()
                           : arrival_time - Duration(details.connection_age_ns)};
+  const SessionClaim claim = get_session_claim(request);
+  RecordTag tag = sessions_.make_session_tag(request);
   if (is_attached_without_client(client.gateway, spec)) {
+    // Its session may have been evicted. A restored fence looks the same, but has no origin.
+    if (details.is_newest != 0 && history_.origins.contains(counters.version)) {
+      tag.watermark = counters.version + 1;
+      history_.origins[counters.version + 1] = client;
+      return {tag};
+    }
     details.may_be_new = 1;
+  }
+  if (const Session* forgotten = find_forgotten_session(client.gateway, claim, details)) {
+    tag.watermark = forgotten->generation;
+    return {tag, {.session_token = forgotten->token, .operation = Operation::kCloseSession}};
   }
   std::vector<Session> newer_sessions;  // That have not written.
   std::ranges::copy_if(sessions_.get_sessions(), std::back_inserter(newer_sessions),
@@ -147,6 +159,23 @@ bool SessionOrder::is_superseded(const Origin& client, const ClaimDetails& detai
   }
   return writer_gateway != client.gateway && !is_attached_without_client(client.gateway, spec) &&
          is_newer_generation(generation, client, details);
+}
+
+const Session* SessionOrder::find_forgotten_session(NodeId gateway, const SessionClaim& claim,
+                                                    const ClaimDetails& details) const {
+  if (claim.generation != 0 || details.is_fenced != 0 ||
+      sessions_.find_client(gateway, claim.client) != nullptr) {
+    return nullptr;
+  }
+  const Session* oldest = nullptr;
+  for (const Session& session : sessions_.get_sessions()) {
+    if (session.gateway == gateway && session.client != 0 &&
+        session.client - claim.client <= details.alternative_id_count &&
+        (oldest == nullptr || session.generation < oldest->generation)) {
+      oldest = &session;
+    }
+  }
+  return oldest;
 }
 
 const Session* SessionOrder::find_generation(std::uint32_t generation) const {

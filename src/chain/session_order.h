@@ -66,6 +66,8 @@ class SessionOrder {
                                                 const proto::VolumeSpec& spec) const;
   [[nodiscard]] bool is_superseded(const Origin& client, const ClaimDetails& details,
                                    const proto::VolumeSpec& spec) const;
+  [[nodiscard]] const Session* find_forgotten_session(NodeId gateway, const SessionClaim& claim,
+                                                      const ClaimDetails& details) const;
   [[nodiscard]] const Session* find_generation(std::uint32_t generation) const;
 
   const SessionTable& sessions_;

@@ -91,7 +91,7 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
     case admin::Request::kCreateVolume:
       return start_volume_creation(zone_, request.create_volume());
     case admin::Request::kUpdateVolume:
-      return start_volume_update(zone_, request.update_volume());
+      return start_volume_update(zone_, detector_, request.update_volume());
     case admin::Request::kDeleteVolume:
       return start_volume_deletion(zone_, request.delete_volume());
     case admin::Request::kAttachVolume:

@@ -236,6 +236,14 @@ Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
                         quote_text(volume->record.volume().spec().name()),
                         fmt::join(gateways, ", "));
     }
+    const proto::Volume& record = volume->record.volume();
+    if (!record.is_deleted() && volume->session_position.first < record.epoch()) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "volume {} may be attached, because no server of its chain has reported its "
+          "sessions; use --force to delete it anyway",
+          quote_text(record.spec().name()));
+    }
   }
   return {};
 }
@@ -258,6 +266,18 @@ AdminOperation wait_for_volume(Zone& zone, VolumeId id, Predicate is_finished) {
   };
 }
 
+// Returns false until kProgressTimeout after `start_time`, and then an error that names `effect`.
+Result<bool> wait_for_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+                            TimePoint start_time, std::string_view effect) {
+  if (zone.get_time() - start_time > kProgressTimeout) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {0} is {1} once its chain works; see `catena volume explain {0}`",
+                      volume.record.volume().spec().name(), effect);
+  }
+  request_working_chain(zone, detector, volume, start_time);
+  return false;
+}
+
 Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, const std::string& name,
                                      VolumeId id, NodeId gateway) {
   CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, name));
@@ -277,14 +297,7 @@ Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, cons
         })) {
       return true;
     }
-    if (zone.get_time() - start_time > kProgressTimeout) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "volume {0} is attached once its chain works; see `catena volume explain "
-                        "{0}`",
-                        current.record.volume().spec().name());
-    }
-    request_working_chain(zone, detector, current, start_time);
-    return false;
+    return wait_for_chain(zone, detector, current, start_time, "attached");
   };
   return wait_for_volume(zone, volume->id, is_attached);
 }
@@ -366,7 +379,8 @@ Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequ
   };
 }
 
-Result<AdminOperation> start_volume_update(Zone& zone, const admin::UpdateVolumeRequest& request) {
+Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector,
+                                           const admin::UpdateVolumeRequest& request) {
   CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
   proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
   if (request.has_size_bytes()) {
@@ -396,11 +410,19 @@ Result<AdminOperation> start_volume_update(Zone& zone, const admin::UpdateVolume
     spec.set_reconnect_sequence(spec.reconnect_sequence() + 1);
   }
   zone.write_volume_for_members(*volume);
-  return wait_for_volume(zone, volume->id,
-                         [&zone, deadline = zone.get_time() + kDeliveryTimeout](
-                             const VolumeState& current) -> Result<bool> {
-                           return is_delivered(zone, current) || zone.get_time() >= deadline;
-                         });
+  // The head enforces the read-only flag, so a gateway that is cut off cannot ignore it.
+  const auto is_updated = [&zone, &detector, needs_chain = request.has_read_only(),
+                           start_time =
+                               zone.get_time()](const VolumeState& current) -> Result<bool> {
+    if (is_delivered(zone, current)) {
+      return true;
+    }
+    if (zone.get_time() - start_time < kDeliveryTimeout) {
+      return false;
+    }
+    return needs_chain ? wait_for_chain(zone, detector, current, start_time, "updated") : true;
+  };
+  return wait_for_volume(zone, volume->id, is_updated);
 }
 
 Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,

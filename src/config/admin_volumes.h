@@ -13,7 +13,8 @@ std::vector<VolumeId> list_target_volumes(const Zone& zone, const admin::Request
 
 Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request);
 Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request);
-Result<AdminOperation> start_volume_update(Zone& zone, const admin::UpdateVolumeRequest& request);
+Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector,
+                                           const admin::UpdateVolumeRequest& request);
 Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,
                                                const admin::AttachVolumeRequest& request);
 AdminResult confirm_witness(Zone& zone, FailureDetector& detector,

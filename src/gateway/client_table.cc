@@ -13,6 +13,8 @@ using proto::ClientRecord;
 
 // How often the process of a client without a connection is looked for.
 constexpr Duration kProcessCheckInterval = 250ms;
+// More than the ids that the sessions of one identity occupy, at 128 connections to a volume.
+constexpr std::uint32_t kAlternativeIdCount = 512;
 
 bool is_anonymous(const ClientIdentity& identity) { return identity.process().empty(); }
 bool is_pinned(const ClientIdentity& identity) { return identity.pinned_volume_id() != 0; }
@@ -55,13 +57,15 @@ bool is_connected_writer(const ClientSession& session) {
   return session.connection_count > 0 && session.record.has_written();
 }
 
-// Orders sessions by the right to write. One without a generation is about to get the highest.
+// Is highest for the newest session. One without a generation is about to get the highest.
+std::uint32_t get_age_order(const ClientSession& session) {
+  const std::uint32_t generation = session.write_window.get_generation();
+  return generation == 0 ? UINT32_MAX : generation;
+}
+
+// Orders sessions by the right to write.
 std::uint32_t get_rank(const ClientSession* session) {
-  const ClientRecord& record = session->record;
-  if (record.is_fenced()) {
-    return 0;
-  }
-  return record.generation() == 0 ? UINT32_MAX : record.generation();
+  return session->record.is_fenced() ? 0 : get_age_order(*session);
 }
 
 }  // namespace
@@ -230,6 +234,12 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
          })) {
     record.set_id(record.id() + 1);
   }
+  // The following ids are those that this identity gets beside a session of its own.
+  record.set_alternative_id_count(kAlternativeIdCount);
+  for (const ClientSession& other : sessions_) {
+    record.set_alternative_id_count(
+        std::min(record.alternative_id_count(), other.record.id() - record.id() - 1));
+  }
   record.set_generation(generation);
   record.set_is_fenced(is_fenced);
   record.set_has_written(false);
@@ -262,8 +272,9 @@ ClientSession& ClientTable::resume_session(ClientSession& session, const ClientI
     record.mutable_identity()->clear_pinned_volume_id();
   }
   record.set_state(ClientRecord::ATTACHED);
-  if (std::exchange(session.is_interrupted, false) && is_anonymous(identity)) {
-    session.is_unconfirmed = session.may_have_other_owner = true;
+  if (std::exchange(session.is_interrupted, false)) {
+    session.is_unconfirmed = true;
+    session.may_have_other_owner = is_anonymous(identity);
   }
   session.process_timer.cancel();
   if (record.SerializeAsString() != previous) {
@@ -273,7 +284,13 @@ ClientSession& ClientTable::resume_session(ClientSession& session, const ClientI
 }
 
 void ClientTable::handle_write_submitted(ClientSession& session) {
-  if (!session.record.has_written() && is_anonymous(session.record.identity())) {
+  if (!is_anonymous(session.record.identity())) {
+    session.is_unconfirmed = false;
+    if (session.record.was_released()) {
+      session.record.set_was_released(false);
+      save_session(session);
+    }
+  } else if (!session.record.has_written()) {
     session.record.set_has_written(true);
     save_session(session);
   }
@@ -305,7 +322,7 @@ void ClientTable::remove_connection(ClientSession& session, Departure departure)
   if (--session.connection_count > 0) {
     return;
   }
-  session.is_interrupted |= session.is_unconfirmed;
+  session.is_interrupted |= session.is_unconfirmed && is_anonymous(session.record.identity());
   if (!session.is_interrupted) {
     session.was_interrupted = false;
     end_session(session, departure);
@@ -328,6 +345,10 @@ void ClientTable::end_session(ClientSession& session, Departure departure) {
       record.set_has_written(false);
     }
     may_return = record.was_released() || record.has_written();
+  } else if (session.is_unconfirmed) {
+    // The process may have another connection that has not returned yet.
+    record.set_was_released(true);
+    may_return = true;
   }
   session.is_interrupted = session.is_unconfirmed = false;
   session.has_inherited_fence = session.may_have_other_owner = false;
@@ -379,11 +400,18 @@ void ClientTable::update_record(ClientSession& session) {
 
 // The head relies on the sessions of one gateway being opened in the order of their clients.
 void ClientTable::update_sessions() {
+  std::uint32_t newest_generation = 0;
+  for (const ClientSession& session : sessions_) {
+    if (get_goal(session) == SessionGoal::kOpen) {
+      newest_generation = std::max(newest_generation, get_age_order(session));
+    }
+  }
   bool has_unopened_predecessor = false;
   for (ClientSession& session : sessions_) {
     update_record(session);
     WriteWindow& window = session.write_window;
     const SessionGoal goal = get_goal(session);
+    window.set_newest(goal == SessionGoal::kOpen && get_age_order(session) == newest_generation);
     if (window.was_opened()) {
       last_generation_ = std::max(last_generation_, window.get_generation());
     } else if (session.record.known_session_version() < last_generation_) {

@@ -30,8 +30,8 @@ struct ClientSession {
   // A connection has ended without NBD_CMD_DISC. Until then, a process that connects again does so
   // on purpose.
   bool was_interrupted = false;
-  // Set while an anonymous connection has resumed the session and has not written. It may belong to
-  // another program than the one that is expected, so its disconnect does not end the session.
+  // Set while a connection has resumed the session and has not written. It may be another one than
+  // that which was lost, so its disconnect does not end the session.
   bool is_unconfirmed = false;
   // The same for a fence that the session had when its client closed the socket.
   bool has_inherited_fence = false;

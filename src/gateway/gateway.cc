@@ -92,10 +92,16 @@ void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& 
       name, identity.tenant(), is_cached ? kCachedLookupTimeout : kConfigTimeout,
       ConfigClient::FollowerAnswer::kIsUnavailable,
       [this, name, identity, callback = std::move(callback)](Status status) mutable {
+        // The chain knows the current size. If it does not answer either, the cache applies.
+        if (VolumeClient* bound = find_bound_client(name, identity);
+            is_retryable(status) && bound != nullptr && bound->has_chain()) {
+          confirm_cached_volume(*bound, name, identity, kCachedLookupTimeout, std::move(callback));
+          return;
+        }
         Result<proto::VolumeSpec> spec = resolve_name(name, identity, std::move(status));
         VolumeClient* cached = find_newest_client(name, identity);
         if (is_retryable(spec) && identity.pinned_volume_id() == 0 && cached != nullptr) {
-          confirm_cached_volume(*cached, identity, std::move(callback));
+          confirm_cached_volume(*cached, name, identity, kConfigTimeout, std::move(callback));
         } else {
           callback(std::move(spec));
         }
@@ -104,10 +110,10 @@ void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& 
 
 // A name is not reused while the chain of its previous volume works. An answer of the chain
 // therefore confirms a cached name, as one of the config leader does.
-void Gateway::confirm_cached_volume(VolumeClient& client, const proto::ClientIdentity& identity,
+void Gateway::confirm_cached_volume(VolumeClient& client, const std::string& name,
+                                    const proto::ClientIdentity& identity, Duration timeout,
                                     LookupCallback callback) {
   count_probe("gateway.cached_volume_probed");
-  const std::string& name = client.get_spec().name();
   const auto finish_lookup = std::make_shared<ConfigClient::LookupCallback>(
       [this, name, identity, callback = std::move(callback)](Status status) mutable {
         if (callback) {
@@ -115,8 +121,7 @@ void Gateway::confirm_cached_volume(VolumeClient& client, const proto::ClientIde
         }
       });
   client.probe_chain(finish_lookup);
-  config_.look_up_volume(name, identity.tenant(), kConfigTimeout,
-                         ConfigClient::FollowerAnswer::kIsIgnored,
+  config_.look_up_volume(name, identity.tenant(), timeout, ConfigClient::FollowerAnswer::kIsIgnored,
                          [finish_lookup](Status status) { (*finish_lookup)(std::move(status)); });
 }
 

@@ -67,7 +67,8 @@ class Gateway final : public VolumeDirectory,
                                                 const proto::ClientIdentity& identity) const;
   [[nodiscard]] VolumeClient* find_newest_client(const std::string& name,
                                                  const proto::ClientIdentity& identity) const;
-  void confirm_cached_volume(VolumeClient& client, const proto::ClientIdentity& identity,
+  void confirm_cached_volume(VolumeClient& client, const std::string& name,
+                             const proto::ClientIdentity& identity, Duration timeout,
                              LookupCallback callback);
   [[nodiscard]] Result<proto::VolumeSpec> resolve_name(const std::string& name,
                                                        const proto::ClientIdentity& identity,

@@ -148,6 +148,7 @@ void VolumeClient::start_probe() {
   };
   waiting_reads_.push_back({.kind = RequestKind::kQueryAllocation,
                             .remaining_range = {0, kSectorSize},
+                            .max_range_count = kRecordQuery,
                             .is_probe = true,
                             .completion = std::move(finish_probe)});
   dispatch_requests();

@@ -80,7 +80,10 @@ ClaimDetails WriteWindow::make_claim_details() const {
           .predecessor_client = claim_.renewal == Renewal::kIfUnfenced ? predecessor_client_ : 0,
           .is_fenced = static_cast<std::uint8_t>(is_fenced_),
           .keeps_fence = static_cast<std::uint8_t>(record_.has_written()),
-          .may_be_new = static_cast<std::uint8_t>(record_.identity().start_time() == 0)};
+          .may_be_new = static_cast<std::uint8_t>(record_.identity().start_time() == 0),
+          .is_newest = static_cast<std::uint8_t>(is_newest_),
+          .alternative_id_count =
+              claim_.may_adopt != 0 && !was_opened_ ? record_.alternative_id_count() : 0};
 }
 
 void WriteWindow::open_session() {

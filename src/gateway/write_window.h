@@ -20,6 +20,7 @@ class WriteWindow final : public RequestWindow {
   // Takes effect in a later update_session. See ClaimDetails for `predecessor_client`.
   void request_renewal(Renewal renewal, TimePoint connect_time,
                        std::uint32_t predecessor_client = 0);
+  void set_newest(bool is_newest) { is_newest_ = is_newest; }
   // Takes the next step towards `goal`, if the window is empty.
   void update_session(SessionGoal goal);
   [[nodiscard]] bool is_closed() const { return session_state_ == SessionState::kClosed; }
@@ -61,6 +62,7 @@ class WriteWindow final : public RequestWindow {
   bool is_fenced_ = false;
   std::uint64_t fenced_number_ = 0;  // The value of last_number_ when a write was last fenced.
   bool was_opened_ = false;
+  bool is_newest_ = false;  // See ClaimDetails.
   SessionState session_state_ = SessionState::kUnknown;
   Renewal requested_renewal_ = Renewal::kNever;
   const VolumeAttachment* last_attachment_ = nullptr;  // Of the last write; only compared.

@@ -25,6 +25,7 @@ struct ProcessStatus {
   pid_t parent_id = 0;
   unsigned flags = 0;
   std::uint64_t start_time = 0;
+  std::uint64_t stack_address = 0;  // A fork keeps it. 0 without the permission to trace.
   std::string command;
 };
 
@@ -43,10 +44,11 @@ Result<ProcessStatus> read_process_status(pid_t id) {
   const std::size_t end = text->rfind(") ");
   const std::vector<std::string> fields = absl::StrSplit(text->substr(end + 2), ' ');
   ProcessStatus status{.id = id};
-  if (end == std::string::npos || fields.size() < 20 || fields[0] == "Z" ||
+  if (end == std::string::npos || fields.size() < 26 || fields[0] == "Z" ||
       !absl::SimpleAtoi(fields[1], &status.parent_id) ||
       !absl::SimpleAtoi(fields[6], &status.flags) ||
-      !absl::SimpleAtoi(fields[19], &status.start_time)) {
+      !absl::SimpleAtoi(fields[19], &status.start_time) ||
+      !absl::SimpleAtoi(fields[25], &status.stack_address)) {
     return make_error(ErrorCode::kNotFound, "process {} has exited", id);
   }
   status.command = text->substr(begin, end - begin);
@@ -117,7 +119,9 @@ Result<proto::ClientIdentity> make_local_identity(const FileDescriptor& socket, 
   ProcessStatus program = *process;
   while ((program.flags & kForkedWithoutExec) != 0) {
     CATENA_ASSIGN_OR_RETURN(const auto parent, find_process(program.parent_id));
-    if (!parent || parent->command != program.command) {
+    if (!parent ||
+        (parent->command != program.command &&
+         (program.stack_address == 0 || parent->stack_address != program.stack_address))) {
       break;
     }
     program = *parent;

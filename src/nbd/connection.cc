@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "io/socket.h"
 
 namespace catena::nbd {
 namespace {
@@ -138,11 +139,43 @@ bool Connection::poll_socket(short events) const {
   return ::poll(&request, 1, 0) > 0;
 }
 
+void Connection::probe_liveness(const Connection& successor) {
+  if (&successor == this || !state_.requires_tls || !state_.identity.process().empty() ||
+      state_.identity.program() != successor.state_.identity.program() ||
+      liveness_probe_ != nullptr) {
+    return;
+  }
+  // A probe of a connection that was just active takes a second, which a reader is not worth.
+  const Result<SocketAddress> address = SocketAddress::get_local(stream_.get_socket());
+  if (address && !address->is_unix() &&
+      (may_write_ || measure_peer_silence(stream_.get_socket()) >= 1s)) {
+    liveness_probe_ = std::make_unique<LivenessProbe>(stream_.get_socket(), loop_.get_time());
+    liveness_timer_.start(kPredecessorCheckInterval, [this] { check_liveness(); });
+  }
+}
+
+void Connection::check_liveness() {
+  const LivenessProbe::State state = liveness_probe_->get_state(loop_.get_time());
+  if (phase_ != Phase::kServing || state == LivenessProbe::State::kAlive) {
+    liveness_probe_.reset();
+    handler_.start_waiting_connections(volume_.id());
+  } else if (state == LivenessProbe::State::kLost) {
+    count_probe("nbd.half_open_connection_closed");
+    handler_.remove_connection(this);
+  } else {
+    liveness_timer_.start(kPredecessorCheckInterval, [this] { check_liveness(); });
+  }
+}
+
 bool Connection::must_precede(const Connection& later) const {
+  const bool has_same_program = state_.identity.program() == later.state_.identity.program();
+  if (has_same_program && liveness_probe_ != nullptr) {
+    return true;
+  }
   if (phase_ == Phase::kServing && is_paused_ && stream_.is_send_blocked()) {
     return false;  // Only its client can end that.
   }
-  return may_write_ || state_.identity.program() == later.state_.identity.program();
+  return (may_write_ || has_same_program) && is_disconnecting();
 }
 
 bool Connection::is_sibling(const Connection& other) const {

@@ -7,6 +7,7 @@
 #include "gateway/attachment.h"
 #include "io/stream.h"
 #include "nbd/backlog.h"
+#include "nbd/liveness_probe.h"
 #include "nbd/memory_budget.h"
 #include "nbd/negotiation.h"
 #include "nbd/reply_writer.h"
@@ -37,9 +38,10 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void start(std::unique_ptr<Attachment> attachment);
 
   [[nodiscard]] bool has_started() const { return has_started_; }
-  // Returns whether the client has left, although not all that it sent may have been executed.
-  [[nodiscard]] bool is_disconnecting() const;
-  // Returns whether `later` may start only when this connection is not is_disconnecting.
+  // A remote client that has lost this connection must resume its session, so `successor` waits
+  // until it is known whether this one is half-open.
+  void probe_liveness(const Connection& successor);
+  // Returns whether `later` may not start yet.
   [[nodiscard]] bool must_precede(const Connection& later) const;
   // Makes the first write of `successor` wait for the requests that its client has sent here. A TCP
   // client may have abandoned them without any sign, because its FIN waits behind them or was lost.
@@ -56,7 +58,10 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void handle_close(const Error& reason) override;
   void handle_memory_granted() override;
   void handle_spec_changed();
+  void check_liveness();
 
+  // Returns whether the client has left, although not all that it sent may have been executed.
+  [[nodiscard]] bool is_disconnecting() const;
   [[nodiscard]] bool poll_socket(short events) const;
   [[nodiscard]] bool has_capacity() const;
   void resume_if_possible();
@@ -121,6 +126,9 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   std::size_t barrier_reply_count_ = 0;  // The first of them, which wait for reply_barrier_.
   BacklogBarrier reply_barrier_;
   Timer reply_timer_;
+
+  std::unique_ptr<LivenessProbe> liveness_probe_;
+  Timer liveness_timer_{loop_};
 
   std::optional<Request> pending_request_;  // It waits for a predecessor, memory or its payload.
   std::size_t discarded_byte_count_ = 0;    // Of the payload of an oversized write.

@@ -144,6 +144,7 @@ void Server::start_transmission(Negotiation* negotiation, DetachedStream stream,
                                                      volume, memory_budget_, statistics_, handler));
   for (const auto& connection : connections) {
     connection->mark_backlog(*connections.back());
+    connection->probe_liveness(*connections.back());
   }
   ++statistics_.connection_count;
   start_waiting_connections(volume.id());
@@ -160,9 +161,8 @@ void Server::start_waiting_connections(VolumeId volume) {
     if (connection.has_started()) {
       continue;
     }
-    if (std::any_of(connections.begin(), position, [&](const auto& earlier) {
-          return earlier->must_precede(connection) && earlier->is_disconnecting();
-        })) {
+    if (std::any_of(connections.begin(), position,
+                    [&](const auto& earlier) { return earlier->must_precede(connection); })) {
       count_probe("nbd.wait_for_previous_connection");
     } else {
       connection.start(directory_.attach_volume(volume, connection.get_state().identity));

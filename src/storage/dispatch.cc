@@ -84,6 +84,10 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
     return;
   }
   if (ChainMember* member = find_member(table, *request)) {
+    if (request->max_interval_count == kRecordQuery) {
+      send_protobuf(table.get_context().transport, sender, Lane::kData, MessageType::kChainUpdate,
+                    table.find_replica(request->volume)->find_log()->get_activation());
+    }
     member->handle_read(sender, *request);
   } else if (Replica* replica = find_activating_replica(table, *request)) {
     replica->hold_request([replica, sender, request = *request] {

@@ -24,8 +24,10 @@ struct ClaimDetails {
   std::uint8_t keeps_fence = 0;
   // The client's age is unknown, so it may be newer than the session that it would take over.
   std::uint8_t may_be_new = 0;
-  std::uint8_t reserved_byte = 0;
-  std::uint32_t reserved = 0;
+  std::uint8_t is_newest = 0;  // Among the volume's clients on its gateway.
+  // If the gateway has lost the client's record, its session has one of this many ids after
+  // SessionClaim::client.
+  std::uint32_t alternative_id_count = 0;
 };
 static_assert(sizeof(ClaimDetails) == 32);
 

@@ -144,6 +144,9 @@ struct ReadRequest {
 };
 static_assert(sizeof(ReadRequest) == 56);
 
+// The `max_interval_count` of a request whose reply is preceded by MessageType::kChainUpdate.
+inline constexpr std::uint32_t kRecordQuery = 0xFFFF'FFFF;
+
 // For kData the payload is BlockData, or empty if no block is allocated. For kAllocation it is an
 // ascending array of Interval, the allocated blocks among the first `block_count` that were asked.
 struct ReadReply {

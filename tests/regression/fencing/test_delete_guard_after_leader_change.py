@@ -1,14 +1,13 @@
-"""`volume delete` without --force deletes a volume that a running VM has attached."""
+"""`volume delete` without --force refuses a volume that a running VM has attached."""
 import time
 
 import pytest
 
 
 @pytest.mark.parametrize("is_leader_restarted", [True, False], ids=["new_leader", "control"])
-@pytest.mark.open_bug("new_leader")
 def test_attached_volume_needs_force_during_outage(start_cluster, is_leader_restarted):
     """Attachments are only in the leader's memory. A new leader that hears neither the gateway nor
-    a member takes the volume for detached after 2 s."""
+    a member must not take the volume for detached."""
     cluster = start_cluster(server_count=7)
     cluster.run_command("volume", "create", "v", "--size", "4M")
     cluster.start_vm("v").write_block("A")

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import HELD_REQUEST_TIMEOUT, parse_qemu_arguments, require_condition
+from harness import HELD_REQUEST_TIMEOUT, parse_qemu_arguments, require_condition, wait_until
 
 
 class TcpProxy:
@@ -44,9 +44,7 @@ class TcpProxy:
             connection.close()
 
 
-@pytest.mark.parametrize("fence", ["later_writer", "volume_attach"])
-@pytest.mark.parametrize("is_reset", [False, True], ids=["orderly_close", "control_reset"])
-def test_fenced_tls_client_stays_fenced_after_reconnect(cluster, is_reset, fence):
+def start_vm_behind_proxy(cluster):
     cluster.run_command("volume", "create", "v", "--size", "4M")
     cluster.run_command("credential", "create", "host1", "--tenant", "default",
                         "--psk-file", cluster.directory / "keys.psk")
@@ -56,8 +54,14 @@ def test_fenced_tls_client_stays_fenced_after_reconnect(cluster, is_reset, fence
     proxy = TcpProxy((server["host"], int(server["port"])))
     cluster.exit_stack.callback(proxy.listener.close)
     cluster.exit_stack.callback(proxy.close_connections)
-    old_vm = cluster.start_qemu(arguments, dict(server, host="127.0.0.1",
-                                                port=str(proxy.listener.getsockname()[1])))
+    return cluster.start_qemu(arguments, dict(server, host="127.0.0.1",
+                                              port=str(proxy.listener.getsockname()[1]))), proxy
+
+
+@pytest.mark.parametrize("fence", ["later_writer", "volume_attach"])
+@pytest.mark.parametrize("is_reset", [False, True], ids=["orderly_close", "control_reset"])
+def test_fenced_tls_client_stays_fenced_after_reconnect(cluster, is_reset, fence):
+    old_vm, proxy = start_vm_behind_proxy(cluster)
     old_vm.write_block("O")
     if fence == "volume_attach":
         cluster.run_command("volume", "attach", "v", "gateway-2")
@@ -71,3 +75,16 @@ def test_fenced_tls_client_stays_fenced_after_reconnect(cluster, is_reset, fence
     outcome = (is_acknowledged, live_vm.read_character(), live_vm.try_write("M"))
     assert outcome == (False, "N", True), (
         f"(old VM can write, block 0, live VM can write)={outcome}: output={live_vm.output!r}")
+
+
+@pytest.mark.open_bug
+def test_tls_client_is_fenced_by_writer_that_starts_after_orderly_close(cluster):
+    """To the gateway, the old VM was killed, and its reconnect is the target of a migration."""
+    old_vm, proxy = start_vm_behind_proxy(cluster)
+    old_vm.write_block("O")
+    proxy.close_connections()
+    require_condition(
+        wait_until(lambda: not cluster.run_json("volume", "show", "v")["attached_gateways"], 30),
+        "volume v is still attached")
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    assert not old_vm.try_write("X")

@@ -2,21 +2,8 @@
 
 import pytest
 
+from fencing_support import create_tls_volume, restart_gateway
 from harness import require_condition
-
-
-def create_tls_volume(cluster):
-    """Returns the `qemu-args` options of the credentials "host" and "backup"."""
-    cluster.run_command("tenant", "create", "acme")
-    options = {}
-    for identity in ("host", "backup"):
-        key_path = cluster.directory / identity / "keys.psk"
-        key_path.parent.mkdir()
-        cluster.run_command("credential", "create", identity, "--tenant", "acme",
-                            "--psk-file", key_path)
-        options[identity] = ("--tls-dir", key_path.parent, "--psk-identity", identity)
-    cluster.run_command("volume", "create", "v", "--size", "16M", "--tenant", "acme")
-    return options
 
 
 @pytest.mark.parametrize("reader_identity", ["host", "backup"], ids=["trigger", "control"])
@@ -39,9 +26,7 @@ def test_restarted_vm_writes_after_reader_connected_during_gateway_restart(clust
     options = create_tls_volume(cluster)["host"]
     first_vm = cluster.start_vm("v", "gateway-1", *options)
     first_vm.write_block("A")
-    cluster.stop("gateway-1")
-    cluster.start("gateway-1")
-    require_condition(cluster.wait_for_health(), "not healthy after the restart of gateway-1")
+    restart_gateway(cluster)
     if has_reader:
         reader = cluster.start_vm("v", "gateway-1", *options)
         require_condition(reader.read_character() == "A", "the reader cannot read")

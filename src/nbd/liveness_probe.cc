@@ -1,0 +1,63 @@
+#include "nbd/liveness_probe.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+
+#include <algorithm>
+
+#include "io/socket.h"
+
+namespace catena::nbd {
+namespace {
+
+constexpr int kProbeIntervalSeconds = 1;  // The kernel's minimum.
+constexpr Duration kProbeTimeout = 3500ms;
+
+tcp_info read_tcp_info(const FileDescriptor& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+void set_keepalive_interval(const FileDescriptor& socket, int seconds) {
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof(seconds));
+}
+
+}  // namespace
+
+LivenessProbe::LivenessProbe(const FileDescriptor& socket, TimePoint now)
+    : socket_(socket),
+      start_time_(now),
+      initial_segment_count_(read_tcp_info(socket).tcpi_segs_in) {
+  socklen_t size = sizeof(keepalive_interval_seconds_);
+  ::getsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, &keepalive_interval_seconds_, &size);
+  set_keepalive_interval(socket, kProbeIntervalSeconds);
+  set_keepalive_delay(socket, std::chrono::seconds(kProbeIntervalSeconds));
+}
+
+LivenessProbe::~LivenessProbe() {
+  set_keepalive_interval(socket_, keepalive_interval_seconds_);
+  set_keepalive_delay(socket_, kIdleKeepaliveDelay);
+}
+
+LivenessProbe::State LivenessProbe::get_state(TimePoint now) const {
+  constexpr std::uint8_t kTcpClosed = 7;  // TCP_CLOSE, whose header conflicts with <linux/tcp.h>.
+  const tcp_info info = read_tcp_info(socket_);
+  if (info.tcpi_state == kTcpClosed) {
+    return State::kLost;
+  }
+  // The kernel sends no keepalive to a peer whose receive window is full.
+  if (info.tcpi_segs_in != initial_segment_count_ ||
+      (info.tcpi_notsent_bytes > 0 && info.tcpi_unacked == 0)) {
+    return State::kAlive;
+  }
+  return now - start_time_ < kProbeTimeout ? State::kPending : State::kLost;
+}
+
+Duration measure_peer_silence(const FileDescriptor& socket) {
+  const tcp_info info = read_tcp_info(socket);
+  return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+}
+
+}  // namespace catena::nbd

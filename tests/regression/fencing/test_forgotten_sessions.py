@@ -1,0 +1,66 @@
+"""Fences and `volume attach` work for a session that the gateway or the chain no longer has."""
+import time
+
+import nbd
+import pytest
+
+from fencing_support import create_tls_volume, restart_gateway
+from harness import require_condition
+
+
+def test_tls_vm_that_started_beside_reader_stays_fenced_without_clients_file(cluster):
+    options = create_tls_volume(cluster)["host"]
+    reader = cluster.start_vm("v", "gateway-1", *options)
+    fenced_vm = cluster.start_vm("v", "gateway-1", *options)
+    fenced_vm.write_block("A")
+    reader.quit_process()
+    live_vm = cluster.start_vm("v", "gateway-2")
+    live_vm.write_block("B")
+    restart_gateway(cluster, loses_clients_file=True)
+    outcome = (fenced_vm.try_write("X"), live_vm.read_character(), live_vm.try_write("C"))
+    assert outcome == (False, "B", True)
+
+
+def test_process_that_reopened_export_stays_fenced_without_clients_file(cluster):
+    """The servers pause, so the first session is still closing when the second one starts."""
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    first_connection = cluster.connect_client("v")
+    time.sleep(0.3)
+    servers = cluster.get_chain("v")
+    cluster.pause(*servers)
+    first_connection.close_connection()
+    second_connection = cluster.connect_client("v")
+    cluster.resume(*servers)
+    second_connection.write_blocks("A", 0, 1)
+    cluster.start_vm("v", "gateway-2").write_block("B")
+    restart_gateway(cluster, loses_clients_file=True)
+    with pytest.raises(nbd.Error, match="EPERM"):
+        cluster.connect_client("v").write_blocks("X", 0, 1)
+
+
+def test_attach_resumes_evicted_vm(cluster):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    first_vm = cluster.start_vm("v")
+    first_vm.write_block("A")
+    second_vm = cluster.start_vm("v", "gateway-2")
+    second_vm.write_block("B")
+    require_condition(not first_vm.try_write("X"), "the first VM is not fenced")
+    readers = [cluster.start_vm("v", "gateway-2") for _ in range(16)]
+    time.sleep(0.5)
+    for machine in (*readers, second_vm):
+        machine.quit_process()
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert first_vm.try_write("C"), first_vm.output
+
+
+@pytest.mark.open_bug
+def test_evicted_vm_keeps_volume_attached_while_its_gateway_is_down(cluster):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    machines = [cluster.start_vm("v") for _ in range(17)]
+    time.sleep(3)
+    for machine in machines[1:]:
+        machine.quit_process()
+    time.sleep(3)
+    cluster.kill("gateway-1")
+    time.sleep(3)
+    assert not cluster.try_command("volume", "delete", "v")

@@ -1,0 +1,66 @@
+"""Each test has a counterpart that sends the gateway the same bytes and needs the other outcome."""
+import time
+
+import pytest
+
+from fencing_support import create_tls_volume, restart_gateway
+from harness import CATENA_BINARY, CATENA_OLD_BINARY, parse_qemu_arguments, require_condition
+
+
+def get_plain_arguments(cluster, *options):
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
+    export = parse_qemu_arguments(arguments)[1]["export"]
+    return [argument.replace(f'"{export}"', '"v"') for argument in arguments]
+
+
+@pytest.mark.open_bug
+def test_new_tls_vm_writes_after_its_predecessor_died_unseen(cluster):
+    """The counterpart is a fenced VM that reconnects."""
+    options = create_tls_volume(cluster)["host"]
+    killed_vm = cluster.start_vm("v", "gateway-1", *options)
+    killed_vm.write_block("A")
+    restart_gateway(cluster)
+    killed_vm.kill_process()
+    cluster.start_vm("v", "gateway-2").write_block("B")
+    assert cluster.start_vm("v", "gateway-1", *options).try_write("C")
+
+
+@pytest.mark.open_bug
+def test_older_tls_vm_stays_fenced_through_two_gateway_restarts(cluster):
+    """The counterpart is a single VM that reconnects twice."""
+    options = create_tls_volume(cluster)["host"]
+    older_vm = cluster.start_vm("v", "gateway-1", *options)
+    older_vm.write_block("A")
+    restart_gateway(cluster)
+    cluster.start_vm("v", "gateway-1", *options).write_block("B")
+    restart_gateway(cluster)
+    assert not older_vm.try_write("X")
+
+
+@pytest.mark.open_bug
+def test_new_tls_vm_opens_reused_plain_name(cluster):
+    """The counterpart is a VM of the deleted volume whose proxy has closed its connection."""
+    options = create_tls_volume(cluster)["host"]
+    arguments = get_plain_arguments(cluster, *options)
+    killed_vm = cluster.start_qemu(arguments)
+    killed_vm.write_block("A")
+    killed_vm.kill_process()
+    time.sleep(1)
+    cluster.run_command("volume", "delete", "v", "--force")
+    cluster.run_command("volume", "create", "v", "--size", "16M", "--tenant", "acme")
+    assert cluster.start_qemu(arguments).try_write("B")
+
+
+@pytest.mark.open_bug
+def test_vm_does_not_reach_name_that_version_0_1_0_has_reused(start_cluster):
+    """The counterpart is a VM that opened the second volume under version 0.1.0."""
+    cluster = start_cluster(binary=CATENA_OLD_BINARY)
+    cluster.run_command("tenant", "create", "acme")
+    cluster.run_command("volume", "create", "v", "--size", "8M")
+    machine = cluster.start_vm("v")
+    machine.write_block("A")
+    cluster.run_command("volume", "delete", "v", "--force")
+    cluster.run_command("volume", "create", "v", "--size", "8M", "--tenant", "acme")
+    cluster.restart_with_binary(CATENA_BINARY)
+    require_condition(machine.is_idle(), "the VM has exited")
+    assert not machine.try_write("X")

@@ -260,6 +260,10 @@ ClientSession& ClientTable::resume_session(ClientSession& session, const ClientI
     session.has_inherited_fence = record.has_written();
     session.may_have_other_owner = record.has_written() && record.is_fenced();
   }
+  // `volume resize --reconnect` asks the client to return, so the next connection counts as its
+  // own.
+  const bool was_asked_to_reconnect =
+      record.volume().reconnect_sequence() < volume_.spec().reconnect_sequence();
   const bool was_read_only = record.volume().is_read_only();
   const bool is_only_connection = session.connection_count == 0;
   const std::string name = record.volume().name();  // The client keeps it after a renaming.
@@ -274,7 +278,7 @@ ClientSession& ClientTable::resume_session(ClientSession& session, const ClientI
   record.set_state(ClientRecord::ATTACHED);
   if (std::exchange(session.is_interrupted, false)) {
     session.is_unconfirmed = true;
-    session.may_have_other_owner = is_anonymous(identity);
+    session.may_have_other_owner = is_anonymous(identity) && !was_asked_to_reconnect;
   }
   session.process_timer.cancel();
   if (record.SerializeAsString() != previous) {

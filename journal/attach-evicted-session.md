@@ -1,0 +1,12 @@
+# `volume attach` left an evicted session fenced
+
+**Found by** an independent tester of the clients (a model), on real processes.
+
+**How it showed.** The command succeeded, and the gateway's only machine still got EPERM.
+
+**Cause.** The attachment selects from the table of 16 sessions.
+
+**Fix.** If it found no session and nothing has changed since, the gateway's newest client gets a new generation when
+it returns. If the head has changed by then, the command must be repeated.
+
+**Test.** `tests/regression/fencing/test_forgotten_sessions.py`.

@@ -1,0 +1,18 @@
+# A reader removed a fence of version 0.1.0
+
+**Found by** an independent tester of attachments (a model), on real processes.
+
+**How it showed.** After the upgrade, one `nbdinfo` over TLS let a fenced machine overwrite the live one. Also, a sole
+new TLS machine got EPERM, `volume attach` did not end a killed client's attachment, and a machine on a read-only
+volume hung.
+
+**Cause.** A session of format 1 stands for a whole gateway, and the first client of unknown age adopted it and closed
+it. Version 0.1.0 left no record of what a client had been told.
+
+**Fix.** A fenced session of format 1 stays in the table and fences every client that may be older, unless its age is
+unknown and nobody uses the volume. `volume attach` never renews one. A process that is older than the `clients` file
+is told that a volume of 0.1.0 is writable.
+
+**Cost.** A new anonymous client of such a gateway needs `volume attach` while the volume is in use elsewhere.
+
+**Test.** `tests/regression/fencing/test_upgrade_sessions.py`.

@@ -1,0 +1,19 @@
+# The original of a resent write overwrote a later write
+
+**Found by** code review, and shown by an independent tester of attachments (a model), on real processes.
+
+**How it showed.** A client resent a timed-out write on a connection that was already open, and then wrote new data
+there. The original landed last.
+
+**Cause.** Only the first write of a connection waited for the others.
+
+**Fix.** Making each write wait would deadlock two backlogged connections, since nothing orders their sockets. The
+reply waits instead, until what the siblings held has started. A write also waits for an overlapping one of another
+connection. A sibling whose client reads no replies is given up after 1 s, and closed if it then turns out to hold a
+write.
+
+**Cost.** While one connection of a client is backlogged, the writes of its others have that latency too. This was not
+measured. Beyond 2,048 held replies they are sent at once.
+
+**Test.** `tests/regression/fencing/test_resent_write_on_open_connection.py`, and
+`RequestWindowTest.WriteWaitsForAnOverlappingOneOfAnotherConnection`.

@@ -1,0 +1,15 @@
+# A second connection ended the session of a fenced QEMU
+
+**Found by** an independent tester of the clients (a model), on real processes.
+
+**How it showed.** After a gateway restart, `blockdev-add` and `blockdev-del` of the same volume let its disk
+overwrite the live machine.
+
+**Cause.** Any connection of the process counted as the return of the lost one, so its `NBD_CMD_DISC` ended the
+session.
+
+**Fix.** Until the process has written again, a disconnect detaches the volume and keeps the generation.
+
+**Cost.** A process that only read after a lost connection keeps its rank when it opens the volume again.
+
+**Test.** `tests/regression/fencing/test_connections_of_one_process.py`.

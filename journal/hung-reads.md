@@ -14,9 +14,12 @@ the server, so the leader repeated the chain with the same head.
 | A read in every probe | Misses a disk that hangs on one sector, and adds read queues to every lag |
 | A probe waits for reads that hang | Chosen |
 
-**Fix.** A server withholds the end of a probe while a guest's read has been pending for 2 s. The rules for slow servers then
-drop it, keep it out and drain it.
+**Fix.** A server withholds the end of a probe while none of the oldest reads at its disk has completed for 2 s. The rules for
+slow servers then drop it, keep it out and drain it.
 
-**Cost.** One reference count for each read. In an idle zone on real processes, the write was answered after 10 s.
+The first version timed a guest's whole read, including its wait in the store's queue. An independent tester (a model) showed
+that one deep read queue on slow disks then evicted a healthy server.
 
-**Test.** `HeadWhoseReadsHangLeavesTheChain` in `sim/cluster/repair_test.cc`.
+**Cost.** A counter for each disk read. In an idle zone on real processes, the write was answered after 7 to 10 s.
+
+**Test.** `HeadWhoseReadsHangLeavesTheChain` in `sim/cluster/repair_test.cc`, and `src/store/read_watchdog_test.cc`.

@@ -27,6 +27,9 @@ class ObservedStore final : public Store {
   void scrub_metadata(VolumeId volume) override { store_->scrub_metadata(volume); }
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;
+  void wait_for_hung_reads(Callback callback) override {
+    store_->wait_for_hung_reads(std::move(callback));
+  }
 
   [[nodiscard]] std::uint64_t count_uncommitted_blocks(VolumeId volume) const;
 

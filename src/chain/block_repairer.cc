@@ -45,7 +45,7 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
 }
 
 void BlockRepairer::read_repairing(Interval range, Store::Completion<ReadResult> completion) {
-  auto handle_read = [this, range, pending_read = context_.read_watchdog.track_read(),
+  auto handle_read = [this, range,
                       completion = std::move(completion)](Result<ReadResult> result) mutable {
     if (!result) {
       completion(make_error(ErrorCode::kUnavailable, "{}", result.error().message));

@@ -8,7 +8,6 @@
 #include "chain/commit_queue.h"
 #include "chain/contention_monitor.h"
 #include "chain/forwarding_policy.h"
-#include "chain/read_watchdog.h"
 #include "chain/space_ledger.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
@@ -56,7 +55,6 @@ struct ChainContext {
   ReplicaLimits limits;
   TimePoint start_time = loop.get_time();
   SpaceLedger ledger{loop, store};
-  ReadWatchdog read_watchdog{loop};
   BlockClient block_client{loop, transport};
   CommitQueue commit_queue{loop, transport};
   ForwardingPolicy forwarding{forward_after_sync};

@@ -13,7 +13,7 @@ void answer_probe(ReplicaTable& table, NodeId sender, const Buffer& body) {
   }
   Transport& transport = table.get_context().transport;
   transport.send(sender, Lane::kData, MessageType::kPong, {}, body);
-  table.get_context().read_watchdog.wait_for_hung_reads([&table, &transport, sender] {
+  table.get_context().store.wait_for_hung_reads([&table, &transport, sender] {
     table.exercise_disk(
         [&transport, sender] { transport.send(sender, Lane::kData, MessageType::kPong, {}); });
   });

@@ -50,6 +50,9 @@ class DiskStore final : public Store {
   void scrub_metadata(VolumeId volume) override;
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;
+  void wait_for_hung_reads(Callback callback) override {
+    state_->io.wait_for_hung_reads(std::move(callback));
+  }
   void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override;
   void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) override;
   void find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,

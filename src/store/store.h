@@ -223,6 +223,8 @@ class Store {
   // Like sync, but for the mutations of one volume, so it does not wait for the queued bulk data of
   // others. `callback` may run before that of an earlier sync, but not after that of a later one.
   virtual void sync_volume(VolumeId volume, Callback callback) = 0;
+  // Runs `callback` once no read of the disk hangs, possibly at once. See ReadWatchdog.
+  virtual void wait_for_hung_reads(Callback callback) = 0;
 
   // Each block that the following return was its committed content at some time between the call
   // and the completion. A read covers at most kMaxTransferBlockCount blocks.

@@ -87,7 +87,12 @@ void StoreIo::retry_later(int attempt, Callback callback) {
 }
 
 void StoreIo::read(std::uint64_t offset, Buffer destination, Disk::Completion completion) {
-  disk_.read(offset, std::move(destination), guard_completion(std::move(completion)));
+  auto finish = [this, generation = read_watchdog_.start_read(),
+                 completion = std::move(completion)](Status status) mutable {
+    read_watchdog_.finish_read(generation);
+    completion(std::move(status));
+  };
+  disk_.read(offset, std::move(destination), guard_completion(std::move(finish)));
 }
 
 void StoreIo::write(std::uint64_t offset, Buffer source, Durability durability, Callback callback,

@@ -9,6 +9,7 @@
 #include "io/disk.h"
 #include "io/event_loop.h"
 #include "store/map_entry.h"
+#include "store/read_watchdog.h"
 
 namespace catena {
 
@@ -66,6 +67,9 @@ class StoreIo {
 
   void evict_cached_block(std::uint64_t offset) { disk_.evict_cached_range(offset, kBlockSize); }
   void read(std::uint64_t offset, Buffer destination, Disk::Completion completion);
+  void wait_for_hung_reads(Callback callback) {
+    read_watchdog_.wait_for_hung_reads(loop_.get_time(), std::move(callback));
+  }
   // The following three fail the store on an error, and then never call `callback`. A cached write
   // is retried first. A flush is not, because its failure may have discarded earlier writes, and
   // neither is a durable write, which includes a flush.
@@ -88,6 +92,7 @@ class StoreIo {
   EventLoop& loop_;
   Disk& disk_;
   Timer yield_timer_;
+  ReadWatchdog read_watchdog_;
   Callback progress_handler_;
   bool is_progress_requested_ = false;
   std::optional<Error> failure_;

@@ -55,6 +55,11 @@ class Attachment {
   // `callback` runs after each change of get_spec(), and may destroy the attachment.
   virtual void set_spec_callback(std::function<void()> callback) = 0;
 
+  // Returns whether a read or write of `byte_count` bytes would now wait neither for the rate
+  // limits nor for a stalled chain. If not, and once no request is in progress, it does that
+  // waiting in advance, and then runs `callback`.
+  virtual bool prepare_transfer(std::uint64_t byte_count, Callback callback) = 0;
+
   // Offsets and lengths are in bytes.
   virtual void read(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
   virtual void write(std::uint64_t offset, Buffer data, Completion completion) = 0;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "gateway/client_record.pb.h"
 #include "io/event_loop.h"
 
@@ -21,6 +23,10 @@ class ClientStore {
   // order of the calls.
   virtual void save_record(const proto::ClientRecord& record, Callback callback) = 0;
   virtual void erase_record(const proto::ClientRecord& record) = 0;
+  // Returns the chain that an earlier gateway process has saved, if any.
+  virtual std::optional<proto::Volume> load_volume(VolumeId volume) = 0;
+  // Saves `volume` in the background. It is erased with the last record of its clients.
+  virtual void save_volume(const proto::Volume& volume) = 0;
   // Takes ClientIdentity::program or ClientIdentity::process of a client that is not anonymous.
   virtual bool is_process_running(const std::string& process) = 0;
 };

@@ -63,7 +63,8 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
 
 Gateway::~Gateway() = default;
 
-// Until the config service sends a volume's record, its requests wait as they do for a chain.
+// The saved chain may be outdated, like that of a gateway that was cut off. Without one, requests
+// wait for the config service.
 void Gateway::restore_sessions() {
   std::vector<proto::ClientRecord> records = context_.client_store.load_records();
   // No client may be told a smaller size than before.
@@ -76,7 +77,12 @@ void Gateway::restore_sessions() {
       proto::Volume volume;
       *volume.mutable_spec() = record.volume();
       volume.mutable_spec()->set_is_read_only(false);
+      volume = context_.client_store.load_volume(volume.spec().id()).value_or(volume);
+      volume.mutable_spec()->set_size_bytes(
+          std::max(volume.spec().size_bytes(), record.volume().size_bytes()));
+      volume.clear_revision();
       client = &add_client(volume);
+      client->mark_restored();
     }
     volume_ids_[record.volume().name()].insert(record.volume().id());
     client->get_clients().restore_session(record);

@@ -27,6 +27,10 @@ class MemoryClientStore final : public ClientStore {
     loop->start_timer(latency,
                       [this, record] { records.erase({record.volume().id(), record.id()}); });
   }
+  std::optional<proto::Volume> load_volume(VolumeId volume) override {
+    return volumes.contains(volume) ? std::optional(volumes[volume]) : std::nullopt;
+  }
+  void save_volume(const proto::Volume& volume) override { volumes[volume.spec().id()] = volume; }
   bool is_process_running(const std::string& process) override {
     return !exited_processes.contains(process);
   }
@@ -34,6 +38,7 @@ class MemoryClientStore final : public ClientStore {
   EventLoop* loop = nullptr;
   Duration latency{};
   std::map<std::pair<std::uint64_t, std::uint32_t>, proto::ClientRecord> records;
+  std::map<VolumeId, proto::Volume> volumes;
   std::set<std::string> exited_processes;
 };
 

@@ -216,6 +216,23 @@ TEST_F(RequestWindowTest, SendsNothingIntoALongTransportQueue) {
   EXPECT_THAT(take_writes(), SizeIs(2));
 }
 
+TEST_F(RequestWindowTest, ReportedWaitOutlastsAChainChange) {
+  write_blocks(*attachment_, 1);
+  run_for(10s);
+  set_chain({kHead, kMiddle});
+  push_record();
+  config_requests_.clear();
+  run_for(5s);
+  int report_count = 0;
+  for (const auto& [replica, request] : config_requests_) {
+    for (const proto::VolumeActivity& activity : request.guest_report().volumes()) {
+      EXPECT_GE(Duration(activity.waiting_ns()), 10s);
+      ++report_count;
+    }
+  }
+  EXPECT_GE(report_count, 3);
+}
+
 TEST_F(RequestWindowTest, DiscardsAReadReplyFromAnOlderEpoch) {
   attachment_->read(512, 512, record_result());
   const SentRead old_read = take_read();

@@ -5,7 +5,11 @@
 namespace catena {
 
 VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session)
-    : volume_(volume), session_(session), spec_timer_(loop), close_timer_(loop) {
+    : volume_(volume),
+      session_(session),
+      spec_timer_(loop),
+      close_timer_(loop),
+      preparation_timer_(loop) {
   volume_.add_attachment(this);
 }
 
@@ -15,6 +19,28 @@ const proto::VolumeSpec& VolumeAttachment::get_spec() const { return volume_.get
 
 void VolumeAttachment::set_spec_callback(std::function<void()> callback) {
   spec_callback_ = std::move(callback);
+}
+
+bool VolumeAttachment::prepare_transfer(std::uint64_t byte_count, Callback callback) {
+  if (prepaid_bytes_ >= byte_count) {
+    return !volume_.is_chain_silent();
+  }
+  if (volume_.can_transfer_promptly(byte_count)) {
+    return true;
+  }
+  if (request_count_ == 0) {
+    ++request_count_;
+    auto completion = [this, byte_count, callback = std::move(callback)](const IoResult&) mutable {
+      prepaid_bytes_ = byte_count;
+      preparation_timer_.start(0ns, std::move(callback));
+    };
+    volume_.submit_request({.attachment = this,
+                            .kind = RequestKind::kQueryAllocation,
+                            .remaining_range = {0, kSectorSize},
+                            .prepayment_bytes = byte_count,
+                            .completion = std::move(completion)});
+  }
+  return false;
 }
 
 void VolumeAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
@@ -52,6 +78,7 @@ void VolumeAttachment::submit_request(RequestKind kind, std::uint64_t offset, st
                        .max_range_count = max_range_count,
                        .completion = std::move(completion)};
   request.is_first_write = request.is_write() && !std::exchange(has_written_, true);
+  request.is_prepaid = std::exchange(prepaid_bytes_, 0) >= length;
   volume_.submit_request(std::move(request));
 }
 

@@ -18,6 +18,7 @@ class VolumeAttachment final : public Attachment {
 
   [[nodiscard]] const proto::VolumeSpec& get_spec() const override;
   void set_spec_callback(std::function<void()> callback) override;
+  bool prepare_transfer(std::uint64_t byte_count, Callback callback) override;
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void write(std::uint64_t offset, Buffer data, Completion completion) override;
   void zero(std::uint64_t offset, std::uint64_t length, Completion completion) override;
@@ -46,6 +47,8 @@ class VolumeAttachment final : public Attachment {
   Timer spec_timer_;
   Callback close_callback_;
   Timer close_timer_;
+  std::uint64_t prepaid_bytes_ = 0;
+  Timer preparation_timer_;
 };
 
 }  // namespace catena

@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kStallThreshold = 150ms;
 constexpr Duration kStallReportInterval = 300ms;
 constexpr Duration kUnexplainedStallAge = 10s;
+constexpr Duration kRecentAnswerAge = 20ms;
+constexpr Duration kSilentChainAge = 1s;
+constexpr std::uint64_t kPromptTransfersPerSecond = 10;
 
 }  // namespace
 
@@ -49,6 +52,16 @@ void VolumeClient::set_member_addresses() {
   }
 }
 
+void VolumeClient::save_chain() {
+  if (has_chain() && !clients_.is_empty()) {
+    proto::Volume saved;
+    *saved.mutable_spec() = get_spec();
+    saved.set_epoch(record_.epoch());
+    *saved.mutable_members() = record_.members();
+    context_.client_store.save_volume(saved);
+  }
+}
+
 void VolumeClient::update_record(const proto::Volume& record) {
   if (is_deleted()) {
     return;
@@ -60,8 +73,9 @@ void VolumeClient::update_record(const proto::Volume& record) {
   if (record.has_session_version()) {
     clients_.set_known_session_version(record.session_version());
   }
-  if (std::pair(record.epoch(), record.revision()) <=
-      std::pair(record_.epoch(), record_.revision())) {
+  const bool was_restored = std::exchange(is_restored_, false);
+  if (!was_restored && std::pair(record.epoch(), record.revision()) <=
+                           std::pair(record_.epoch(), record_.revision())) {
     return;
   }
   const proto::Volume previous = std::exchange(record_, record);
@@ -74,7 +88,8 @@ void VolumeClient::update_record(const proto::Volume& record) {
   record_.mutable_spec()->set_size_bytes(
       std::max(get_spec().size_bytes(), previous.spec().size_bytes()));
   set_member_addresses();
-  if (get_spec().SerializeAsString() != previous.spec().SerializeAsString()) {
+  save_chain();
+  if (was_restored || get_spec().SerializeAsString() != previous.spec().SerializeAsString()) {
     handle_spec_change();
   }
   if (record_.epoch() != previous.epoch()) {
@@ -95,6 +110,7 @@ void VolumeClient::handle_spec_change() {
   const proto::VolumeSpec& spec = get_spec();
   rate_limiter_.set_limits(spec, context_.loop.get_time());
   rate_timer_.cancel();
+  throttling_end_ = std::min(throttling_end_, context_.loop.get_time());
   if (spec.is_read_only()) {
     cancel_writes(IoStatus::kReadOnly);
   }
@@ -157,6 +173,7 @@ void VolumeClient::start_probe() {
 void VolumeClient::add_attachment(VolumeAttachment* attachment) {
   ++attachment->get_session().reference_count;
   attachments_.push_back(attachment);
+  save_chain();
   handle_attachments_changed();
 }
 
@@ -215,7 +232,7 @@ IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
   if (is_deleted()) {
     return IoStatus::kDeleted;
   }
-  if (request.is_write() && get_spec().is_read_only()) {
+  if (request.is_write() && get_spec().is_read_only() && !is_restored_) {
     return IoStatus::kReadOnly;
   }
   if (end < begin || end > get_spec().size_bytes()) {
@@ -243,6 +260,17 @@ void VolumeClient::submit_request(GuestRequest request) {
   }
 }
 
+bool VolumeClient::can_transfer_promptly(std::uint64_t byte_count) const {
+  const std::uint64_t limit = get_spec().bandwidth_limit();
+  return !rate_timer_.is_running() &&
+         (limit == 0 || byte_count <= limit / kPromptTransfersPerSecond) &&
+         answer_time_ >= context_.loop.get_time() - kRecentAnswerAge;
+}
+
+bool VolumeClient::is_chain_silent() const {
+  return is_stalled_ && answer_time_ < context_.loop.get_time() - kSilentChainAge;
+}
+
 void VolumeClient::dispatch_requests() {
   const bool was_idle = !has_unanswered_message();
   clients_.update_sessions();
@@ -254,11 +282,13 @@ void VolumeClient::dispatch_requests() {
       waiting_reads_.splice(waiting_reads_.end(), session.held_reads);
     }
   }
-  for (int idle_turn_count = 0; idle_turn_count < 2 && !rate_timer_.is_running();) {
+  bool is_write = is_write_next_;
+  for (int idle_turn_count = 0; idle_turn_count < 2;) {
     const bool has_sent =
-        is_write_next_ ? dispatch_write() : dispatch_fragment(waiting_reads_, read_window_);
+        is_write ? dispatch_write() : dispatch_fragment(waiting_reads_, read_window_);
     idle_turn_count = has_sent ? 0 : idle_turn_count + 1;
-    is_write_next_ = rate_timer_.is_running() ? is_write_next_ : !is_write_next_;
+    is_write = !is_write;
+    is_write_next_ = rate_timer_.is_running() ? is_write_next_ : is_write;
   }
   if (!has_unanswered_message()) {
     return;
@@ -274,11 +304,24 @@ void VolumeClient::dispatch_requests() {
 
 // The newest client goes first, so that a fenced one cannot use up its rate limit.
 bool VolumeClient::dispatch_write() {
+  if (get_spec().is_read_only()) {
+    return false;  // A restored flag may be outdated, so writes wait for a current record.
+  }
   return std::ranges::any_of(
       std::views::reverse(clients_.get_sessions()), [this](ClientSession& session) {
         return session.is_saved() &&
                dispatch_fragment(session.waiting_writes, session.write_window);
       });
+}
+
+bool VolumeClient::check_rate_limits(TimePoint now) {
+  if (const Duration delay = rate_limiter_.get_delay(now);
+      delay > 0ns && !rate_timer_.is_running()) {
+    meter_.add_throttling(now, delay);
+    throttling_end_ = now + delay;
+    rate_timer_.start(delay, [this] { dispatch_requests(); });
+  }
+  return !rate_timer_.is_running();
 }
 
 template <typename Window>
@@ -287,14 +330,21 @@ bool VolumeClient::dispatch_fragment(GuestRequestList& waiting, Window& window) 
     return false;
   }
   const TimePoint now = context_.loop.get_time();
-  if (const Duration delay = rate_limiter_.get_delay(now); delay > 0ns) {
-    meter_.add_throttling(now, delay);
-    rate_timer_.start(delay, [this] { dispatch_requests(); });
+  const auto request = waiting.begin();
+  if (!request->is_prepaid && !check_rate_limits(now)) {
     return false;
   }
-  const auto request = waiting.begin();
+  if (request->prepayment_bytes != 0) {  // In steps, so that writes keep their turns.
+    const auto byte_count =
+        std::min<std::uint64_t>(request->prepayment_bytes, kMaxTransferBlockCount * kBlockSize);
+    rate_limiter_.consume(0, byte_count, now);
+    request->prepayment_bytes -= byte_count;
+    return true;
+  }
   Fragment fragment = take_fragment(request, context_.zeroes);
-  rate_limiter_.consume(fragment.index == 0 ? 1 : 0, fragment.get_transfer_size(), now);
+  if (!request->is_prepaid) {
+    rate_limiter_.consume(fragment.index == 0 ? 1 : 0, fragment.get_transfer_size(), now);
+  }
   if (!request->has_remaining_range()) {
     sent_requests_.splice(sent_requests_.end(), waiting, request);
   }
@@ -395,8 +445,27 @@ bool VolumeClient::check_progress(TimePoint now) {
 }
 
 void VolumeClient::collect_activity(Duration interval, proto::GuestReport& report) {
-  meter_.finish_period(get_spec().id(), context_.loop.get_time(), interval,
-                       is_stalled_ && is_attached_ ? stall_age_ : 0ns, report);
+  const TimePoint now = context_.loop.get_time();
+  meter_.finish_period(get_spec().id(), now, interval, is_attached_ ? get_waiting_time(now) : 0ns,
+                       report);
+}
+
+Duration VolumeClient::get_waiting_time(TimePoint now) {
+  TimePoint arrival_time = now;
+  const auto include_requests = [&](const GuestRequestList& requests) {
+    for (const GuestRequest& request : requests) {
+      if (!request.is_probe) {
+        arrival_time = std::min(arrival_time, request.arrival_time);
+      }
+    }
+  };
+  include_requests(sent_requests_);
+  include_requests(waiting_reads_);
+  for (const ClientSession& session : clients_.get_sessions()) {
+    include_requests(session.waiting_writes);
+    include_requests(session.held_reads);
+  }
+  return std::max(now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns);
 }
 
 void VolumeClient::set_stalled(bool is_stalled) {

@@ -23,8 +23,12 @@ class VolumeClient final : private RequestWindow::Handler {
 
   [[nodiscard]] const proto::VolumeSpec& get_spec() const { return record_.spec(); }
   [[nodiscard]] bool is_deleted() const { return record_.is_deleted(); }
-  // Returns false if the volume is deleted, or if only a ClientRecord has described it so far.
-  [[nodiscard]] bool has_chain() const { return !is_deleted() && record_.epoch() != 0; }
+  // Returns false if the volume is deleted, or if only the ClientStore has described it so far.
+  [[nodiscard]] bool has_chain() const {
+    return !is_deleted() && record_.epoch() != 0 && !is_restored_;
+  }
+  // The record is from the ClientStore, so any other replaces it.
+  void mark_restored() { is_restored_ = true; }
   ClientTable& get_clients() { return clients_; }
   // Returns since when no client or request has needed this object, or TimePoint::max().
   [[nodiscard]] TimePoint get_unused_since() const;
@@ -51,9 +55,14 @@ class VolumeClient final : private RequestWindow::Handler {
   // The attachment is being destroyed, after close_attachment or instead of it.
   void remove_attachment(VolumeAttachment* attachment, Departure departure);
   void submit_request(GuestRequest request);
+  // Returns whether the chain has just answered, and the rate limits admit `byte_count` bytes soon.
+  [[nodiscard]] bool can_transfer_promptly(std::uint64_t byte_count) const;
+  // Returns whether requests wait and the chain has answered none for a second.
+  [[nodiscard]] bool is_chain_silent() const;
 
  private:
   void set_member_addresses();
+  void save_chain();
   void handle_spec_change();
   void handle_deletion();
   void handle_attachments_changed();
@@ -65,6 +74,8 @@ class VolumeClient final : private RequestWindow::Handler {
   // Sends as many fragments as the windows and the rate limits allow.
   void dispatch_requests() override;
   bool dispatch_write();
+  // Returns whether the rate limits admit a fragment. Otherwise rate_timer_ runs.
+  bool check_rate_limits(TimePoint now);
   template <typename Window>
   bool dispatch_fragment(GuestRequestList& waiting, Window& window);
   // Fails a request of `waiting` once its fragments that were already sent have finished.
@@ -73,6 +84,8 @@ class VolumeClient final : private RequestWindow::Handler {
   void finish_fragment(const Fragment& fragment, IoStatus status) override;
   void complete_request(GuestRequestList& list, GuestRequestList::iterator request);
 
+  // Returns the age of the oldest guest request, without its wait for the rate limits.
+  Duration get_waiting_time(TimePoint now);
   bool has_unanswered_message();
   void report_stall(TimePoint now);
   [[nodiscard]] bool has_slow_member() const;
@@ -83,6 +96,7 @@ class VolumeClient final : private RequestWindow::Handler {
   GatewayContext& context_;
   ConfigClient& config_;
   proto::Volume record_;
+  bool is_restored_ = false;
   std::function<void()> busy_callback_;
   bool is_busy_ = false;
 
@@ -102,9 +116,11 @@ class VolumeClient final : private RequestWindow::Handler {
 
   RateLimiter rate_limiter_;
   Timer rate_timer_;
+  TimePoint throttling_end_ = TimePoint::min();
   bool is_write_next_ = false;  // Reads and writes alternate, so that both get a share of a limit.
 
   ActivityMeter meter_{detach_time_};
+  TimePoint answer_time_ = TimePoint::min();
   bool is_stalled_ = false;
   Duration stall_age_{};
   TimePoint next_report_time_;

@@ -23,6 +23,12 @@ std::string encode_record(const proto::ClientRecord& record) {
   return records.SerializeAsString();
 }
 
+std::string encode_volume(const proto::Volume& volume) {
+  proto::ClientRecords records;
+  (*records.mutable_volumes())[volume.spec().id()] = volume;
+  return records.SerializeAsString();
+}
+
 }  // namespace
 
 class ClientFile::Store final : public ClientStore {
@@ -57,8 +63,26 @@ class ClientFile::Store final : public ClientStore {
   void erase_record(const proto::ClientRecord& record) override {
     file_.background_.get().post([&file = file_, key = get_key(record)] {
       file.encoded_records_.erase(key);
+      if (const auto next = file.encoded_records_.lower_bound({key.first, 0});
+          next == file.encoded_records_.end() || next->first.first != key.first) {
+        file.encoded_volumes_.erase(key.first);
+      }
       file.schedule_write();
     });
+  }
+
+  std::optional<proto::Volume> load_volume(VolumeId volume) override {
+    const auto& volumes = file_.initial_records_.volumes();
+    return volumes.contains(volume) ? std::optional(volumes.at(volume)) : std::nullopt;
+  }
+
+  void save_volume(const proto::Volume& volume) override {
+    file_.background_.get().post(
+        [&file = file_, id = volume.spec().id(), bytes = encode_volume(volume)] {
+          if (std::exchange(file.encoded_volumes_[id], bytes) != bytes) {
+            file.schedule_write();
+          }
+        });
   }
 
   bool is_process_running(const std::string& process) override {
@@ -96,6 +120,9 @@ ClientFile::ClientFile(std::filesystem::path path, proto::ClientRecords records,
   for (const proto::ClientRecord& record : initial_records_.records()) {
     encoded_records_[get_key(record)] = encode_record(record);
   }
+  for (const auto& entry : initial_records_.volumes()) {
+    encoded_volumes_[entry.first] = encode_volume(entry.second);
+  }
 }
 
 ClientFile::~ClientFile() {
@@ -121,6 +148,9 @@ void ClientFile::write_records() {
   header.set_start_time(initial_records_.start_time());
   std::string content = header.SerializeAsString();
   for (const auto& [key, bytes] : encoded_records_) {
+    content += bytes;
+  }
+  for (const auto& [volume, bytes] : encoded_volumes_) {
     content += bytes;
   }
   if (const Status status = write_file_durably(path_, content, kSecretFileMode); !status) {

@@ -41,6 +41,7 @@ class ClientFile {
   const proto::ClientRecords initial_records_;
   // Each is a ClientRecords message with one record, so that their concatenation has them all.
   std::map<Key, std::string> encoded_records_;
+  std::map<VolumeId, std::string> encoded_volumes_;
   std::vector<Callback> callbacks_;
   bool is_write_scheduled_ = false;
   bool has_failed_ = false;

@@ -12,6 +12,7 @@
 #include "gateway_process/peer_process.h"
 #include "gateway_process/shard.h"
 #include "io/socket.h"
+#include "io/socket_diagnostics.h"
 #include "metrics/metrics_server.h"
 #include "settings/data_directory.h"
 #include "settings/socket_link.h"
@@ -26,7 +27,18 @@ constexpr Duration kRefusalLogInterval = 10s;
 struct Endpoint {
   SocketAddress address;
   bool requires_tls = false;
+  bool is_owner_only = false;
 };
+
+// The kernel reports user 0 for a socket that has been closed.
+Status check_peer_is_owner(const FileDescriptor& socket) {
+  CATENA_ASSIGN_OR_RETURN(const std::optional<PeerSocket> peer, query_peer_socket(socket));
+  if (!peer || peer->inode == 0 || (peer->user != ::geteuid() && peer->user != 0)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "gateway.nbd_owner_only admits only root and user {}", ::geteuid());
+  }
+  return {};
+}
 
 Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
   std::vector<Endpoint> endpoints;
@@ -43,7 +55,7 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
                         "address; use gateway.nbd_tls_address for remote clients",
                         settings.nbd_address);
     }
-    endpoints.push_back({address});
+    endpoints.push_back({.address = address, .is_owner_only = settings.nbd_owner_only});
   }
   if (!settings.nbd_tls_address.empty()) {
     CATENA_ASSIGN_OR_RETURN(const auto address, SocketAddress::parse_tcp(settings.nbd_tls_address));
@@ -142,14 +154,17 @@ class GatewayProcess {
       add_connection(std::move(socket), std::move(identity));
       return;
     }
-    identification_loop_->get().post([this, add_connection, socket = std::move(socket)]() mutable {
-      Result<proto::ClientIdentity> identity = peer_finder_.identify_peer(socket);
+    identification_loop_->get().post([this, add_connection, is_owner_only = endpoint.is_owner_only,
+                                      socket = std::move(socket)]() mutable {
+      const Status access = is_owner_only ? check_peer_is_owner(socket) : Status();
+      Result<proto::ClientIdentity> identity =
+          access ? peer_finder_.identify_peer(socket) : std::unexpected(access.error());
       if (identity) {
         add_connection(std::move(socket), *std::move(identity));
       } else if (const TimePoint now = identification_loop_->get().get_time();
                  now >= next_refusal_log_time_) {
         next_refusal_log_time_ = now + kRefusalLogInterval;
-        spdlog::warn("closing a connection whose client cannot be identified: {}",
+        spdlog::warn("closing a connection whose client is not identified or not permitted: {}",
                      identity.error().message);
       }
     });

@@ -271,6 +271,12 @@ void Connection::handle_memory_granted() {
   handle_input();  // The stream reports nothing if pending_request_ was its last input.
 }
 
+bool Connection::prepare_queued_request() {
+  return phase_ == Phase::kServing &&
+         attachment_->prepare_transfer(get_payload_memory(pending_request_.value()),
+                                       [this] { handle_output_sent(); });
+}
+
 void Connection::resume_if_possible() {
   if (is_paused_ && has_capacity()) {
     is_paused_ = false;

@@ -57,6 +57,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void handle_output_sent() override;
   void handle_close(const Error& reason) override;
   void handle_memory_granted() override;
+  bool prepare_queued_request() override;
   void handle_spec_changed();
   void check_liveness();
 

@@ -141,7 +141,8 @@ bool MemoryBudget::Account::try_grant(bool may_use_queued_pool) {
     grant_.emplace(usage_, Pool::kPrivate, requested_bytes_);
   } else if (usage_->has_share(requested_bytes_)) {
     grant_.emplace(usage_, Pool::kShare, requested_bytes_);
-  } else if (may_use_queued_pool && usage_->find_exhausted_ancestor() == nullptr) {
+  } else if (may_use_queued_pool && usage_->find_exhausted_ancestor() == nullptr &&
+             handler_.prepare_queued_request()) {
     grant_.emplace(usage_, Pool::kQueued, requested_bytes_);
   } else {
     return false;
@@ -184,8 +185,9 @@ void MemoryBudget::grant_waiting_accounts() {
     Account& account = **position++;
     if (account.try_grant(true)) {
       account.grant_timer_.start(0ns, [&account] { account.handler_.handle_memory_granted(); });
-    } else if (account.get_reserved_bytes() == 0) {
-      account.usage_->find_exhausted_ancestor()->starved_scan_number = scan_number_;
+    } else if (Usage* exhausted = account.usage_->find_exhausted_ancestor();
+               exhausted != nullptr && account.get_reserved_bytes() == 0) {
+      exhausted->starved_scan_number = scan_number_;
     }
   }
   if (had_waiting_accounts && !retry_timer_.is_running()) {

@@ -23,7 +23,8 @@ namespace catena::nbd {
 // - The private pool, which each connection has to itself.
 // - The share pool. Each consumer may hold a fraction of what is still free at the level above it,
 //   so one that holds little is admitted however much the others hold.
-// - The queued pool, which admits requests of any size in their order of arrival.
+// - The queued pool, which admits requests of any size in their order of arrival. A request that
+//   would hold it while it waits for something else is skipped.
 //
 // Must outlive its accounts and reservations.
 class MemoryBudget {
@@ -63,6 +64,8 @@ class MemoryBudget {
     virtual ~GrantHandler() = default;
     // The account's next call of reserve succeeds.
     virtual void handle_memory_granted() = 0;
+    // Asked before a grant from the queued pool. If it returns false, the account keeps waiting.
+    virtual bool prepare_queued_request() { return true; }
   };
 
   // The memory of one connection.

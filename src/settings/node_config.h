@@ -62,6 +62,7 @@ struct GatewaySettings {
   // A symbolic link to it, at a path that is the same on every host.
   std::filesystem::path nbd_socket_link;
   std::string nbd_address;         // TCP without authentication; loopback only.
+  bool nbd_owner_only = false;     // Admits only the gateway's user and root on nbd_address.
   std::string nbd_tls_address;     // TCP that requires TLS and a tenant's credential.
   std::uint32_t thread_count = 4;  // At most kMaxShardCount.
 

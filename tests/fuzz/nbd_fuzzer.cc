@@ -44,6 +44,9 @@ class NullAttachment final : public Attachment {
   }
   void close(Callback callback) override { loop_.defer(lifetime_.guard(std::move(callback))); }
   void mark_socket_closed() override {}
+  bool prepare_transfer(std::uint64_t /*byte_count*/, Callback /*callback*/) override {
+    return true;
+  }
 
  private:
   void complete(std::uint64_t offset, std::uint64_t length, IoResult result,

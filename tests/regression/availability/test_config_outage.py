@@ -56,7 +56,6 @@ def test_brief_pause_during_etcd_outage(cluster, etcd_fault, pause_seconds):
 
 
 @pytest.mark.parametrize("restarts_gateway", [False, True], ids=["control", "restart"])
-@pytest.mark.open_bug("restart")
 def test_gateway_restart_during_config_outage(cluster, restarts_gateway):
     cluster.run_command("volume", "create", "v", "--size", "4M")
     machine = cluster.start_vm("v")

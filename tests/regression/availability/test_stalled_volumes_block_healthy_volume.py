@@ -1,4 +1,4 @@
-"""Requests of stalled volumes hold the gateway's memory, so a volume with a healthy chain hangs."""
+"""Stalled and rate-limited volumes leave the gateway's memory to the other volumes."""
 import time
 
 import pytest
@@ -6,28 +6,27 @@ import pytest
 from harness import HELD_REQUEST_TIMEOUT, require_condition
 
 
-def find_volumes(chains):
-    """Returns two volumes with the same servers, and one that uses none of those servers."""
+def create_volumes(cluster):
+    """Returns two volumes with the same servers, one that uses none of them, and the servers."""
+    cluster.run_command("volume", "create", "v", "--size", "64M", "--count", 40)
+    chains = {f"v{index}": frozenset(cluster.get_chain(f"v{index}")) for index in range(40)}
     for name, chain in chains.items():
         same = [other for other in chains if chains[other] == chain]
         disjoint = [other for other in chains if not chains[other] & chain]
         if len(same) >= 2 and disjoint:
-            return same[:2], disjoint[0]
+            return same[:2], disjoint[0], chain
     require_condition(False, f"no suitable volumes: chains={chains}")
 
 
 @pytest.mark.parametrize("stalled_count", [2, 1], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
 def test_untouched_volume_answers_large_read(start_cluster, stalled_count):
     """With the default of 4 threads, the same happens to volumes whose names share a thread."""
     cluster = start_cluster(server_count=6, settings=["gateway.thread_count=1"])
-    cluster.run_command("volume", "create", "v", "--size", "64M", "--count", 40)
-    chains = {f"v{index}": frozenset(cluster.get_chain(f"v{index}")) for index in range(40)}
-    stalled_volumes, untouched_volume = find_volumes(chains)
+    stalled_volumes, untouched_volume, servers = create_volumes(cluster)
     stalled_vms = [cluster.start_vm(volume) for volume in stalled_volumes[:stalled_count]]
     untouched_vm = cluster.start_vm(untouched_volume)
     untouched_vm.write_block("A")
-    cluster.kill(*chains[stalled_volumes[0]])
+    cluster.kill(*servers)
     for machine in stalled_vms:
         machine.send_command("read 0 32M")
     time.sleep(2)
@@ -36,3 +35,41 @@ def test_untouched_volume_answers_large_read(start_cluster, stalled_count):
     is_answered = untouched_vm.wait_for_prompt(2 * HELD_REQUEST_TIMEOUT)
     print(cluster.explain_volume(untouched_volume))
     assert is_answered, "the read of the untouched volume has no reply after 20 s"
+
+
+@pytest.mark.parametrize("other_tenant, tenants", [("a", "a"), ("c", "ab")])
+def test_limited_volumes_do_not_delay_another(start_cluster, other_tenant, tenants):
+    cluster = start_cluster(settings=["gateway.thread_count=1"])
+    for tenant in "abc":
+        cluster.run_command("tenant", "create", tenant)
+    cluster.run_command("volume", "create", "other", "--size", "1G", "--tenant", other_tenant)
+    limited_vms = []
+    for name in [tenant + index for tenant in tenants for index in "12"]:
+        cluster.run_command("volume", "create", name, "--size", "1G", "--tenant", name[0],
+                            "--bandwidth-limit", "1M")
+        limited_vms.append(cluster.start_vm(name))
+    other_vm = cluster.start_vm("other")
+    start_time = time.monotonic()
+    for machine in limited_vms:
+        machine.send_command("read 0 32M")
+    time.sleep(2)
+    other_vm.send_command("read 0 4M")
+    assert other_vm.wait_for_prompt(HELD_REQUEST_TIMEOUT)
+    for machine in limited_vms:
+        assert machine.wait_for_prompt(45) and "read 33554432/" in machine.output
+        assert time.monotonic() - start_time > 31
+
+
+@pytest.mark.open_bug
+def test_writes_that_began_before_the_stall_do_not_delay_another_volume(start_cluster):
+    cluster = start_cluster(server_count=6, settings=["gateway.thread_count=1"])
+    stalled_volumes, untouched_volume, servers = create_volumes(cluster)
+    clients = [cluster.connect_client(volume) for volume in stalled_volumes]
+    untouched_vm = cluster.start_vm(untouched_volume)
+    cookies = [client.start_write(bytes(32 << 20), 0) for client in clients]
+    time.sleep(2)  # libnbd sends the rest of a payload only while it is polled.
+    cluster.kill(*servers)
+    for client, cookie in zip(clients, cookies):
+        require_condition(not client.wait_for_reply(cookie, 2), "the write did not stall")
+    untouched_vm.send_command("read 0 4M")
+    assert untouched_vm.wait_for_prompt(2 * HELD_REQUEST_TIMEOUT)

@@ -61,6 +61,15 @@ def test_client_waits_until_a_started_gateway_has_the_credentials(cluster):
     assert machine.try_write("a"), machine.output
 
 
+@pytest.mark.open_bug
+def test_tls_vm_continues_after_a_gateway_restart_in_a_config_outage(cluster):
+    machine = start_tls_vm(cluster, "v")
+    cluster.kill(*CONFIG_NODES)
+    cluster.stop("gateway-1")
+    cluster.start("gateway-1")
+    assert machine.try_write("b")
+
+
 def test_gateway_that_missed_more_revocations_than_are_relayed_denies_them(cluster):
     revoked_vm, valid_vm = start_tls_vm(cluster, "revoked"), start_tls_vm(cluster, "valid")
     gateway_hosts = list_hosts(cluster, "gateway-1")

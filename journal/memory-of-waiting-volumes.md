@@ -1,0 +1,19 @@
+# Stalled and rate-limited volumes held the memory of the others
+
+**Found by** independent testers of availability and of the clients (models).
+
+**How it showed.** Two volumes with one 32 MiB read each made a 4 MiB read of a third wait: without end if their chain
+was down, and for 30 s if they had a limit of 1 MiB/s. Two such tenants delayed every other tenant.
+
+**Cause.** A request took memory from the queued pool, and then waited for its chain or its limit.
+
+**Fix.** It does that waiting first. Unless the chain has answered within 20 ms and the limits are not binding, the
+attachment sends a one-sector allocation query that is charged the request's bytes. The request then takes its memory
+and bypasses the limits. Not counting the memory of stalled volumes was rejected, because it removes the gateway's bound.
+
+**Cost.** One more round trip for such a request. A large request of a limited volume reaches the servers as one burst.
+
+**Open.** A write whose payload the gateway holds when its chain stalls can be neither dropped nor finished. 48 MiB of
+those still delay the large requests of their tenant on that thread, and 88 MiB those of all tenants.
+
+**Tests.** `test_stalled_volumes_block_healthy_volume.py`.

@@ -19,7 +19,7 @@ back while fewer than two copies are reachable. A new leader sends it only once 
 that 0.2.0 has committed has no entry, and runs as before.
 
 **What it cannot do.** Damage that nobody has found yet prevents no deletion. In seed 1035232 at `c71fb81`, the fourth replica
-of a finished move was deleted before the first report of damage. The simulator counts such a replica as a copy, which demands
-more than is promised. That check is unchanged.
+of a finished move was deleted before the first report of damage. The simulator counted such a replica as a copy, which demands
+more than is promised. It now allows the loss of a block that only a surplus replica had, so the scripted tests alone cover this bug.
 
 **Tests.** `test_delete_order_ignores_damage.py`, and `DeleteOrderTest` in `sim/cluster/repair_test.cc`.

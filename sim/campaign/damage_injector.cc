@@ -101,6 +101,34 @@ std::map<NodeId, BlocksByVolume> read_disks(Cluster& cluster) {
   return disks;
 }
 
+// Returns the blocks that no full replica has, or only one that a finished move may delete before
+// any damage is found: a former member, or one of four members.
+IntervalSet find_lost_blocks(Cluster& cluster, VolumeId volume,
+                             std::map<NodeId, BlocksByVolume> disks) {
+  std::erase_if(disks, [&](const auto& entry) { return !entry.second.contains(volume); });
+  const auto* record = cluster.get_metadata().find_volume(volume);
+  std::vector<NodeId> surplus_servers{NodeId::kNone};
+  for (const auto& [server, disk] : disks) {
+    if (record != nullptr &&
+        (std::ranges::count(record->volume().members(), std::to_underlying(server),
+                            &proto::Member::server) == 0 ||
+         std::min<std::size_t>(disks.size(), record->volume().members_size()) > kCopyCount)) {
+      surplus_servers.push_back(server);
+    }
+  }
+  IntervalSet lost_blocks;
+  for (const NodeId deleted_server : surplus_servers) {
+    IntervalSet blocks{{0, kMaxVolumeBlockCount}};
+    for (const auto& [server, disk] : disks) {
+      blocks = server == deleted_server ? blocks : blocks.intersect(disk.at(volume));
+    }
+    for (const Interval interval : blocks.get_intervals()) {
+      lost_blocks.add(interval);
+    }
+  }
+  return lost_blocks;
+}
+
 }  // namespace
 
 void damage_area(Random& random, Node& node, Interval offsets, double share) {
@@ -134,11 +162,8 @@ void damage_servers(Cluster& cluster, Workload& workload) {
   for (Guest& guest : workload.get_guests()) {
     VolumeChecker& checker = guest.get_volume().checker;
     const VolumeId volume = guest.get_volume().id;
-    IntervalSet lost_blocks{{0, checker.get_sector_count() * kSectorSize / kBlockSize}};
-    for (const auto& [server, disk] : disks) {
-      lost_blocks = disk.contains(volume) ? lost_blocks.intersect(disk.at(volume)) : lost_blocks;
-    }
-    checker.set_lost_blocks(lost_blocks);
+    const IntervalSet all_blocks{{0, checker.get_sector_count() * kSectorSize / kBlockSize}};
+    checker.set_lost_blocks(find_lost_blocks(cluster, volume, disks).intersect(all_blocks));
   }
   for (const NodeId id : servers) {
     cluster.start_node(id);

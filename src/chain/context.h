@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/latency_histogram.h"
+#include "base/lifetime.h"
 #include "chain/block_client.h"
 #include "chain/commit_queue.h"
 #include "chain/contention_monitor.h"
@@ -64,6 +65,7 @@ struct ChainContext {
   // Between two retries of one stalled chain. It grows with the number of stalled chains, which
   // bounds the server's retry rate (I8).
   Duration min_retry_interval{};
+  Lifetime lifetime;  // The store may outlive this object.
 };
 
 }  // namespace catena

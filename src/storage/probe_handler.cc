@@ -13,10 +13,11 @@ void answer_probe(ReplicaTable& table, NodeId sender, const Buffer& body) {
   }
   Transport& transport = table.get_context().transport;
   transport.send(sender, Lane::kData, MessageType::kPong, {}, body);
-  table.get_context().store.wait_for_hung_reads([&table, &transport, sender] {
-    table.exercise_disk(
-        [&transport, sender] { transport.send(sender, Lane::kData, MessageType::kPong, {}); });
-  });
+  table.get_context().store.wait_for_hung_reads(
+      table.get_context().lifetime.guard([&table, &transport, sender] {
+        table.exercise_disk(
+            [&transport, sender] { transport.send(sender, Lane::kData, MessageType::kPong, {}); });
+      }));
 }
 
 void probe_members(ReplicaTable& table, NodeId sender, Buffer body) {

@@ -41,6 +41,17 @@ TEST(CapacityTest, DiskServesOneRequestPerChannel) {
   EXPECT_NEAR(completed_count, 50, 5);
 }
 
+ExperimentResult run_scenario(std::string_view name, const ExperimentOptions& options) {
+  return run_experiment(*std::ranges::find(list_scenarios(), name, &Scenario::name), options);
+}
+
+ExperimentOptions make_four_host_options() {
+  return {.zone = {.server_count = 12},
+          .load = {.volumes_per_server = 20, .requests_per_server = 300},
+          .fault_seconds = 4,
+          .heal_seconds = 6};
+}
+
 ExperimentResult run_small_zone(std::string_view name, Duration failure_timeout) {
   const ExperimentOptions options{.zone = {.server_count = 8,
                                            .servers_per_host = 1,
@@ -49,7 +60,7 @@ ExperimentResult run_small_zone(std::string_view name, Duration failure_timeout)
                                   .load = {.volumes_per_server = 4, .requests_per_server = 300},
                                   .fault_seconds = 3,
                                   .heal_seconds = 4};
-  return run_experiment(*std::ranges::find(list_scenarios(), name, &Scenario::name), options);
+  return run_scenario(name, options);
 }
 
 class GrayFaultTest : public ::testing::TestWithParam<std::string_view> {};
@@ -65,6 +76,10 @@ TEST_P(GrayFaultTest, OnlyTheFaultyServerLeavesAndLatencyIsNormalAfterTwoSeconds
 INSTANTIATE_TEST_SUITE_P(Scenarios, GrayFaultTest,
                          ::testing::Values("hang", "short-pauses", "delay", "slow-disk",
                                            "large-packets", "no-receive"));
+
+TEST(CapacityTest, HostThatReturnsFromACutStallsNoChain) {
+  EXPECT_LT(run_scenario("cut", make_four_host_options()).longest_request, 100ms);
+}
 
 class NoVerdictTest : public ::testing::TestWithParam<std::string_view> {};
 

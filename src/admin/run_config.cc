@@ -178,9 +178,6 @@ Status run_config(const NodeConfig& config) {
                                                      format_node_id(config.id)));
   CATENA_RETURN_IF_ERROR(check_replica_not_moved(config));
   CATENA_ASSIGN_OR_RETURN(const auto loop, UringLoop::create());
-  for (const int signal_number : {SIGTERM, SIGINT}) {
-    loop->handle_signal(signal_number, [&] { loop->stop(); });
-  }
   // Sockets and TLS would take a quarter of the leader's thread (journal/config-throughput.md).
   const auto create_transport = [&](UringLoop& io_loop) {
     return create_node_transport(io_loop, config);
@@ -190,6 +187,9 @@ Status run_config(const NodeConfig& config) {
                             loop->post(std::move(callback));
                           }));
   ConfigService service(*loop, *transport, *store, std::move(options));
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    loop->handle_signal(signal_number, [&] { service.request_stop([&] { loop->stop(); }); });
+  }
   Status exit_status;
   const auto stop_with_error = [&](Status status) {
     loop->post([&, status = std::move(status)] {

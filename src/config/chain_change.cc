@@ -196,6 +196,23 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
   return true;
 }
 
+// Without a verdict, each attempt to add `joining` would stall a working chain again. A drain
+// suggests that `source` is the faulty one.
+void evict_link_end(Zone& zone, FailureDetector& detector, VolumeState& volume,
+                    ServerState& joining, ServerState& source) {
+  const auto get_rank = [&](const ServerState& server) {
+    return std::pair(detector.count_reported_links(server),
+                     server.record.mode() == proto::ServerRecord::DRAINING);
+  };
+  ServerState& faulty = get_rank(source) > get_rank(joining) ? source : joining;
+  if (std::ranges::count(detector.list_unlinked_servers(joining.id), source.id) != 0) {
+    detector.evict_server(faulty, "it cannot reach its chain neighbors");
+  }
+  if (faulty.is_held_down) {
+    avoid_server(zone, volume, faulty.id);
+  }
+}
+
 void commit_activation(Zone& zone, VolumeState& volume) {
   const std::optional<proto::Rollback> rollback = volume.change->coordinator.get_rollback();
   const std::optional<proto::DataLoss> data_loss = volume.change->data_loss;
@@ -306,12 +323,9 @@ void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& v
   const bool is_joining = find_member(volume.record.volume(), server.id) == nullptr;
   if (unreachable_source != NodeId::kNone) {
     detector.handle_link_failure(server.id, unreachable_source);
-    // Otherwise each attempt to add it would stall a working chain again.
-    if (is_joining &&
-        !std::ranges::find(volume.change->members, server.id, &PlannedMember::server)
-             ->is_temporary &&
-        std::ranges::count(detector.list_unlinked_servers(server.id), unreachable_source) != 0) {
-      detector.evict_server(server, "it cannot reach its chain neighbors");
+    if (is_joining && !std::ranges::find(volume.change->members, server.id, &PlannedMember::server)
+                           ->is_temporary) {
+      evict_link_end(zone, detector, volume, server, zone.get_server(unreachable_source));
     }
   }
   if (is_out_of_space) {

@@ -107,6 +107,17 @@ bool drop_faulty_members(const Zone& zone, const VolumeState& volume, ServerList
   return survivors.size() != initial_count;
 }
 
+// Keeps a member that has made a change fail from being the source of the next one, which is the
+// first of the members with the longest log.
+void demote_avoided_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+  for (const AvoidedServer& avoided : volume.avoided_servers) {
+    auto* survivor = std::ranges::find(survivors, avoided.server);
+    if (survivor != survivors.end() && is_avoidance_current(zone, avoided)) {
+      std::rotate(survivor, survivor + 1, survivors.end());
+    }
+  }
+}
+
 // A member that only the leader cannot hear stays for as long as the chain makes progress.
 bool is_stalled_by_unreachable_member(const Zone& zone, const VolumeState& volume,
                                       const ChainSurvey& survey) {
@@ -319,6 +330,7 @@ ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
   const bool is_complete = std::ssize(survey.survivors) == volume.record.volume().members_size();
   if (is_complete && volume.is_sealed) {
     count_probe("config.sealed_chain_repaired");
+    demote_avoided_members(zone, volume, survey.survivors);
     return {.members = keep_members(volume, survey.survivors)};
   }
   ChainPlan plan{.is_unblocked = is_complete && !survey.is_broken};
@@ -339,6 +351,17 @@ bool has_pending_handover(const Zone& zone, const ServerState& server) {
     ServerList survivors = survey_chain(zone, volume).survivors;
     return volume.change || needs_handover(zone, volume, survivors);
   });
+}
+
+bool has_unfinished_changes(const Zone& zone) {
+  return zone.count_volumes(VolumePhase::kChanging) != 0 ||
+         zone.count_volumes(VolumePhase::kCommitting) != 0 ||
+         zone.count_volumes(VolumePhase::kActivating) != 0 ||
+         std::ranges::any_of(zone.servers, [&](const auto& entry) {
+           const ServerState& server = entry.second;
+           return is_commandable(server) && server.heartbeat.is_stopping() &&
+                  has_pending_handover(zone, server);
+         });
 }
 
 }  // namespace catena::config

@@ -43,5 +43,7 @@ NodeId find_required_member(const VolumeState& volume, const ServerList& servers
 
 // Returns whether the stopping `server` should keep running, to leave one of its chains first.
 bool has_pending_handover(const Zone& zone, const ServerState& server);
+// Returns whether a change runs, or a stopping server waits for one.
+bool has_unfinished_changes(const Zone& zone);
 
 }  // namespace catena::config

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/probe.h"
 #include "config/admin_committed.h"
@@ -10,6 +11,7 @@
 #include "config/leader.h"
 #include "config/reachability_monitor.h"
 #include "config/request_lane.h"
+#include "health/probe_messages.h"
 #include "wire/codec.h"
 
 namespace catena {
@@ -19,6 +21,9 @@ using namespace config;  // NOLINT(google-build-using-namespace)
 
 // A replica that has yielded waits for this long, in which each of the others can be tried.
 constexpr Duration kYieldDuration = 5s;
+// The servers of a host get SIGTERM at about the same time as its config replica.
+constexpr Duration kStopPollInterval = 250ms;
+constexpr Duration kStopTimeout = 3s;
 
 // Records per lane and iteration of the event loop; each takes a few microseconds.
 constexpr std::size_t kReportWorkLimit = 16384;
@@ -51,6 +56,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         gateways_(loop, transport, committed_),
         lane_task_(loop, [this] { serve_lanes(); }),
         resignation_timer_(loop),
+        stop_timer_(loop),
         peer_task_(loop, ReachabilityMonitor::kCheckInterval, [this] { check_peers(); }) {
     transport_.set_handler(this);
     store_.start(this);
@@ -81,6 +87,14 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     return result;
   }
 
+  void request_stop(Callback on_stopped) {
+    if (!leader_) {
+      on_stopped();
+    } else if (!stop_timer_.is_running()) {
+      stop_when_idle(std::move(on_stopped), loop_.get_time() + kStopTimeout);
+    }
+  }
+
   [[nodiscard]] const MetadataState& get_committed() const { return committed_; }
   [[nodiscard]] NodeId get_leader() const { return leader_id_; }
 
@@ -93,6 +107,17 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
  private:
   ReplicaContext get_context() {
     return {loop_, transport_, store_, options_, committed_, gateways_, counters_};
+  }
+
+  void stop_when_idle(Callback on_stopped, TimePoint deadline) {
+    stop_timer_.start(
+        kStopPollInterval, [this, on_stopped = std::move(on_stopped), deadline]() mutable {
+          if (leader_ && leader_->has_unfinished_changes() && loop_.get_time() < deadline) {
+            stop_when_idle(std::move(on_stopped), deadline);
+          } else {
+            on_stopped();
+          }
+        });
   }
 
   void handle_snapshot(MetadataBatch entries) override {
@@ -171,6 +196,10 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       if (const auto status = parse_protobuf<proto::PeerStatus>(body)) {
         handle_peer_status(sender, *status);
       }
+    } else if (role == Role::kConfig && type == MessageType::kPing) {
+      transport_.send(sender, Lane::kData, MessageType::kPong, {}, body);
+    } else if (sender == leader_id_ && type == MessageType::kPong) {
+      status_.clear_unanswered_probe_count();
     }
   }
 
@@ -207,7 +236,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       gateways_.remove_gateway(peer);
     } else if (leader_) {
       leader_->handle_connection_closed(peer);
-    } else if (peer == leader_id_) {
+    } else if (peer == leader_id_ && lane == Lane::kControl) {
       store_.suspect_leader(peer);
     }
   }
@@ -217,7 +246,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     if (!heartbeat || heartbeat->incarnation() == 0) {
       return;
     }
-    reachability_.record_heartbeat(sender, loop_.get_time());
+    reachability_.record_heartbeat(sender, heartbeat->stalled_volume_count() != 0,
+                                   loop_.get_time());
     proto::HeartbeatReply reply;
     if (leader_) {
       reply = leader_->handle_heartbeat(sender, std::move(*heartbeat));
@@ -353,6 +383,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   void set_leader(NodeId leader) {
     leader_id_ = leader;
     status_.clear_leader_clock_ns();
+    status_.clear_unanswered_probe_count();
     gateways_.publish_leader(leader);
     if (leader != NodeId::kNone) {
       report_succession(std::exchange(last_leader_id_, leader));
@@ -379,15 +410,34 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
 
   void check_peers() {
     const TimePoint now = loop_.get_time();
-    status_.set_heard_server_count(reachability_.count_heard_servers(now));
+    reachability_.fill_peer_status(status_, now);
     send_peer_status(status_);
+    probe_leader();
     const bool expects_peers = !options_.peers.empty() && !committed_.get_servers().empty();
+    const auto is_silent = [this](NodeId server) { return leader_->is_silent(server); };
     if (leader_ && reachability_.should_yield(expects_peers, now)) {
-      count_probe("config.leadership_yielded");
-      spdlog::warn("{} yields the leadership: it hears only server_count={}", options_.self,
-                   status_.heard_server_count());
-      resign(kYieldDuration);
-      set_leader(NodeId::kNone);
+      yield_leadership(fmt::format("it hears only server_count={}", status_.heard_server_count()));
+    } else if (leader_ && reachability_.should_yield_for_links(is_silent, now)) {
+      yield_leadership("it loses large packets, or only another replica hears a stalled server");
+    }
+  }
+
+  void yield_leadership(std::string_view reason) {
+    count_probe("config.leadership_yielded");
+    spdlog::warn("{} yields the leadership: {}", options_.self, reason);
+    resign(kYieldDuration);
+    set_leader(NodeId::kNone);
+  }
+
+  // Heartbeats fit into small packets, but commands and reports do not.
+  void probe_leader() {
+    if (leader_id_ == NodeId::kNone || leader_) {
+      return;
+    }
+    status_.set_unanswered_probe_count(status_.unanswered_probe_count() + 1);
+    if (transport_.get_queued_bytes(leader_id_, Lane::kData) == 0) {
+      static constexpr std::array<std::byte, kProbeSize> kPayload{};
+      transport_.send(leader_id_, Lane::kData, MessageType::kPing, {}, Buffer::copy_from(kPayload));
     }
   }
 
@@ -419,6 +469,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   proto::ServerReports parsed_reports_;  // Reused, so that parsing allocates nothing.
   Task lane_task_;
   Timer resignation_timer_;
+  Timer stop_timer_;
   PeriodicTask peer_task_;
   std::unique_ptr<Leader> leader_;
 };
@@ -436,6 +487,10 @@ void ConfigService::handle_admin_request(const admin::Request& request, AdminCal
 
 AdminResult ConfigService::answer_stale_query(const admin::Request& request) {
   return implementation_->answer_stale_query(request);
+}
+
+void ConfigService::request_stop(Callback on_stopped) {
+  implementation_->request_stop(std::move(on_stopped));
 }
 
 const proto::ClusterRecord& ConfigService::get_committed_cluster() const {

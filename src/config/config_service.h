@@ -32,6 +32,9 @@ class ConfigService {
   // with kUnavailable until the replica has loaded the store.
   AdminResult answer_stale_query(const admin::Request& request);
 
+  // Runs `on_stopped` once this replica can exit without stalling a chain, or after a timeout.
+  void request_stop(Callback on_stopped);
+
   [[nodiscard]] const proto::ClusterRecord& get_committed_cluster() const;
   // Returns the leader as far as this replica knows, or kNone.
   [[nodiscard]] NodeId get_leader() const;

@@ -237,6 +237,17 @@ TEST_P(CutOffLeaderTest, LeaderThatCanCommitButHearsNoServerYields) {
 
 INSTANTIATE_TEST_SUITE_P(AlsoFromItsPeers, CutOffLeaderTest, ::testing::Bool());
 
+TEST_F(ConfigServiceTest, LeaderYieldsOnceAChainWaitsForServersThatOnlyFollowersHear) {
+  const NodeId leader = get_leader();
+  get_network().partition(leader, chain_[1]);
+  get_network().partition(leader, chain_[2]);
+  run_load(10s);
+  EXPECT_EQ(get_leader(), leader);
+  cluster_.stop_node(chain_[0], StopMode::kCrash);
+  EXPECT_LT(run_load(60s), 6s);
+  EXPECT_EQ(get_cluster_status(cluster_).config().term(), 2);
+}
+
 TEST_F(ConfigServiceTest, LeaderWithoutTheStoreLearnsOfItsSuccessorFromTheFollowers) {
   world_.run_for(3s);  // A failed commit of the usage totals would end its leadership first.
   const NodeId leader = get_leader();

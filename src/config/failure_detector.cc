@@ -113,13 +113,17 @@ void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat hea
   lag_judge_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
-  if (!server.is_registered) {
+  if (server.heartbeat.is_disk_hung()) {
+    // Its replicas are out of reach, but not lost.
+    set_liveness(server, Liveness::kUnreachable);
+  } else if (!server.is_registered) {
     server.heartbeat_time = zone_.get_time();
     if (is_new_process && server.liveness == Liveness::kReachable) {
       set_liveness(server, Liveness::kUnknown);
     }
   } else if (zone_.transport.connect(server.id, Lane::kBulk)) {
     // Commands need the bulk lane, which may outlast a partition as a half-open connection.
+    hold_down_after_silence(zone_, server);
     server.heartbeat_time = zone_.get_time();
     set_liveness(server, Liveness::kReachable);
   }
@@ -158,8 +162,9 @@ void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
     penalize_failure(server);
   }
   if (liveness == Liveness::kUnreachable) {
+    const char* cause = server.heartbeat.is_disk_hung() ? "its disk hangs" : "timeout";
     spdlog::info("{} is unreachable: {}", server.id,
-                 server.is_connection_closed ? "connection closed" : "timeout");
+                 server.is_connection_closed ? "connection closed" : cause);
     for (const auto& [peer, link] : std::exchange(server.link_failures, {})) {
       zone_.get_server(peer).link_failures.erase(server.id);
     }
@@ -316,6 +321,12 @@ ServerList FailureDetector::list_unlinked_servers(NodeId server) const {
     }
   }
   return peers;
+}
+
+std::size_t FailureDetector::count_reported_links(const ServerState& server) const {
+  return std::ranges::count_if(server.link_failures, [this](const auto& entry) {
+    return zone_.get_time() - entry.second.last_report_time < kLinkFailureMemory;
+  });
 }
 
 void avoid_server(Zone& zone, VolumeState& volume, NodeId server) {

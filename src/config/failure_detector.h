@@ -25,6 +25,7 @@ class FailureDetector {
                            const proto::StalledVolume& report);
   // Takes effect once it has been repeated for the failure timeout and twice the noise delay.
   void handle_link_failure(NodeId reporter, NodeId peer);
+  [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
   LagJudge& get_lag_judge() { return lag_judge_; }
   // Returns how much longer than usual a reachable server may be silent, because much of the zone
   // has lagged recently (I9).
@@ -35,13 +36,14 @@ class FailureDetector {
   [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers, NodeId required);
   // Returns the servers that recently could not reach `server`, or that it could not reach.
   [[nodiscard]] ServerList list_unlinked_servers(NodeId server) const;
+  // Returns the number of its links that were recently reported as failed, confirmed or not.
+  [[nodiscard]] std::size_t count_reported_links(const ServerState& server) const;
 
   // Penalizes a server that is reachable but keeps a chain from working.
   void evict_server(ServerState& server, std::string reason);
 
  private:
   void set_liveness(ServerState& server, Liveness liveness);
-  [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
   bool admit_evaluation(const VolumeState& volume, TimePoint now);
   void update_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
 

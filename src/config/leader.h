@@ -4,6 +4,7 @@
 
 #include "config/admin_dispatcher.h"
 #include "config/automatic_drain.h"
+#include "config/chain_planner.h"
 #include "config/failure_detector.h"
 #include "config/guest_accounting.h"
 #include "config/rebuild.h"
@@ -52,6 +53,16 @@ class Leader {
     return volume == nullptr ? std::nullopt : volume->session_version;
   }
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
+  // Returns whether the heartbeats of `server` have timed out.
+  [[nodiscard]] bool is_silent(NodeId server) const {
+    const auto entry = zone_.servers.find(server);
+    return entry != zone_.servers.end() &&
+           entry->second.record.mode() != proto::ServerRecord::REMOVED &&
+           detector_.is_silent(entry->second, zone_.get_time());
+  }
+  [[nodiscard]] bool has_unfinished_changes() const {
+    return config::has_unfinished_changes(zone_);
+  }
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);

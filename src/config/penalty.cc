@@ -18,6 +18,8 @@ constexpr double kOneSecondPenalty = 8;  // A hold-down grows with the square of
 constexpr Duration kPenaltyMemory = 180s;
 // Of timely probes, before a slow server returns. In a longer one, any server has a late probe.
 constexpr Duration kMaxTestDuration = 4s;
+// A connection whose packets are lost backs off until it times out, and its successor then does.
+constexpr Duration kMaxConnectionBackoff = 3s;
 
 void extend_hold_down(const Zone& zone, ServerState& server, Duration limit = Duration::max()) {
   const double ratio = server.penalty / kOneSecondPenalty;
@@ -49,6 +51,15 @@ void hold_down_if_flapping(Zone& zone, ServerState& server) {
     count_probe("config.flapping_server_held_down");
     penalize_server(zone, server, 0, "it has failed repeatedly");
     extend_hold_down(zone, server);
+  }
+}
+
+void hold_down_after_silence(Zone& zone, ServerState& server) {
+  const Duration silence = zone.get_time() - server.heartbeat_time;
+  if (server.is_slow && silence > zone.failure_timeout) {
+    penalize_server(zone, server, 0, "its connections may still be in backoff");
+    server.hold_down_end =
+        std::max(server.hold_down_end, zone.get_time() + std::min(silence, kMaxConnectionBackoff));
   }
 }
 

@@ -19,6 +19,9 @@ void penalize_server(Zone& zone, ServerState& server, double amount, std::string
 void penalize_failure(ServerState& server);
 // Holds down a server that returns from one of several recent failures.
 void hold_down_if_flapping(Zone& zone, ServerState& server);
+// Call it before a heartbeat updates `heartbeat_time`. Applies if requests have waited for
+// `server`.
+void hold_down_after_silence(Zone& zone, ServerState& server);
 // Lets the penalty grow or decay for `elapsed`, and ends the hold-down when it is due.
 void update_penalty(Zone& zone, ServerState& server, Duration elapsed);
 

@@ -107,6 +107,7 @@ std::vector<Problem> list_server_problems(Zone& zone) {
   std::vector<NodeId> unreachable;
   std::vector<NodeId> in_maintenance;
   std::vector<NodeId> failed;
+  std::vector<NodeId> hung;
   std::vector<NodeId> blank;
   std::vector<NodeId> duplicated;
   for (const auto& [id, record] : zone.committed.get_servers()) {
@@ -116,6 +117,9 @@ std::vector<Problem> list_server_problems(Zone& zone) {
       duplicated.push_back(id);
     } else if (condition == "disk_failed") {
       failed.push_back(id);
+    } else if (condition == "unreachable" && server.heartbeat.is_disk_hung() &&
+               !server.is_connection_closed) {
+      hung.push_back(id);
     } else if (condition == "unreachable" && server.liveness == Liveness::kUnreachable) {
       (record.mode() == proto::ServerRecord::MAINTENANCE ? in_maintenance : unreachable)
           .push_back(id);
@@ -144,6 +148,16 @@ std::vector<Problem> list_server_problems(Zone& zone) {
                             "replace the disk, or run `catena server remove {}`",
                             failed.front()),
                         .nodes = failed});
+  }
+  if (!hung.empty()) {
+    problems.push_back(
+        {.kind = "server_disk_hung",
+         .reason =
+             fmt::format("the disk of {} completes no sync, so its replicas count as unreachable",
+                         format_nodes(hung)),
+         .action = fmt::format("Check the disk. If it is lost, run `catena server remove {}`",
+                               hung.front()),
+         .nodes = hung});
   }
   if (!blank.empty()) {
     problems.push_back(

@@ -19,6 +19,7 @@ constexpr std::uint64_t kUsageReportDivisor = 100;
 // A transfer of this size costs about as much as one request.
 constexpr std::uint64_t kBytesPerWorkUnit = 16 * kKiB;
 constexpr Duration kSlowDiskDelay = 20ms;
+constexpr Duration kHungDiskDelay = 20s;
 // The leader forgets a stall that is not reported for six heartbeats.
 constexpr std::size_t kHeartbeatsPerStallReport = 4;
 constexpr std::size_t kMinStallShare = 8;
@@ -185,6 +186,7 @@ void ReplicaTable::fill_heartbeat(proto::Heartbeat& heartbeat) {
   if (usage.used_blocks - reported_used_blocks_ > usage.capacity_blocks / kUsageReportDivisor) {
     report_usage();
   }
+  heartbeat.set_is_disk_hung(disk_probe_time_ && now - *disk_probe_time_ > kHungDiskDelay);
   measure_disk_delay();
 }
 

@@ -40,9 +40,8 @@ def resume_process(process_id):
 
 
 @pytest.mark.parametrize("is_leader_cut", [True, False], ids=["leader_cut", "control_follower_cut"])
-@pytest.mark.open_bug("leader_cut")
 def test_server_crash_while_leader_cannot_reach_survivors(start_cluster, is_leader_cut):
-    """Both followers reach every server and etcd has a quorum, but the leader does not yield."""
+    """Both followers reach every server and etcd has a quorum, so the leader must yield."""
     cluster = start_cluster(server_count=6)
     cluster.run_command("volume", "create", "v", "--size", "4M")
     client = cluster.connect_client("v")
@@ -56,6 +55,24 @@ def test_server_crash_while_leader_cannot_reach_survivors(start_cluster, is_lead
     cluster.kill(crashed_server)
     assert is_write_acknowledged(client, STALL_TIMEOUT), (
         f"no reply within {STALL_TIMEOUT} s:\n{cluster.explain_volume('v')}")
+
+
+def test_server_crash_while_leader_loses_large_packets(start_cluster):
+    """The leader hears every heartbeat, but its commands for many volumes need full packets."""
+    cluster = start_cluster(server_count=4)
+    cluster.run_command("volume", "create", "v", "--size", "1M", "--count", 60)
+    clients = [cluster.connect_client(f"v{index}") for index in range(60)]
+    for client in clients:
+        client.write_data(make_block("A"), 0)
+    leader = list_followers(cluster)[0]
+    host = cluster.get_node(leader)["host"]
+    set_filter_rules(*(f"ip {field} {host} ip length > 600 drop" for field in ("saddr", "daddr")))
+    cluster.kill("storage-1")
+    cookies = [client.start_write(make_block("B"), 0) for client in clients]
+    deadline = time.monotonic() + STALL_TIMEOUT
+    for client, cookie in zip(clients, cookies):
+        assert client.wait_for_reply(cookie, max(deadline - time.monotonic(), 0.1)), (
+            f"no reply within {STALL_TIMEOUT} s")
 
 
 @pytest.mark.parametrize("is_leader_cut, is_drained", [(True, True), (False, True), (True, False)],

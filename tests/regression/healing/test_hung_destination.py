@@ -38,7 +38,6 @@ def move_store_to_nbdfuse(cluster, server):
 
 
 @pytest.mark.parametrize("is_hung", [pytest.param(False, id="control"), True])
-@pytest.mark.open_bug("True")
 def test_copy_completes(start_cluster, is_hung):
     cluster = start_cluster(server_count=5, settings=[
         "recovery.server_bandwidth=2M", "recovery.replace_delay=10s"])

@@ -16,9 +16,8 @@ def list_servers(cluster):
 
 
 @pytest.mark.parametrize("is_cut", [pytest.param(False, id="control"), True])
-@pytest.mark.open_bug("True")
 def test_drain_of_a_cut_server_penalizes_no_healthy_server(start_cluster, is_cut):
-    """handle_member_failure evicts the joining server when it cannot reach the faulty head."""
+    """A joining server that cannot reach the faulty head is not the one to blame."""
     cluster = start_cluster(server_count=8)
     cluster.run_command("volume", "create", "disk", "--size", "1M", "--count", 60)
     for index in range(60):

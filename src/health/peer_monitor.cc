@@ -238,7 +238,9 @@ void PeerMonitor::finish_probe(Peer& peer, Duration now) {
   }
   peer.next_probe_time.reset();
   if (peer.probe_interval > 0ns && now - peer.request_time < kRequestLifetime) {
-    peer.next_probe_time = peer.send_time + peer.probe_interval;
+    // Fixed intervals can add up to the period of a peer's pauses, and then miss every one.
+    const Duration jitter(loop_.get_random() % (peer.probe_interval / 2).count());
+    peer.next_probe_time = peer.send_time + peer.probe_interval - jitter;
   }
 }
 

@@ -38,6 +38,10 @@ constexpr Duration kJudgmentDelayPerObserver = 50us;
 // Load explains a lag if the work exceeds the usual by this factor, and amounts to a queue.
 constexpr double kExcessWorkFactor = 1.5;
 constexpr double kMinQueuedWork = 32;
+// A lasting load becomes the usual. It still explains a lag at this multiple of the zone's median,
+// and this much work in one tolerance.
+constexpr double kHotServerFactor = 8;
+constexpr double kMinHotServerWork = 512;
 constexpr Duration kWorkRateMemory = 100ms;
 constexpr Duration kUsualWorkRateMemory = 1s;
 constexpr Duration kExcuseMemory = 10s;
@@ -324,9 +328,12 @@ bool LagJudge::is_excused_by_load(ServerState& server) {
     server.heartbeat_request_time = now;
     send_policy(server.id);
   }
+  const bool is_hot = server.work_rate > kHotServerFactor * median_work_rate_ &&
+                      server.work_rate * to_seconds(tolerance_) >= kMinHotServerWork;
   const bool is_excused =
       now - server.heartbeat_time < kMaxExcuseAge * tolerance_ &&
-      server.work_rate > kExcessWorkFactor * std::max(server.usual_work_rate, median_work_rate_) &&
+      (is_hot || server.work_rate >
+                     kExcessWorkFactor * std::max(server.usual_work_rate, median_work_rate_)) &&
       server.work_rate * to_seconds(std::max(server.lag, tolerance_)) >= kMinQueuedWork;
   if (is_excused) {
     count_probe("config.lag_excused_by_load");

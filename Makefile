@@ -19,7 +19,7 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
 # An integration test runs a cluster of about ten processes.
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
 # Most regression tests only wait.
-REGRESSION_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
+REGRESSION_JOBS ?= $(shell echo $$((($(JOBS) * 3 + 3) / 4)))
 RELEASE_COMMIT_0.1.0 := f22f599401d99966a1ad1531510daf027d1fe3c7
 RELEASE_COMMIT_0.2.0 := c71fb81f2f0e7cdbfdcf68907d0f679ec2290b1b
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))

@@ -12,4 +12,8 @@ volumes earn their first after 33 hours.
 Durations need no common clock. The cost is one small commit in that time. A scrub whose grant fails, which a tester
 noticed was dropped for a whole interval, is tried four times.
 
+**The first version kept every store from becoming idle.** Each server stores each new revision, so none released its
+map cache any more. A test that waits for that eviction failed. Without an outage, the record now goes with other
+commits, or once in ten minutes.
+
 **Tests.** `test_replacement_across_elections.py`, `ScrubContinuesAcrossElections` and `FailedScrubIsRepeated`.

@@ -14,6 +14,8 @@ namespace {
 
 // An election loses at most this much of a hold-down.
 constexpr Duration kProgressSaveInterval = 10s;
+// Every server stores each new revision, so a zone without an outage commits less often.
+constexpr std::uint64_t kSavesPerIdleCommit = 60;
 
 }  // namespace
 
@@ -40,13 +42,16 @@ void RecoveryExecutor::save_progress() {
   proto::ClusterRecord& cluster = zone_.committer.get_cluster();
   cluster.set_scrub_cursor(progress.scrub_cursor);
   cluster.set_scrub_credit(progress.scrub_credit);
+  const bool has_outage = !cluster.outages().empty() || !progress.outage_durations.empty();
   cluster.clear_outages();
   for (const auto& [server, duration] : progress.outage_durations) {
     proto::ClusterRecord::Outage& outage = *cluster.add_outages();
     outage.set_server(std::to_underlying(server));
     outage.set_seconds(to_seconds(duration));
   }
-  zone_.committer.write_cluster();
+  if (has_outage || ++save_count_ % kSavesPerIdleCommit == 0) {
+    zone_.committer.write_cluster();
+  }
 }
 
 void RecoveryExecutor::run_scheduler() {

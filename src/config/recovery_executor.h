@@ -34,6 +34,7 @@ class RecoveryExecutor {
   const std::uint64_t inherited_new_copy_count_;
   std::uint64_t saved_copied_bytes_ = 0;
   TimePoint next_save_time_;
+  std::uint64_t save_count_ = 0;
   std::vector<AddressedGrant> queued_grants_;
   // Until then, no other leader can have issued a grant.
   TimePoint authority_end_ = kDistantPast;

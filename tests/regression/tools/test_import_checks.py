@@ -99,7 +99,8 @@ def start_slow_import(cluster, image_path):
     gateway_pid = cluster.get_node("gateway-1")["pid"]
     os.kill(gateway_pid, signal.SIGSTOP)  # Until the bandwidth limit is set.
     process = subprocess.Popen(
-        [CATENA_BINARY, "volume", "import", "v", image_path, "--gateway", "gateway-1", "--cluster",
+        ["env", "--default-signal",  # A background job inherits an ignored SIGINT.
+         CATENA_BINARY, "volume", "import", "v", image_path, "--gateway", "gateway-1", "--cluster",
          cluster.directory / "cluster.toml"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
         text=True)
     cluster.exit_stack.callback(process.kill)

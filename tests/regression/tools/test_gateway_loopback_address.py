@@ -9,7 +9,7 @@ from harness import require_condition
 from test_inventory_hosts import apply_inventory
 
 
-@pytest.mark.parametrize("own_address", ["127.0.1.1", "10.77.0.9"],
+@pytest.mark.parametrize("own_address", ["127.0.1.1", "192.0.2.9"],
                          ids=["debian_hosts_file", "control_external_address"])
 @pytest.mark.open_bug("debian_hosts_file")
 def test_gateway_is_reachable_or_refuses_to_start(empty_cluster, own_address):
@@ -17,7 +17,7 @@ def test_gateway_is_reachable_or_refuses_to_start(empty_cluster, own_address):
     require_condition(apply_inventory(cluster, '[[hosts]]\nname = "vm"\ngateways = 1\n'), "init")
     (cluster.directory / "own-hosts").write_text(f"127.0.0.1 localhost\n{own_address} vm\n")
     subprocess.run(f"""set -e
-        for index in 1 2 3 9; do ip address add 10.77.0.$index/32 dev lo; done
+        for index in 1 2 3 9; do ip address add 192.0.2.$index/32 dev lo; done
         mount --bind {cluster.directory}/own-hosts /etc/hosts""", shell=True, check=True)
     cluster.exit_stack.callback(subprocess.run, ["umount", "/etc/hosts"])
     for name in ("a", "b", "c", "vm"):
@@ -30,4 +30,4 @@ def test_gateway_is_reachable_or_refuses_to_start(empty_cluster, own_address):
     require_condition(cluster.wait_for_health(), "not healthy")
     time.sleep(6)
     with socket.socket() as client:
-        assert client.connect_ex(("10.77.0.9", 7410)) == 0, cluster.run_command("status")
+        assert client.connect_ex(("192.0.2.9", 7410)) == 0, cluster.run_command("status")

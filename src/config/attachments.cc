@@ -38,6 +38,15 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
   }
 }
 
+void apply_gateway_fence(const Zone& zone, VolumeState& volume) {
+  proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
+  if (const std::uint32_t generation = zone.gateways.get_writer_generation(volume.id);
+      generation > spec.fence().generation()) {
+    count_probe("config.gateway_fence_recorded");
+    spec.mutable_fence()->set_generation(generation);
+  }
+}
+
 std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume) {
   std::vector<NodeId> gateways = zone.gateways.get_attached_gateways(volume.id);
   for (const NodeId gateway : volume.session_gateways) {

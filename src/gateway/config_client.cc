@@ -85,6 +85,12 @@ void ConfigClient::set_attached(VolumeId volume, bool is_attached) {
   schedule_request();
 }
 
+void ConfigClient::set_writer_generation(VolumeId volume, std::uint32_t generation) {
+  subscriptions_.at(volume).writer_generation = generation;
+  changed_volumes_.insert(volume);
+  schedule_request();
+}
+
 void ConfigClient::report_stall(proto::StalledVolume report) {
   const VolumeId volume = report.volume_id();
   stall_reports_[volume] = std::move(report);
@@ -208,6 +214,7 @@ void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
     auto& subscription = *request.add_subscriptions();
     subscription.set_volume_id(volume);
     subscription.set_revision(entry->second.revision);
+    subscription.set_writer_generation(entry->second.writer_generation);
     if (entry->second.is_attached) {
       request.add_attached_volume_ids(volume);
     } else {

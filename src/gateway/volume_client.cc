@@ -377,7 +377,12 @@ void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
     request.result.status = status;
   }
   if (status == IoStatus::kOk && request.is_write() && request.attachment != nullptr) {
-    clients_.handle_write_succeeded(request.attachment->get_session());
+    ClientSession& session = request.attachment->get_session();
+    clients_.handle_write_succeeded(session);
+    if (const std::uint32_t generation = session.write_window.get_generation();
+        std::exchange(writer_generation_, generation) != generation) {
+      config_.set_writer_generation(get_spec().id(), generation);
+    }
   }
   if (++request.finished_fragment_count == request.fragment_count &&
       !request.has_remaining_range()) {

@@ -101,6 +101,7 @@ class VolumeClient final : private RequestWindow::Handler {
   bool is_busy_ = false;
 
   std::vector<VolumeAttachment*> attachments_;  // Without those that have disconnected cleanly.
+  std::uint32_t writer_generation_ = 0;         // Of the session that has last written.
   bool is_attached_ = false;
   TimePoint detach_time_;
 

@@ -1,4 +1,4 @@
-"""A return to an older disk removes a fence that the config service has not recorded."""
+"""A return to an older disk must keep a fence, also one that no member has reported."""
 import contextlib
 import os
 import socket
@@ -28,7 +28,6 @@ def try_write(client, character):
 
 @pytest.mark.parametrize("trigger",
                          ["config_outage", "closed_socket", "evicted_session", "control"])
-@pytest.mark.open_bug("config_outage")
 def test_fence_holds_after_confirm(start_cluster, trigger):
     """The old client writes "O", a disk image is saved, and the live VM fences the old client. The
     chain then crashes and resumes from the image, after `volume confirm`."""

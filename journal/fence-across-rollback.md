@@ -1,0 +1,23 @@
+# A rollback that removed a fence
+
+**Found by** a review of the attachments' remaining faults. An independent tester of fencing (a model) showed it on real
+processes.
+
+**How it showed.** A VM fenced an older client, and the volume then resumed from an older disk after `volume confirm`. The
+old client wrote again, into the live VM's disk. It had closed its socket, its session had been evicted, or the fence had
+arisen in a config outage.
+
+**Cause.** The session table rolls back with the log. The leader's copy of the fence came only from the members, and only
+while the table held the fenced session.
+
+**Fix.** The members report every writer's generation, which closes the first two cases. For the third, a gateway puts the
+generation with which it has last written into its subscription, and the leader raises the fence to it when it commits a
+rollback. That costs one subscription entry for each new writer, and no commit.
+
+Fencing every session after `volume confirm` was rejected. A power loss beside one lost disk can now need that command
+although nothing is lost, and the volume's only VM would then get EPERM.
+
+**What remains.** If no member has reported the fence, and the writer's gateway has also restarted or cannot reach the leader
+during the rollback, the old client can write until the new one writes again.
+
+**Test.** `tests/regression/fencing/test_rollback_removes_fence.py`.

@@ -31,7 +31,33 @@ Accepting a lone witness that is not below the leader's last known index was rej
 then, and a new leader has none, so it can prove a disk old but never current.
 
 What remains: if two members run on old disks and the third is blank or removed, nothing in the zone shows the later writes,
-unless the leader has seen them.
+unless the leader has seen them. If its disk returns, `volume show` reports the loss.
+
+## A regression of this fix
+
+An independent tester of the change (a model) found that an idle volume with one dead member became unavailable after a
+rolling restart of the other two, while `status` called it safe. An idle chain waited for its absent member without any
+change, so the first restarted member never joined a new epoch, and the second restart removed the last running witness.
+
+The scheduler now changes such a chain as soon as a restarted member is back beside a running one. That costs one more chain
+change and no copy. If all have restarted anyway, `status` names the wait before the first request does.
+`RollbackTest.IdleChainWithADeadMemberSurvivesARollingRestart` and `IdleVolumeNamesTheMemberThatItWaitsFor` show both.
+
+## Cost
+
+Real processes on one loaded machine: 9 servers, and 60 volumes with one waiting write each. Three runs of
+each release:
+
+| Fault | 0.2.0 | Now |
+|---|---|---|
+| All servers crash, and one stays down: volumes that stall | 0, 0, 0 | 20, 20, 20, which are all of that server's |
+| Four crash, and one of them stays down: volumes that stall | 0, 0, 0 | 0, 20, 20, depending on whether a whole chain crashed |
+| From `server remove` until those writes complete | | 0.1 to 0.2 s |
+| All crash, and one starts every 2 s: median stall | 11.8, 11.8, 11.8 s | 11.8, 11.9, 16.0 s |
+| The same: longest stall | 15.2 s | 17.4 s |
+
+A volume now waits for the last of its members instead of the second. By calculation, in a zone of 900 servers and 60,000
+volumes, a server that stays down stalls about 39 volumes after 400 restarts, and 200 after a power loss of the zone.
 
 ## Tests
 

@@ -127,6 +127,26 @@ TEST_F(RollbackTest, RemovalOfTheMissingMemberEndsTheWait) {
   EXPECT_FALSE(get_record().has_data_loss());
 }
 
+TEST_F(RollbackTest, IdleChainWithADeadMemberSurvivesARollingRestart) {
+  const std::vector<NodeId> chain = start_with_volume();
+  world_.run_for(5s);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  for (const NodeId server : {chain[0], chain[1]}) {
+    world_.run_for(4s);
+    cluster_->stop_node(server, StopMode::kCrash);
+    cluster_->start_node(server);
+  }
+  complete_write(kFirstBlock);
+}
+
+TEST_F(RollbackTest, IdleVolumeNamesTheMemberThatItWaitsFor) {
+  const NodeId missing_server = lose_power_with_old_disks(0).front();
+  start_servers_except(missing_server);
+  world_.run_for(15s);
+  EXPECT_EQ(explain_volume().command(), fmt::format("catena server remove {}", missing_server));
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().unavailable(), 1);
+}
+
 // The monitor reports it under I5 if the head is emptied.
 TEST_F(RollbackTest, HeadKeepsItsReplicaIfOnlyItHasStoredAnActivation) {
   const std::vector<NodeId> chain = start_with_volume();

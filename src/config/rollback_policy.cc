@@ -33,6 +33,31 @@ std::string describe_incomplete_log(const VolumeState& volume,
                      (*damaged)->server);
 }
 
+// All `witnesses` have restarted. `reason` is empty unless their log is known to be incomplete.
+Blocker describe_witness_wait(const proto::Volume& record, std::span<const NodeId> witnesses,
+                              std::span<const NodeId> missing, std::string reason) {
+  const std::string awaited = missing.empty() ? "the original disk of another member"
+                                              : fmt::format("{}", fmt::join(missing, " and "));
+  if (witnesses.empty() && missing.empty()) {
+    return {"every member has lost its disk or runs on an old one; restore the disk of one member",
+            fmt::format("catena volume salvage {}", record.spec().name())};
+  }
+  if (witnesses.empty()) {
+    return {fmt::format("no reachable server holds the latest writes; waiting for {}", awaited)};
+  }
+  if (reason.empty() && std::ssize(witnesses) >= kMinRestartedWitnessCount && !missing.empty()) {
+    // It names no witness, so that `catena status` groups the volumes that await one server.
+    return {fmt::format("the other members have restarted and may hold old disks; waiting for {}",
+                        awaited),
+            fmt::format("catena server remove {}", missing.front())};
+  }
+  if (reason.empty()) {
+    reason = fmt::format("{} has restarted and may hold an old disk", witnesses.front());
+  }
+  return {fmt::format("{}; waiting for {}", reason, awaited),
+          fmt::format("catena volume confirm {} {}", record.spec().name(), witnesses.front())};
+}
+
 // Version 0.1.0 stored neither a name history nor the previous epoch of a Prepare.
 bool is_format_1_replica(const proto::Volume& record, const proto::ReplicaStatus& status) {
   return !record.spec().has_name_history() && status.previous_epoch() == 0;
@@ -84,28 +109,37 @@ Blocker describe_missing_witness(const VolumeState& volume) {
       missing.push_back(participant.server);
     }
   }
-  const std::string awaited = missing.empty() ? "the original disk of another member"
-                                              : fmt::format("{}", fmt::join(missing, " and "));
-  if (witnesses.empty() && missing.empty()) {
-    return {"every member has lost its disk or runs on an old one; restore the disk of one member",
-            fmt::format("catena volume salvage {}", record.spec().name())};
+  std::vector<NodeId> servers;
+  std::ranges::transform(witnesses, std::back_inserter(servers), &Participant::server);
+  return describe_witness_wait(record, servers, missing,
+                               describe_incomplete_log(volume, witnesses));
+}
+
+std::optional<Blocker> predict_missing_witness(const Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  std::vector<NodeId> missing;
+  std::vector<NodeId> witnesses;
+  for (const proto::Member& member : record.members()) {
+    const ServerState& server = zone.get_server(NodeId{member.server()});
+    const ReplicaState* replica = find_replica(volume, server.id);
+    if (is_disk_gone(server, member.disk_id())) {
+      continue;
+    }
+    // Only a process that has been sealed can have prepared the epoch.
+    if (server.liveness == Liveness::kUnknown ||
+        (is_commandable(server) && replica != nullptr && replica->sealed_epoch != 0)) {
+      return std::nullopt;
+    }
+    if (!is_commandable(server)) {
+      missing.push_back(server.id);
+    } else if (replica != nullptr && replica->prepared_epoch >= record.epoch()) {
+      witnesses.push_back(server.id);
+    }
   }
-  if (witnesses.empty()) {
-    return {fmt::format("no reachable server holds the latest writes; waiting for {}", awaited)};
+  if (record.epoch() == 0 || witnesses.empty() || missing.empty()) {
+    return std::nullopt;
   }
-  std::string reason = describe_incomplete_log(volume, witnesses);
-  if (reason.empty() && std::ssize(witnesses) >= kMinRestartedWitnessCount && !missing.empty()) {
-    // It names no witness, so that `catena status` groups the volumes that await one server.
-    return {fmt::format("the other members have restarted and may hold old disks; waiting for {}",
-                        awaited),
-            fmt::format("catena server remove {}", missing.front())};
-  }
-  const NodeId witness = witnesses.front()->server;
-  if (reason.empty()) {
-    reason = fmt::format("{} has restarted and may hold an old disk", witness);
-  }
-  return {fmt::format("{}; waiting for {}", reason, awaited),
-          fmt::format("catena volume confirm {} {}", record.spec().name(), witness)};
+  return describe_witness_wait(record, witnesses, missing, {});
 }
 
 std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone,

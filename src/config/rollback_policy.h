@@ -11,6 +11,9 @@ LogIndex get_known_commit_index(const VolumeState& volume);
 
 // Returns why the reports of the running change do not suffice, and what the operator can do.
 Blocker describe_missing_witness(const VolumeState& volume);
+// Returns the same without a change, if the reachable members have all restarted and another is
+// missing.
+std::optional<Blocker> predict_missing_witness(const Zone& zone, const VolumeState& volume);
 
 // Returns what the operator must know if the running change, which has chosen its log, rests on a
 // confirmation.

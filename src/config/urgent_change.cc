@@ -6,6 +6,7 @@
 #include "base/probe.h"
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
+#include "config/rollback_policy.h"
 
 namespace catena::config {
 namespace {
@@ -37,12 +38,28 @@ void set_first_members(const Zone& zone, proto::Volume& record, const PlannedCha
   }
 }
 
+// An idle volume starts no change, but the operator must know that its first request would wait.
+void update_predicted_blocker(Zone& zone, const VolumeState& volume) {
+  const auto entry = zone.blockers.find(volume.id);
+  if (entry != zone.blockers.end() && !entry->second.is_predicted) {
+    return;
+  }
+  if (std::optional<Blocker> blocker = predict_missing_witness(zone, volume)) {
+    blocker->is_predicted = true;
+    zone.blockers[volume.id] = *std::move(blocker);
+  } else if (entry != zone.blockers.end()) {
+    zone.blockers.erase(entry);
+  }
+}
+
 void execute_plan(Zone& zone, VolumeState& volume, ChainPlan plan) {
   if (!plan.blocker.empty()) {
     zone.blockers[volume.id] = {std::move(plan.blocker)};
     volume.retry_time = zone.get_time() + kPlanRetryDelay;
   } else if (plan.is_unblocked) {
     zone.blockers.erase(volume.id);
+  } else {
+    update_predicted_blocker(zone, volume);
   }
   for (const NodeId server : plan.status_requests) {
     volume.status_request_time = zone.get_time();

@@ -186,6 +186,7 @@ using TenantStates = std::map<std::string, TenantState, std::less<>>;
 struct Blocker {
   std::string reason;
   std::string command;
+  bool is_predicted = false;  // No change has failed, so it lasts only as long as the prediction.
 };
 
 }  // namespace catena::config

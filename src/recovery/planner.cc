@@ -189,16 +189,19 @@ std::optional<ChangeReason> choose_change(const Volume& volume, const VolumePlan
     }
     has_absent_member = true;
   }
-  // An idle chain waits for its absent member, unless that would delay a backfill.
+  const auto is_active = [&](const Replica* member) { return volume.is_active(*member); };
+  const bool has_inactive_member = !std::ranges::all_of(plan.members, is_active);
+  // An idle chain waits for its absent member, unless that would delay a backfill, or the next
+  // restart might leave no witness that can change the chain without it.
   const bool has_partial_member = plan.members.size() > volume.copy_count;
-  if (has_absent_member && !has_partial_member) {
+  const bool needs_running_witness =
+      has_inactive_member && std::ranges::any_of(plan.members, is_active);
+  if (has_absent_member && !has_partial_member && !needs_running_witness) {
     return std::nullopt;
   }
   const bool is_head_partial = volume.copy_count > 0 && !volume.is_full(volume.replicas.front());
-  const bool needs_reactivation = is_head_partial || volume.needs_reordering() ||
-                                  std::ranges::any_of(plan.members, [&](const Replica* member) {
-                                    return !volume.is_active(*member);
-                                  });
+  const bool needs_reactivation =
+      is_head_partial || volume.needs_reordering() || has_inactive_member;
   return needs_reactivation ? std::optional(ChangeReason::kReactivate) : std::nullopt;
 }
 

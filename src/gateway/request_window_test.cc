@@ -216,6 +216,17 @@ TEST_F(RequestWindowTest, SendsNothingIntoALongTransportQueue) {
   EXPECT_THAT(take_writes(), SizeIs(2));
 }
 
+TEST_F(RequestWindowTest, TransferNeedsAProbeOnlyWithoutARecentAnswer) {
+  write_blocks(*attachment_, 1);
+  reply_to(take_write());
+  EXPECT_TRUE(attachment_->prepare_transfer(8 * kMiB, [] {}));
+  EXPECT_THAT(take_reads(), IsEmpty());
+
+  run_for(1s);
+  EXPECT_FALSE(attachment_->prepare_transfer(8 * kMiB, [] {}));
+  EXPECT_EQ(take_read().kind, ReadKind::kAllocation);
+}
+
 TEST_F(RequestWindowTest, ReportedWaitOutlastsAChainChange) {
   write_blocks(*attachment_, 1);
   run_for(10s);

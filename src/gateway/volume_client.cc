@@ -372,6 +372,7 @@ void VolumeClient::cancel_request(GuestRequestList& waiting, GuestRequestList::i
 }
 
 void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
+  answer_time_ = context_.loop.get_time();
   GuestRequest& request = *fragment.request;
   if (request.result.status == IoStatus::kOk) {
     request.result.status = status;

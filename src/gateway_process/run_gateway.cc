@@ -14,14 +14,13 @@
 #include "io/socket.h"
 #include "io/socket_diagnostics.h"
 #include "metrics/metrics_server.h"
+#include "nbd/liveness_probe.h"
 #include "settings/data_directory.h"
 #include "settings/socket_link.h"
 
 namespace catena {
 namespace {
 
-// Frees the connections of a client host that lost power. A paused client still acknowledges.
-constexpr Duration kDeadClientTimeout = 120s;
 constexpr Duration kRefusalLogInterval = 10s;
 
 struct Endpoint {
@@ -149,7 +148,7 @@ class GatewayProcess {
       });
     };
     if (requires_tls && !endpoint.address.is_unix()) {
-      set_dead_peer_timeout(socket, kDeadClientTimeout);
+      nbd::enable_client_keepalive(socket);
       proto::ClientIdentity identity = identify_remote_peer(socket);
       add_connection(std::move(socket), std::move(identity));
       return;

@@ -49,6 +49,10 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // Called periodically. Returns for how many calls in a row the client has kept memory from other
   // connections, by not sending a payload or not reading its replies.
   int count_stalled_checks();
+  [[nodiscard]] bool has_dead_client_host() const {
+    return state_.principal && state_.identity.process().empty() &&
+           is_client_host_dead(stream_.get_socket());
+  }
   [[nodiscard]] VolumeId get_volume_id() const { return volume_.id(); }
   [[nodiscard]] const ClientState& get_state() const { return state_; }
 

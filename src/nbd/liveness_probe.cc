@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kProbeIntervalSeconds = 1;  // The kernel's minimum.
 constexpr Duration kProbeTimeout = 3500ms;
+constexpr Duration kDeadClientTimeout = 120s;
+constexpr Duration kKeepaliveInterval = 5s;
 
 tcp_info read_tcp_info(const FileDescriptor& socket) {
   tcp_info info{};
@@ -53,6 +55,22 @@ LivenessProbe::State LivenessProbe::get_state(TimePoint now) const {
     return State::kAlive;
   }
   return now - start_time_ < kProbeTimeout ? State::kPending : State::kLost;
+}
+
+void enable_client_keepalive(const FileDescriptor& socket) {
+  const int probe_count = (kDeadClientTimeout - kIdleKeepaliveDelay) / kKeepaliveInterval;
+  const int is_enabled = 1;
+  set_keepalive_delay(socket, kIdleKeepaliveDelay);
+  set_keepalive_interval(socket, kKeepaliveInterval / 1s);
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_KEEPCNT, &probe_count, sizeof(probe_count));
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_KEEPALIVE, &is_enabled, sizeof(is_enabled));
+}
+
+bool is_client_host_dead(const FileDescriptor& socket) {
+  const tcp_info info = read_tcp_info(socket);
+  // Probes of a full receive window are up to two minutes apart, and one of them may be lost.
+  return (info.tcpi_retransmits > 2 || info.tcpi_probes > 2) &&
+         measure_peer_silence(socket) > kDeadClientTimeout;
 }
 
 Duration measure_peer_silence(const FileDescriptor& socket) {

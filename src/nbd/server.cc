@@ -102,12 +102,18 @@ bool Server::has_listing_capacity(const Negotiation& negotiation) const {
 
 void Server::close_stalled_connections() {
   std::vector<Connection*> stalled;
+  std::vector<Connection*> dead;
   for (const auto& [volume, connections] : connections_) {
     for (const auto& connection : connections) {
       if (connection->count_stalled_checks() >= kMaxStalledCheckCount) {
         stalled.push_back(connection.get());
+      } else if (connection->has_dead_client_host()) {
+        dead.push_back(connection.get());
       }
     }
+  }
+  for (Connection* connection : dead) {
+    remove_connection(connection);
   }
   for (Connection* connection : stalled) {
     spdlog::warn(

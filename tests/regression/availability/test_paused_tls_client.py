@@ -1,19 +1,17 @@
-"""A TLS client that does not read its replies for 120 s loses its connection."""
+"""A TLS client that does not read its replies keeps its connection, unless its host is dead."""
 import time
 
 import nbd
 import pytest
 
-from harness import BLOCK_SIZE, parse_qemu_arguments
+from harness import BLOCK_SIZE, parse_qemu_arguments, wait_until
+from packet_filter import add_filter_rules
 
 PAUSE_SECONDS = 150
 READ_SIZE = 16 << 20
 
 
-@pytest.mark.parametrize("options", [(), ("--local",)], ids=["trigger", "control"])
-@pytest.mark.open_bug("trigger")
-def test_paused_client_keeps_its_connection(cluster, options):
-    """No other connection exists, so none needs the memory of the reply."""
+def connect_tls_client(cluster, options=()):
     key_path = cluster.directory / "tls" / "keys.psk"
     key_path.parent.mkdir()
     cluster.run_command("tenant", "create", "acme")
@@ -31,6 +29,13 @@ def test_paused_client_keeps_its_connection(cluster, options):
         handle.connect_unix(server["path"])
     else:
         handle.connect_tcp(server["host"], server["port"])
+    return handle
+
+
+@pytest.mark.parametrize("options", [(), ("--local",)], ids=["trigger", "control"])
+def test_paused_client_keeps_its_connection(cluster, options):
+    """No other connection exists, so none needs the memory of the reply."""
+    handle = connect_tls_client(cluster, options)
     cookie = handle.aio_pread(nbd.Buffer(READ_SIZE), 0)
     time.sleep(PAUSE_SECONDS)
     try:
@@ -39,3 +44,14 @@ def test_paused_client_keeps_its_connection(cluster, options):
     except nbd.Error as error:
         raise AssertionError(f"the connection was closed: {error}") from error
     assert handle.pread(BLOCK_SIZE, 0) == bytes(BLOCK_SIZE)
+
+
+def test_connection_with_an_unacknowledged_reply_is_closed(cluster):
+    handle = connect_tls_client(cluster)
+    port = cluster.get_node("gateway-1")["nbd_tls_address"].rsplit(":", 1)[1]
+    handle.pread(BLOCK_SIZE, 0)
+    add_filter_rules(f"tcp sport {port} drop")
+    handle.aio_pread(nbd.Buffer(BLOCK_SIZE), 0)
+    add_filter_rules(f"tcp dport {port} drop")
+    assert wait_until(lambda: cluster.get_metric("gateway-1", "gateway_connections") == 0,
+                      PAUSE_SECONDS, interval=2)

@@ -13,8 +13,8 @@ namespace {
 using ClusterStatus = admin::ClusterStatus;
 
 constexpr Duration kWaitPollInterval = 250ms;
-// Longer than the config service takes to notice a node that has just stopped.
-constexpr Duration kMinHealthyDuration = 3s;
+// Longer than the config service takes to notice a node that has just stopped: 5 s for a gateway.
+constexpr Duration kMinHealthyDuration = 6s;
 
 struct WaitOptions {
   bool is_enabled = false;
@@ -118,7 +118,7 @@ Status check_health(const ClusterStatus& status, const WaitOptions& options) {
     }
   }
   for (const admin::Problem& problem : status.problems()) {
-    if (problem.kind() == "gateway_unreachable" &&
+    if ((problem.kind() == "gateway_unreachable" || problem.kind() == "gateway_unknown") &&
         !std::ranges::all_of(problem.nodes(), is_ignored)) {
       return make_error(kCode, "{}", problem.reason());
     }

@@ -294,7 +294,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     }
     const std::size_t byte_count = report.ByteSizeLong();
     if (leader_ && get_role(sender) == Role::kGateway) {
-      gateways_.set_activity_interval(leader_->handle_guest_report(sender, std::move(report)));
+      gateways_.set_activity_interval(
+          leader_->handle_guest_report(sender, std::move(report), request.has_guest_report()));
     }
     return byte_count;
   }

@@ -36,7 +36,8 @@ struct IncidentKind {
 constexpr auto kIncidentKinds = std::to_array<IncidentKind>({
     {&GuestMonitor::stalls, "guest_stall", Severity::kCritical,
      "guest I/O has waited for {} s on {}",
-     "If no other problem explains it, check the network between the gateway and the servers"},
+     "If no other problem explains it, check the gateway's log and disk, and its network to the "
+     "servers"},
     {&GuestMonitor::no_space_errors, "guest_no_space", Severity::kCritical,
      "{0} write{2} just failed with ENOSPC on {1}", "Add servers, or trim or delete volumes"},
     {&GuestMonitor::io_errors, "guest_io_error", Severity::kCritical,
@@ -112,6 +113,26 @@ void add_gateway_problem(const Zone& zone, VolumeId only_volume, std::vector<Pro
   }
   if (!gateways.empty()) {
     problems.push_back(describe_gateway_outage(zone, std::move(gateways), latest_time));
+  }
+}
+
+// The guests of these gateways may have waited since before the election.
+void add_unknown_gateway_problem(const Zone& zone, std::vector<Problem>& problems) {
+  std::vector<NodeId> gateways;
+  for (const auto& [id, record] : zone.committed.get_gateways()) {
+    const auto entry = zone.guests.gateways.find(id);
+    if ((entry == zone.guests.gateways.end() || !entry->second.has_reported) &&
+        !find_gateway_outage(zone, id)) {
+      gateways.push_back(id);
+    }
+  }
+  if (!gateways.empty()) {
+    problems.push_back(
+        {.kind = "gateway_unknown",
+         .severity = Severity::kNotice,
+         .reason = fmt::format("the new config leader has no report yet on the guests of {}",
+                               format_nodes(gateways)),
+         .nodes = gateways});
   }
 }
 
@@ -306,6 +327,7 @@ Problem describe_throttling(const proto::VolumeSpec& spec, const admin::IoStatis
 std::vector<Problem> list_guest_problems(Zone& zone) {
   std::vector<Problem> problems;
   add_gateway_problem(zone, 0, problems);
+  add_unknown_gateway_problem(zone, problems);
   for (const IncidentKind& kind : kIncidentKinds) {
     add_incident_problem(zone, kind, 0, problems);
   }

@@ -1,4 +1,4 @@
-"""A new config leader says `ok` while a request has waited for much longer than 6 s."""
+"""A new config leader must not say `ok` while a request has waited for longer than 6 s."""
 import json
 import os
 import signal
@@ -11,7 +11,6 @@ STALL_SECONDS = 10
 
 
 @pytest.mark.parametrize("kills_leader", [False, True], ids=["control", "new_leader"])
-@pytest.mark.open_bug("new_leader")
 def test_status_is_not_ok_while_request_waits(cluster, kills_leader):
     cluster.run_command("volume", "create", "v", "--size", "4M")
     client = cluster.connect_client("v")

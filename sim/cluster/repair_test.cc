@@ -26,6 +26,25 @@ TEST_F(FragmentedCoverageTest, GrantsRepairTheBlocksBeforeABackfillErasesThem) {
   check_healing();
 }
 
+TEST_F(RepairTest, DrainsDuringReadErrorsKeepTheUnreadableReplicas) {
+  const std::vector<NodeId> chain = start_with_volume({.server_count = 6, .rack_count = 6});
+  world_.run_for(3s);
+  for (const NodeId server : chain) {
+    Node& node = cluster_->get_node(server);
+    node.disk->get_faults().unreadable_offsets = {
+        {node.geometry.get_data_offset(), node.image.get_size()}};
+    start_drain(server);
+  }
+  world_.run_for(kLivenessTimeout);
+  EXPECT_FALSE(is_member(chain[0]) || is_member(chain[1]) || is_member(chain[2]));
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().with_lost_blocks(), 0);
+
+  for (const NodeId server : chain) {
+    cluster_->get_node(server).disk->get_faults().unreadable_offsets = {};
+  }
+  check_healing();
+}
+
 TEST_F(RepairTest, HeadWhoseReadsHangLeavesTheChain) {
   const NodeId head = start_with_volume().front();
   world_.run_for(2s);  // The store then reads the old block from its disk.

@@ -42,6 +42,7 @@ Result<FetchedBlocks> decode_blocks(const BlockQuery& query, const proto::BlockR
   } else {
     return make_failure();
   }
+  fetched.has_read_error = reply.has_read_error();
   fetched.commit_index = reply.commit_index();
   if (reply.next_covered_version() > query.first_covered_version) {
     fetched.next_covered_version = reply.next_covered_version();

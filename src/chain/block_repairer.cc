@@ -24,9 +24,10 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
   // The last peer is asked first. A retained replica may hold the only other copy of the block, and
   // the store ignores its version if that is outdated.
   for (const proto::RetainedReplica& retained : log_.get_activation().retained()) {
-    // It counts as a possible copy until a repair under a grant has asked it.
-    if (log_.get_damaged_blocks().contains(block) &&
-        log_.get_repair_sources().contains(NodeId{retained.server()})) {
+    // It counts as a possible copy until a repair under a grant has asked it without a read error.
+    const auto source = log_.get_repair_sources().find(NodeId{retained.server()});
+    if (log_.get_damaged_blocks().contains(block) && source != log_.get_repair_sources().end() &&
+        !source->second) {
       continue;
     }
     repair.may_have_unreachable_copy = true;

@@ -243,6 +243,7 @@ void BlockServer::handle_scan(Request request, ReplyLimits limits, IntervalSet c
   reply.message.set_is_failed(false);
   reply.message.set_commit_index(request.commit_index);
   reply.message.set_next_covered_version(request.next_covered_version);
+  reply.message.set_has_read_error(result->has_read_error);
   reply.message.set_next_block(result->next_block);
   for (const Extent& extent : result->batch.extents) {
     proto::BlockReply::Extent& encoded = *reply.message.add_extents();

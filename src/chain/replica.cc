@@ -410,7 +410,10 @@ proto::ReplicaStatus Replica::make_status() {
     reported_damaged_blocks_ = log_->get_damaged_blocks();
     if (!reported_damaged_blocks_.empty()) {
       *status.mutable_damage()->mutable_blocks() = encode_intervals(reported_damaged_blocks_);
-      for (const NodeId server : log_->get_repair_sources()) {
+      for (const auto& [server, has_read_error] : log_->get_repair_sources()) {
+        if (has_read_error) {
+          status.mutable_damage()->add_unreadable_servers(std::to_underlying(server));
+        }
         status.mutable_damage()->add_asked_servers(std::to_underlying(server));
       }
     }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
-#include <set>
 
 #include "chain/metadata.pb.h"
 #include "chain/session_table.h"
@@ -88,9 +88,12 @@ class ReplicaLog {
   bool add_damaged_blocks(const IntervalSet& blocks);
   void remove_damaged_blocks(const IntervalSet& blocks);
   [[nodiscard]] std::uint64_t get_damage_sequence() const { return damage_sequence_; }
-  // The servers that were asked for all damaged blocks. Not durable.
-  [[nodiscard]] const std::set<NodeId>& get_repair_sources() const { return repair_sources_; }
-  void add_repair_source(NodeId server) { repair_sources_.insert(server); }
+  // The servers that were asked for all damaged blocks, and whether each had a read error. Not
+  // durable.
+  [[nodiscard]] const std::map<NodeId, bool>& get_repair_sources() const { return repair_sources_; }
+  void add_repair_source(NodeId server, bool has_read_error = false) {
+    repair_sources_[server] = has_read_error;
+  }
   // Increments the damage sequence, so that a repair in progress does not add its source.
   void clear_repair_sources();
 
@@ -106,7 +109,7 @@ class ReplicaLog {
   IntervalSet gaps_;
   IntervalSet damaged_blocks_;
   std::uint64_t damage_sequence_ = 0;
-  std::set<NodeId> repair_sources_;
+  std::map<NodeId, bool> repair_sources_;
   LogIndex commit_index_ = 0;
   SessionTable sessions_;
   std::deque<Record> records_;

@@ -29,7 +29,7 @@ void Scrub::compare_next_range() {
     // A replica that covers nothing yet has asked for nothing.
     if (remaining_blocks_.empty() && is_source_exhausted_ &&
         damage_sequence_ == get_log().get_damage_sequence()) {
-      get_log().add_repair_source(NodeId{get_grant().source()});
+      get_log().add_repair_source(NodeId{get_grant().source()}, has_source_read_error_);
     }
     end(proto::GrantReport::FINISHED);
     return;
@@ -105,6 +105,7 @@ void Scrub::repair_range(Interval range, LogIndex first_covered_version) {
   query.first_covered_version = first_covered_version;
   fetch(std::move(query), [this, first_block = range.begin](FetchedBlocks fetched) {
     BlockBatch batch = make_repair_batch(first_block, fetched, get_log().get_commit_index());
+    has_source_read_error_ |= fetched.has_read_error;
     is_source_exhausted_ &= !is_source_behind(fetched.commit_index);
     const std::uint64_t block_count = batch.blocks.get_block_count();
     has_unverified_repair_ = true;

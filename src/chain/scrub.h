@@ -29,6 +29,7 @@ class Scrub final : public GrantedTask {
   std::uint64_t damage_sequence_ = 0;  // The replica's, unless others changed it.
   IntervalSet comparable_versions_;    // What this replica covered before the source was asked.
   bool is_source_exhausted_ = true;    // Asking it again would not help.
+  bool has_source_read_error_ = false;
 
   Interval range_;
   std::vector<Extent> lost_extents_;  // In `range_`, before the repairs.

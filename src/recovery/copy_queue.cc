@@ -553,9 +553,8 @@ std::optional<Route> CopyQueue::choose_route(const Volume& volume, const Replica
   if (is_backfill(key.kind) && copy.failure_count > 0) {
     // A source that is being repaired would fail the copy again, which counts against its
     // destination.
-    const auto removed = std::ranges::remove_if(sources, [&](const Replica* source) {
-      return !find_repair_sources(zone_, volume, *source).empty();
-    });
+    const auto removed = std::ranges::remove_if(
+        sources, [&](const Replica* source) { return is_being_repaired(zone_, volume, *source); });
     sources.erase(removed.begin(), removed.end());
   }
   if (is_scrub(key.kind)) {

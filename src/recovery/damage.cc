@@ -16,9 +16,19 @@ bool is_other_holder(const Zone& zone, const Replica& member, const Replica& rep
          !zone.is_destroyed(replica) && !(replica.has_status && replica.prepared_epoch == 0);
 }
 
-bool has_asked(const Zone& zone, const Replica& member, const Replica& holder) {
-  return std::ranges::count(member.damage->asked_servers, zone.get_server(holder.server).view.id) !=
-         0;
+// Such a holder may have the blocks, like an unreachable one. A full member is never given up for
+// its errors, and reports when they have ended.
+bool is_unreadable(const Zone& zone, const Volume& volume, const Replica& member,
+                   const Replica& holder) {
+  return !volume.is_full(holder) && std::ranges::count(member.damage->unreadable_servers,
+                                                       zone.get_server(holder.server).view.id) != 0;
+}
+
+bool has_asked(const Zone& zone, const Volume& volume, const Replica& member,
+               const Replica& holder) {
+  return !is_unreadable(zone, volume, member, holder) &&
+         std::ranges::count(member.damage->asked_servers, zone.get_server(holder.server).view.id) !=
+             0;
 }
 
 }  // namespace
@@ -34,7 +44,7 @@ ReplicaList find_repair_sources(const Zone& zone, const Volume& volume,
     IntervalSet intact_blocks = destination.damage->blocks;
     intact_blocks.remove_all(get_damaged_blocks(source));
     if (is_other_holder(zone, destination, source) && zone.is_present(source) &&
-        (!has_asked(zone, destination, source) ||
+        (!has_asked(zone, volume, destination, source) ||
          (volume.is_full(source) && !intact_blocks.empty()))) {
       sources.push_back(&source);
     }
@@ -42,10 +52,16 @@ ReplicaList find_repair_sources(const Zone& zone, const Volume& volume,
   return sources;
 }
 
+bool is_being_repaired(const Zone& zone, const Volume& volume, const Replica& member) {
+  return !std::ranges::all_of(
+      find_repair_sources(zone, volume, member),
+      [&](const Replica* source) { return is_unreadable(zone, volume, member, *source); });
+}
+
 const Replica* find_unasked_holder(const Zone& zone, const Volume& volume, const Replica& member) {
   const auto* holder = std::ranges::find_if(volume.replicas, [&](const Replica& replica) {
     return member.damage && is_other_holder(zone, member, replica) &&
-           !has_asked(zone, member, replica);
+           !has_asked(zone, volume, member, replica);
   });
   return holder != volume.replicas.end() ? holder : nullptr;
 }
@@ -72,7 +88,7 @@ bool is_needed_for_repair(const Zone& zone, const Volume& volume, const Replica&
 
 void allow_lost_blocks(const Zone& zone, const Volume& volume, const Replica& source,
                        proto::Grant& grant) {
-  if (!source.damage || !find_repair_sources(zone, volume, source).empty()) {
+  if (!source.damage || is_being_repaired(zone, volume, source)) {
     return;
   }
   grant.set_accepts_lost_blocks(true);
@@ -105,15 +121,16 @@ VolumeDamage describe_damage(const Zone& zone, const Volume& volume) {
     ReplicaList holders;
     for (const Replica& holder : volume.replicas) {
       if (!volume.is_full(holder) && is_other_holder(zone, member, holder) &&
-          !has_asked(zone, member, holder)) {
+          !has_asked(zone, volume, member, holder)) {
         holders.push_back(&holder);
       }
     }
     if (holders.empty()) {
       return {.members = std::move(damage.members), .lost_blocks = *common_blocks};
     }
-    if (std::ranges::none_of(holders,
-                             [&](const auto* holder) { return zone.is_present(*holder); })) {
+    if (std::ranges::none_of(holders, [&](const auto* holder) {
+          return zone.is_present(*holder) && !is_unreadable(zone, volume, member, *holder);
+        })) {
       damage.unavailable_blocks = *common_blocks;
       damage.unasked_server = zone.get_server(holders.front()->server).view.id;
     }

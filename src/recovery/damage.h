@@ -8,6 +8,8 @@ namespace catena::recovery {
 // Returns the reachable replicas that may help with a block that the member `destination` cannot
 // read.
 ReplicaList find_repair_sources(const Zone& zone, const Volume& volume, const Replica& destination);
+// Returns whether `member` has a repair source whose disk has not failed to read the blocks.
+bool is_being_repaired(const Zone& zone, const Volume& volume, const Replica& member);
 
 // Returns a holder that `member` has yet to ask for its damaged blocks, or null. Until there is
 // none it may need every retained replica, because each answer can make another one useful.

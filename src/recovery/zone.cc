@@ -46,6 +46,9 @@ void apply_status(Replica& replica, const proto::ReplicaStatus& status) {
     for (const std::uint32_t server : status.damage().asked_servers()) {
       damage.asked_servers.push_back(NodeId{server});
     }
+    for (const std::uint32_t server : status.damage().unreadable_servers()) {
+      damage.unreadable_servers.push_back(NodeId{server});
+    }
     replica.damage = std::make_shared<ReplicaDamage>(std::move(damage));
   }
 }

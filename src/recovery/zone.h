@@ -95,6 +95,7 @@ enum class ReplicaRole : std::uint8_t { kMember, kRetained, kDeleting, kUnrecord
 struct ReplicaDamage {
   IntervalSet blocks;
   std::vector<NodeId> asked_servers;
+  std::vector<NodeId> unreadable_servers;
 };
 
 enum class MoveKind : std::uint8_t {

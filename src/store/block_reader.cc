@@ -72,8 +72,10 @@ void erase_elements(Buffer& buffer, std::size_t element_size,
 }
 
 ScanResult make_scan_result(const MapEntries& entries, std::uint64_t next_block,
-                            LoadedBlocks loaded) {
-  ScanResult result{.batch = {{}, std::move(loaded.blocks)}, .next_block = next_block};
+                            bool has_unreadable_page, LoadedBlocks loaded) {
+  ScanResult result{.batch = {{}, std::move(loaded.blocks)},
+                    .next_block = next_block,
+                    .has_read_error = has_unreadable_page || !loaded.io_status};
   std::size_t data_index = 0;
   for (const MapEntry& entry : entries) {
     Extent extent = make_extent(entry);
@@ -174,26 +176,28 @@ void BlockReader::scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& 
   }
   select_entries(lookup.entries, request, next_block);
   DataReferences blocks;
+  bool has_unreadable_page = false;
   for (const MapEntry& entry : lookup.entries) {
+    has_unreadable_page |= entry.is_lost() && map->is_unreadable(entry.get_begin());
     if (entry.is_data()) {
       blocks.push_back(entry.get_data_reference());
     }
   }
   if (!request.include_data || blocks.empty()) {
     complete_later(state_.io, std::move(completion),
-                   make_scan_result(lookup.entries, next_block, {}));
+                   make_scan_result(lookup.entries, next_block, has_unreadable_page, {}));
     return;
   }
   load_blocks(
       state_, blocks,
-      [this, map, entries = std::move(lookup.entries), next_block,
+      [this, map, entries = std::move(lookup.entries), next_block, has_unreadable_page,
        completion = std::move(completion)](LoadedBlocks loaded) mutable {
         if (!loaded.io_status) {
           auto data_entries = entries | std::views::filter(&MapEntry::is_data);
           error_handler_(
               map, std::ranges::next(data_entries.begin(), loaded.unreadable_index)->get_begin());
         }
-        completion(make_scan_result(entries, next_block, std::move(loaded)));
+        completion(make_scan_result(entries, next_block, has_unreadable_page, std::move(loaded)));
       });
 }
 

@@ -97,6 +97,7 @@ struct ScanResult {
   // The scan examined every block below this one. It is above range.begin, and range.end when the
   // scan is complete. A scan does bounded work, so it may stop early with an empty batch.
   std::uint64_t next_block = 0;
+  bool has_read_error = false;  // A lost extent may then be intact on the disk.
 };
 
 struct AllocatedBlocks {

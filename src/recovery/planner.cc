@@ -274,10 +274,9 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
     }
     // A reachable replica that is not a target holds space that the volume's new copy may need.
     // Once that copy runs, it is kept: the copy may find damage that only this replica can repair.
-    const bool is_unable_to_rejoin =
-        plan.targets.size() < kCopyCount && !zone.get_server(replica.server).view.is_held_down;
     const bool is_superseded = zone.is_present(replica) && plan.backfills.empty() &&
-                               (!replica.is_recorded_full || is_unable_to_rejoin) &&
+                               (!replica.is_recorded_full || plan.targets.size() < kCopyCount) &&
+                               !zone.get_server(replica.server).view.is_held_down &&
                                !zone.is_leaving(replica);
     return confirmed_count >= kCopyCount || is_superseded;
   });

@@ -293,5 +293,17 @@ TEST_F(PlannerTest, FormerCopyInACrashLoopIsReplacedButNotYetDeleted) {
   EXPECT_THAT(decisions.deletions, IsEmpty());
 }
 
+TEST_F(PlannerTest, PartialReplicaInACrashLoopIsNotDeletedBeforeItsReplacement) {
+  add_member(1);
+  add_member(2);
+  add_retained(3);
+  record_.mutable_retained(0)->set_was_full(false);
+  scheduler_.update_volume(record_);
+  set_server(3, false);
+  now_ += RecoverySettings().replace_delay;
+  set_server(3, true, 0, false, true);
+  EXPECT_THAT(scheduler_.schedule(now_).deletions, IsEmpty());
+}
+
 }  // namespace
 }  // namespace catena

@@ -12,12 +12,13 @@ while the table held the fenced session.
 
 **Fix.** The members report every writer's generation, which closes the first two cases. For the third, a gateway puts the
 generation with which it has last written into its subscription, and the leader raises the fence to it when it commits a
-rollback. That costs one subscription entry for each new writer, and no commit.
+rollback. It also saves that generation in its `clients` file: without that, the test failed after a gateway restart.
+Each new writer costs one subscription entry and one write of that file, for which no request waits.
 
 Fencing every session after `volume confirm` was rejected. A power loss beside one lost disk can now need that command
 although nothing is lost, and the volume's only VM would then get EPERM.
 
-**What remains.** If no member has reported the fence, and the writer's gateway has also restarted or cannot reach the leader
+**What remains.** If no member has reported the fence, and the writer's gateway is down or cannot reach the leader
 during the rollback, the old client can write until the new one writes again.
 
 **Test.** `tests/regression/fencing/test_rollback_removes_fence.py`.

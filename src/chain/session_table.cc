@@ -11,6 +11,15 @@ namespace {
 std::size_t get_word_index(std::uint64_t number) { return number % kRequestWindow / 64; }
 std::uint64_t get_bit_mask(std::uint64_t number) { return std::uint64_t{1} << (number % 64); }
 
+// Returns whether `session` is older than a client that its gateway knows to be new. The client's
+// process has then ended it, and a rollback has brought it back.
+bool is_ended_session(const Session& session, const SessionClaim& claim,
+                      const ClaimDetails& details) {
+  return claim.generation == 0 && claim.may_adopt == 0 && details.is_fenced == 0 &&
+         details.connection_age_ns > 0 && session.generation != 0 &&
+         session.generation <= details.known_session_version;
+}
+
 }  // namespace
 
 bool Session::has_applied(std::uint64_t request_number) const {
@@ -91,6 +100,10 @@ RecordTag SessionTable::make_session_tag(const WriteRequest& request, const Clai
 std::optional<std::uint32_t> SessionTable::find_claimed_generation(
     NodeId gateway, const SessionClaim& claim, const ClaimDetails& details) const {
   const Session* session = find_client(gateway, claim.client);
+  if (session != nullptr && is_ended_session(*session, claim, details)) {
+    count_probe("chain.ended_session_replaced");
+    session = nullptr;
+  }
   if (session == nullptr && details.predecessor_client != 0) {
     session = find_client(gateway, details.predecessor_client);
   }

@@ -227,6 +227,9 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
   *record.mutable_volume() = describe_volume(identity);
   *record.mutable_identity() = identity;
   record.mutable_identity()->clear_accept_time_ns();
+  if (closed_programs_.contains(identity.program())) {
+    record.mutable_identity()->clear_may_predate_gateway();
+  }
   // The id follows from the identity, so the chain recognizes a client whose record was lost.
   record.set_id(compute_crc32c(to_bytes(identity.program())));
   while (record.id() == 0 || std::ranges::any_of(sessions_, [&](const ClientSession& session) {
@@ -302,6 +305,10 @@ void ClientTable::handle_write_submitted(ClientSession& session) {
 
 // The writer now stands for every client of its identity that another session only waited for.
 void ClientTable::handle_write_succeeded(ClientSession& session) {
+  if (session.record.written_generation() != session.write_window.get_generation()) {
+    session.record.set_written_generation(session.write_window.get_generation());
+    context_.client_store.save_record(session.record, [] {});  // No request waits for it.
+  }
   if (std::exchange(session.has_succeeded, true) || !is_anonymous(session.record.identity())) {
     return;
   }
@@ -443,6 +450,11 @@ void ClientTable::remove_sessions() {
   sessions_.remove_if([this](const ClientSession& session) {
     if (!is_removable(session)) {
       return false;
+    }
+    if (const ClientIdentity& identity = session.record.identity();
+        identity.may_predate_gateway() && !is_anonymous(identity) &&
+        session.write_window.was_opened()) {
+      closed_programs_.insert(identity.program());
     }
     context_.client_store.erase_record(session.record);
     return true;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <list>
+#include <set>
+#include <string>
 
 #include "base/lifetime.h"
 #include "gateway/client_record.pb.h"
@@ -96,6 +98,8 @@ class ClientTable {
   const proto::Volume& volume_;
   RequestWindow::Handler& handler_;
   std::list<ClientSession> sessions_;
+  // Programs that are older than this gateway process, and have ended their sessions in it.
+  std::set<std::string> closed_programs_;
   std::uint32_t known_session_version_ = 0;
   std::uint32_t last_generation_ = 0;  // The highest of the sessions that this table has opened.
   Timer removal_timer_;

@@ -85,7 +85,7 @@ void Gateway::restore_sessions() {
       client->mark_restored();
     }
     volume_ids_[record.volume().name()].insert(record.volume().id());
-    client->get_clients().restore_session(record);
+    client->restore_session(record);
   }
 }
 

@@ -170,6 +170,12 @@ void VolumeClient::start_probe() {
   dispatch_requests();
 }
 
+void VolumeClient::restore_session(const proto::ClientRecord& record) {
+  clients_.restore_session(record);
+  writer_generation_ = std::max(writer_generation_, record.written_generation());
+  config_.set_writer_generation(get_spec().id(), writer_generation_);
+}
+
 void VolumeClient::add_attachment(VolumeAttachment* attachment) {
   ++attachment->get_session().reference_count;
   attachments_.push_back(attachment);

@@ -49,6 +49,7 @@ class VolumeClient final : private RequestWindow::Handler {
   // on.
   void probe_chain(const std::shared_ptr<ConfigClient::LookupCallback>& callback);
 
+  void restore_session(const proto::ClientRecord& record);
   void add_attachment(VolumeAttachment* attachment);
   // The attachment has disconnected cleanly and has no request left.
   void close_attachment(VolumeAttachment* attachment);

@@ -26,8 +26,8 @@ def try_write(client, character):
     return False
 
 
-@pytest.mark.parametrize("trigger",
-                         ["config_outage", "closed_socket", "evicted_session", "control"])
+@pytest.mark.parametrize("trigger", ["config_outage", "closed_socket", "evicted_session",
+                                     "gateway_restart", "control"])
 def test_fence_holds_after_confirm(start_cluster, trigger):
     """The old client writes "O", a disk image is saved, and the live VM fences the old client. The
     chain then crashes and resumes from the image, after `volume confirm`."""
@@ -48,7 +48,7 @@ def test_fence_holds_after_confirm(start_cluster, trigger):
     live_vm = cluster.start_vm("v", "gateway-2")
     require_condition(live_vm.read_character() == "O", "the live VM cannot read")
     reader_arguments = cluster.get_qemu_arguments("v", "gateway-2")
-    if trigger in ("config_outage", "evicted_session"):
+    if trigger in ("config_outage", "evicted_session", "gateway_restart"):
         cluster.kill(*CONFIG_NODES)
     live_vm.write_block("N")
     if trigger != "closed_socket":
@@ -62,6 +62,9 @@ def test_fence_holds_after_confirm(start_cluster, trigger):
     time.sleep(4)  # The members report their sessions.
 
     cluster.kill(*chain)
+    if trigger == "gateway_restart":  # No running process knows of the live VM's write any more.
+        cluster.kill("gateway-2")
+        cluster.start("gateway-2")
     copy_store(cluster.directory / "old-store", cluster.get_store_path(head))
     cluster.start(head, *CONFIG_NODES)
     time.sleep(3)

@@ -2,6 +2,7 @@
 then loses data."""
 import os
 import shutil
+import signal
 import time
 
 import pytest
@@ -37,6 +38,9 @@ def test_single_disk_loss_keeps_writes(start_cluster, interrupts_activation):
         set_filter_rules(f"ip saddr {host} meta length {MAX_PACKET_LENGTH}-1000 drop")
     cluster.run_command("server", "drain", middle)
     time.sleep(1)
+    # Otherwise the others can drop the server that is killed first.
+    for process_id in [cluster.get_node(server)["pid"] for server in SERVERS]:
+        os.kill(process_id, signal.SIGSTOP)
     cluster.kill(*SERVERS)  # A power loss, from which the head returns last.
     set_filter_rules()
     cluster.run_command("server", "add", middle)
@@ -47,7 +51,8 @@ def test_single_disk_loss_keeps_writes(start_cluster, interrupts_activation):
         cluster.try_command("volume", "confirm", "v", middle)  # Continues without the head.
         return client.wait_for_reply(cookie, 1)
 
-    require_condition(wait_until(confirm_until_written, 30), "no reply without the head")
+    require_condition(wait_until(confirm_until_written, 30),
+                      f"no reply without the head:\n{cluster.explain_volume('v')}")
     cluster.start(head)
     require_condition(wait_until(lambda: head in get_member_states(cluster), 30), "no rejoin")
     head_log = open(cluster.get_node(head)["log_file"]).read()

@@ -45,7 +45,7 @@ the install looked up only the entries that were at least as new as a tombstone,
 What remains: until that scrub an affected replica reads zeroes, and so does a new copy or a map page that is restored from it. A block that
 an earlier release has erased on all three members is gone, and nothing marks it.
 
-A seed of unlanded work (50052 at `55eb90c`) had the same symptom and another cause: a change, since reverted, that let
+Seed 50052 of an experimental branch had the same symptom and another cause: a change, since reverted, that let
 a damaged page stand for tombstones. That code was never on the main branch.
 
 ## Tests

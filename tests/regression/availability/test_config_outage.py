@@ -1,4 +1,4 @@
-"""Chains whose members are all healthy stall until a config outage ends."""
+"""Chains whose members are all healthy serve I/O throughout a config outage."""
 import contextlib
 import os
 import signal

@@ -41,7 +41,7 @@ def test_restarted_vm_writes_after_reader_connected_during_gateway_restart(clust
 
 @pytest.mark.parametrize("reader_identity", ["host", "backup"], ids=["trigger", "control"])
 def test_attach_selects_newest_client(cluster, reader_identity):
-    """The documented remedy fails too: `volume attach` selects the older reader."""
+    """`volume attach` must select the VM, not the older reader."""
     options = create_tls_volume(cluster)
     reader = cluster.start_vm("v", "gateway-1", *options[reader_identity])
     require_condition(reader.read_character() == "\0", "the reader cannot read")

@@ -31,7 +31,7 @@ def is_raft_leader(cluster, node):
 @pytest.mark.parametrize("is_disk_old", [True, False], ids=["old_disk", "control"])
 def test_members_agree_after_rebuild(cluster, is_disk_old):
     """The member on the old disk votes twice in one Raft term, so two different logs match by term
-    and index. The third member applies later commits to other content, and still counts as a voter.
+    and index. The third member applies later commits to other content until it is evicted.
     No config replica may lead on that content."""
     cluster.run_command("volume", "create", "a", "--size", "4M")
     save_metadata_store(cluster)

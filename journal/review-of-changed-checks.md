@@ -1,0 +1,51 @@
+# Review of changed checks
+
+A reader who wrote none of these changes (a model) compared each check with its promise. The verdicts come from reading
+the code up to `6a8c491`; nothing was built or run.
+
+## Repairs and the space reserve (`0e354a5`)
+
+**A repair can take free space below 5% on a server that had more before the damage.** `DiskStore::run_install` exempts
+every block that replaces a lost entry, up to the capacity plus half of the withheld blocks. That is neutral if the
+repair only takes back what a dropped page has freed. It is not in two cases:
+
+- `drop_page` lowers the used space at once. A catch-up or a guest can take that space, and the repair then adds to it.
+- A backfill copies a block that its source has lost as a lost entry. That frees nothing on the destination, and a later
+  repair from a retained replica allocates it there.
+
+Beyond the capacity, guests' writes of new blocks get ENOSPC. The simulator's I6 checks only the argument
+`max_allocated_blocks`, so it sees neither case. The change is still better than a range that is never repaired. A narrower
+rule would exempt only the blocks that dropped pages have freed, and keep other copies out of them.
+
+## Checks that were loosened before 0.2.0
+
+| Check | Does it still check the promise? |
+|---|---|
+| I9 lets a server that is slower than the others leave | In part. Uniform overload must evict nobody, and every chain keeps two full members. But if only some hosts are loaded, each of them is excused, at any delay. Overload during a recovery is not checked. |
+| I5 was off after an operator's rollback | Yes, now. An emptied replica needs a full member or a salvage, and `finish_rollback` restores the whole check. |
+| I3 accepts a reply of an old epoch after its revocation | Yes. Only the client that confirmed is excused, and the promise is about what clients see. I2 finds a stale value, and `DiscardsTheRepliesOfARevokedEpoch` checks the gateway. |
+| I6 exempts the repair of one block for a guest | Not for those repairs, which bypass the budget and the reserve ([ungranted-repair.md](ungranted-repair.md)). It does for other copies. |
+| A sole guest may be fenced after a lost session and an attach | Safety, yes: no fenced write may take effect. But the excuse then covers every client of the volume for the rest of the seed, so a wrong EPERM would pass. |
+| Read errors may heal through a scrub | Yes. Nothing else finds damage that nobody reads, and the final check of the stores is unchanged. |
+| The drill has no `rejoin` check of 5 s | That target is missed and no longer checked. `deadline`, `heal_time` and `fast_heal` check the promised return to three copies. |
+| The drill compares its capture with the bytes received | Yes. That comparison only shows that the capture is complete, and bytes that a cut discards in a socket use no link. On separate machines the budget has no independent check. |
+| The audit fails an untouched volume only at 1 s | **No.** That finds stalls, not a rise in latency, and `make test` passes `--skip-timing`. Only the drills and `measure_untouched_latency` judge it, on an idle machine. |
+| The audit fails `ok` only beside a request of 6 s | In part. A wait is to be reported from 2 s on, so a report that is about 3 s late passes. |
+| The page cache test skips on tmpfs; the gateway user's test without root | Yes. tmpfs has no clean pages to drop, and only root can change the user. Each skip is reported. |
+| `CongestionWindowTest` allowed 4 transfers | Yes. The limit is 3 again. |
+| Integration tests repeat exit status 3 for 120 s | Yes for the content, since only a current answer is used. They do not check the time of an election. |
+
+## Changes since 0.2.0
+
+These are all changes to existing tests after `b385d2f`, and the first three rows, which are earlier.
+
+| Change | Verdict |
+|---|---|
+| `LeaderWithoutTheStoreLearnsOfItsSuccessorFromTheFollowers` idles for 3 s first | As strict for its subject: the wait precedes the fault, and all three assertions remain. A leader that resigns after a failed commit is correct, but never takes the path under test. The limit of 700 ms is no longer applied to that case. |
+| The simulator confirms a lone witness | Needed by the new rule, and narrow: only after the faults, in a chain of two with the server whose data may be destroyed. |
+| `test_members_agree_after_rebuild` | Stricter: it lost an early return. Its new last step accepts etcd's own abort, so it does not prove that the member always rejoins. |
+| The damage phase counts no surplus replica as a copy (`b7b1441`) | **Weaker than needed.** The old check demanded more than the promise. The new one also excuses a deletion after the damage was reported, which was [a real bug](outdated-delete-order.md) that only scripted and regression tests now cover. It could excuse only a replica that was removed before any report. |
+| `test_single_disk_loss_keeps_writes` pauses all servers before it kills them | As strict. The power loss is now simultaneous, as the test intends. |
+| `test_import_checks.py` resets the signal dispositions | As strict. An inherited, ignored SIGINT was a fault of the harness. |
+| Removed `open_bug` markers; new cases and tests in existing files | Stricter. The real-process tests of a leader with faulty links allow 20 s and the unit test 6 s, so none checks the target of 3 s. |
+| Extracted setup functions, other addresses, new interface methods in `ObservedStore` and the NBD fuzzer, more parallel jobs | No assertion, limit or seed changed. The fuzzer never makes a transfer wait. |

@@ -39,6 +39,8 @@ class InvariantMonitor {
   // The operator is about to accept the loss of committed records of `volume`. Their indexes may
   // then be reused, and a replica may be emptied beside a full member or in a salvage.
   void discard_history(VolumeId volume);
+  // Lets a forced rebuild commit an earlier epoch of `volume`, whose history must still survive.
+  void allow_outdated_record(VolumeId volume) { volumes_[volume].may_have_outdated_record = true; }
   // No disk holds those records any more, so no further replica may be emptied.
   void finish_rollback(VolumeId volume) { volumes_[volume].has_discarded_history = false; }
 
@@ -78,6 +80,7 @@ class InvariantMonitor {
     Epoch last_io_epoch = 0;  // In which a record was appended or a read was answered.
     bool is_deleted = false;
     bool has_discarded_history = false;
+    bool may_have_outdated_record = false;
     NodeId salvaged_server = NodeId::kNone;
     bool is_rolled_back = false;  // Until its record is next committed.
   };

@@ -72,5 +72,17 @@ TEST_F(NameReuseTest, DeposedLeaderDoesNotGiveANewClientTheDeletedVolume) {
   expect_new_guest_to_write();
 }
 
+// Asserts that a known issue still occurs. See journal/deleted-name-records.md.
+TEST_F(NameReuseTest, RecordsOfDeletedNamesAreNeverErased) {
+  start_cluster({});
+  for (const char* text : {"create_volume { name: 'v' size_bytes: 4096 count: 10 }",
+                           "delete_volume { name: 'v' count: 10 }"}) {
+    ASSERT_TRUE(execute_admin_request(*cluster_, parse_admin_request(text)));
+  }
+  world_.run_for(600s);
+  EXPECT_TRUE(cluster_->get_metadata().get_volumes().empty());
+  EXPECT_EQ(cluster_->get_metadata().get_deleted_names().size(), 10);
+}
+
 }  // namespace
 }  // namespace catena::sim

@@ -62,6 +62,22 @@ class RebuildTest : public ScenarioTest {
     EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
   }
 
+  void restore_store_without_revocation() {
+    start_with_volume();
+    ASSERT_TRUE(execute_request("add_credential { tenant: 'default' identity: 'revoked' }"));
+    const MetadataBatch backup = save_store();
+    ASSERT_TRUE(execute_request("revoke_credential { identity: 'revoked' }"));
+    world_.run_for(3s);
+    restore_store(backup);
+  }
+
+  // Rebuilds the store, and resumes all credentials.
+  int count_resumed_credentials() {
+    EXPECT_EQ(rebuild_store(), "");
+    EXPECT_TRUE(execute_request("resume_credentials { all: true }"));
+    return cluster_->get_metadata().get_tenants().at("default").credentials_size();
+  }
+
   bool has_volume(const std::string& name) {
     return cluster_->get_metadata().get_volume_names().contains(name);
   }
@@ -76,7 +92,7 @@ TEST_F(RebuildTest, VolumeThatMovedToServersUnknownToTheStoreSurvivesAForcedRebu
   world_.run_for(2s);
   stop_nodes(move_volume(old_chain));
   restore_store(backup);
-  cluster_->get_monitor().discard_history(1);  // The first rebuild commits the old epoch.
+  cluster_->get_monitor().allow_outdated_record(1);
 
   EXPECT_THAT(rebuild_store(), HasSubstr("3 servers have not reported"));
   ASSERT_EQ(rebuild_store(true), "");
@@ -107,7 +123,7 @@ TEST_F(RebuildTest, FormerMemberDoesNotContinueAVolumeWhileServersAreMissing) {
   ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", old_chain[0])));
   stop_nodes(move_volume({old_chain[1], old_chain[2]}));
   cluster_->roll_back_metadata(backup);
-  cluster_->get_monitor().discard_history(1);  // The first rebuild commits the old epoch.
+  cluster_->get_monitor().allow_outdated_record(1);
   cluster_->get_network().heal();
   world_.run_for(5s);
 
@@ -212,6 +228,62 @@ TEST_F(RebuildTest, LaterDeletionsDoNotDisplaceOneThatAServerHasMissed) {
   check_healing();
 }
 
+TEST_F(RebuildTest, VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator) {
+  const std::vector<NodeId> chain = start_with_volume();
+  const NodeId server = chain.front();
+  std::vector<NodeId> spare_servers = cluster_->list_nodes(Role::kStorage);
+  std::erase_if(spare_servers, [&](NodeId id) { return std::ranges::count(chain, id) != 0; });
+  stop_nodes({server});
+  world_.run_for(3s);
+  workload_->delete_volume(get_guest().get_volume());
+  for (int round = 0; round < 13; ++round) {
+    ASSERT_TRUE(execute_request("create_volume { name: 'other' size_bytes: 4096 count: 20 }"));
+    stop_nodes(spare_servers);
+    world_.run_for(3s);
+    ASSERT_TRUE(execute_request("delete_volume { name: 'other' count: 20 force: true }"));
+    cluster_->start_node(spare_servers[0]);
+    world_.run_for(3s);
+    ASSERT_TRUE(execute_request(fmt::format("add_server {{ server: '{}' }}", spare_servers[0])));
+  }
+  cluster_->roll_back_metadata({});
+  cluster_->start_node(server);
+  world_.run_for(5s);
+
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_TRUE(has_volume("v1"));  // A known issue: it should stay deleted.
+  EXPECT_THAT(list_problems(), HasSubstr("may have been deleted"));
+  ASSERT_TRUE(execute_request("delete_volume { name: 'v1' force: true }"));
+  check_healing();
+}
+
+TEST_F(RebuildTest, ConfirmationOutlastsItsLeader) {
+  const std::vector<NodeId> chain = start_with_volume(kSixServers);
+  const Epoch epoch = cluster_->get_metadata().find_volume(1)->volume().epoch();
+  stop_nodes(chain);
+  cluster_->start_node(chain[0]);
+  world_.run_for(10s);
+  ASSERT_TRUE(
+      execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", chain[0])));
+  stop_config_service();
+  ASSERT_GT(cluster_->get_metadata().find_volume(1)->volume().epoch(), epoch);
+  start_config_service();
+  complete_write(kFirstBlock);
+}
+
+TEST_F(RebuildTest, RevocationThatOnlyTheServersRememberIsRestored) {
+  restore_store_without_revocation();
+  EXPECT_EQ(count_resumed_credentials(), 0);
+}
+
+// Asserts that a known issue still occurs. See journal/forgotten-revocation.md.
+TEST_F(RebuildTest, RevocationIsForgottenIfAllServersRestartToo) {
+  restore_store_without_revocation();
+  stop_servers();
+  start_servers();
+  world_.run_for(5s);
+  EXPECT_EQ(count_resumed_credentials(), 1);
+}
+
 TEST_F(RebuildTest, BlankServersDoNotConfirmARestoredStore) {
   start_cluster({.server_count = 7, .rack_count = 7});
   const MetadataBatch backup = save_store();
@@ -238,6 +310,58 @@ TEST_F(RebuildTest, DrainedServersThatStayOffDoNotDelayARestart) {
   start_config_service();
   EXPECT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", old_chain[0])));
 }
+
+class RandomRebuildTest : public RebuildTest, public ::testing::WithParamInterface<int> {};
+
+// The volume moves several times, and servers are down while it does and during the first rebuild.
+TEST_P(RandomRebuildTest, NoWriteIsLostOnceAllServersHaveReturned) {
+  Random random(GetParam());
+  start_with_volume({.server_count = 4, .rack_count = 7});
+  std::vector<MetadataBatch> backups{{}, save_store()};
+  cluster_->add_servers(3, cluster_->get_options().capacity_blocks);
+  world_.run_for(2s);
+  for (std::uint64_t round = random.draw_between(1, 3); round > 0; --round) {
+    start_servers();
+    world_.run_for(random.draw_duration(3s, 30s));
+    const std::vector<NodeId> chain = get_chain();
+    for (const NodeId server : chain) {
+      if (random.draw_chance(0.7)) {
+        start_drain(server);
+      }
+    }
+    if (random.draw_chance(0.7)) {
+      stop_nodes({random.draw_element(chain)});
+    }
+    world_.run_for(random.draw_choice<Duration>({10ms, 1s, 60s}));
+    complete_write(kFirstBlock);
+    backups.push_back(save_store());
+    for (const NodeId server : chain) {
+      ASSERT_TRUE(execute_request(fmt::format("add_server {{ server: '{}' }}", server)));
+    }
+  }
+  world_.run_for(2s);
+  cluster_->roll_back_metadata(random.draw_element(backups));
+  cluster_->get_monitor().allow_outdated_record(1);
+  const std::vector<NodeId> servers = cluster_->list_nodes(Role::kStorage);
+  for (const NodeId server : servers) {
+    random.draw_chance(0.5) ? stop_nodes({server}) : cluster_->start_node(server);
+  }
+  world_.run_for(5s);
+  rebuild_store(random.draw_chance(0.8));
+  get_guest().write({kSectorsPerBlock, 2 * kSectorsPerBlock});
+  world_.run_for(60s);
+
+  start_servers();
+  world_.run_for(5s);
+  if (list_problems().contains("catena config rebuild")) {
+    ASSERT_EQ(rebuild_store(), "");
+  }
+  check_healing();
+  EXPECT_TRUE(has_volume("v1"));
+  EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRebuildTest, ::testing::Range(0, 100));
 
 }  // namespace
 }  // namespace catena::sim

@@ -96,6 +96,8 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
       return start_volume_deletion(zone_, request.delete_volume());
     case admin::Request::kAttachVolume:
       return start_volume_attachment(zone_, detector_, request.attach_volume());
+    case admin::Request::kConfirmWitness:
+      return confirm_witness(zone_, detector_, request.confirm_witness());
     case admin::Request::kSalvageVolume:
       return start_salvage(zone_, request.salvage_volume());
     default:
@@ -105,8 +107,6 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
 
 AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
   switch (request.operation_case()) {
-    case admin::Request::kConfirmWitness:
-      return confirm_witness(zone_, detector_, request.confirm_witness());
     case admin::Request::kCompleteVolume:
       return complete_volume(zone_, request.complete_volume());
     case admin::Request::kAddServer:

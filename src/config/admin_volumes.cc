@@ -451,8 +451,8 @@ Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& dete
   };
 }
 
-AdminResult confirm_witness(Zone& zone, FailureDetector& detector,
-                            const admin::ConfirmWitnessRequest& request) {
+Result<AdminOperation> confirm_witness(Zone& zone, FailureDetector& detector,
+                                       const admin::ConfirmWitnessRequest& request) {
   CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
   CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
   const proto::Member* member = find_member(volume->record.volume(), server);
@@ -467,7 +467,21 @@ AdminResult confirm_witness(Zone& zone, FailureDetector& detector,
   volume->confirmed_witness = server;
   volume->retry_time = kDistantPast;
   request_working_chain(zone, detector, *volume, zone.get_time());
-  return make_empty_response();
+  // Only the next epoch makes the confirmation outlast this leader.
+  return [&zone, id = volume->id, epoch = volume->record.volume().epoch(),
+          deadline = zone.get_time() + kProgressTimeout]() -> std::optional<AdminResult> {
+    const VolumeState* current = zone.find_volume(id);
+    if (current == nullptr || current->record.volume().epoch() != epoch) {
+      return make_empty_response();
+    }
+    if (zone.get_time() < deadline) {
+      return std::nullopt;
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {0} has not resumed after {1}; the confirmation lasts until the "
+                      "config leader changes; see `catena volume explain {0}`",
+                      current->record.volume().spec().name(), format_duration(kProgressTimeout));
+  };
 }
 
 }  // namespace catena::config

@@ -17,7 +17,7 @@ Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector
                                            const admin::UpdateVolumeRequest& request);
 Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,
                                                const admin::AttachVolumeRequest& request);
-AdminResult confirm_witness(Zone& zone, FailureDetector& detector,
-                            const admin::ConfirmWitnessRequest& request);
+Result<AdminOperation> confirm_witness(Zone& zone, FailureDetector& detector,
+                                       const admin::ConfirmWitnessRequest& request);
 
 }  // namespace catena::config

@@ -19,6 +19,7 @@ class RevocationRelay {
   void handle_connection_closed(NodeId peer) { gateways_.erase(peer); }
 
   [[nodiscard]] std::uint64_t get_revision() const { return log_.get_highest_revision(); }
+  [[nodiscard]] const RevocationLog& get_log() const { return log_; }
 
  private:
   void send_revocations(NodeId gateway, std::uint64_t base_revision);

@@ -138,6 +138,9 @@ void StorageServer::send_registration(bool include_activations) {
   registration.set_rack(options_.rack);
   registration.set_host(options_.host);
   registration.set_is_for_rebuild(include_activations);
+  if (include_activations) {
+    revocation_relay_.get_log().copy_after(0, *registration.mutable_revocations());
+  }
   if (replicas_) {
     replicas_->send_registration(std::move(registration), include_activations);
   } else {

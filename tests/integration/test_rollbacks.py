@@ -182,6 +182,8 @@ def test_credential_that_the_store_has_forgotten_opens_nothing(cluster, work_dir
     cluster.run("credential", "revoke", "revoked")
     cluster.create_volume("later")
     restore_metadata_store(cluster, work_directory)
+    cluster.kill(*cluster.get_node_ids("storage"))  # They would restore the revocation.
+    cluster.start(*cluster.get_node_ids("storage"))
 
     assert cluster.run_json("config", "rebuild")["suspended_credential_count"] == 2
     wait_until(lambda: not can_read(kept, "acme"), "the gateway has the rebuilt credentials")

@@ -84,3 +84,24 @@ def test_directory_that_was_moved_aside_can_be_put_back(cluster, is_founded_agai
     cluster.run_process("dev", "start", "--dir", cluster.directory, "etcd-3")
     time.sleep(8)
     assert marker_path.exists(), "the only copy of the quotas, credentials and usage was deleted"
+
+
+def test_majority_of_current_directories_restores_the_store(cluster):
+    """Follows the runbook's CatenaConfigRolledBack after all members have started empty."""
+    cluster.run_command("tenant", "create", "acme", "--quota", "1G")
+    directories = get_etcd_directories(cluster)
+    cluster.kill(*ETCD_NODES)
+    for node in ETCD_NODES:
+        shutil.move(directories[node], cluster.directory / f"aside-{node}")
+    cluster.start(*ETCD_NODES)
+    require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
+
+    cluster.kill(*ETCD_NODES)
+    for node in ETCD_NODES:
+        shutil.rmtree(directories[node])
+    for node in ETCD_NODES[1:]:
+        shutil.move(cluster.directory / f"aside-{node}", directories[node])
+    cluster.run_process("dev", "start", "--dir", cluster.directory, *ETCD_NODES)
+    assert cluster.wait_for_health(60), cluster.run_process("status").stdout
+    assert "acme" in [tenant["name"] for tenant in cluster.run_json("tenant", "list")]
+    cluster.run_command("volume", "create", "v", "--size", "4M", "--tenant", "acme")

@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from harness import require_condition
+from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY, require_condition
 from metadata_support import (BLOCK_COUNT, fill_volume, force_rebuild,
                               has_problem, list_volume_names,
                               read_characters, rebuild_metadata_store, replace_metadata_store,
@@ -75,3 +75,28 @@ def test_io_is_held_while_servers_of_missed_volume_are_down(start_cluster, is_re
     time.sleep(2)
     machine.start_write("B")
     assert not machine.wait_for_prompt(15), f"the write was not held: output={machine.output!r}"
+
+
+def test_id_that_the_previous_release_purged_is_no_proof_of_a_deletion(start_cluster):
+    """The first rebuild runs under 0.2.0, and the second one after the upgrade."""
+    cluster = start_cluster(server_count=6, settings=["recovery.rebalance=false"],
+                            binary=CATENA_PREVIOUS_BINARY)
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    fill_volume(cluster, "v", "A")
+    save_metadata_store(cluster)
+    for server in cluster.get_chain("v"):
+        cluster.run_command("server", "drain", server, "--wait")
+    cluster.kill(*cluster.get_chain("v"))
+    replace_metadata_store(cluster, is_restored=True)
+    rebuild_metadata_store(cluster, "--force")
+    require_condition(list_volume_names(cluster) == [], "0.2.0 has not purged the volume")
+
+    nodes = cluster.get_node_ids()
+    cluster.down()
+    cluster.binary = CATENA_BINARY
+    cluster.start(*nodes)
+    require_status(cluster, lambda status: has_problem(status, "config_rolled_back"),
+                   "status asks for a rebuild")
+    rebuild_metadata_store(cluster)
+    assert list_volume_names(cluster) == ["v"]
+    assert read_characters(cluster, "v") == "A" * BLOCK_COUNT

@@ -1,8 +1,6 @@
 #include <gtest/gtest.h>
 
-#include <algorithm>
-
-#include "sim/capacity/experiment.h"
+#include "sim/capacity/test_zone.h"
 
 namespace catena::sim {
 namespace {
@@ -39,17 +37,6 @@ TEST(CapacityTest, DiskServesOneRequestPerChannel) {
   }
   world.run_for(50ms);
   EXPECT_NEAR(completed_count, 50, 5);
-}
-
-ExperimentResult run_scenario(std::string_view name, const ExperimentOptions& options) {
-  return run_experiment(*std::ranges::find(list_scenarios(), name, &Scenario::name), options);
-}
-
-ExperimentOptions make_four_host_options() {
-  return {.zone = {.server_count = 12},
-          .load = {.volumes_per_server = 20, .requests_per_server = 300},
-          .fault_seconds = 4,
-          .heal_seconds = 6};
 }
 
 ExperimentResult run_small_zone(std::string_view name, Duration failure_timeout) {

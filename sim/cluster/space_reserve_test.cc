@@ -36,6 +36,19 @@ TEST_F(SpaceReserveTest, WriteThatCannotFitHoldsNoCredit) {
   EXPECT_FALSE(get_guest(0).is_idle());
 }
 
+// An open bug: the only copy cannot tell whether its uncommitted records were acknowledged.
+TEST_F(SpaceReserveTest, ExpectedFailureReadWaitsUntilAServerFitsTheUncommittedWrite) {
+  get_guest().write(kEightBlocks);
+  world_.run_for(1s);
+  cluster_->add_servers(1, 4);
+  const std::uint64_t success_count = workload_->get_success_count();
+  get_guest().read({kEightBlocks.end, kEightBlocks.end + kSectorsPerBlock});
+  world_.run_for(1min);
+  EXPECT_EQ(workload_->get_success_count(), success_count);
+  cluster_->add_servers(1, 27);
+  workload_->wait_until_idle("read and write with more capacity");
+}
+
 TEST_F(SpaceReserveTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVolume) {
   // Of its 25 blocks above the reserve, the temporary member stores 8 and holds 16 as credit.
   cluster_->add_servers(1, 27);

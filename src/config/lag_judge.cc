@@ -47,6 +47,13 @@ constexpr Duration kUsualWorkRateMemory = 1s;
 constexpr Duration kExcuseMemory = 10s;
 constexpr int kMaxExcuseAge = 8;  // In tolerances, of the heartbeat that reported the work.
 
+// See check_saturation.
+constexpr Duration kMaxBriefSlowness = 4s;
+constexpr Duration kVerdictMemory = 5min;
+constexpr Duration kSaturationMemory = 1s;
+constexpr double kSaturationMedianFactor = 1.1;
+constexpr double kSaturationUsualFactor = 0.9;
+
 constexpr std::size_t kTesterCount = 3;
 constexpr std::size_t kTesterStride = 7919;  // Spreads the tests of one rack over the zone.
 
@@ -313,12 +320,26 @@ void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evide
   }
   count_probe("config.slow_server_found");
   server.is_tested = true;
+  verdicts_[server.id] = {.time = now};
   penalize_server(zone_, server, kSlownessPenalty,
                   fmt::format("its answers to {} and {} were {:.0f} ms later than those of other "
                               "servers, and {:.0f} ms are tolerated",
                               evidence.first.observer, evidence.second.observer,
                               1000 * to_seconds(server.lag), 1000 * to_seconds(threshold)));
   set_slow(server, true);
+}
+
+// Returns whether `server` lags only under load, and still completes its usual work and more than
+// most. Dropping it again would add a catch-up to that load, and so cause the next verdict.
+bool LagJudge::check_saturation(const ServerState& server) {
+  const TimePoint now = zone_.get_time();
+  Verdict& verdict = verdicts_[server.id];
+  if (is_tolerance_measured_ && verdict.was_brief && now - verdict.time < kVerdictMemory &&
+      server.work_rate > std::max(kSaturationMedianFactor * median_work_rate_,
+                                  kSaturationUsualFactor * server.usual_work_rate)) {
+    verdict.saturation_time = server.heartbeat_time;
+  }
+  return now - verdict.saturation_time < kSaturationMemory;
 }
 
 // Taking a busy server out of its chains would only move its load to the next.
@@ -330,11 +351,11 @@ bool LagJudge::is_excused_by_load(ServerState& server) {
   }
   const bool is_hot = server.work_rate > kHotServerFactor * median_work_rate_ &&
                       server.work_rate * to_seconds(tolerance_) >= kMinHotServerWork;
-  const bool is_excused =
-      now - server.heartbeat_time < kMaxExcuseAge * tolerance_ &&
-      (is_hot || server.work_rate >
-                     kExcessWorkFactor * std::max(server.usual_work_rate, median_work_rate_)) &&
+  const bool has_excess_work =
+      server.work_rate > kExcessWorkFactor * std::max(server.usual_work_rate, median_work_rate_) &&
       server.work_rate * to_seconds(std::max(server.lag, tolerance_)) >= kMinQueuedWork;
+  const bool is_excused = now - server.heartbeat_time < kMaxExcuseAge * tolerance_ &&
+                          (check_saturation(server) || is_hot || has_excess_work);
   if (is_excused) {
     count_probe("config.lag_excused_by_load");
     server.excuse_time = now;
@@ -349,6 +370,8 @@ void LagJudge::set_slow(ServerState& server, bool is_slow) {
   has_new_verdict_ = true;
   if (!is_slow) {
     std::erase(slow_servers_, server.id);
+    Verdict& verdict = verdicts_[server.id];
+    verdict.was_brief = zone_.get_time() - verdict.time < kMaxBriefSlowness;
     return;
   }
   slow_servers_.push_back(server.id);

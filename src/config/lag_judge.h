@@ -47,6 +47,12 @@ class LagJudge {
     void add_accusation(const Accusation& accusation);
   };
   using EvidenceMap = absl::btree_map<NodeId, Evidence>;
+  // The last one on a reachable server.
+  struct Verdict {
+    TimePoint time = kDistantPast;
+    bool was_brief = false;  // The lag ended once the server had left its chains.
+    TimePoint saturation_time = kDistantPast;
+  };
 
   void update_domains();
   [[nodiscard]] NodeId get_domain(NodeId node) const;
@@ -56,6 +62,7 @@ class LagJudge {
   [[nodiscard]] Duration get_threshold() const;
   [[nodiscard]] bool is_outage_small() const;
   void judge_reachable_server(ServerState& server, const Evidence& evidence);
+  bool check_saturation(const ServerState& server);
   bool is_excused_by_load(ServerState& server);
   void set_slow(ServerState& server, bool is_slow);
   void assign_testers();
@@ -75,6 +82,7 @@ class LagJudge {
   Duration noise_{};  // The decaying peak of the lag that too many domains have for a verdict.
   TimePoint noise_time_;
 
+  absl::btree_map<NodeId, Verdict> verdicts_;
   std::vector<NodeId> slow_servers_;
   bool has_new_verdict_ = false;
   absl::btree_map<NodeId, proto::HealthPolicy> test_orders_;  // By the server that probes.

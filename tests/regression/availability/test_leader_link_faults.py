@@ -1,9 +1,14 @@
 """Stalls that depend on the config leader's own links."""
 import contextlib
+import json
 import os
+import re
 import signal
+import ssl
 import subprocess
 import time
+from http.client import HTTPSConnection
+from pathlib import Path
 
 import pytest
 
@@ -25,9 +30,26 @@ def make_partition_rules(cluster, node, peers):
             f"ip daddr {host} ip saddr {{ {peer_hosts} }} drop"]
 
 
+def drop_large_packets(cluster, node):
+    host = cluster.get_node(node)["host"]
+    set_filter_rules(*(f"ip {field} {host} ip length > 600 drop" for field in ("saddr", "daddr")))
+
+
 def list_followers(cluster):
     leader = cluster.run_json("status")["config"]["leader"]
     return leader, [node for node in CONFIG_NODES if node.startswith("config") and node != leader]
+
+
+def is_beside_etcd_leader(cluster, replica):
+    node = cluster.get_node(replica)
+    config_file = Path(node["config_file"])
+    address = re.search(f'etcd_client_address = "({node["host"]}:.*)"', config_file.read_text())[1]
+    context = ssl.create_default_context(cafile=config_file.with_name("ca.pem"))
+    context.load_cert_chain(*map(config_file.with_name, ("certificate.pem", "private-key.pem")))
+    with contextlib.closing(HTTPSConnection(address, context=context)) as connection:
+        connection.request("POST", "/v3/maintenance/status", "{}")
+        status = json.load(connection.getresponse())
+    return status["leader"] == status["header"]["member_id"]
 
 
 def is_write_acknowledged(client, timeout):
@@ -64,15 +86,26 @@ def test_server_crash_while_leader_loses_large_packets(start_cluster):
     clients = [cluster.connect_client(f"v{index}") for index in range(60)]
     for client in clients:
         client.write_data(make_block("A"), 0)
-    leader = list_followers(cluster)[0]
-    host = cluster.get_node(leader)["host"]
-    set_filter_rules(*(f"ip {field} {host} ip length > 600 drop" for field in ("saddr", "daddr")))
+    drop_large_packets(cluster, list_followers(cluster)[0])
     cluster.kill("storage-1")
     cookies = [client.start_write(make_block("B"), 0) for client in clients]
     deadline = time.monotonic() + STALL_TIMEOUT
     for client, cookie in zip(clients, cookies):
         assert client.wait_for_reply(cookie, max(deadline - time.monotonic(), 0.1)), (
             f"no reply within {STALL_TIMEOUT} s")
+
+
+@pytest.mark.parametrize("is_leader", [
+    pytest.param(False, id="control_follower"),
+    # Not strict, because an election that etcd holds for another reason ends the fault.
+    pytest.param(True, id="leader", marks=pytest.mark.xfail(raises=AssertionError, strict=False))])
+def test_change_while_etcd_member_loses_large_packets(cluster, is_leader):
+    drop_large_packets(cluster, next(
+        node for node in CONFIG_NODES
+        if node.startswith("config") and is_beside_etcd_leader(cluster, node) == is_leader))
+    time.sleep(5)
+    result = cluster.run_process("volume", "create", "v", "--size", "1M", "--count", 200)
+    assert result.returncode == 0, result.stderr
 
 
 @pytest.mark.parametrize("is_leader_cut, is_drained", [(True, True), (False, True), (True, False)],

@@ -20,4 +20,9 @@ machine that reconnects twice.
 Applying the rule after `volume resize --reconnect` too broke a libvirt migration within one host, which sends the
 gateway the same sequence. That case keeps the earlier behavior.
 
+**The check of the fix.** An independent tester (a model) found that this rule and the one of [proxy-close.md](proxy-
+close.md) fenced real migration targets. A first request that reads exactly sector 0 now marks a new QEMU. That is a
+heuristic: a returning client that starts so escapes these two rules. A reader that had started fenced also passed its
+fence to the writer, so its session now ends with its connection. `test_anonymous_migration.py` covers both.
+
 **Test.** `tests/regression/fencing/test_gateway_in_pid_namespace.py`.

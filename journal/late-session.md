@@ -24,5 +24,11 @@ attach` select it as the newest, which the simulator found.
 changes between two sessions that the config service has not heard of, the later is fenced until `volume attach`. Both
 the gateway and the head must be upgraded.
 
+**The check of the fix.** An independent tester (a model) found three faults. Restored sessions lost their order, and
+are now sorted by connection time. A connection that had waited for another claimed what the gateway learned
+meanwhile, and now claims nothing. A failover fenced a new machine beside an older reader, so every member now notes
+when the table last changed.
+`test_session_order.py` covers them.
+
 **Test.** `tests/regression/fencing/test_killed_client_overwrites_live_vm.py`, `sim/cluster/late_session_test.cc` and
 `spec/session_order.pml`.

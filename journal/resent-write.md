@@ -9,11 +9,16 @@ there. The original landed last.
 
 **Fix.** Making each write wait would deadlock two backlogged connections, since nothing orders their sockets. The
 reply waits instead, until what the siblings held has started. A write also waits for an overlapping one of another
-connection. A sibling whose client reads no replies is given up after 1 s, and closed if it then turns out to hold a
-write.
+connection. A sibling whose client reads no replies is given up after 10 s,
+and closed if it then turns out to hold an overlapping write.
 
-**Cost.** While one connection of a client is backlogged, the writes of its others have that latency too. This was not
-measured. Beyond 2,048 held replies they are sent at once.
+**Cost.** While one connection of a client is backlogged, the writes of its others have that latency too.
+On a busy machine with tmpfs, a 4 KiB writer beside a reader of 64 x 1 MiB took 197 ms per write. Four jobs that
+write the same offsets in step fell from 424 to 41 MiB/s. Four random writers were unchanged.
+Beyond 2,048 held replies they are sent at once.
+
+**The check of the fix.** An independent tester (a model) lost a connection after a pause of 1.5 s, with an earlier
+timeout of 1 s that ignored the ranges.
 
 **Test.** `tests/regression/fencing/test_resent_write_on_open_connection.py`, and
 `RequestWindowTest.WriteWaitsForAnOverlappingOneOfAnotherConnection`.

@@ -12,4 +12,7 @@ session.
 
 **Cost.** A process that only read after a lost connection keeps its rank when it opens the volume again.
 
+**The check of the fix.** An independent tester (a model) found that a disk that was plugged in again got EPERM as the
+only client. Such a session is now renewed if the volume is unused.
+
 **Test.** `tests/regression/fencing/test_connections_of_one_process.py`.

@@ -37,6 +37,7 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
     : context_(context),
       position_(std::move(position)),
       log_(log),
+      session_history_(session_history),
       replicator_(context, position_, log,
                   [this] {
                     if (sequencer_) {
@@ -48,6 +49,8 @@ ChainMember::ChainMember(ChainContext& context, ChainPosition position, ReplicaL
   for (const NodeId member : position_.members) {
     context_.transport.reset_connection_backoff(member);
   }
+  session_history.start_epoch(log.get_previous_epoch(), position_.epoch,
+                              log.get_sessions().get_counters().version, context.loop.get_time());
   if (position_.is_head()) {
     sequencer_ = std::make_unique<Sequencer>(context, log, replicator_, repairer, session_history);
     handle_volume_update();
@@ -88,6 +91,7 @@ void ChainMember::handle_progress(NodeId sender, const Progress& progress,
     }
     if (!is_map_full()) {
       replicator_.handle_progress(progress, std::move(record));
+      observe_sessions();
     }
     start_ticks();
   }
@@ -97,6 +101,7 @@ void ChainMember::handle_commit(NodeId sender, const Commit& commit) {
   if (sender == position_.get_successor()) {
     unanswered_probe_time_.reset();
     replicator_.handle_commit(commit);
+    observe_sessions();
   }
 }
 
@@ -169,6 +174,13 @@ Duration ChainMember::get_write_stall_duration(TimePoint now) const {
       !log_.get_records().empty() && replicator_.is_commit_delayable() && !is_out_of_space();
   return std::max(0ns,
                   write_stall_.get_stall_duration(now) - (is_delayable ? kMaxCommitDelay : 0ns));
+}
+
+void ChainMember::observe_sessions() {
+  if (!sequencer_) {
+    session_history_.observe_version(log_.get_sessions().get_counters().version,
+                                     context_.loop.get_time());
+  }
 }
 
 void ChainMember::start_ticks() {

@@ -64,10 +64,12 @@ class ChainMember {
   [[nodiscard]] bool has_waiting_writes() const;
   [[nodiscard]] Duration get_write_stall_duration(TimePoint now) const;
   void start_ticks();
+  void observe_sessions();
 
   ChainContext& context_;
   ChainPosition position_;
   ReplicaLog& log_;
+  SessionOrder::History& session_history_;
   Replicator replicator_;
   Reader reader_;
   std::unique_ptr<Sequencer> sequencer_;  // Only on the head.

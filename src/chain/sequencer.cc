@@ -86,8 +86,7 @@ Sequencer::Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& r
       replicator_(replicator),
       repairer_(repairer),
       sessions_(log.get_sessions()),
-      session_order_(sessions_, session_history, log.get_previous_epoch(),
-                     log.get_activation().epoch(), context.loop.get_time()) {}
+      session_order_(sessions_, session_history) {}
 
 void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffer payload) {
   const ClaimDetails claim_details =

@@ -12,14 +12,12 @@ constexpr Duration kInitialRoundTripLimit = 25ms;
 
 }  // namespace
 
-SessionOrder::SessionOrder(const SessionTable& sessions, History& history, Epoch previous_epoch,
-                           Epoch epoch, TimePoint now)
-    : sessions_(sessions), history_(history) {
-  if (history.epoch == 0 || history.epoch != previous_epoch ||
-      history.final_version != sessions.get_counters().version) {
-    history = {.start_time = now};
+void SessionOrder::History::start_epoch(Epoch previous_epoch, Epoch next_epoch,
+                                        std::uint32_t version, TimePoint now) {
+  if (epoch == 0 || epoch != previous_epoch || final_version != version) {
+    *this = {.final_version = version, .start_time = now};
   }
-  history.epoch = epoch;
+  epoch = next_epoch;
 }
 
 bool SessionOrder::needs_new_attempt(const WriteRequest& request, const ClaimDetails& details,

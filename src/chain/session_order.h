@@ -25,18 +25,24 @@ class SessionOrder {
     TimePoint connect_time;
   };
 
-  // The events since `start_time`. It lasts for as long as one process remains the head.
+  // The events since `start_time`, when this server last saw another head change the table. It
+  // lasts for as long as one process remains a member.
   struct History {
     Epoch epoch = 0;
-    std::uint32_t final_version = 0;  // Of the table, once `epoch` has ended.
+    std::uint32_t final_version = 0;  // Of the table. The head sets it when `epoch` ends.
     TimePoint start_time;
     std::map<std::uint32_t, Origin> origins;  // By generation; of the sessions and the last writer.
     std::optional<TimePoint> attachment_time;
+
+    void start_epoch(Epoch previous_epoch, Epoch next_epoch, std::uint32_t version, TimePoint now);
+    void observe_version(std::uint32_t version, TimePoint now) {
+      start_epoch(epoch, epoch, version, now);
+    }
   };
 
   // `sessions` is the table as of the last record.
-  SessionOrder(const SessionTable& sessions, History& history, Epoch previous_epoch, Epoch epoch,
-               TimePoint now);
+  SessionOrder(const SessionTable& sessions, History& history)
+      : sessions_(sessions), history_(history) {}
   SessionOrder(const SessionOrder&) = delete;
   SessionOrder& operator=(const SessionOrder&) = delete;
   ~SessionOrder() { history_.final_version = sessions_.get_counters().version; }

@@ -126,7 +126,10 @@ proto::VolumeSpec ClientTable::describe_volume(const ClientIdentity& peer) const
 
 void ClientTable::restore_session(const ClientRecord& record) {
   count_probe("gateway.session_restored");
-  ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, record);
+  const auto successor = std::ranges::find_if(sessions_, [&](const ClientSession& other) {
+    return other.record.identity().accept_time_ns() > record.identity().accept_time_ns();
+  });
+  ClientSession& session = *sessions_.emplace(successor, context_, volume_, handler_, record);
   session.is_interrupted = session.was_interrupted = record.state() == ClientRecord::ATTACHED;
   if (!session.record.has_has_written()) {
     session.record.set_has_written(session.is_interrupted && is_anonymous(record.identity()));
@@ -165,6 +168,9 @@ std::vector<ClientSession*> ClientTable::select_sessions(const ClientIdentity& i
 // An anonymous client has one connection, and nothing tells whose a new one is. It therefore gets
 // the lowest rank of the clients that it may belong to.
 ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& identity) {
+  for (ClientSession& session : sessions_) {
+    end_redundant_session(session);
+  }
   if (const auto interrupted = select_sessions(identity, is_interrupted); !interrupted.empty()) {
     ClientSession* lowest = interrupted.front();
     // `volume attach` raises a generation without the gateway's knowledge.
@@ -199,7 +205,9 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
   if (std::ranges::any_of(writers, [](const ClientSession* writer) {
         return writer->may_have_other_owner && writer->has_succeeded;
       })) {
-    return add_session(identity, predecessor.generation(), true);
+    ClientSession& session = add_session(identity, predecessor.generation(), true);
+    session.assumed_fence_time = get_connect_time(identity);
+    return session;
   }
   // Or a connected one that has lost its connection without the gateway's knowledge.
   ClientSession& session = add_session(identity, predecessor.generation(), predecessor.is_fenced());
@@ -215,7 +223,10 @@ TimePoint ClientTable::get_connect_time(const ClientIdentity& identity) const {
              : std::min(now, TimePoint(Duration(identity.accept_time_ns())));
 }
 
-void ClientTable::set_known_history(ClientRecord& record) const {
+void ClientTable::set_known_history(ClientRecord& record, const ClientIdentity& identity) const {
+  if (identity.has_waited()) {
+    return;  // The gateway may have heard of newer clients since.
+  }
   record.set_known_session_version(
       std::max({known_session_version_, last_generation_, volume_.spec().fence().generation()}));
   record.set_known_attachment_sequence(volume_.spec().attachment_sequence());
@@ -226,7 +237,6 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
   ClientRecord record;
   *record.mutable_volume() = describe_volume(identity);
   *record.mutable_identity() = identity;
-  record.mutable_identity()->clear_accept_time_ns();
   if (closed_programs_.contains(identity.program())) {
     record.mutable_identity()->clear_may_predate_gateway();
   }
@@ -246,7 +256,7 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
   record.set_generation(generation);
   record.set_is_fenced(is_fenced);
   record.set_has_written(false);
-  set_known_history(record);
+  set_known_history(record, identity);
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, std::move(record));
   session.write_window.mark_new(get_connect_time(identity));
   save_session(session);
@@ -256,10 +266,14 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
 ClientSession& ClientTable::resume_session(ClientSession& session, const ClientIdentity& identity) {
   ClientRecord& record = session.record;
   const std::string previous = record.SerializeAsString();
-  if (is_released(session) && (is_anonymous(identity) || !is_pinned(identity))) {
+  if (is_released(session) &&
+      (is_anonymous(identity) || !is_pinned(identity) || record.was_released())) {
     session.write_window.request_renewal(
         is_anonymous(identity) ? Renewal::kAlways : Renewal::kIfUnused, get_connect_time(identity));
-    set_known_history(record);
+    set_known_history(record, identity);
+    if (record.has_written()) {
+      session.assumed_fence_time = get_connect_time(identity);
+    }
     session.has_inherited_fence = record.has_written();
     session.may_have_other_owner = record.has_written() && record.is_fenced();
   }
@@ -290,7 +304,30 @@ ClientSession& ClientTable::resume_session(ClientSession& session, const ClientI
   return session;
 }
 
+// QEMU reads the partition table when it creates a virtio-blk or IDE device, also as the target of
+// a migration. A reconnect starts with a request of the guest instead.
+void ClientTable::handle_read_submitted(ClientSession& session, Interval range) {
+  const std::optional<TimePoint> connect_time = std::exchange(session.assumed_fence_time, {});
+  if (connect_time && range.begin == 0 && range.end == kSectorSize) {
+    session.record.set_has_written(false);
+    session.write_window.request_renewal(Renewal::kAlways, *connect_time);
+  }
+}
+
+// A reader that started fenced beside a writer would do so again, so the writer need not resume it.
+void ClientTable::end_redundant_session(ClientSession& session) {
+  const ClientRecord& record = session.record;
+  if (is_interrupted(session) && is_anonymous(record.identity()) && record.is_fenced() &&
+      !record.has_written() && std::ranges::any_of(sessions_, [&](const ClientSession& other) {
+        return other.record.has_written() && other.record.generation() == record.generation() &&
+               is_session_of(other, record.identity());
+      })) {
+    end_session(session, Departure::kDisconnected);
+  }
+}
+
 void ClientTable::handle_write_submitted(ClientSession& session) {
+  session.assumed_fence_time.reset();
   if (!is_anonymous(session.record.identity())) {
     session.is_unconfirmed = false;
     if (session.record.was_released()) {
@@ -338,6 +375,8 @@ void ClientTable::remove_connection(ClientSession& session, Departure departure)
     session.was_interrupted = false;
     end_session(session, departure);
   }
+  session.assumed_fence_time.reset();
+  end_redundant_session(session);
   watch_process(session, kProcessCheckInterval);
 }
 

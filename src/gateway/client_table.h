@@ -39,6 +39,8 @@ struct ClientSession {
   bool has_inherited_fence = false;
   // An anonymous connection has taken the place of a client that may still return.
   bool may_have_other_owner = false;
+  // Set until its first request if an anonymous connection has got the fence of another one.
+  std::optional<TimePoint> assumed_fence_time;
   bool has_succeeded = false;  // A write has, since the last connection started.
   Timer process_timer;
   Lifetime lifetime;
@@ -70,6 +72,7 @@ class ClientTable {
   void restore_session(const proto::ClientRecord& record);
   ClientSession& add_connection(const proto::ClientIdentity& identity);
   void remove_connection(ClientSession& session, Departure departure);
+  void handle_read_submitted(ClientSession& session, Interval range);
   void handle_write_submitted(ClientSession& session);
   void handle_write_succeeded(ClientSession& session);
   // Opens and closes the sessions in the chain, as their states require.
@@ -84,8 +87,9 @@ class ClientTable {
   ClientSession& add_session(const proto::ClientIdentity& identity, std::uint32_t generation = 0,
                              bool is_fenced = false);
   ClientSession& resume_session(ClientSession& session, const proto::ClientIdentity& identity);
-  void set_known_history(proto::ClientRecord& record) const;
+  void set_known_history(proto::ClientRecord& record, const proto::ClientIdentity& identity) const;
   [[nodiscard]] TimePoint get_connect_time(const proto::ClientIdentity& identity) const;
+  void end_redundant_session(ClientSession& session);
   void update_record(ClientSession& session);
   void end_session(ClientSession& session, Departure departure);
   void set_state(ClientSession& session, proto::ClientRecord::State state);

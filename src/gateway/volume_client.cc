@@ -255,6 +255,8 @@ void VolumeClient::submit_request(GuestRequest request) {
   ClientSession& session = request.attachment->get_session();
   if (request.is_write() && status == IoStatus::kOk) {
     clients_.handle_write_submitted(session);
+  } else if (request.kind == RequestKind::kRead) {
+    clients_.handle_read_submitted(session, request.remaining_range);
   }
   GuestRequestList& reads = session.is_saved() ? waiting_reads_ : session.held_reads;
   GuestRequestList& waiting = request.is_write() ? session.waiting_writes : reads;

@@ -50,6 +50,7 @@ void WriteWindow::mark_new(TimePoint connect_time) {
 void WriteWindow::request_renewal(Renewal renewal, TimePoint connect_time,
                                   std::uint32_t predecessor_client) {
   requested_renewal_ = renewal;
+  keeps_fence_ = record_.has_written();
   connect_time_ = connect_time;
   predecessor_client_ = predecessor_client;
 }
@@ -79,7 +80,7 @@ ClaimDetails WriteWindow::make_claim_details() const {
           .known_session_version = record_.known_session_version(),
           .predecessor_client = claim_.renewal == Renewal::kIfUnfenced ? predecessor_client_ : 0,
           .is_fenced = static_cast<std::uint8_t>(is_fenced_),
-          .keeps_fence = static_cast<std::uint8_t>(record_.has_written()),
+          .keeps_fence = static_cast<std::uint8_t>(keeps_fence_),
           .may_be_new = static_cast<std::uint8_t>(record_.identity().start_time() == 0),
           .is_newest = static_cast<std::uint8_t>(is_newest_),
           .alternative_id_count =

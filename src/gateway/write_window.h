@@ -62,7 +62,8 @@ class WriteWindow final : public RequestWindow {
   bool is_fenced_ = false;
   std::uint64_t fenced_number_ = 0;  // The value of last_number_ when a write was last fenced.
   bool was_opened_ = false;
-  bool is_newest_ = false;  // See ClaimDetails.
+  bool keeps_fence_ = false;  // See ClaimDetails.
+  bool is_newest_ = false;    // See ClaimDetails.
   SessionState session_state_ = SessionState::kUnknown;
   Renewal requested_renewal_ = Renewal::kNever;
   const VolumeAttachment* last_attachment_ = nullptr;  // Of the last write; only compared.

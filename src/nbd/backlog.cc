@@ -11,7 +11,8 @@ namespace catena::nbd {
 namespace {
 
 // How long a client that does not read the replies of one connection delays its other connections.
-constexpr Duration kBlockedOutputTimeout = 1s;
+constexpr Duration kBlockedOutputTimeout = 10s;
+constexpr std::size_t kMaxOvertakenRangeCount = 1024;
 
 // The 1 stands for input that the stream took over from the negotiation.
 std::uint64_t get_received_position(const Stream& stream) {
@@ -40,16 +41,26 @@ std::uint64_t Backlog::measure_end() {
   return end;
 }
 
-bool Backlog::check_position(std::uint64_t& end) {
+bool Backlog::check_position(std::uint64_t& end, const IntervalSet& ranges) {
   if (end > parsed_position_ && (!stream_.is_paused() || end == UINT64_MAX)) {
     end = std::min(end, measure_end());
   }
   if (end > parsed_position_ && stream_.is_paused() && stream_.is_send_blocked() &&
       loop_.get_time() - progress_time_ >= kBlockedOutputTimeout) {
     count_probe("nbd.backlog_overtaken");
+    if (overtaken_end_ <= parsed_position_) {
+      overtaken_ranges_ = {};
+    }
     overtaken_end_ = std::max(overtaken_end_, end);
+    for (const Interval range : ranges.get_intervals()) {
+      overtaken_ranges_.add(range);
+    }
+    if (overtaken_ranges_.get_intervals().size() > kMaxOvertakenRangeCount) {
+      overtaken_ranges_.add({0, kMaxVolumeSize});
+    }
+    return true;
   }
-  return end <= std::max(parsed_position_, overtaken_end_);
+  return end <= parsed_position_;
 }
 
 void BacklogBarrier::add_backlog(const std::shared_ptr<Backlog>& backlog) {
@@ -59,7 +70,7 @@ void BacklogBarrier::add_backlog(const std::shared_ptr<Backlog>& backlog) {
 bool BacklogBarrier::check_passed() {
   while (!entries_.empty()) {
     const std::shared_ptr<Backlog> backlog = entries_.back().backlog.lock();
-    if (backlog != nullptr && !backlog->check_position(entries_.back().end)) {
+    if (backlog != nullptr && !backlog->check_position(entries_.back().end, ranges_)) {
       return false;
     }
     entries_.pop_back();

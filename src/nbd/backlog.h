@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/interval_set.h"
 #include "io/stream.h"
 
 namespace catena::nbd {
@@ -21,17 +22,20 @@ class Backlog {
   [[nodiscard]] bool may_have_requests() const { return may_have_requests_; }
   // Returns the position after the last byte that the client has sent, or a higher one.
   std::uint64_t measure_end();
-  // Returns whether no write before `end` can start any more. It may lower `end`.
-  bool check_position(std::uint64_t& end);
-  // Returns whether the next request must not be a write, because another connection has stopped
-  // waiting for it.
-  [[nodiscard]] bool is_overtaken() const { return parsed_position_ < overtaken_end_; }
+  // Returns whether no write to `ranges` before `end` can start any more. It may lower `end`.
+  bool check_position(std::uint64_t& end, const IntervalSet& ranges);
+  // Returns whether the next request must not write `range`, because another connection has
+  // stopped waiting for it.
+  [[nodiscard]] bool is_overtaken(Interval range) const {
+    return parsed_position_ < overtaken_end_ && overtaken_ranges_.overlaps(range);
+  }
 
  private:
   EventLoop& loop_;
   const Stream& stream_;
   std::uint64_t parsed_position_ = 0;
   std::uint64_t overtaken_end_ = 0;
+  IntervalSet overtaken_ranges_;
   TimePoint progress_time_ = loop_.get_time();
   bool may_have_requests_ = true;
 };
@@ -40,6 +44,9 @@ class Backlog {
 class BacklogBarrier {
  public:
   void add_backlog(const std::shared_ptr<Backlog>& backlog);
+  // Adds to the bytes of the volume whose writes the barrier waits for.
+  void add_range(Interval range) { ranges_.add(range); }
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   bool check_passed();
 
  private:
@@ -48,6 +55,7 @@ class BacklogBarrier {
     std::uint64_t end;
   };
   std::vector<Entry> entries_;
+  IntervalSet ranges_;
 };
 
 }  // namespace catena::nbd

@@ -40,6 +40,10 @@ bool has_payload(Command command) {
   return command == Command::kRead || command == Command::kWrite;
 }
 
+Interval get_range(const Request& request) {
+  return {request.offset.get(), request.offset.get() + request.length.get()};
+}
+
 std::size_t get_payload_memory(const Request& request) {
   const std::size_t length = request.length.get();
   if (request.command.get() == Command::kBlockStatus) {
@@ -190,6 +194,7 @@ void Connection::mark_backlog(Connection& successor) {
     return;
   }
   successor.predecessor_barrier_.add_backlog(backlog_);
+  successor.predecessor_barrier_.add_range({0, kMaxVolumeSize});
   if (may_write_) {
     backlog_end_ = transferred_bytes_ + kMaxProxyBacklogBytes;
     has_marked_backlog();
@@ -320,7 +325,7 @@ bool Connection::read_request() {
   if (!payload) {
     return false;
   }
-  if (is_modifying(command) && backlog_->is_overtaken()) {
+  if (is_modifying(command) && backlog_->is_overtaken(get_range(request))) {
     spdlog::warn(
         "closing a connection to volume {}: while its client did not read its replies, "
         "another connection of that client overtook its writes",
@@ -524,6 +529,11 @@ void Connection::release_write_replies() {
         // One that has not started may wait for this connection.
         if (is_sibling(*other) && other->has_started_ && other->backlog_->may_have_requests()) {
           reply_barrier_.add_backlog(other->backlog_);
+        }
+      }
+      if (!reply_barrier_.is_empty()) {
+        for (const Request& request : held_replies_) {
+          reply_barrier_.add_range(get_range(request));
         }
       }
     }

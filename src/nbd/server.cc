@@ -153,14 +153,14 @@ void Server::start_transmission(Negotiation* negotiation, DetachedStream stream,
     connection->probe_liveness(*connections.back());
   }
   ++statistics_.connection_count;
-  start_waiting_connections(volume.id());
+  start_connections(volume.id(), connections.back().get());
 }
 
 void Server::remove_negotiation(Negotiation* negotiation) { negotiations_.erase(negotiation); }
 
 // A client may have left unread writes and NBD_CMD_DISC in its socket. They decide what the next
 // client reads and which session the next connection gets, so that one waits for them.
-void Server::start_waiting_connections(VolumeId volume) {
+void Server::start_connections(VolumeId volume, const Connection* new_connection) {
   const ConnectionList& connections = connections_.at(volume);
   for (auto position = connections.begin(); position != connections.end(); ++position) {
     Connection& connection = **position;
@@ -171,7 +171,9 @@ void Server::start_waiting_connections(VolumeId volume) {
                     [&](const auto& earlier) { return earlier->must_precede(connection); })) {
       count_probe("nbd.wait_for_previous_connection");
     } else {
-      connection.start(directory_.attach_volume(volume, connection.get_state().identity));
+      proto::ClientIdentity identity = connection.get_state().identity;
+      identity.set_has_waited(&connection != new_connection);
+      connection.start(directory_.attach_volume(volume, identity));
     }
   }
 }

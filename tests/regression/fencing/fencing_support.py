@@ -1,8 +1,31 @@
-"""Remote TLS clients, and faults that end the connections of gateway-1."""
+"""QEMU and remote TLS clients, and faults that end the connections of gateway-1."""
+import json
 import subprocess
 
 from harness import parse_qemu_arguments, require_condition
 from packet_filter import add_filter_rules, set_filter_rules
+
+DEVICE_PATH = "/machine/peripheral-anon/device[0]/virtio-backend"
+
+
+class PausedQemu:
+    def __init__(self, cluster, arguments):
+        self.process = cluster.exit_stack.enter_context(subprocess.Popen(
+            ["qemu-system-x86_64", "-S", "-m", "32", "-nodefaults", "-display", "none", "-qmp",
+             "stdio", *arguments], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        cluster.exit_stack.callback(self.process.kill)
+        self.call_monitor("qmp_capabilities", {})
+
+    def call_monitor(self, command, arguments):
+        print(json.dumps({"execute": command, "arguments": arguments}), file=self.process.stdin,
+              flush=True)
+        while '"return"' not in (line := self.process.stdout.readline()):
+            require_condition(line and '"error"' not in line, f"{command} failed: {line}")
+        return json.loads(line[line.index("{"):])["return"]
+
+    def write_block(self, character):
+        command = f'qemu-io -d {DEVICE_PATH} "write -P {ord(character)} 0 4k"'
+        self.call_monitor("human-monitor-command", {"command-line": command})
 
 
 def create_tls_volume(cluster):

@@ -1,34 +1,14 @@
 """All connections of a process and of its forked children share one session."""
 import ctypes
-import json
 import os
-import subprocess
 import time
 
-from fencing_support import restart_gateway
-from harness import NbdClient, parse_qemu_arguments, require_condition
+import nbd
 
-DEVICE_PATH = "/machine/peripheral-anon/device[0]/virtio-backend"
+from fencing_support import PausedQemu, restart_gateway
+from harness import NbdClient, parse_qemu_arguments, require_condition, wait_until
+
 PR_SET_NAME = 15
-
-
-class PausedQemu:
-    def __init__(self, cluster, arguments):
-        self.process = cluster.exit_stack.enter_context(subprocess.Popen(
-            ["qemu-system-x86_64", "-S", "-m", "32", "-nodefaults", "-display", "none", "-qmp",
-             "stdio", *arguments], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
-        cluster.exit_stack.callback(self.process.kill)
-        self.call_monitor("qmp_capabilities", {})
-
-    def call_monitor(self, command, arguments):
-        print(json.dumps({"execute": command, "arguments": arguments}), file=self.process.stdin,
-              flush=True)
-        while '"return"' not in (line := self.process.stdout.readline()):
-            require_condition(line and '"error"' not in line, f"{command} failed: {line}")
-
-    def write_block(self, character):
-        command = f'qemu-io -d {DEVICE_PATH} "write -P {ord(character)} 0 4k"'
-        self.call_monitor("human-monitor-command", {"command-line": command})
 
 
 def test_fence_outlasts_second_connection_while_first_is_lost(cluster):
@@ -62,3 +42,29 @@ def test_renamed_child_does_not_fence_its_parent(cluster):
     os.waitpid(pid, 0)
     assert parent.read_data(0)[:1] == b"B"
     parent.write_blocks("C", 0, 1)
+
+
+def test_process_writes_unused_volume_after_reading_through_gateway_restart(cluster):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    cluster.connect_client("v").write_blocks("A", 0, 1)
+    restart_gateway(cluster)
+    cluster.connect_client("v").close_connection()
+    other_vm = cluster.start_vm("v", "gateway-2")
+    other_vm.write_block("B")
+    other_vm.quit_process()
+    wait_until(lambda: not cluster.run_json("volume", "show", "v")["attached_gateways"], 30)
+    client = cluster.connect_client("v")
+    client.write_blocks("C", 0, 1)
+    assert client.read_data(0)[:1] == b"C"
+
+
+def test_connection_with_unread_replies_outlasts_write_of_other_block(cluster):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    first, second = cluster.connect_client("v"), cluster.connect_client("v")
+    first.write_data(b"A" * (1 << 20), 0)
+    second.write_blocks("B", 1024, 1)
+    cookies = [first.handle.aio_pread(nbd.Buffer(1 << 20), 0) for _ in range(12)]
+    cookies.append(first.start_write(b"C" * 4096, 2048))
+    time.sleep(0.1)
+    second.write_blocks("D", 3072, 1)
+    assert all(first.wait_for_reply(cookie, 30) for cookie in cookies)

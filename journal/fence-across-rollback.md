@@ -18,6 +18,11 @@ Each new writer costs one subscription entry and one write of that file, for whi
 Fencing every session after `volume confirm` was rejected. A power loss beside one lost disk can now need that command
 although nothing is lost, and the volume's only VM would then get EPERM.
 
+**A regression of this fix.** An independent tester of the change (a model) found that the restored fence hit the only VM if
+its own generation had risen since the disk image, by `volume attach` or by a restart under the same anonymous identity. The
+fence now names the writer's client, whose session gets that generation again, and a client's claim of a higher generation
+overrides its restored session (`test_writer_after_rollback.py`).
+
 **What remains.** If no member has reported the fence, and the writer's gateway is down or cannot reach the leader
 during the rollback, the old client can write until the new one writes again.
 

@@ -420,6 +420,12 @@ proto::ReplicaStatus Replica::make_status() {
     status.set_record_revision(log_->get_activation().revision());
     status.set_attachment_sequence(counters.attachment_sequence);
     status.set_fence_generation(counters.writer_generation);
+    for (const Session& session : log_->get_sessions().get_sessions()) {
+      if (session.generation == counters.writer_generation) {
+        status.set_writer_gateway(std::to_underlying(session.gateway));
+        status.set_writer_client(session.client);
+      }
+    }
     status.set_session_version(counters.version);
     for (const NodeId gateway : log_->get_sessions().list_attached_gateways()) {
       status.add_session_gateways(std::to_underlying(gateway));

@@ -282,8 +282,10 @@ void Sequencer::append_attachment() {
   if (spec.fence().generation() > sessions_.get_counters().writer_generation &&
       replicator_.has_credit(0)) {
     count_probe("chain.fence_restored");
-    append({},
-           sessions_.make_fence_tag(spec.fence().generation(), spec.fence().attachment_sequence()));
+    const proto::Fence& fence = spec.fence();
+    append({}, sessions_.make_fence_tag(
+                   fence.generation(), fence.attachment_sequence(),
+                   sessions_.find_client(NodeId{fence.writer_gateway()}, fence.writer_client())));
   }
   if (spec.attachment_sequence() <= sessions_.get_counters().attachment_sequence ||
       !replicator_.has_credit(0)) {

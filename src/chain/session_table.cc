@@ -104,6 +104,11 @@ std::optional<std::uint32_t> SessionTable::find_claimed_generation(
     count_probe("chain.ended_session_replaced");
     session = nullptr;
   }
+  // Only a rollback leaves a session below the generation that its client was given.
+  if (session != nullptr && session->generation != 0 && session->generation < claim.generation &&
+      is_fenced(*session) && claim.renewal == Renewal::kNever && details.is_fenced == 0) {
+    session = nullptr;
+  }
   if (session == nullptr && details.predecessor_client != 0) {
     session = find_client(gateway, details.predecessor_client);
   }
@@ -173,10 +178,17 @@ RecordTag SessionTable::make_attach_tag(NodeId gateway, std::uint64_t sequence) 
   return tag;
 }
 
-RecordTag SessionTable::make_fence_tag(std::uint32_t generation, std::uint64_t sequence) const {
-  return {.request_number = std::max(sequence, counters_.attachment_sequence),
-          .watermark = generation,
-          .operation = Operation::kAttachSession};
+RecordTag SessionTable::make_fence_tag(std::uint32_t generation, std::uint64_t sequence,
+                                       const Session* writer) const {
+  RecordTag tag{.request_number = std::max(sequence, counters_.attachment_sequence),
+                .watermark = generation,
+                .operation = Operation::kAttachSession};
+  // A generation that this table has assigned already belongs to its client.
+  if (writer != nullptr && generation > counters_.version) {
+    tag.gateway = writer->gateway;
+    tag.client = writer->client;
+  }
+  return tag;
 }
 
 std::vector<NodeId> SessionTable::list_attached_gateways() const {

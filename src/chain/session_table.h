@@ -57,7 +57,9 @@ class SessionTable {
   // Fences every session but the newest of `gateway`.
   [[nodiscard]] RecordTag make_attach_tag(NodeId gateway, std::uint64_t sequence) const;
   // Fences the sessions below `generation`, and counts the attachments through `sequence` as done.
-  [[nodiscard]] RecordTag make_fence_tag(std::uint32_t generation, std::uint64_t sequence) const;
+  // `writer`, if not null, is the session of the client that had `generation`, and gets it again.
+  [[nodiscard]] RecordTag make_fence_tag(std::uint32_t generation, std::uint64_t sequence,
+                                         const Session* writer = nullptr) const;
 
   [[nodiscard]] const std::vector<Session>& get_sessions() const { return sessions_; }
   [[nodiscard]] const Session* find_session(std::uint64_t token) const;

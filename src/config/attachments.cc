@@ -34,6 +34,8 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
     proto::Fence& fence = *record.mutable_spec()->mutable_fence();
     fence.set_generation(status.fence_generation());
     fence.set_attachment_sequence(status.attachment_sequence());
+    fence.set_writer_gateway(status.writer_gateway());
+    fence.set_writer_client(status.writer_client());
     zone.write_volume(volume);
   }
 }
@@ -44,6 +46,8 @@ void apply_gateway_fence(const Zone& zone, VolumeState& volume) {
       generation > spec.fence().generation()) {
     count_probe("config.gateway_fence_recorded");
     spec.mutable_fence()->set_generation(generation);
+    spec.mutable_fence()->clear_writer_gateway();
+    spec.mutable_fence()->clear_writer_client();
   }
 }
 

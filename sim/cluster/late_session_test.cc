@@ -109,6 +109,20 @@ TEST_F(LateSessionTest, NewerWriterThatHasLeftInAnEarlierEpochFencesIt) {
   EXPECT_EQ(write_block(*old_client), IoStatus::kFenced);
 }
 
+// A known issue: the client is the newest, but the restarted head cannot establish that.
+TEST_F(LateSessionTest, NewestClientIsStillFencedIfItsHeadRestartsInItsPartition) {
+  cluster_->get_network().isolate(kFirstGateway);
+  const auto old_client = connect_client(kSecondGateway, "old");
+  ASSERT_EQ(write_block(*old_client), IoStatus::kOk);
+  const auto new_client = connect_client(kFirstGateway, "new");
+  restart_servers();
+  heal_network();
+  EXPECT_EQ(write_block(*new_client), IoStatus::kFenced);
+
+  attach_gateway(kFirstGateway);
+  EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+}
+
 TEST_F(LateSessionTest, AttachOfAnotherGatewayFencesIt) {
   const auto old_client = connect_isolated_client();
   attach_gateway(kSecondGateway);

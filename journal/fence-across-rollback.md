@@ -21,9 +21,15 @@ although nothing is lost, and the volume's only VM would then get EPERM.
 **A regression of this fix.** An independent tester of the change (a model) found that the restored fence hit the only VM if
 its own generation had risen since the disk image, by `volume attach` or by a restart under the same anonymous identity. The
 fence now names the writer's client, whose session gets that generation again, and a client's claim of a higher generation
-overrides its restored session (`test_writer_after_rollback.py`).
+overrides its restored session (`test_writer_after_rollback.py`). The tester also showed that a saved generation of a
+discarded history fenced the only VM at a second rollback. The leader now ignores one from before the previous rollback.
+Counting only gateways with a connected client failed: an idle QEMU had not reconnected after a gateway restart.
 
 **What remains.** If no member has reported the fence, and the writer's gateway is down or cannot reach the leader
 during the rollback, the old client can write until the new one writes again.
+
+A rollback also reuses the generation of a client that connected after the disk image and has not written
+(`test_order_of_unwritten_vm`, an expected failure). Raising the table's version by a large step would fix that. No record
+that 0.2.0 understands does so without fencing every session, so the members of a mixed chain would compute different tables.
 
 **Test.** `tests/regression/fencing/test_rollback_removes_fence.py`.

@@ -55,6 +55,16 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
                           : arrival_time - Duration(details.connection_age_ns)};
   const SessionClaim claim = get_session_claim(request);
   RecordTag tag = sessions_.make_session_tag(request);
+  // The client of a restored fence does not know a generation that `volume attach` gave it.
+  if (const proto::Fence& fence = spec.fence();
+      NodeId{fence.writer_gateway()} == client.gateway && fence.writer_client() == claim.client &&
+      fence.generation() == counters.writer_generation &&
+      find_generation(fence.generation()) == nullptr && claim.generation != 0 &&
+      claim.generation < fence.generation() && claim.renewal == Renewal::kNever &&
+      details.is_fenced == 0) {
+    tag.watermark = fence.generation();
+    return {tag};
+  }
   if (is_attached_without_client(client.gateway, spec)) {
     // Its session may have been evicted. A restored fence looks the same, but has no origin.
     if (details.is_newest != 0 && history_.origins.contains(counters.version)) {

@@ -42,7 +42,10 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
 
 void apply_gateway_fence(const Zone& zone, VolumeState& volume) {
   proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
-  if (const std::uint32_t generation = zone.gateways.get_writer_generation(volume.id);
+  // A generation from before the previous rollback may belong to a history that it has discarded.
+  const auto& rollbacks = volume.record.volume().rollbacks();
+  const Epoch min_epoch = rollbacks.size() < 2 ? 0 : rollbacks[rollbacks.size() - 2].epoch();
+  if (const std::uint32_t generation = zone.gateways.get_writer_generation(volume.id, min_epoch);
       generation > spec.fence().generation()) {
     count_probe("config.gateway_fence_recorded");
     spec.mutable_fence()->set_generation(generation);

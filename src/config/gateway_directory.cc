@@ -58,8 +58,9 @@ void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayR
     }
   }
   for (const auto& subscription : request.subscriptions()) {
-    subscribe(gateway, subscription.volume_id()).writer_generation =
-        subscription.writer_generation();
+    Subscriber& subscriber = subscribe(gateway, subscription.volume_id());
+    subscriber.writer_epoch = subscription.writer_epoch();
+    subscriber.writer_generation = subscription.writer_generation();
     add_volume(gateway, subscription.volume_id(), subscription.revision(), update);
   }
   for (const VolumeId volume : request.attached_volume_ids()) {
@@ -143,11 +144,13 @@ std::vector<NodeId> GatewayDirectory::get_attached_gateways(VolumeId volume) con
   return attached;
 }
 
-std::uint32_t GatewayDirectory::get_writer_generation(VolumeId volume) const {
+std::uint32_t GatewayDirectory::get_writer_generation(VolumeId volume, Epoch min_epoch) const {
   std::uint32_t generation = 0;
   if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
     for (const Subscriber& subscriber : entry->second) {
-      generation = std::max(generation, subscriber.writer_generation);
+      if (subscriber.writer_epoch >= min_epoch) {
+        generation = std::max(generation, subscriber.writer_generation);
+      }
     }
   }
   return generation;

@@ -43,8 +43,9 @@ class GatewayDirectory {
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
   // Returns the gateways that have an NBD client of `volume`, without their shards.
   [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
-  // Returns the highest session generation with which a connected gateway has written `volume`.
-  [[nodiscard]] std::uint32_t get_writer_generation(VolumeId volume) const;
+  // Returns the highest session generation with which a connected gateway has written `volume`,
+  // first in `min_epoch` or later.
+  [[nodiscard]] std::uint32_t get_writer_generation(VolumeId volume, Epoch min_epoch) const;
 
  private:
   struct Gateway {
@@ -55,6 +56,7 @@ class GatewayDirectory {
   struct Subscriber {
     NodeId gateway;
     std::uint32_t writer_generation = 0;
+    Epoch writer_epoch = 0;
     bool is_attached = false;
   };
 

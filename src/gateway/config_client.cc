@@ -85,8 +85,9 @@ void ConfigClient::set_attached(VolumeId volume, bool is_attached) {
   schedule_request();
 }
 
-void ConfigClient::set_writer_generation(VolumeId volume, std::uint32_t generation) {
+void ConfigClient::set_writer_generation(VolumeId volume, std::uint32_t generation, Epoch epoch) {
   subscriptions_.at(volume).writer_generation = generation;
+  subscriptions_.at(volume).writer_epoch = epoch;
   changed_volumes_.insert(volume);
   schedule_request();
 }
@@ -215,6 +216,7 @@ void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
     subscription.set_volume_id(volume);
     subscription.set_revision(entry->second.revision);
     subscription.set_writer_generation(entry->second.writer_generation);
+    subscription.set_writer_epoch(entry->second.writer_epoch);
     if (entry->second.is_attached) {
       request.add_attached_volume_ids(volume);
     } else {

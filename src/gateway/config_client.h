@@ -57,7 +57,7 @@ class ConfigClient {
   void subscribe(VolumeId volume, std::uint64_t revision);
   void unsubscribe(VolumeId volume);
   void set_attached(VolumeId volume, bool is_attached);
-  void set_writer_generation(VolumeId volume, std::uint32_t generation);
+  void set_writer_generation(VolumeId volume, std::uint32_t generation, Epoch epoch);
   // A report is sent at most once; the caller repeats it for as long as the stall lasts.
   void report_stall(proto::StalledVolume report);
   // Drops `report` unless this gateway is connected to the leader.
@@ -71,6 +71,7 @@ class ConfigClient {
  private:
   struct Subscription {
     std::uint64_t revision = 0;
+    Epoch writer_epoch = 0;
     std::uint32_t writer_generation = 0;
     bool is_attached = false;
   };

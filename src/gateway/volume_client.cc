@@ -172,8 +172,10 @@ void VolumeClient::start_probe() {
 
 void VolumeClient::restore_session(const proto::ClientRecord& record) {
   clients_.restore_session(record);
-  writer_generation_ = std::max(writer_generation_, record.written_generation());
-  config_.set_writer_generation(get_spec().id(), writer_generation_);
+  if (record.written_generation() > writer_generation_) {
+    writer_generation_ = record.written_generation();
+    config_.set_writer_generation(get_spec().id(), writer_generation_, record.written_epoch());
+  }
 }
 
 void VolumeClient::add_attachment(VolumeAttachment* attachment) {
@@ -390,7 +392,7 @@ void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
     clients_.handle_write_succeeded(session);
     if (const std::uint32_t generation = session.write_window.get_generation();
         std::exchange(writer_generation_, generation) != generation) {
-      config_.set_writer_generation(get_spec().id(), generation);
+      config_.set_writer_generation(get_spec().id(), generation, record_.epoch());
     }
   }
   if (++request.finished_fragment_count == request.fragment_count &&

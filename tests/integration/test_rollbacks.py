@@ -199,7 +199,7 @@ def test_credential_that_the_store_has_forgotten_opens_nothing(cluster, work_dir
     reissued = TlsClient(cluster, "x509", "forgotten", None)
     assert can_read(reissued, "other")
     cluster.run("credential", "revoke", "revoked")
-    assert cluster.get_status()["problems"] == []
+    wait_until(lambda: cluster.get_status()["problems"] == [], "the status lists no problem")
 
 
 @pytest.mark.parametrize("is_in_saved_store", [False, True])

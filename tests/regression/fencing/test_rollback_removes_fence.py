@@ -27,7 +27,8 @@ def try_write(client, character):
 
 
 @pytest.mark.parametrize("trigger", ["config_outage", "closed_socket", "evicted_session",
-                                     "gateway_restart", "control"])
+                                     "gateway_restart", "gateway_down", "control"])
+@pytest.mark.open_bug("gateway_down")
 def test_fence_holds_after_confirm(start_cluster, trigger):
     """The old client writes "O", a disk image is saved, and the live VM fences the old client. The
     chain then crashes and resumes from the image, after `volume confirm`."""
@@ -48,7 +49,7 @@ def test_fence_holds_after_confirm(start_cluster, trigger):
     live_vm = cluster.start_vm("v", "gateway-2")
     require_condition(live_vm.read_character() == "O", "the live VM cannot read")
     reader_arguments = cluster.get_qemu_arguments("v", "gateway-2")
-    if trigger in ("config_outage", "evicted_session", "gateway_restart"):
+    if trigger in ("config_outage", "evicted_session", "gateway_restart", "gateway_down"):
         cluster.kill(*CONFIG_NODES)
     live_vm.write_block("N")
     if trigger != "closed_socket":
@@ -62,8 +63,9 @@ def test_fence_holds_after_confirm(start_cluster, trigger):
     time.sleep(4)  # The members report their sessions.
 
     cluster.kill(*chain)
-    if trigger == "gateway_restart":  # No running process knows of the live VM's write any more.
+    if trigger.startswith("gateway"):  # No running process knows of the live VM's write any more.
         cluster.kill("gateway-2")
+    if trigger == "gateway_restart":
         cluster.start("gateway-2")
     copy_store(cluster.directory / "old-store", cluster.get_store_path(head))
     cluster.start(head, *CONFIG_NODES)
@@ -71,6 +73,9 @@ def test_fence_holds_after_confirm(start_cluster, trigger):
     require_condition(wait_until(lambda: cluster.try_command("volume", "confirm", "v", head),
                                  HEAL_TIMEOUT),
                       f"volume confirm is refused:\n{cluster.explain_volume('v')}")
+    if trigger == "gateway_down":
+        require_condition(old_client.read_data(0), "the volume did not resume")
+        cluster.start("gateway-2")
     require_condition(live_vm.read_character() == "O", "the volume did not resume from the image")
 
     if trigger == "closed_socket":

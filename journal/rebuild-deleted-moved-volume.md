@@ -12,10 +12,13 @@ from the members that a stalled gateway knew, from an empty replica of an unknow
 between two commits, whose `last_volume_id` covered records that were still queued.
 
 **Fix.** A missing record proves a deletion only for a *tracked* id: one that this store has assigned, or whose volume
-this store or a server has deleted (`src/config/volume_ids.h`). A rebuild keeps the record of a volume without
-replicas while any server is missing. Otherwise it drops the record and leaves the id untracked, so a later rebuild can
+this store or a server has deleted (`src/config/volume_ids.h`). A rebuild drops the record of a volume without
+replicas and leaves the id untracked, so a later rebuild can
 still adopt the volume. The list that 0.2.0 wrote is ignored, the gateway's members are no evidence, and a commit covers no
 id whose record is queued.
+
+The first version (`eac1109`) kept such a record while any server was missing. An independent tester (a model) showed that
+deleted volumes then came back as unavailable ones.
 
 **Cost.** A gateway that missed a deletion, which the store and all servers have then forgotten, holds the volume's I/O
 instead of failing it after 10 s. The store gains one small record per leadership that creates a volume, and one per deleted

@@ -153,6 +153,40 @@ TEST_F(RebuildTest, SalvageWaitsForRetainedReplicasOnMissingServers) {
   EXPECT_THAT(salvage.error().message, HasSubstr(format_node_id(chain[1])));
 }
 
+TEST_F(RebuildTest, SalvageWaitsForMissedServersThatTheRecordDoesNotName) {
+  const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
+  stop_nodes({old_chain[0]});
+  complete_write(kFirstBlock);
+  world_.run_for(2s);
+  const MetadataBatch backup = save_store();
+  stop_nodes(move_volume(old_chain));
+  restore_store(backup);
+  cluster_->get_monitor().allow_outdated_record(1);
+  cluster_->start_node(old_chain[0]);
+  ASSERT_EQ(rebuild_store(true), "");
+
+  EXPECT_THAT(list_problems(), HasSubstr("may have moved"));
+  ASSERT_FALSE(execute_request("salvage_volume { name: 'v1' accept_loss: true force: true }"));
+  adopt_missed_volume();
+}
+
+TEST_F(RebuildTest, ForcedRebuildRestoresNoDeletedVolumeWithoutReplicas) {
+  start_with_volume({.server_count = 3});
+  const MetadataBatch backup = save_store();
+  workload_->delete_volume(get_guest().get_volume());
+  for (int round = 0; round < 26; ++round) {
+    ASSERT_TRUE(execute_request("create_volume { name: 'other' size_bytes: 4096 count: 10 }"));
+    ASSERT_TRUE(execute_request("delete_volume { name: 'other' count: 10 }"));
+  }
+  cluster_->add_servers(1, cluster_->get_options().capacity_blocks);
+  world_.run_for(3s);
+  stop_nodes({cluster_->list_nodes(Role::kStorage).back()});
+  restore_store(backup);
+
+  ASSERT_EQ(rebuild_store(true), "");
+  EXPECT_FALSE(has_volume("v1"));
+}
+
 TEST_F(RebuildTest, ServerThatWasReadmittedAfterTheBackupIsAwaited) {
   start_cluster({});
   const NodeId server = cluster_->list_nodes(Role::kStorage).back();

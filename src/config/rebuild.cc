@@ -281,7 +281,6 @@ void Rebuild::write_volumes() {
       adopt_if_newer(activation, volume);
     }
   }
-  const bool may_drop_records = !is_store_current_ && list_missing_servers().empty();
   std::set<std::string> names;
   for (auto& [id, record] : records) {
     proto::Volume& volume = *record.mutable_volume();
@@ -289,7 +288,7 @@ void Rebuild::write_volumes() {
       count_probe("config.deleted_volume_not_restored");
       mark_deleted(volume);
     }
-    if (!volume.is_deleted() && may_drop_records && is_gone(volume)) {
+    if (!volume.is_deleted() && !is_store_current_ && is_gone(volume)) {
       // As an untracked id it is adopted by a later rebuild if a replica appears.
       tracked_ids_.remove({id, id + 1});
       zone_.committer.erase(make_volume_key(id));

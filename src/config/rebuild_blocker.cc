@@ -5,7 +5,6 @@
 #include "config/problem.h"
 
 namespace catena::config {
-namespace {
 
 std::vector<NodeId> list_missed_servers(const Zone& zone) {
   std::vector<NodeId> servers;
@@ -17,8 +16,6 @@ std::vector<NodeId> list_missed_servers(const Zone& zone) {
   }
   return servers;
 }
-
-}  // namespace
 
 std::optional<Blocker> find_rebuild_blocker(const Zone& zone, const VolumeState& volume) {
   if (!volume.record.is_rebuilt() || volume.confirmed_witness != NodeId::kNone) {

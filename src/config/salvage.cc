@@ -10,6 +10,7 @@
 #include "config/admin_reports.h"
 #include "config/attachments.h"
 #include "config/chain_change.h"
+#include "config/rebuild_blocker.h"
 #include "config/rollback_policy.h"
 #include "wire/codec.h"
 #include "wire/rollback.h"
@@ -114,7 +115,8 @@ Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoc
 }
 
 // Returns the servers that may hold data of the volume and cannot be asked.
-ServerList list_unreachable_holders(Zone& zone, const proto::Volume& record) {
+ServerList list_unreachable_holders(Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
   ServerList servers;
   const auto add_servers = [&](const auto& replicas) {
     for (const auto& replica : replicas) {
@@ -126,6 +128,12 @@ ServerList list_unreachable_holders(Zone& zone, const proto::Volume& record) {
   };
   add_servers(record.members());
   add_servers(record.retained());
+  // The record of a rebuild may predate a move to the servers that it missed.
+  for (const NodeId server : list_missed_servers(zone)) {
+    if (volume.record.is_rebuilt() && std::ranges::count(servers, server) == 0) {
+      servers.push_back(server);
+    }
+  }
   return servers;
 }
 
@@ -226,14 +234,14 @@ class Salvage {
         report.add_divergent_servers(format_node_id(participant.server));
       }
     }
-    for (const NodeId server : list_unreachable_holders(zone_, volume.record.volume())) {
+    for (const NodeId server : list_unreachable_holders(zone_, volume)) {
       report.add_unreachable_servers(format_node_id(server));
     }
   }
 
   Status check_preconditions(const VolumeState& volume, const SalvagePlan& plan) {
     const proto::Volume& record = volume.record.volume();
-    if (const ServerList servers = list_unreachable_holders(zone_, record); !servers.empty()) {
+    if (const ServerList servers = list_unreachable_holders(zone_, volume); !servers.empty()) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "{} may hold more of it; start each, or declare it lost with `catena server "

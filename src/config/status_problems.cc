@@ -11,6 +11,7 @@
 #include "config/damage_report.h"
 #include "config/guest_problems.h"
 #include "config/incomplete_volumes.h"
+#include "config/rebuild_blocker.h"
 #include "config/server_problems.h"
 
 namespace catena::config {
@@ -90,7 +91,8 @@ std::optional<Problem> find_outage(Zone& zone, const VolumeState& volume) {
                   .severity = Severity::kCritical,
                   .nodes = missing.servers,
                   .volumes = {volume.id}};
-  if (blocker != zone.blockers.end() && !blocker->second.command.empty()) {
+  if (blocker != zone.blockers.end() &&
+      (!blocker->second.command.empty() || find_rebuild_blocker(zone, volume))) {
     problem.reason = blocker->second.reason;
     problem.command = blocker->second.command;
   } else if (has_copy) {

@@ -16,4 +16,7 @@ noticed was dropped for a whole interval, is tried four times.
 map cache any more. A test that waits for that eviction failed. Without an outage, the record now goes with other
 commits, or once in ten minutes.
 
+**A tester found two hold-downs that now ended early** (`test_hold_down.py`): the end of a correlated fault was not saved,
+and a restart just after a long maintenance counted as a crash loop. Both are fixed.
+
 **Tests.** `test_replacement_across_elections.py`, `ScrubContinuesAcrossElections` and `FailedScrubIsRepeated`.

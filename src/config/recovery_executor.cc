@@ -33,6 +33,9 @@ RecoveryExecutor::RecoveryExecutor(Zone& zone)
   for (const proto::ClusterRecord::Outage& outage : cluster.outages()) {
     progress.outage_durations.emplace_back(NodeId{outage.server()}, from_seconds(outage.seconds()));
   }
+  if (cluster.has_correlation_age_seconds()) {
+    progress.correlation_age = from_seconds(cluster.correlation_age_seconds());
+  }
   zone.scheduler.restore_progress(progress);
 }
 
@@ -42,6 +45,9 @@ void RecoveryExecutor::save_progress() {
   proto::ClusterRecord& cluster = zone_.committer.get_cluster();
   cluster.set_scrub_cursor(progress.scrub_cursor);
   cluster.set_scrub_credit(progress.scrub_credit);
+  if (progress.correlation_age) {
+    cluster.set_correlation_age_seconds(to_seconds(*progress.correlation_age));
+  }
   const bool has_outage = !cluster.outages().empty() || !progress.outage_durations.empty();
   cluster.clear_outages();
   for (const auto& [server, duration] : progress.outage_durations) {

@@ -16,6 +16,10 @@ class HoldDown {
   void update();
 
   [[nodiscard]] bool is_correlated() const { return is_correlated_; }
+  [[nodiscard]] std::optional<Duration> get_correlation_age() const {
+    return last_correlated_time_.transform([this](TimePoint time) { return zone_.now - time; });
+  }
+  void set_correlation_age(Duration age) { last_correlated_time_ = zone_.now - age; }
   // Returns when the replicas of an unreachable server are replaced if nothing changes.
   [[nodiscard]] TimePoint get_replacement_time(const Server& server) const;
 

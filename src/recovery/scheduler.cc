@@ -248,7 +248,8 @@ RecoveryScheduler::~RecoveryScheduler() = default;
 
 RecoveryProgress RecoveryScheduler::get_progress() const {
   const recovery::Zone& zone = implementation_->zone;
-  RecoveryProgress progress{.scrub_cursor = implementation_->scrub_cursor,
+  RecoveryProgress progress{.correlation_age = implementation_->hold_down.get_correlation_age(),
+                            .scrub_cursor = implementation_->scrub_cursor,
                             .scrub_credit = implementation_->scrub_credit};
   for (const recovery::Server& server : zone.get_servers()) {
     if (server.outage_start_time && !server.view.is_lost) {
@@ -260,6 +261,9 @@ RecoveryProgress RecoveryScheduler::get_progress() const {
 
 void RecoveryScheduler::restore_progress(const RecoveryProgress& progress) {
   recovery::Zone& zone = implementation_->zone;
+  if (progress.correlation_age) {
+    implementation_->hold_down.set_correlation_age(*progress.correlation_age);
+  }
   implementation_->scrub_cursor = progress.scrub_cursor;
   implementation_->scrub_credit = progress.scrub_credit;
   for (const auto& [node, duration] : progress.outage_durations) {

@@ -47,6 +47,7 @@ struct ServerView {
 // What a new leader continues from, so that elections postpone neither replacements nor the scrub.
 struct RecoveryProgress {
   std::vector<std::pair<NodeId, Duration>> outage_durations;
+  std::optional<Duration> correlation_age;  // Since a fault was last correlated.
   VolumeId scrub_cursor = 0;
   double scrub_credit = 0;  // In volumes.
 };

@@ -120,14 +120,17 @@ void Zone::update_server(const ServerView& view) {
   if (server.view.is_reachable != view.is_reachable) {
     server.reachability_time = now;
   }
-  if (!view.is_reachable) {
-    const bool is_repeated =
-        now - server.outage_end_time < std::min(kMinStableDuration, settings.replace_delay);
-    server.outage_start_time =
-        server.outage_start_time.value_or(is_repeated ? now - server.last_outage_duration : now);
-  } else if (!view.is_held_down && server.outage_start_time) {
+  if (!view.is_reachable && !server.outage_start_time) {
+    if (now - server.outage_end_time >= std::min(kMinStableDuration, settings.replace_delay)) {
+      server.last_outage_duration = 0s;
+    }
+    server.outage_start_time = now - server.last_outage_duration;
+  } else if (view.is_reachable && !view.is_held_down && server.outage_start_time) {
+    const Duration duration = now - *server.outage_start_time;
+    const bool may_be_crash_loop =
+        !view.is_in_maintenance && duration - server.last_outage_duration < settings.replace_delay;
     server.outage_end_time = now;
-    server.last_outage_duration = now - *server.outage_start_time;
+    server.last_outage_duration = may_be_crash_loop ? duration : 0s;
     server.outage_start_time.reset();
     server.is_overdue = false;
     server.is_overdue_for_single_copy = false;

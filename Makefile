@@ -17,7 +17,7 @@ INSTALL_PACKAGES := @scripts/install-packages.sh
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
 	'/MemTotal/ { limit = int($$2 / 1048576) + 1; print cores < limit ? cores : limit }' /proc/meminfo)
 # An integration test runs a cluster of about ten processes.
-TEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 # Most regression tests only wait.
 REGRESSION_JOBS ?= $(shell echo $$((($(JOBS) * 3 + 3) / 4)))
 RELEASE_COMMIT_0.1.0 := f22f599401d99966a1ad1531510daf027d1fe3c7

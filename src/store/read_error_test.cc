@@ -48,6 +48,15 @@ class ReadErrorTest : public testing::Test, public TestStore {
   }
 };
 
+TEST_F(ReadErrorTest, KnownIssueRepairOfALostBlockIgnoresTheAllocationLimit) {
+  constexpr Interval kRange{100'000, 100'001};
+  const IntervalSet versions{{1, 2}};
+  ASSERT_TRUE(install(kVolume, {{{kRange.begin, 1, 1, ExtentKind::kLost}}, {}, versions}, 0));
+  EXPECT_TRUE(
+      install(kVolume, {{{kRange.begin, 1, 1}}, make_test_blocks(kRange, 1), versions, true}, 0));
+  EXPECT_FALSE(is_damaged(kRange.begin));
+}
+
 TEST_F(ReadErrorTest, PageReturnsWithItsBlocksAndKeepsLaterWrites) {
   fail_page_reads();
   EXPECT_TRUE(is_damaged(60));

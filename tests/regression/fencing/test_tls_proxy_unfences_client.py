@@ -88,3 +88,15 @@ def test_tls_client_is_fenced_by_writer_that_starts_after_orderly_close(cluster)
         "volume v is still attached")
     cluster.start_vm("v", "gateway-2").write_block("N")
     assert not old_vm.try_write("X")
+
+
+@pytest.mark.open_bug
+def test_fenced_tls_client_stays_fenced_if_it_first_reads_sector_0(cluster):
+    old_vm, proxy = start_vm_behind_proxy(cluster)
+    old_vm.write_block("O")
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    require_condition(not old_vm.try_write("F"), "the old VM is not fenced")
+    proxy.close_connections()
+    time.sleep(1)
+    require_condition(old_vm.read_character(), "the old VM cannot read")
+    assert not old_vm.try_write("X")

@@ -1,0 +1,18 @@
+# What the fixes of 0.2.1 cost on the I/O path
+
+Several fixes add work to each request: a check of the store's metadata space, the order of writes across a client's
+connections, memory admission in the gateway, a watchdog for reads, and `CLOCK_BOOTTIME`. We measured them only together:
+`c71fb81` and `9cc8b9d` alternately, three runs each, on an otherwise idle 32-core virtual machine with one disk. The cluster
+was `dev up --capacity 4G` with volumes of 256 MiB, and each `catena bench` ran for 8 s. That is small and short.
+
+| | 0.2.0 | `9cc8b9d` |
+|---|---|---|
+| 4 KiB writes/s, 16 volumes, skewed | 32,200; 31,000; 30,900 | 31,300; 66,600; 60,100 |
+| 4 KiB write p50 at depth 1, µs | 397; 422; 438 | 324; 459; 422 |
+| 4 KiB reads/s | 122,500; 92,100; 96,200 | 132,000; 87,100; 134,000 |
+| 2 MiB writes, MiB/s | 253; 222; 549 | 281; 356; 406 |
+| 2 MiB reads, MiB/s | 1,993; 800; 2,023 | 2,448; 1,940; 2,185 |
+
+Identical runs differ by up to 2.5x, so this shows no cost and no gain, and excludes only a large loss. On a busy machine,
+large requests had seemed 12 to 72% slower. A client with several connections does pay; the changelog has those figures,
+from single runs on a busy machine with tmpfs.

@@ -73,7 +73,7 @@ void VolumeClient::update_record(const proto::Volume& record) {
   if (record.has_session_version()) {
     clients_.set_known_session_version(record.session_version());
   }
-  const bool was_restored = std::exchange(is_restored_, false);
+  const bool was_restored = record.epoch() >= record_.epoch() && std::exchange(is_restored_, false);
   if (!was_restored && std::pair(record.epoch(), record.revision()) <=
                            std::pair(record_.epoch(), record_.revision())) {
     return;

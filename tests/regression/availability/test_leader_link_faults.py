@@ -79,9 +79,32 @@ def test_server_crash_while_leader_cannot_reach_survivors(start_cluster, is_lead
         f"no reply within {STALL_TIMEOUT} s:\n{cluster.explain_volume('v')}")
 
 
-def test_server_crash_while_leader_loses_large_packets(start_cluster):
+# Not strict, because an election that etcd holds for another reason ends the fault.
+ETCD_LEADER_FAULT = pytest.mark.xfail(raises=AssertionError, strict=False)
+
+
+def move_config_leader(cluster, shares_host_with_etcd_leader):
+    for _ in range(20):
+        leader = list_followers(cluster)[0]
+        if is_beside_etcd_leader(cluster, leader) == shares_host_with_etcd_leader:
+            return
+        stopped_replicas = [
+            node for node in CONFIG_NODES if node.startswith("config")
+            and is_beside_etcd_leader(cluster, node) != shares_host_with_etcd_leader]
+        cluster.stop(*stopped_replicas)
+        wait_until(lambda: cluster.run_process("status").returncode == 0, 30)
+        cluster.start(*stopped_replicas)
+        require_condition(cluster.wait_for_health(), "not healthy after the election")
+    require_condition(False, "the config leader did not move")
+
+
+@pytest.mark.parametrize("shares_host_with_etcd_leader",
+                         [False, pytest.param(True, marks=ETCD_LEADER_FAULT)])
+def test_server_crash_while_leader_loses_large_packets(start_cluster,
+                                                       shares_host_with_etcd_leader):
     """The leader hears every heartbeat, but its commands for many volumes need full packets."""
     cluster = start_cluster(server_count=4)
+    move_config_leader(cluster, shares_host_with_etcd_leader)
     cluster.run_command("volume", "create", "v", "--size", "1M", "--count", 60)
     clients = [cluster.connect_client(f"v{index}") for index in range(60)]
     for client in clients:
@@ -97,8 +120,7 @@ def test_server_crash_while_leader_loses_large_packets(start_cluster):
 
 @pytest.mark.parametrize("is_leader", [
     pytest.param(False, id="control_follower"),
-    # Not strict, because an election that etcd holds for another reason ends the fault.
-    pytest.param(True, id="leader", marks=pytest.mark.xfail(raises=AssertionError, strict=False))])
+    pytest.param(True, id="leader", marks=ETCD_LEADER_FAULT)])
 def test_change_while_etcd_member_loses_large_packets(cluster, is_leader):
     drop_large_packets(cluster, next(
         node for node in CONFIG_NODES

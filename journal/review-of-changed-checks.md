@@ -52,3 +52,9 @@ These are all changes to existing tests after `b385d2f`, and the first three row
 | The mutation `leader_runs_background_changes` also keeps the members from finishing a change | Needed, since they would hide its stall. It no longer tests the delegation by itself. |
 | Removed `open_bug` markers; new cases and tests in existing files | Stricter. The real-process tests of a leader with faulty links allow 20 s and the unit test 6 s, so none checks the target of 3 s. |
 | Extracted setup functions, other addresses, new interface methods in `ObservedStore` and the NBD fuzzer, more parallel jobs | No assertion, limit or seed changed. The fuzzer never makes a transfer wait. |
+
+## A test that mixed two faults
+
+`test_server_crash_while_leader_loses_large_packets` failed once in a full run. The config leader had shared its host with
+etcd's leader, which is an open fault of its own. The test now arranges each layout. In six runs, the separate layout
+always passed and the shared one always failed.

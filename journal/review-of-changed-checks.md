@@ -1,7 +1,7 @@
 # Review of changed checks
 
 A reader who wrote none of these changes (a model) compared each check with its promise. The verdicts come from reading
-the code up to `2af45fc`; nothing was built or run.
+the code up to `cf023e5`; nothing was built or run.
 
 ## Repairs and the space reserve (`0e354a5`)
 
@@ -48,7 +48,7 @@ These are all changes to existing tests after `b385d2f`, and the first three row
 | `test_single_disk_loss_keeps_writes` pauses all servers before it kills them | As strict. The power loss is now simultaneous, as the test intends. |
 | `test_import_checks.py` resets the signal dispositions | As strict. An inherited, ignored SIGINT was a fault of the harness. |
 | `allow_outdated_record` replaces `discard_history` in two rebuild tests | Stricter. The committed history must now survive, and a record with a delete order is still checked. Random campaigns do not use it. |
-| `test_credential_that_the_store_has_forgotten_opens_nothing` restarts the servers | As strict. They would otherwise restore the revocation that the test needs forgotten. |
+| `test_credential_that_the_store_has_forgotten_opens_nothing` restarts the servers | As strict. They would otherwise restore the revocation that the test needs forgotten. Its last step now waits for an empty list of problems, which a new leader cannot give until the gateways have reported. |
 | The mutation `leader_runs_background_changes` also keeps the members from finishing a change | Needed, since they would hide its stall. It no longer tests the delegation by itself. |
 | Removed `open_bug` markers; new cases and tests in existing files | Stricter. The real-process tests of a leader with faulty links allow 20 s and the unit test 6 s, so none checks the target of 3 s. |
 | Extracted setup functions, other addresses, new interface methods in `ObservedStore` and the NBD fuzzer, more parallel jobs | No assertion, limit or seed changed. The fuzzer never makes a transfer wait. |

@@ -58,3 +58,10 @@ These are all changes to existing tests after `b385d2f`, and the first three row
 `test_server_crash_while_leader_loses_large_packets` failed once in a full run. The config leader had shared its host with
 etcd's leader, which is an open fault of its own. The test now arranges each layout. In six runs, the separate layout
 always passed and the shared one always failed.
+
+A second reader (a model) found the separate layout as strict as before, and noted three checks that should be tightened:
+the last assertion on suspended credentials in `test_rollbacks.py` now waits, `may_have_outdated_record` is never cleared in
+the rebuild tests, and the shared layout would also hide a leader that does not yield.
+
+`test_server_on_an_empty_disk_is_no_witness` failed once on a busy machine, and then passed 40 of 40 runs. By reading, it
+could see the advice from before its servers had registered, so it now waits for them. That cause is not confirmed.

@@ -174,6 +174,8 @@ def test_server_on_an_empty_disk_is_no_witness(cluster):
     cluster.kill(*chain)
     shutil.rmtree(get_data_directory(cluster, chain[0]))
     cluster.start(*chain[:2])
+    # Until both have registered, the correct advice is to start them.
+    wait_until(lambda: cluster.get_status()["servers"]["up"] == 3, "both servers have registered")
 
     with start_read(cluster) as read:
         try:

@@ -109,7 +109,10 @@ def test_server_crash_while_leader_loses_large_packets(start_cluster,
     clients = [cluster.connect_client(f"v{index}") for index in range(60)]
     for client in clients:
         client.write_data(make_block("A"), 0)
-    drop_large_packets(cluster, list_followers(cluster)[0])
+    leader = list_followers(cluster)[0]
+    require_condition(shares_host_with_etcd_leader or not is_beside_etcd_leader(cluster, leader),
+                      "an election has changed the layout")
+    drop_large_packets(cluster, leader)
     cluster.kill("storage-1")
     cookies = [client.start_write(make_block("B"), 0) for client in clients]
     deadline = time.monotonic() + STALL_TIMEOUT

@@ -40,7 +40,7 @@ def get_receive_buffer_size(host, port):
 
 
 def open_loaded_connection(host, port, min_buffer_size):
-    """Returns a connection on which bulk writes have made the kernel grow the receive buffer."""
+    """Returns a connection on which bulk writes have opened the receive window."""
     request = encode_write(0, b"W" * (32 * MIB))
     for _ in range(20):
         connection = open_export(host, port)
@@ -55,9 +55,8 @@ def open_loaded_connection(host, port, min_buffer_size):
 
 @pytest.mark.parametrize("is_loaded", [True, False], ids=["trigger", "control"])
 def test_abandoned_write_precedes_write_of_next_connection(start_cluster, is_loaded):
-    """It needs net.ipv4.tcp_rmem with a maximum of 32 MiB, the default of recent Linux kernels."""
-    max_buffer_size = int(Path("/proc/sys/net/ipv4/tcp_rmem").read_text().split()[2])
-    require_condition(max_buffer_size >= 32 * MIB, f"tcp_rmem has max={max_buffer_size}")
+    if is_loaded:  # In the test's own network namespace. Autotuning depends on the machine's load.
+        Path("/proc/sys/net/ipv4/tcp_rmem").write_text(f"4096 {32 * MIB} {32 * MIB}")
     cluster = start_cluster(capacity="256M")
     cluster.run_command("volume", "create", "v", "--size", "128M")
     host, port = cluster.get_node("gateway-1")["address"].rsplit(":", 1)

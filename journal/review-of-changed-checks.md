@@ -71,6 +71,6 @@ could see the advice from before its servers had registered, so it now waits for
 `test_abandoned_tcp_backlog.py` waited for TCP's autotuning to reach 16 MiB, which it may not on a busy machine. It now sets
 the buffer size in its network namespace.
 
-The upgrade cases of `test_map_area_overflow.py` required that the workload fails a store of 0.2.0, and once it did not. They
-now warn and continue with the same assertions. Such a run does not show that a failed store opens; an archive of one
-would make that deterministic.
+The upgrade cases of `test_map_area_overflow.py` required that the workload fails a store of 0.2.0, and once it did not. We
+first turned that into a warning. A second reader (a model) rejected it, because the cases could then pass without a failed
+store. The precondition stays, and that setup is repeated on a new cluster, up to four times. The reader accepted the TCP change.

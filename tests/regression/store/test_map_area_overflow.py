@@ -1,8 +1,8 @@
 """No writes and trims exhaust a metadata area. A store that they failed under 0.2.0 opens."""
 import os
 import random
+import shutil
 import time
-import warnings
 
 import nbd
 import pytest
@@ -50,8 +50,7 @@ def find_store_failures(cluster):
 
 def upgrade_failed_stores(cluster):
     """Restarts a cluster of the previous release with the current one, and clears its logs."""
-    if not find_store_failures(cluster):  # That depends on how the old release batches its merges.
-        warnings.warn("no store of the previous release failed, so this run upgrades intact ones")
+    require_condition(find_store_failures(cluster), "no store of the previous release failed")
     cluster.kill()
     for path in cluster.directory.rglob("storage-*.log"):
         path.write_text("")
@@ -66,7 +65,7 @@ def parametrize_cases(name, control_value, trigger_value):
 
 
 @parametrize_cases("single_trim_count", 0, 17)
-def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, binary):
+def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, binary, attempt=1):
     """With single_trim_count=17 each map page keeps 69 entries for 26 blocks unless it is joined
     or compacted. The map area has one page per 32 blocks. All cases leave the same data."""
     cluster = start_cluster(capacity="1G", binary=binary)
@@ -97,6 +96,12 @@ def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, b
     used_percent = first_stripe * KEPT_BLOCKS_PER_STRIPE * 100 // CAPACITY_BLOCKS
     print(f"is_stalled={is_stalled} used_percent={used_percent}")
 
+    if binary == CATENA_PREVIOUS_BINARY and not find_store_failures(cluster) and attempt < 4:
+        # The previous release sometimes survives the workload, which leaves nothing to test.
+        cluster.kill()
+        shutil.rmtree(cluster.directory)
+        return test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, binary,
+                                                        attempt + 1)
     if binary == CATENA_PREVIOUS_BINARY:
         upgrade_failed_stores(cluster)
         bystander, client = cluster.connect_client("bystander"), cluster.connect_client("v")

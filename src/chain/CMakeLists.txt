@@ -1,1 +1,1 @@
-catena_add_component(chain DEPENDS catena_change catena_store catena_wire)
+catena_add_component(chain DEPENDS catena_change catena_health catena_store catena_wire)

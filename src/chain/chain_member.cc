@@ -140,8 +140,11 @@ bool ChainMember::handle_tick(TimePoint now) {
       get_write_stall_duration(now) > 0ns) {
     replicator_.probe_chain();
   }
+  // On a saturated link, a request that is withdrawn before its answer would never be granted.
+  const bool awaits_credit = holds_credit && is_waiting &&
+                             replicator_.is_credit_request_pending() && !has_unreachable_member();
   // Chains that each hold part of the credit that they need would otherwise wait for each other.
-  if (idle_credit_.update(holds_credit, log_.get_commit_index(), now,
+  if (idle_credit_.update(holds_credit && !awaits_credit, log_.get_commit_index(), now,
                           context_.min_retry_interval) &&
       idle_credit_.get_stall_duration(now) >= kIdleCreditTimeout) {
     replicator_.release_credit();
@@ -166,6 +169,12 @@ bool ChainMember::has_waiting_writes() const {
   return sequencer_ && (sequencer_->has_queued_requests() ||
                         log_.get_activation().spec().attachment_sequence() >
                             log_.get_sessions().get_counters().attachment_sequence);
+}
+
+bool ChainMember::has_unreachable_member() const {
+  return std::ranges::any_of(position_.members, [this](NodeId member) {
+    return context_.host.get_peer_monitor().is_unreachable(member);
+  });
 }
 
 // Excludes the time that a commit may have spent in the CommitQueues of the later members.

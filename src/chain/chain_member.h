@@ -62,6 +62,7 @@ class ChainMember {
  private:
   [[nodiscard]] bool is_map_full() const { return log_.is_map_full(); }
   [[nodiscard]] bool has_waiting_writes() const;
+  [[nodiscard]] bool has_unreachable_member() const;
   [[nodiscard]] Duration get_write_stall_duration(TimePoint now) const;
   void start_ticks();
   void observe_sessions();

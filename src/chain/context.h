@@ -10,6 +10,7 @@
 #include "chain/contention_monitor.h"
 #include "chain/forwarding_policy.h"
 #include "chain/space_ledger.h"
+#include "health/peer_monitor.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "store/store.h"
@@ -30,6 +31,8 @@ class ReplicaHost {
   // store is durable, so a report never describes state that a crash could undo.
   virtual proto::ServerReports& get_reports() = 0;
   virtual void report_status(VolumeId volume) = 0;
+  // Watches the members of every stalled chain.
+  virtual PeerMonitor& get_peer_monitor() = 0;
 };
 
 struct ChainMetrics {

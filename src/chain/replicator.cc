@@ -146,6 +146,7 @@ void Replicator::request_credit(std::uint64_t block_count, std::uint64_t queued_
       static_cast<std::uint16_t>(std::min(kMaxCreditDemand, std::bit_ceil(2 * blocks)));
   if (demand > credit_demand_) {
     credit_demand_ = demand;
+    ++probe_number_;
     probe_chain();
   }
   await_commit(log_.get_last_index());

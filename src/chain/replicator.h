@@ -56,6 +56,10 @@ class Replicator {
   // the next write needs `block_count`.
   void request_credit(std::uint64_t block_count, std::uint64_t queued_blocks);
   [[nodiscard]] bool has_requested_credit() const { return credit_demand_ > 0; }
+  // Returns whether the later members have not yet answered the last request for more credit.
+  [[nodiscard]] bool is_credit_request_pending() const {
+    return !successor_state_ || successor_state_->probe_number < probe_number_;
+  }
   // Lets the members release all but their standing credit. Requires no uncommitted record.
   void release_credit();
   // Returns whether every member had free capacity when it last answered.

@@ -39,11 +39,11 @@ class ReplicaTable final : public ReplicaHost {
   [[nodiscard]] bool has_active_replica() const;
   [[nodiscard]] ChainContext& get_context() { return context_; }
   [[nodiscard]] BlockServer& get_block_server() { return block_server_; }
-  [[nodiscard]] PeerMonitor& get_peer_monitor() { return peer_monitor_; }
 
   void start_ticks(VolumeId volume) override;
   proto::ServerReports& get_reports() override;
   void report_status(VolumeId volume) override;
+  PeerMonitor& get_peer_monitor() override { return peer_monitor_; }
 
  private:
   Replica& get_or_add_replica(VolumeId volume);

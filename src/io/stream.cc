@@ -1,6 +1,7 @@
 #include "io/stream.h"
 
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -89,14 +90,14 @@ void Stream::resume_reading() {
 void Stream::write(const Buffer& buffer) {
   if (buffer.size() <= kMaxCopiedOutputSize) {
     write_copy(buffer.get_bytes());
-  } else if (*is_open_) {
+  } else if (*is_open_ && !drops_output_) {
     get_write_queue().append(buffer);
     schedule_flush();
   }
 }
 
 void Stream::write_copy(ByteSpan bytes) {
-  if (*is_open_ && !bytes.empty()) {
+  if (*is_open_ && !drops_output_ && !bytes.empty()) {
     get_write_queue().append_copy(bytes);
     schedule_flush();
   }
@@ -135,7 +136,7 @@ void Stream::handle_poll_events(std::uint32_t events) {
   if ((events & ~EPOLLOUT) != 0) {
     is_readable_ = true;
     has_peer_closed_ = has_peer_closed_ || (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-    if (closes_on_hangup_ && !hangup_ && (events & EPOLLHUP) != 0) {
+    if (reports_hangup_ && !hangup_ && (events & EPOLLHUP) != 0) {
       hangup_ = (events & EPOLLERR) != 0
                     ? Error{ErrorCode::kIo, "connection reset"}
                     : Error{ErrorCode::kUnavailable, "connection closed by the peer"};
@@ -172,7 +173,7 @@ void Stream::receive() {
   }
   if (is_paused_) {
     if (hangup_) {
-      close(Error(*hangup_));
+      handle_hangup(Error(*hangup_));
     }
     return;
   }
@@ -191,6 +192,36 @@ void Stream::receive() {
   } else if (is_readable_) {
     schedule_receive();
   }
+}
+
+void Stream::handle_hangup(const Error& reason) {
+  hangup_.reset();
+  if (!std::exchange(reports_hangup_, false) || is_closing_) {
+    close(reason);
+    return;
+  }
+  // A peer that has only shut down its receiving side could keep the socket filled.
+  int unread_bytes = 0;
+  ::ioctl(connection_.socket.get(), FIONREAD, &unread_bytes);
+  const std::uint64_t end = received_bytes_ + unread_bytes;
+  is_readable_ = has_peer_closed_ = true;
+  while (received_bytes_ < end && is_readable_ && !input_end_) {
+    read_socket();
+  }
+  const Buffer input = *read(connection_.input.size());
+  if (!handler_.handle_hangup(input.get_bytes())) {
+    close(reason);
+    return;
+  }
+  connection_.input.append(input);
+  input_end_ = reason;
+  drops_output_ = true;
+  connection_.output = {};
+  connection_.plaintext_output = {};
+  set_send_blocked(false);
+  has_unreported_input_ = true;
+  schedule_receive();
+  handler_.handle_output_sent();
 }
 
 // Closing a TCP socket that has unread input resets the connection, which drops unsent output.
@@ -286,7 +317,7 @@ void Stream::schedule_flush() {
 void Stream::flush() {
   const std::size_t previous_size = get_queued_bytes();
   if (const Status status = send_output(); !status) {
-    close(status.error());
+    handle_hangup(status.error());
     return;
   }
   if (is_closing_ && connection_.output.empty()) {

@@ -24,6 +24,10 @@ class StreamHandler {
   virtual void handle_input() = 0;
   // The socket accepted queued output, so Stream::get_queued_bytes has decreased.
   virtual void handle_output_sent() {}
+  // After Stream::report_hangup: the peer receives nothing any more, and `input` is all that it has
+  // sent and that was not read. Returns whether the stream stays open until that has been read.
+  // Unlike the other functions, it may not use the stream.
+  virtual bool handle_hangup(ByteSpan /*input*/) { return false; }
   // The peer closed the connection, it failed, or close_after_flush finished. The last call; it
   // follows handle_input for everything that was received, and so waits while reading is paused,
   // unless sending fails. Later writes are dropped.
@@ -69,9 +73,9 @@ class Stream {
   void pause_reading();
   void resume_reading();
   [[nodiscard]] bool is_paused() const { return is_paused_; }
-  // Makes a paused stream close, and drop its unread input, once the peer can neither send nor
+  // Calls handle_hangup if sending fails, or if the peer of a paused stream can neither send nor
   // receive. A peer that has only shut down its sending side does not count.
-  void close_on_hangup() { closes_on_hangup_ = true; }
+  void report_hangup() { reports_hangup_ = true; }
   // Lowers kReceiveSize, and with it the input that a paused stream holds.
   void limit_receive_size(std::size_t size) { receive_size_ = size; }
   // Lets TCP acknowledge input with later output, which saves packets on a sparse connection.
@@ -106,6 +110,7 @@ class Stream {
   void set_send_blocked(bool is_blocked);
   void schedule_receive();
   void receive();
+  void handle_hangup(const Error& reason);
   void discard_socket_input();
   // Each returns whether it added input.
   bool read_socket();
@@ -129,8 +134,9 @@ class Stream {
   std::size_t awaited_length_ = 0;  // The length of the last read, if it returned nullopt.
   Buffer large_buffer_;             // Receives a large awaited range in place.
   std::optional<Error> input_end_;  // Why no more input will arrive.
-  std::optional<Error> hangup_;     // Only if closes_on_hangup_.
-  bool closes_on_hangup_ = false;
+  std::optional<Error> hangup_;     // Only if reports_hangup_.
+  bool reports_hangup_ = false;
+  bool drops_output_ = false;  // After a hangup.
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
   bool has_unreported_input_ = false;

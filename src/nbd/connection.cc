@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/probe.h"
 #include "io/socket.h"
@@ -38,6 +39,10 @@ bool is_modifying(Command command) {
 
 bool has_payload(Command command) {
   return command == Command::kRead || command == Command::kWrite;
+}
+
+std::size_t get_write_length(const Request& request) {
+  return request.command.get() == Command::kWrite ? request.length.get() : 0;
 }
 
 Interval get_range(const Request& request) {
@@ -110,8 +115,7 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       predecessor_timer_(loop),
       reply_timer_(loop),
       memory_account_(memory_budget, volume_.id(), volume_.tenant(), *this) {
-  // The held writes of a killed client must not run long after its successor has started.
-  stream_.close_on_hangup();
+  stream_.report_hangup();
   stream_.pause_reading();
 }
 
@@ -160,7 +164,8 @@ void Connection::probe_liveness(const Connection& successor) {
 
 void Connection::check_liveness() {
   const LivenessProbe::State state = liveness_probe_->get_state(loop_.get_time());
-  if (phase_ != Phase::kServing || state == LivenessProbe::State::kAlive) {
+  if (phase_ != Phase::kServing || has_unread_disconnect_ ||
+      state == LivenessProbe::State::kAlive) {
     liveness_probe_.reset();
     handler_.start_waiting_connections(volume_.id());
   } else if (state == LivenessProbe::State::kLost) {
@@ -290,6 +295,27 @@ void Connection::resume_if_possible() {
   }
 }
 
+// The requests before NBD_CMD_DISC must run. The held writes of a killed client must not run long
+// after its successor has started.
+bool Connection::handle_hangup(ByteSpan input) {
+  std::optional<Request> request = pending_request_;
+  std::size_t consumed_bytes = discarded_byte_count_;  // Of the payload of `request`.
+  while (phase_ == Phase::kServing && !has_unread_disconnect_) {
+    if (!request && input.size() >= sizeof(Request)) {
+      std::memcpy(static_cast<void*>(&request.emplace()), input.data(), sizeof(Request));
+      input = input.subspan(sizeof(Request));
+    }
+    if (!request || request->magic.get() != kRequestMagic) {
+      break;
+    }
+    has_unread_disconnect_ = request->command.get() == Command::kDisconnect;
+    const std::size_t length = get_write_length(*request) - std::exchange(consumed_bytes, 0);
+    input = input.subspan(std::min(length, input.size()));
+    request.reset();
+  }
+  return has_unread_disconnect_;
+}
+
 void Connection::handle_close(const Error& reason) {
   // The network can reset a connection, but not a local one, and it cannot close one in order.
   if (phase_ == Phase::kServing && attachment_ != nullptr &&
@@ -320,7 +346,7 @@ bool Connection::read_request() {
   if ((is_modifying(command) && !check_predecessors()) || !reserve_memory()) {
     return true;
   }
-  const std::size_t payload_length = command == Command::kWrite ? request.length.get() : 0;
+  const std::size_t payload_length = get_write_length(request);
   std::optional<Buffer> payload = read_write_payload(payload_length);
   if (!payload) {
     return false;

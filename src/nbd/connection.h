@@ -59,6 +59,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
  private:
   void handle_input() override;
   void handle_output_sent() override;
+  bool handle_hangup(ByteSpan input) override;
   void handle_close(const Error& reason) override;
   void handle_memory_granted() override;
   bool prepare_queued_request() override;
@@ -116,6 +117,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool has_started_ = false;
   bool is_paused_ = true;
   bool is_stream_closed_ = false;
+  bool has_unread_disconnect_ = false;  // The client has closed its socket after NBD_CMD_DISC.
   bool has_logged_failure_ = false;
 
   TimePoint resume_time_ = TimePoint::min();  // When reading last resumed after backpressure.

@@ -2,6 +2,8 @@
 import json
 import subprocess
 
+import nbd
+
 from harness import parse_qemu_arguments, require_condition
 from packet_filter import add_filter_rules, set_filter_rules
 
@@ -40,6 +42,20 @@ def create_tls_volume(cluster):
         options[identity] = ("--tls-dir", key_path.parent, "--psk-identity", identity)
     cluster.run_command("volume", "create", "v", "--size", "16M", "--tenant", "acme")
     return options
+
+
+def connect_tls_client(cluster, options, negotiates_like_qemu=False):
+    """Returns a libnbd handle. Its cookies count from 1, as those of newer QEMU versions do."""
+    blockdev = parse_qemu_arguments(cluster.get_qemu_arguments("v", "gateway-1", *options))[1]
+    handle = nbd.NBD()
+    handle.set_export_name(blockdev["export"])
+    handle.set_tls(nbd.TLS_REQUIRE)
+    handle.set_tls_psk_file(str(options[1] / "keys.psk"))
+    handle.set_tls_username(options[3])
+    if negotiates_like_qemu:
+        handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+    handle.connect_tcp(blockdev["server"]["host"], blockdev["server"]["port"])
+    return handle
 
 
 def reset_client_side(cluster, machine, options):

@@ -1,12 +1,7 @@
 """Sessions rank by when their clients connected, also after a restart or a failover."""
-import os
-import struct
 import time
 
-import nbd
-import pytest
-
-from harness import CONFIG_NODES, require_condition, wait_until
+from harness import CONFIG_NODES, require_condition
 from packet_filter import end_partition, list_hosts, start_partition
 
 
@@ -58,17 +53,3 @@ def test_vm_whose_connection_waited_for_killed_client_stays_older(cluster):
     time.sleep(2)
     end_partition()
     assert (old_vm.try_write("X"), live_vm.read_character()) == (False, "B")
-
-
-@pytest.mark.open_bug
-def test_requests_before_disconnect_run_after_socket_is_closed(cluster):
-    cluster.run_command("volume", "create", "v", "--size", "16M")
-    client = cluster.connect_client("v")
-    block_count = 3000  # More requests than the gateway reads before its first reply fails.
-    client.write_data(b"A" * block_count * 4096, 0)
-    requests = [(4, index, index * 4096, 4096) for index in range(block_count)] + [(2, 0, 0, 0)]
-    os.write(client.handle.aio_get_fd(),
-             b"".join(struct.pack(">IHHQQI", 0x25609513, 0, *request) for request in requests))
-    client.handle = nbd.NBD()  # Closes the socket.
-    reader = cluster.connect_client("v", "gateway-2")
-    assert wait_until(lambda: b"A" not in reader.read_data(0, block_count), 10)

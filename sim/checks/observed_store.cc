@@ -57,11 +57,8 @@ void ObservedStore::discard_uncommitted(VolumeId volume, LogIndex first_index) {
 void ObservedStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                             Completion<void> completion) {
   const SpaceUsage usage = get_space_usage();
-  // The repair of the one block that a guest waits for is not background work.
-  const bool is_for_guest = batch.is_repair && max_allocated_blocks == 1;
-  require(max_allocated_blocks == 0 || is_for_guest ||
-              (usage.used_blocks + max_allocated_blocks) * 100 <=
-                  usage.capacity_blocks * (100 - kSpaceReservePercent),
+  require(max_allocated_blocks == 0 || (usage.used_blocks + max_allocated_blocks) * 100 <=
+                                           usage.capacity_blocks * (100 - kSpaceReservePercent),
           "I6: {} lets a copy allocate {} blocks with used_blocks={} capacity_blocks={}", server_,
           max_allocated_blocks, usage.used_blocks, usage.capacity_blocks);
   for (const Extent& extent : batch.extents) {

@@ -46,6 +46,9 @@ class ObservedStore final : public Store {
   [[nodiscard]] bool has_map_space(VolumeId volume) const override {
     return store_->has_map_space(volume);
   }
+  void set_damaged_block_count(VolumeId volume, std::uint64_t block_count) override {
+    store_->set_damaged_block_count(volume, block_count);
+  }
   void mark_complete(VolumeId volume) override { store_->mark_complete(volume); }
   void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override {
     store_->read(volume, range, std::move(completion));

@@ -110,6 +110,25 @@ TEST_F(DamageReportTest, RepairForAGuestStillBypassesTheRecoveryBudget) {
   EXPECT_TRUE(load_map(chain.back()).list_lost_extents().empty());
 }
 
+TEST_F(DamageReportTest, BlocksThatFreedNoSpaceAreReadButNotRepairedInsideTheReserve) {
+  const std::vector<NodeId> chain =
+      start_with_volume({.server_count = 3, .rack_count = 3, .capacity_blocks = kVolumeBlocks});
+  world_.run_for(1s);
+  for (const NodeId server : {chain.front(), chain.back()}) {
+    install_extent(server, {2, 3, load_map(server).get_version(2) + 1, ExtentKind::kLost});
+  }
+  workload_->read_volumes();
+  world_.run_for(30s);
+  EXPECT_EQ(cluster_->get_node(chain.back()).store->get_space_usage().used_blocks,
+            kVolumeBlocks - 3);
+  complete_write({2 * kSectorsPerBlock, (2 * kSectorsPerBlock) + 1});
+  workload_->read_volumes();
+
+  get_guest().zero({100 * kSectorsPerBlock, kVolumeBlocks * kSectorsPerBlock});
+  scrub_until_repaired(*cluster_, chain.front());
+  check_healing();
+}
+
 class DeleteOrderTest : public DamageReportTest {
  protected:
   // Leaves a delete order for the only replica that has the first block.

@@ -1,5 +1,6 @@
 #include "chain/block_repairer.h"
 
+#include "base/copy_bytes.h"
 #include "base/probe.h"
 #include "chain/damage.h"
 #include "chain/range_map.h"
@@ -46,6 +47,10 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
 }
 
 void BlockRepairer::read_repairing(Interval range, Store::Completion<ReadResult> completion) {
+  if (range.begin == range.end) {
+    completion(ReadResult());
+    return;
+  }
   auto handle_read = [this, range,
                       completion = std::move(completion)](Result<ReadResult> result) mutable {
     if (!result) {
@@ -53,17 +58,44 @@ void BlockRepairer::read_repairing(Interval range, Store::Completion<ReadResult>
     } else if (result->damaged_blocks.empty()) {
       completion(std::move(result));
     } else {
-      repair(result->damaged_blocks.front(),
-             [this, range, completion = std::move(completion)](const Status& status) mutable {
-               if (status) {
-                 read_repairing(range, std::move(completion));
-               } else {
-                 completion(std::unexpected(status.error()));
-               }
-             });
+      const std::uint64_t block = result->damaged_blocks.front();
+      repair(block, [this, range, block,
+                     completion = std::move(completion)](const Result<BlockData>& content) mutable {
+        if (!content) {
+          completion(std::unexpected(content.error()));
+        } else if (content->data.empty()) {
+          read_repairing(range, std::move(completion));
+        } else {
+          read_around_block(range, block, *content, std::move(completion));
+        }
+      });
     }
   };
   context_.store.read(log_.get_volume(), range, lifetime_.guard(std::move(handle_read)));
+}
+
+void BlockRepairer::read_around_block(Interval range, std::uint64_t block, const BlockData& content,
+                                      Store::Completion<ReadResult> completion) {
+  Buffer data = Buffer::allocate((range.end - range.begin) * kBlockSize);
+  std::ranges::fill(data.get_bytes(), std::byte{0});
+  const std::size_t offset = (block - range.begin) * kBlockSize;
+  copy_bytes(content.data.get_bytes(), data.data() + offset);
+  read_repairing({range.begin, block}, [=, this, completion = std::move(completion)](
+                                           Result<ReadResult> prefix) mutable {
+    if (!prefix) {
+      completion(std::move(prefix));
+      return;
+    }
+    std::ranges::copy(prefix->blocks.data.get_bytes(), data.data());
+    read_repairing({block + 1, range.end}, [data, offset, completion = std::move(completion)](
+                                               Result<ReadResult> result) mutable {
+      if (result) {
+        std::ranges::copy(result->blocks.data.get_bytes(), data.data() + offset + kBlockSize);
+        result->blocks = BlockData::compute_checksums(std::move(data));
+      }
+      completion(std::move(result));
+    });
+  });
 }
 
 void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
@@ -98,19 +130,28 @@ void BlockRepairer::install(std::uint64_t block, FetchedBlocks fetched) {
   IntervalSet later_versions{
       {peer_map.get_version(block) + 1, repair.lost_version.value_or(0) + 1}};
   later_versions.remove_all(fetched.covered_versions);
-  repair.may_have_unreachable_copy |=
-      (later_versions.empty() && peer_map.list_lost_extents().empty()) ||
-      fetched.commit_index < repair.lost_version.value_or(0) ||
-      log_.find_last_overlap({block, block + 1}) != nullptr;
+  const bool is_supplied = later_versions.empty() && peer_map.list_lost_extents().empty();
+  repair.may_have_unreachable_copy |= is_supplied ||
+                                      fetched.commit_index < repair.lost_version.value_or(0) ||
+                                      log_.find_last_overlap({block, block + 1}) != nullptr;
   BlockBatch batch = make_repair_batch(block, fetched, log_.get_commit_index());
   if (batch.extents.empty() || context_.ledger.get_available_blocks(SpaceLimit::kPhysical) == 0) {
     verify(block);
     return;
   }
-  // A block that has lost its location gets space like the write of a guest.
-  const bool has_space = context_.ledger.get_available_blocks(SpaceLimit::kAllocation) != 0;
-  context_.store.install(log_.get_volume(), std::move(batch), has_space ? 1 : 0,
-                         lifetime_.guard([this, block](const Status&) { verify(block); }));
+  auto handle_status = [this, block, is_supplied, content = batch.blocks](const Status& status) {
+    // The store checks the allocation only for data that would replace what it has.
+    if (is_supplied && !status && status.error().code == ErrorCode::kNoSpace) {
+      count_probe("chain.block_served_without_repair");
+      record_damage(context_, log_, {{block, block + 1}});
+      complete(block, content);
+    } else {
+      verify(block);
+    }
+  };
+  context_.store.install(log_.get_volume(), std::move(batch),
+                         context_.ledger.get_available_blocks(SpaceLimit::kRecovery),
+                         lifetime_.guard(std::move(handle_status)));
 }
 
 void BlockRepairer::verify(std::uint64_t block) {
@@ -119,7 +160,7 @@ void BlockRepairer::verify(std::uint64_t block) {
       count_probe("chain.block_repaired");
       ++context_.metrics.repaired_block_count;
       log_.remove_damaged_blocks({{block, block + 1}});
-      complete(block, {});
+      complete(block, BlockData());
       return;
     }
     Repair& repair = repairs_.at(block);
@@ -135,10 +176,10 @@ void BlockRepairer::verify(std::uint64_t block) {
                  true);
 }
 
-void BlockRepairer::complete(std::uint64_t block, const Status& status) {
+void BlockRepairer::complete(std::uint64_t block, const Result<BlockData>& result) {
   auto repair = repairs_.extract(block);
   for (Completion& completion : repair.mapped().completions) {
-    completion(status);
+    completion(result);
   }
 }
 

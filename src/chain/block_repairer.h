@@ -16,9 +16,10 @@ namespace catena {
 // retained replica.
 class BlockRepairer {
  public:
-  // The error is kCorruption if no good copy exists, and kUnavailable if one may exist on a server
-  // that cannot be asked now.
-  using Completion = std::move_only_function<void(Status)>;
+  // The value is the block if the store has no space for it, and otherwise empty. The error is
+  // kCorruption if no good copy exists, and kUnavailable if one may exist on a server that cannot
+  // be asked now.
+  using Completion = std::move_only_function<void(const Result<BlockData>&)>;
 
   BlockRepairer(ChainContext& context, ReplicaLog& log) : context_(context), log_(log) {}
 
@@ -33,11 +34,14 @@ class BlockRepairer {
     std::vector<Completion> completions;
   };
 
+  // Completes a read of `range` in which `content` stands for `block`.
+  void read_around_block(Interval range, std::uint64_t block, const BlockData& content,
+                         Store::Completion<ReadResult> completion);
   void repair(std::uint64_t block, Completion completion);
   void fetch_from_next_peer(std::uint64_t block);
   void install(std::uint64_t block, FetchedBlocks fetched);
   void verify(std::uint64_t block);
-  void complete(std::uint64_t block, const Status& status);
+  void complete(std::uint64_t block, const Result<BlockData>& result);
 
   ChainContext& context_;
   ReplicaLog& log_;

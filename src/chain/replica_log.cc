@@ -46,6 +46,7 @@ std::optional<ReplicaLog> ReplicaLog::load(Store& store, RecoveredReplica recove
     return std::nullopt;
   }
   ReplicaLog log(store, recovered.volume, std::move(metadata));
+  store.set_damaged_block_count(log.volume_, log.damaged_blocks_.count_values());
   log.commit_index_ = recovered.commit_index;
   log.sessions_ = std::move(*sessions);
   // A crash inside skip_to can leave a gap that the commit index never reached.
@@ -239,6 +240,7 @@ void ReplicaLog::store_metadata() {
   join_closest_intervals(damaged_blocks_, kMaxDamagedIntervalCount);
   *metadata_.mutable_damaged_blocks() = encode_intervals(damaged_blocks_);
   store_->set_metadata(volume_, metadata_.SerializeAsString());
+  store_->set_damaged_block_count(volume_, damaged_blocks_.count_values());
   if (is_full()) {
     store_->mark_complete(volume_);
   }

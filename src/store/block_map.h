@@ -12,6 +12,7 @@
 
 #include "io/event_loop.h"
 #include "store/map_entry.h"
+#include "store/repair_space.h"
 
 namespace catena {
 
@@ -103,6 +104,7 @@ struct BlockMap {
   std::uint64_t written_end = 0;  // No page holds a write or trim from this block on.
   bool is_complete = false;       // See Store::mark_complete.
   bool is_removed = false;
+  RepairSpace repair_space;  // Changed through MapUpdater::update_repair_space.
 
   // State of the MapUpdater.
   bool is_queued = false;

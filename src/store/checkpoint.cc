@@ -100,6 +100,8 @@ class CheckpointReader {
       return false;
     }
     found->second->written_end = *block;
+    state_.maps.update_repair_space(*found->second, &RepairSpace::add_dropped_blocks,
+                                    entry.payload.take_value<std::uint64_t>().value_or(0));
     return true;
   }
 
@@ -309,8 +311,10 @@ void CheckpointWriter::encode_pages(const BlockMap& map) {
     encoder_.add_entry(EntryType::kPages, map_index_, std::as_bytes(std::span(records)));
   }
   if (page == pages.end() && !pages.empty()) {
+    const std::uint64_t dropped_blocks = map.repair_space.count_dropped_blocks();
     // Version 0.2.0 skips this type of entry.
-    encoder_.add_entry(EntryType::kPadding, map_index_ + 1, get_object_bytes(map.written_end));
+    encoder_.add_entry(EntryType::kPadding, map_index_ + 1, get_object_bytes(map.written_end),
+                       dropped_blocks == 0 ? ByteSpan() : get_object_bytes(dropped_blocks));
   }
   page_key_ = page == pages.end() ? 0 : page->first;
   map_index_ += page == pages.end() ? 1 : 0;

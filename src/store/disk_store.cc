@@ -191,9 +191,14 @@ SpaceUsage DiskStore::get_space_usage() const {
   const std::uint64_t page_count = std::max(
       state_->maps.count_overflow_pages(),
       subtract_saturating(state_->cache.get_borrowed_blocks().size(), geometry.spare_blocks));
+  const std::uint64_t used_blocks = state_->maps.get_used_blocks() + page_count;
+  // The withheld blocks stay available for overwrites.
+  const std::uint64_t reserved_blocks =
+      std::min(state_->maps.get_reserved_blocks(),
+               subtract_saturating(geometry.capacity_blocks, used_blocks));
   return {.capacity_blocks = geometry.capacity_blocks,
           .withheld_blocks = geometry.withheld_blocks,
-          .used_blocks = state_->maps.get_used_blocks() + page_count,
+          .used_blocks = used_blocks + reserved_blocks,
           .uncommitted_blocks = state_->replicas.get_uncommitted_blocks() + waiting_blocks_,
           .max_replica_count = geometry.max_replica_count,
           .record_bytes = state_->replicas.get_record_bytes() + waiting_record_bytes_,
@@ -303,6 +308,13 @@ void DiskStore::mark_complete(VolumeId volume) {
       state_->maps.mark_complete(*replica->map);
     }
   });
+}
+
+void DiskStore::set_damaged_block_count(VolumeId volume, std::uint64_t block_count) {
+  if (const StoredReplica* replica = state_->replicas.find(volume)) {
+    state_->maps.update_repair_space(*replica->map, &RepairSpace::set_damaged_block_count,
+                                     block_count);
+  }
 }
 
 void DiskStore::scrub_metadata(VolumeId volume) {
@@ -504,9 +516,9 @@ void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
 void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
   InstallPlan plan = plan_install(*task->map, task->batch);
   const StoreGeometry& geometry = state_->superblock.geometry;
-  if (task->batch.is_repair &&
-      get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
-    plan.allocated_blocks -= plan.restored_blocks;
+  if (get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
+    plan.allocated_blocks -=
+        std::min(plan.restored_blocks, task->map->repair_space.count_replaceable_blocks());
   }
   const std::optional<Error>& failure = state_->io.get_failure();
   if (Status status = failure ? std::unexpected(*failure) : check_map_exists(*task->map); !status) {
@@ -547,6 +559,7 @@ bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
   const std::size_t max_entry_count = journal_.get_group_size_limit() / sizeof(MapEntry);
   const bool is_complete = entries.size() + plan.data_entries.size() <= max_entry_count;
   if (is_complete) {
+    state_->maps.update_repair_space(*task.map, &RepairSpace::record_repair, plan.restored_blocks);
     for (const MapEntry& entry : plan.data_entries) {
       DataReference data = entry.get_data_reference();
       data.location =

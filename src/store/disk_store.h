@@ -47,6 +47,7 @@ class DiskStore final : public Store {
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
   void mark_complete(VolumeId volume) override;
+  void set_damaged_block_count(VolumeId volume, std::uint64_t block_count) override;
   void scrub_metadata(VolumeId volume) override;
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;

@@ -68,6 +68,7 @@ std::shared_ptr<BlockMap> MapUpdater::create_map(VolumeId volume) {
 
 void MapUpdater::remove_map(BlockMap& map) {
   map.is_removed = true;
+  update_repair_space(map, &RepairSpace::set_damaged_block_count, 0);
   replace_in_overlay(map, MapEntry::for_range({0, kMaxVolumeBlockCount}, 0, EntryKind::kHole));
 }
 
@@ -111,6 +112,15 @@ void MapUpdater::request_merge(BlockMap& map, Interval range) {
 void MapUpdater::mark_complete(BlockMap& map) {
   map.is_complete = true;
   find_sparse_pages(map);
+}
+
+void MapUpdater::update_repair_space(BlockMap& map, void (RepairSpace::*update)(std::uint64_t),
+                                     std::uint64_t block_count) {
+  const std::uint64_t previous_blocks = map.repair_space.count_reserved_blocks();
+  (map.repair_space.*update)(block_count);
+  const std::uint64_t reserved_blocks = map.repair_space.count_reserved_blocks();
+  reserved_blocks_ += reserved_blocks - previous_blocks;
+  has_background_release_ |= reserved_blocks < previous_blocks;
 }
 
 void MapUpdater::make_progress() {
@@ -520,6 +530,7 @@ void MapUpdater::restore_page(BlockMap& map, Interval range) {
   const auto page = map.find_page(range.begin);
   page->second.is_damaged = false;
   page->second.is_unreadable = false;
+  update_repair_space(map, &RepairSpace::restore_page, page->second.data_count);
   map.erase_lowered_entries(range);
   request_merge(map, range);
   check_density(map, page);
@@ -545,6 +556,7 @@ void MapUpdater::remove_empty_page(BlockMap& map) {
 void MapUpdater::drop_page(BlockMap& map, Page page) {
   count_probe("store.page_dropped");
   map.used_blocks -= page->second.data_count;
+  update_repair_space(map, &RepairSpace::drop_page, page->second.data_count);
   map.erase_lowered_entries(map.get_page_range(page));
   cache_.create_page(map, page);
   mapped_.request_sweep();
@@ -553,6 +565,9 @@ void MapUpdater::drop_page(BlockMap& map, Page page) {
 }
 
 void MapUpdater::handle_page_load(BlockMap& map, Page page) {
+  if (page->second.is_damaged) {
+    update_repair_space(map, &RepairSpace::add_damaged_page, page->second.data_count);
+  }
   if (page->second.is_loaded() && std::next(page) == map.pages.end()) {
     const std::vector<MapEntry>& entries = page->second.cached->entries;
     map.written_end =

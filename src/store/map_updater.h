@@ -33,6 +33,10 @@ class MapUpdater {
   void put(BlockMap& map, const MapEntry& entry);
 
   void mark_complete(BlockMap& map);
+  void update_repair_space(BlockMap& map, void (RepairSpace::*update)(std::uint64_t),
+                           std::uint64_t block_count);
+  // Returns the sum of RepairSpace::count_reserved_blocks over all maps.
+  [[nodiscard]] std::uint64_t get_reserved_blocks() const { return reserved_blocks_; }
 
   // While frozen, no page and no mapped reference changes. The initial state is frozen.
   void set_frozen(bool is_frozen) { is_frozen_ = is_frozen; }
@@ -103,6 +107,7 @@ class MapUpdater {
   std::size_t max_page_entries_;
   StoreGeometry geometry_;
   std::uint64_t excess_page_count_ = 0;  // Of all maps.
+  std::uint64_t reserved_blocks_ = 0;
   MergePolicy policy_;
   MappedBlocks mapped_;
   MapRegistry maps_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "store/map_entry.h"
 #include "store/testing/test_store.h"
 
 namespace catena {
@@ -48,13 +49,69 @@ class ReadErrorTest : public testing::Test, public TestStore {
   }
 };
 
-TEST_F(ReadErrorTest, KnownIssueRepairOfALostBlockIgnoresTheAllocationLimit) {
-  constexpr Interval kRange{100'000, 100'001};
-  const IntervalSet versions{{1, 2}};
-  ASSERT_TRUE(install(kVolume, {{{kRange.begin, 1, 1, ExtentKind::kLost}}, {}, versions}, 0));
-  EXPECT_TRUE(
-      install(kVolume, {{{kRange.begin, 1, 1}}, make_test_blocks(kRange, 1), versions, true}, 0));
-  EXPECT_FALSE(is_damaged(kRange.begin));
+class RepairSpaceTest : public ReadErrorTest {
+ protected:
+  // Repairs `range` without leave to allocate a block.
+  Status repair_without_space(Interval range) {
+    for (std::uint64_t block = range.begin; block < range.end; ++block) {
+      CATENA_RETURN_IF_ERROR(install(
+          kVolume, {{{block, 1, 1}}, make_test_blocks({block, block + 1}, 1), kAllVersions, true},
+          0));
+    }
+    return {};
+  }
+  void add_lost_block(std::uint64_t block) {
+    ASSERT_TRUE(install(kVolume, {{{block, 1, 1, ExtentKind::kLost}}}, 0));
+    wait_until_idle();
+  }
+  void drop_first_page() {
+    const Interval offsets{geometry.get_page_offset(), geometry.get_data_offset()};
+    damage_blocks(offsets);
+    ASSERT_TRUE(is_damaged(0));
+    damage_blocks(offsets);  // Restores the other pages.
+    store->set_damaged_block_count(kVolume, kMaxPageEntries);
+    wait_until_idle();
+  }
+  std::uint64_t get_used_blocks() {
+    wait_until_idle();
+    return store->get_space_usage().used_blocks;
+  }
+};
+
+TEST_F(RepairSpaceTest, BlockThatWasCopiedAsLostNeedsFreeSpace) {
+  add_lost_block(100'000);
+  EXPECT_THAT(repair_without_space({100'000, 100'001}), FailsWith(ErrorCode::kNoSpace, "needs 1"));
+  EXPECT_TRUE(install_data({100'000, 100'001}, 1, kAllVersions));
+}
+
+TEST_F(RepairSpaceTest, DroppedPageKeepsItsSpaceForTheRepairAcrossARestart) {
+  add_lost_block(100'000);
+  drop_first_page();
+  EXPECT_EQ(get_used_blocks(), 1000);
+  EXPECT_TRUE(repair_without_space({0, 100}));
+  force_checkpoint();
+  ASSERT_TRUE(restart());
+  store->set_damaged_block_count(kVolume, kMaxPageEntries);
+  EXPECT_EQ(get_used_blocks(), 1000);
+  EXPECT_TRUE(repair_without_space({100, kMaxPageEntries}));
+  EXPECT_FALSE(repair_without_space({100'000, 100'001}));
+  expect_clean(1000, 1);
+}
+
+TEST_F(RepairSpaceTest, SpaceIsReleasedWithTheDamageOrTheReplica) {
+  drop_first_page();
+  zero({4, kMaxPageEntries});
+  store->set_damaged_block_count(kVolume, 4);
+  EXPECT_EQ(get_used_blocks(), 800);
+  store->remove_replica(kVolume);
+  expect_clean(0);
+}
+
+TEST_F(RepairSpaceTest, UnreadablePagesAreReplacedWithoutFreeSpace) {
+  fail_page_reads();
+  EXPECT_TRUE(repair_without_space({0, 1000}));
+  end_read_errors();
+  expect_clean(1000);
 }
 
 TEST_F(ReadErrorTest, PageReturnsWithItsBlocksAndKeepsLaterWrites) {

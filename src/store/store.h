@@ -121,6 +121,7 @@ struct SpaceUsage {
   std::uint64_t withheld_blocks = 0;
   // Blocks that committed data occupies. Exact when the store is idle; under load it may still
   // include overwritten blocks: recent ones, and up to 1/64 of all while at most 90% are used.
+  // Up to the capacity, it includes the blocks of damaged map pages until they are repaired.
   std::uint64_t used_blocks = 0;
   std::uint64_t uncommitted_blocks = 0;  // Blocks of uncommitted records and unfinished installs.
   std::uint64_t max_replica_count = 0;
@@ -207,13 +208,16 @@ class Store {
   // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
   // of its blocks would replace no data. Unless it is a repair, it fails with kIo while an
   // unreadable page hides whether an extent is newer.
-  // A repair of lost blocks allocates nothing in this sense, up to half of the withheld blocks.
+  // Lost blocks count as data up to the number that the replica's damaged map pages held.
   virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                        Completion<void> completion) = 0;
   // Declares that the replica holds every write through its commit index, which allows the store to
   // merge neighbouring tombstones and so bounds the size of the block map. It holds until a commit
   // skips an index.
   virtual void mark_complete(VolumeId volume) = 0;
+  // Declares that at most `block_count` blocks of the replica need a repair, which bounds the space
+  // that is kept for it. Not durable; it is 0 after the store is opened.
+  virtual void set_damaged_block_count(VolumeId volume, std::uint64_t block_count) = 0;
   // Call at each scrub of a replica. It verifies or rewrites, in the background, what a restart
   // needs for the replica and a scan does not read from the disk.
   virtual void scrub_metadata(VolumeId volume) = 0;

@@ -2,18 +2,35 @@
 
 **Found by** code review. The documents listed it as an assumption.
 
-**How it showed.** A tail and a gateway are stopped together with their `CLOCK_MONOTONIC`, as in a suspension. The chain drops
-the tail, and a guest writes. The two resume before their network does, and a reader gets the old block.
+**How it showed.** A tail and a gateway are stopped together with their clocks, as in a suspension or when a hypervisor pauses
+their host. The chain drops the tail, and a guest writes. The two resume before their network does, and a reader gets the old block.
 
-**Cause.** Leases were measured on `CLOCK_MONOTONIC`, which does not count a suspension.
+**Cause.** A read relied on time alone for the proof that its epoch was still active.
 
-**Fix.** `TimePoint` is on `CLOCK_BOOTTIME`. A second clock for read leases alone would have left out grants and the leader's
-leases. As a type, it also lets the compiler find each comparison with `steady_clock`. A suspension now looks like a paused
-process, which the simulator has always covered. Both clocks are read without a system call.
+**First fix.** Leases were measured on `CLOCK_MONOTONIC`, which does not count a suspension. `TimePoint` is now on
+`CLOCK_BOOTTIME`. A second clock for read leases alone would have left out grants and the leader's leases. That did nothing
+for a hypervisor, which can stop all clocks of its guest, nor for a drift of over 5%.
 
-**Open.** A hypervisor can stop all clocks of its guest, and a clock can drift by over 5%. No lease is safe then: the reader
-cannot observe that time has passed, and the others cannot wait for it. The only remedy is to ask every other member for each read,
-which adds a round trip to every read and replaces the lease protocol. That was not built.
+**Options for the rest.**
 
-**Test.** `test_suspended_host.py`, which sets the clocks back through a preloaded library. No real host was suspended. Its case
-`hypervisor_pause` is an expected failure.
+- The gateway checks the lease on its own clock too. That fails when both run on the paused host, which is the test's case.
+- Detect the pause. A read that arrives after a pause looks exactly like one without it, so only a message can tell.
+- Ask the other members during each read. We had left this out, believing that it replaces the lease protocol. It does not.
+
+**Fix.** A read is answered only under leases that were requested after it arrived. A member grants none once it is sealed, and
+any single member can be the witness of the next epoch, so all must grant. The epoch was then active at an instant of the read,
+whatever the clocks did. The request's time, which the grant has always echoed, now strictly increases and identifies the round,
+so the messages are unchanged and a member of 0.2.0 can grant. One round for each gateway and volume is in flight, beside the
+disk read, and the reads that arrive meanwhile share the next.
+
+The expiry stays. It keeps a removed server from answering a slow read that began before its removal, and a reader of 0.2.0
+depends on the wait for it.
+
+Any answered read used to count as progress of the wait for leases. With a round for each read, a busy gateway could have hidden
+another's lost request for ever, so progress is now that of the oldest read.
+
+**Cost.** Four small messages for each round. A read waits for the slowest member, and for a failed one until it is dropped, as
+a write does. [cost-of-the-fixes.md](cost-of-the-fixes.md) has the figures.
+
+**Tests.** `test_suspended_host.py` sets the clocks back through a preloaded library; no real host was suspended.
+`LeaseTest.RemovedServerAnswersNoReadAfterAPauseOfItsClock` is the same case in the simulator.

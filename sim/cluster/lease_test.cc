@@ -43,5 +43,29 @@ TEST_F(LeaseTest, ChangeWaitsForTheLeaseOfAGatewayThatDoesNotConfirm) {
   EXPECT_GT(measure_failover(), kLeaseDuration * 9 / 10);
 }
 
+TEST_F(LeaseTest, RemovedServerAnswersNoReadAfterAPauseOfItsClock) {
+  constexpr Duration kPauseDuration = 2 * kLeaseDuration;
+  const NodeId tail = get_chain().back();
+  Network& network = cluster_->get_network();
+  const auto get_loop = [&](NodeId node) -> SimulatedLoop& {
+    return cluster_->get_node(node).process->get_loop();
+  };
+  for (const NodeId node : {tail, kSecondGateway}) {
+    network.isolate(node);
+    get_loop(node).pause(kPauseDuration);
+    get_loop(node).advance_clock(-kPauseDuration);
+  }
+  network.unblock_link(tail, kSecondGateway);
+  network.unblock_link(kSecondGateway, tail);
+  complete_write(kFirstBlock);
+  world_.run_until([&] { return !get_loop(tail).is_paused(); }, kPauseDuration);
+
+  get_guest(1).read(kFirstBlock);
+  world_.run_for(5s);
+  EXPECT_FALSE(get_guest(1).is_idle());
+  network.heal();
+  check_healing();
+}
+
 }  // namespace
 }  // namespace catena::sim

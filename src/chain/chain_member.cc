@@ -124,7 +124,7 @@ void ChainMember::handle_connection_closed(NodeId peer, Lane lane) {
     count_probe("chain.probe_after_close");
     replicator_.probe_chain();
   } else if (lane == Lane::kControl && position_.has_member(peer)) {
-    reader_.repeat_lease_requests(peer);
+    reader_.repeat_lease_requests();
   }
 }
 
@@ -150,7 +150,7 @@ bool ChainMember::handle_tick(TimePoint now) {
     replicator_.release_credit();
     idle_credit_ = {};
   }
-  if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_answered_count(), now,
+  if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_progress(), now,
                           context_.min_retry_interval)) {
     reader_.repeat_lease_requests();
   }

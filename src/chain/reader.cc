@@ -41,14 +41,22 @@ void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
     return;
   }
   ++unanswered_count_;
-  renew_leases({gateway, request}, context_.loop.get_time());
-  auto fetch = [this, gateway, request] {
+  const auto [entry, is_new] = clients_.try_emplace({gateway, request.client_id});
+  Client& client = entry->second;
+  if (is_new) {
+    client.leases.resize(position_.members.size());
+    client.leases[position_.index] = {TimePoint::max(), TimePoint::max()};
+  }
+  ++client.unanswered_count;
+  auto fetch = [this, gateway, request, previous_request_time = last_request_time_] {
     if (request.kind == ReadKind::kData) {
-      fetch_data({gateway, request});
+      fetch_data({gateway, request, previous_request_time});
     } else {
-      fetch_allocation({gateway, request});
+      fetch_allocation({gateway, request, previous_request_time});
     }
   };
+  client.needs_request = true;
+  update_client(entry);
   if (const Record* overlap = log_.find_last_overlap(get_range(request))) {
     count_probe("chain.read_waited_for_commit");
     replicator_.wait_for_commit(overlap->index, fetch);
@@ -64,23 +72,24 @@ void Reader::handle_lease_grant(NodeId sender, const Lease& lease) {
   }
   Client& client = entry->second;
   const auto member = std::ranges::find(position_.members, sender);
-  TimePoint& expiry = client.lease_expiries[member - position_.members.begin()];
+  HeldLease& held = client.leases[member - position_.members.begin()];
   const Duration duration = std::clamp(Duration(lease.duration_ns), 0ns, context_.lease_duration);
-  const TimePoint now = context_.loop.get_time();
-  const TimePoint request_time = std::min(now, TimePoint(Duration(lease.request_time_ns)));
-  expiry = std::max(expiry, request_time + (duration * kUsableLeasePercent / 100));
-  client.valid_until = std::ranges::min(client.lease_expiries);
-  if (now < client.valid_until) {
-    for (const Read& read : std::exchange(client.fetched_reads, {})) {
-      answer(read);
-    }
+  const TimePoint request_time{Duration(lease.request_time_ns)};
+  if (request_time <= held.request_time || request_time > last_request_time_) {
+    return;
   }
+  held = {request_time, request_time + (duration * kUsableLeasePercent / 100)};
+  if (std::ranges::min(client.leases, {}, &HeldLease::request_time).request_time >=
+      client.pending_request_time) {
+    client.pending_request_time.reset();
+  }
+  update_client(entry);
 }
 
-void Reader::repeat_lease_requests(NodeId member) {
-  for (const auto& [key, client] : clients_) {
-    if (!client.fetched_reads.empty()) {
-      send_lease_requests(key, member, context_.loop.get_time());
+void Reader::repeat_lease_requests() {
+  for (auto& [key, client] : clients_) {
+    if (client.pending_request_time) {
+      send_lease_requests(key, client);
     }
   }
 }
@@ -90,34 +99,48 @@ bool Reader::is_waiting_for_lease() const {
                              [](const auto& entry) { return !entry.second.fetched_reads.empty(); });
 }
 
-Reader::Client& Reader::renew_leases(const Read& read, TimePoint now) {
-  const ClientKey key(read.gateway, read.request.client_id);
-  auto entry = clients_.find(key);
-  if (entry == clients_.end()) {
-    std::erase_if(clients_, [now](const auto& other) {
-      const Client& client = other.second;
-      return client.fetched_reads.empty() &&
-             now >= std::max(client.valid_until, client.renewal_time);
-    });
-    entry = clients_.emplace(key, Client{std::vector(position_.members.size(), TimePoint::min())})
-                .first;
-    entry->second.lease_expiries[position_.index] = TimePoint::max();
+std::uint64_t Reader::get_progress() const {
+  TimePoint oldest_time = TimePoint::max();
+  for (const auto& [key, client] : clients_) {
+    for (const Read& read : client.fetched_reads) {
+      oldest_time = std::min(oldest_time, read.previous_request_time);
+    }
   }
-  if (now >= entry->second.renewal_time) {
-    entry->second.renewal_time = now + (context_.lease_duration / 2);
-    send_lease_requests(key, NodeId::kNone, now);
-  }
-  return entry->second;
+  return static_cast<std::uint64_t>(oldest_time.time_since_epoch().count());
 }
 
-void Reader::send_lease_requests(const ClientKey& key, NodeId only_member, TimePoint now) {
+void Reader::update_client(ClientIterator entry) {
+  Client& client = entry->second;
+  const TimePoint granted_request_time =
+      std::ranges::min(client.leases, {}, &HeldLease::request_time).request_time;
+  if (context_.loop.get_time() < std::ranges::min(client.leases, {}, &HeldLease::expiry).expiry) {
+    client.unanswered_count -= std::erase_if(client.fetched_reads, [&](const Read& read) {
+      const bool is_covered = read.previous_request_time < granted_request_time;
+      if (is_covered) {
+        answer(read);
+      }
+      return is_covered;
+    });
+  }
+  if (client.unanswered_count == 0) {
+    clients_.erase(entry);
+  } else if (!client.pending_request_time &&
+             (client.needs_request || !client.fetched_reads.empty())) {
+    send_lease_requests(entry->first, client);
+  }
+}
+
+void Reader::send_lease_requests(const ClientKey& key, Client& client) {
+  last_request_time_ = std::max(context_.loop.get_time(), last_request_time_ + 1ns);
+  client.pending_request_time = last_request_time_;
+  client.needs_request = false;
   const Lease lease{.volume = position_.volume,
                     .epoch = position_.epoch,
-                    .request_time_ns = now.time_since_epoch().count(),
+                    .request_time_ns = last_request_time_.time_since_epoch().count(),
                     .client_id = key.second,
                     .gateway = key.first};
   for (const NodeId member : position_.members) {
-    if (member != context_.self && (only_member == NodeId::kNone || member == only_member)) {
+    if (member != context_.self) {
       context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest,
                               get_object_bytes(lease));
     }
@@ -166,22 +189,24 @@ void Reader::fetch_allocation(Read read) {
 void Reader::handle_fetched(Read read) {
   // Damage to the block map may have been found while the data was fetched.
   if (!log_.is_full()) {
-    read = {read.gateway, read.request, ReplyStatus::kRetryLater};
+    read = {read.gateway, read.request, read.previous_request_time, ReplyStatus::kRetryLater};
   }
-  const TimePoint now = context_.loop.get_time();
-  Client& client = renew_leases(read, now);
-  if (read.status == ReplyStatus::kRetryLater || now < client.valid_until) {
+  const auto entry = clients_.find({read.gateway, read.request.client_id});
+  if (read.status == ReplyStatus::kRetryLater) {
     answer(read);
-    return;
+    --entry->second.unanswered_count;
+  } else {
+    entry->second.fetched_reads.push_back(std::move(read));
   }
-  count_probe("chain.read_waited_for_lease");
-  client.fetched_reads.push_back(std::move(read));
-  context_.host.start_ticks(position_.volume);
+  update_client(entry);
+  if (is_waiting_for_lease()) {
+    count_probe("chain.read_waited_for_lease");
+    context_.host.start_ticks(position_.volume);
+  }
 }
 
 void Reader::answer(const Read& read) {
   --unanswered_count_;
-  ++answered_count_;
   ++context_.metrics.read_count;
   context_.metrics.read_bytes += read.payload.data.size();
   send_read_reply(context_.transport, read.gateway, read.request, read.status, read.block_count,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -15,6 +16,10 @@ namespace catena {
 // acknowledged already. It is answered only if, after the data was fetched, this member holds a
 // lease for the read's client from every other member. That proves that no later epoch had been
 // activated, or that the client has confirmed a revocation and discards the answer.
+//
+// The leases must have been requested after the read arrived. The epoch was then active during the
+// read even if a clock has stopped, as in a paused virtual host. A client has one round of requests
+// in flight, and the reads that arrive meanwhile share the next.
 class Reader {
  public:
   Reader(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
@@ -22,16 +27,18 @@ class Reader {
 
   void handle_request(NodeId gateway, const ReadRequest& request);
   void handle_lease_grant(NodeId sender, const Lease& lease);
-  // Repeats the requests of the clients whose reads wait, to `member` or else to all members.
-  void repeat_lease_requests(NodeId member = NodeId::kNone);
+  // Repeats the requests that are in flight.
+  void repeat_lease_requests();
 
   [[nodiscard]] bool is_waiting_for_lease() const;
-  [[nodiscard]] std::uint64_t get_answered_count() const { return answered_count_; }
+  // Changes when the oldest read that waits for a lease is answered.
+  [[nodiscard]] std::uint64_t get_progress() const;
 
  private:
   struct Read {
     NodeId gateway = NodeId::kNone;
     ReadRequest request;
+    TimePoint previous_request_time;  // `last_request_time_` at the read's arrival.
     ReplyStatus status = ReplyStatus::kOk;
     std::uint64_t block_count = 0;
     BlockData payload;
@@ -39,16 +46,23 @@ class Reader {
   };
 
   using ClientKey = std::pair<NodeId, std::uint64_t>;  // The gateway and the client id.
+  struct HeldLease {
+    TimePoint request_time = TimePoint::min();
+    TimePoint expiry = TimePoint::min();
+  };
+  // Exists while it has unanswered reads.
   struct Client {
-    std::vector<TimePoint> lease_expiries;  // By chain position.
-    TimePoint valid_until = TimePoint::min();
-    TimePoint renewal_time = TimePoint::min();
+    std::vector<HeldLease> leases;  // By chain position.
+    std::optional<TimePoint> pending_request_time;
+    bool needs_request = false;
+    std::size_t unanswered_count = 0;
     std::vector<Read> fetched_reads;
   };
+  using ClientIterator = std::map<ClientKey, Client>::iterator;
 
-  // Returns the client of `read`, after requesting its leases if their renewal is due.
-  Client& renew_leases(const Read& read, TimePoint now);
-  void send_lease_requests(const ClientKey& key, NodeId only_member, TimePoint now);
+  // Answers the reads that the leases of `entry` cover, and requests leases for the others.
+  void update_client(ClientIterator entry);
+  void send_lease_requests(const ClientKey& key, Client& client);
   void fetch_data(Read read);
   void fetch_allocation(Read read);
   void handle_fetched(Read read);
@@ -61,8 +75,9 @@ class Reader {
   BlockRepairer& repairer_;
 
   std::map<ClientKey, Client> clients_;
+  // Strictly increases, so that it identifies a round of requests.
+  TimePoint last_request_time_ = TimePoint::min();
   std::size_t unanswered_count_ = 0;
-  std::uint64_t answered_count_ = 0;
   Lifetime lifetime_;
 };
 

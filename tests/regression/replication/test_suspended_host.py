@@ -50,7 +50,6 @@ def restart_with_clock_offset(cluster, nodes, clocks, directory):
 @pytest.mark.parametrize(
     "stopped_clocks", [[], [time.CLOCK_MONOTONIC], [time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME]],
     ids=["control_process_pause", "host_suspension", "hypervisor_pause"])
-@pytest.mark.open_bug("hypervisor_pause")
 def test_removed_server_answers_no_read_after_suspension(start_cluster, tmp_path, stopped_clocks):
     """The tail and a gateway are suspended together, and resume before their network does."""
     cluster = start_cluster(settings=["lease_duration=5s"])

@@ -25,11 +25,7 @@ overrides its restored session (`test_writer_after_rollback.py`). The tester als
 discarded history fenced the only VM at a second rollback. The leader now ignores one from before the previous rollback.
 Counting only gateways with a connected client failed: an idle QEMU had not reconnected after a gateway restart.
 
-**What remains.** If no member has reported the fence, and the writer's gateway is down or cannot reach the leader
-during the rollback, the old client can write until the new one writes again.
-
-A rollback also reuses the generation of a client that connected after the disk image and has not written
-(`test_order_of_unwritten_vm`, an expected failure). Raising the table's version by a large step would fix that. No record
-that 0.2.0 understands does so without fencing every session, so the members of a mixed chain would compute different tables.
+Two further faults have their own entries: [fence-of-a-missing-gateway.md](fence-of-a-missing-gateway.md) and
+[reused-generations.md](reused-generations.md).
 
 **Test.** `tests/regression/fencing/test_rollback_removes_fence.py`.

@@ -13,7 +13,6 @@ from the current epoch.
 
 **Cost.** A volume whose whole chain has been down since the last election needs `--force`.
 
-**What remains.** An evicted session does not protect its volume while its gateway is down. The table of format 2 has
-no room to remember it.
+[evicted-attachment.md](evicted-attachment.md) covers an evicted session whose gateway is down.
 
 **Test.** `tests/regression/fencing/test_evicted_vm_is_detached.py` and `test_delete_guard_after_leader_change.py`.

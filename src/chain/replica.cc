@@ -427,6 +427,7 @@ proto::ReplicaStatus Replica::make_status() {
       }
     }
     status.set_session_version(counters.version);
+    status.set_has_evicted_client(log_->get_sessions().has_evicted_client());
     for (const NodeId gateway : log_->get_sessions().list_attached_gateways()) {
       status.add_session_gateways(std::to_underlying(gateway));
     }

@@ -222,7 +222,16 @@ std::optional<ReplyStatus> Sequencer::find_session_error(const WriteRequest& req
     return ReplyStatus::kFenced;
   }
   const auto rejection = rejections_.find({request.request_number, request.session_token});
-  return rejection == rejections_.end() ? std::nullopt : std::optional(rejection->second);
+  if (rejection != rejections_.end()) {
+    return rejection->second;
+  }
+  return is_fence_unknown(session->generation) ? std::optional(ReplyStatus::kRetryLater)
+                                               : std::nullopt;
+}
+
+bool Sequencer::is_fence_unknown(std::uint32_t generation) const {
+  const proto::VolumeSpec& spec = log_.get_activation().spec();
+  return spec.may_lack_fence() && generation != 0 && generation < spec.rollback_session_version();
 }
 
 void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
@@ -266,6 +275,13 @@ void Sequencer::append(Record record, const RecordTag& tag) {
 }
 
 void Sequencer::open_session(const QueuedRequest& queued) {
+  // These renewals depend on which sessions are fenced.
+  if (const SessionClaim claim = get_session_claim(queued.request);
+      is_fence_unknown(claim.generation) && claim.renewal != Renewal::kNever &&
+      (claim.renewal != Renewal::kAlways || queued.claim_details.keeps_fence != 0)) {
+    reject(queued, ReplyStatus::kRetryLater);
+    return;
+  }
   if (session_order_.needs_new_attempt(queued.request, queued.claim_details, queued.arrival_time)) {
     reject(queued, ReplyStatus::kSessionMismatch);
     return;
@@ -286,6 +302,11 @@ void Sequencer::append_attachment() {
     append({}, sessions_.make_fence_tag(
                    fence.generation(), fence.attachment_sequence(),
                    sessions_.find_client(NodeId{fence.writer_gateway()}, fence.writer_client())));
+  }
+  while (spec.rollback_session_version() != 0 &&
+         sessions_.get_counters().version <= spec.rollback_session_version() &&
+         replicator_.has_credit(0)) {
+    append({}, sessions_.make_version_tag(spec.rollback_session_version()));
   }
   if (spec.attachment_sequence() <= sessions_.get_counters().attachment_sequence ||
       !replicator_.has_credit(0)) {

@@ -52,6 +52,8 @@ class Sequencer {
 
   void answer_duplicate(const QueuedRequest& queued);
   [[nodiscard]] std::optional<ReplyStatus> find_session_error(const WriteRequest& request) const;
+  // Returns whether a rollback may have discarded the fence of `generation`.
+  [[nodiscard]] bool is_fence_unknown(std::uint32_t generation) const;
   void reject(const QueuedRequest& queued, ReplyStatus status);
   void append(Record record, const RecordTag& tag);
   void open_session(const QueuedRequest& queued);

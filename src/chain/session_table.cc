@@ -8,6 +8,9 @@
 namespace catena {
 namespace {
 
+// The `session_token` of a kAttachSession record that only raises the version.
+constexpr std::uint64_t kVersionOnlyToken = UINT64_MAX;
+
 std::size_t get_word_index(std::uint64_t number) { return number % kRequestWindow / 64; }
 std::uint64_t get_bit_mask(std::uint64_t number) { return std::uint64_t{1} << (number % 64); }
 
@@ -34,6 +37,7 @@ std::optional<SessionTable> SessionTable::decode(ByteSpan bytes) {
     return table;
   }
   const std::size_t session_size = bytes.size() % 2 == 0 ? offsetof(Session, client) : kSessionSize;
+  table.has_evicted_client_ = bytes.size() % 2 != 0 && bytes.back() != std::byte{0};
   bytes = bytes.first(bytes.size() - (bytes.size() % 2));
   if (bytes.size() < sizeof(Counters) ||
       bytes.size() > sizeof(Counters) + (kMaxSessionCount * session_size) ||
@@ -55,7 +59,7 @@ ByteSpan SessionTable::encode(Encoding& encoding) const {
     std::memcpy(&encoding[size], &session, kSessionSize);
     size += kSessionSize;
   }
-  encoding[size] = std::byte{0};
+  encoding[size] = static_cast<std::byte>(has_evicted_client_);
   return std::span(encoding).first(size + 1);
 }
 
@@ -106,7 +110,7 @@ std::optional<std::uint32_t> SessionTable::find_claimed_generation(
   }
   // Only a rollback leaves a session below the generation that its client was given.
   if (session != nullptr && session->generation != 0 && session->generation < claim.generation &&
-      is_fenced(*session) && claim.renewal == Renewal::kNever && details.is_fenced == 0) {
+      claim.renewal == Renewal::kNever && details.is_fenced == 0) {
     session = nullptr;
   }
   if (session == nullptr && details.predecessor_client != 0) {
@@ -191,6 +195,15 @@ RecordTag SessionTable::make_fence_tag(std::uint32_t generation, std::uint64_t s
   return tag;
 }
 
+// Version 0.2.0 takes each of these records for a fence at its watermark. The first therefore only
+// reaches `version`, and the second gives such a member its writer back.
+RecordTag SessionTable::make_version_tag(std::uint32_t version) const {
+  RecordTag tag = make_fence_tag(
+      counters_.version < version ? version : std::max(counters_.writer_generation, 1U), 0);
+  tag.session_token = kVersionOnlyToken;
+  return tag;
+}
+
 std::vector<NodeId> SessionTable::list_attached_gateways() const {
   std::vector<NodeId> gateways;
   for (const Session& session : sessions_) {
@@ -234,6 +247,7 @@ void SessionTable::apply_write(const RecordTag& tag) {
     return;
   }
   counters_.writer_generation = session->generation;
+  has_evicted_client_ &= counters_.writer_generation != counters_.version;
   if (tag.watermark >= session->watermark + kRequestWindow) {
     session->applied_bits = {};
     session->watermark = tag.watermark;
@@ -265,7 +279,11 @@ void SessionTable::apply_attach(const RecordTag& tag) {
   counters_.attachment_sequence = tag.request_number;
   const auto restored_generation = static_cast<std::uint32_t>(tag.watermark);
   counters_.version = std::max(counters_.version + 1, restored_generation);
+  if (tag.session_token == kVersionOnlyToken) {
+    return;
+  }
   counters_.writer_generation = restored_generation == 0 ? counters_.version : restored_generation;
+  has_evicted_client_ &= counters_.writer_generation != counters_.version;
   if (tag.gateway != NodeId::kNone) {
     get_or_add_session(tag.gateway, tag.client).generation = counters_.version;
   }
@@ -278,9 +296,11 @@ Session& SessionTable::get_or_add_session(NodeId gateway, std::uint32_t client) 
   }
   if (sessions_.size() == kMaxSessionCount) {
     count_probe("chain.session_evicted");
-    sessions_.erase(std::ranges::min_element(sessions_, {}, [this](const Session& session) {
+    const auto evicted = std::ranges::min_element(sessions_, {}, [this](const Session& session) {
       return std::pair(session.generation == counters_.writer_generation, session.generation);
-    }));
+    });
+    has_evicted_client_ |= !is_fenced(*evicted);
+    sessions_.erase(evicted);
   }
   return sessions_.emplace_back(
       Session{.gateway = gateway, .generation = counters_.version, .client = client});

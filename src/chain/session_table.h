@@ -39,7 +39,8 @@ class SessionTable {
 
   static constexpr std::size_t kSessionSize = offsetof(Session, client) + sizeof(Session::client);
 
-  // The counters, the sessions and one byte, whose odd size tells it from format 1.
+  // The counters, the sessions and one byte, whose odd size tells it from format 1. That byte is
+  // has_evicted_client, which version 0.2.0 ignores.
   using Encoding = std::array<std::byte, sizeof(Counters) + (kMaxSessionCount * kSessionSize) + 1>;
 
   // An empty input is the table of an empty log.
@@ -60,6 +61,8 @@ class SessionTable {
   // `writer`, if not null, is the session of the client that had `generation`, and gets it again.
   [[nodiscard]] RecordTag make_fence_tag(std::uint32_t generation, std::uint64_t sequence,
                                          const Session* writer = nullptr) const;
+  // Takes one step towards a version above `version`, and fences nobody.
+  [[nodiscard]] RecordTag make_version_tag(std::uint32_t version) const;
 
   [[nodiscard]] const std::vector<Session>& get_sessions() const { return sessions_; }
   [[nodiscard]] const Session* find_session(std::uint64_t token) const;
@@ -69,6 +72,8 @@ class SessionTable {
   }
   // Returns the gateways of the sessions that are not fenced, in ascending order.
   [[nodiscard]] std::vector<NodeId> list_attached_gateways() const;
+  // Returns whether an evicted session may still have the right to write.
+  [[nodiscard]] bool has_evicted_client() const { return has_evicted_client_; }
   // Returns whether the effect of the request is in this table.
   [[nodiscard]] bool has_applied(const RecordTag& tag) const;
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
@@ -89,6 +94,7 @@ class SessionTable {
 
   Counters counters_;
   std::vector<Session> sessions_;
+  bool has_evicted_client_ = false;
 };
 
 }  // namespace catena

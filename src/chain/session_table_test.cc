@@ -52,6 +52,48 @@ class SessionTableTest : public testing::Test {
   SessionTable table_;
 };
 
+TEST_F(SessionTableTest, RaisedVersionFencesNobodyAndKeepsDiscardedGenerations) {
+  open_session(0, 100);
+  apply(table_.make_version_tag(1000));
+  EXPECT_FALSE(is_fenced(100));
+  apply(table_.make_version_tag(1000));
+  EXPECT_EQ(table_.get_counters().writer_generation, 0);
+  EXPECT_EQ(open_session(1, 200), 1002);
+  EXPECT_EQ(open_session(2, 300, {.client = 1, .generation = 7}), 7);
+  EXPECT_EQ(open_session(0, 101, {.client = 1, .generation = 9}), 9);
+}
+
+// Version 0.2.0 ignores the token of a kAttachSession record.
+TEST_F(SessionTableTest, PreviousReleaseComputesTheSameCountersForARaisedVersion) {
+  open_session(0, 100);
+  open_session(1, 200);
+  apply(make_write(200, 1, 0));
+  SessionTable previous_table = table_;
+  while (table_.get_counters().version <= 1000) {
+    RecordTag tag = table_.make_version_tag(1000);
+    apply(tag);
+    tag.session_token = 0;
+    Record record;
+    set_tag(record, tag);
+    previous_table.apply(record);
+  }
+  EXPECT_EQ(table_.get_counters().writer_generation, 2);
+  EXPECT_EQ(previous_table.get_counters().writer_generation, 2);
+  EXPECT_EQ(previous_table.get_counters().version, table_.get_counters().version);
+}
+
+TEST_F(SessionTableTest, RemembersAnEvictedClientUntilItIsFenced) {
+  for (std::uint32_t number = 0; number <= SessionTable::kMaxSessionCount; ++number) {
+    EXPECT_FALSE(table_.has_evicted_client());
+    open_session(number, 100 + number);
+  }
+  SessionTable::Encoding encoding;
+  table_ = SessionTable::decode(table_.encode(encoding)).value();
+  EXPECT_TRUE(table_.has_evicted_client());
+  apply(make_write(100 + SessionTable::kMaxSessionCount, 1, 0));
+  EXPECT_FALSE(table_.has_evicted_client());
+}
+
 TEST_F(SessionTableTest, NewerSessionFencesOnlyWithItsFirstWrite) {
   open_session(0, 100);
   open_session(1, 200);

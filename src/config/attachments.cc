@@ -12,6 +12,7 @@ namespace catena::config {
 namespace {
 
 constexpr Duration kReleaseTimeout = 5s;
+constexpr Duration kMaxGatewayReportAge = 3s;  // A gateway reports once a second.
 
 }  // namespace
 
@@ -22,13 +23,16 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
   }
   volume.session_position = position;
   volume.session_version = status.session_version();
+  volume.has_evicted_client = status.has_evicted_client();
   volume.session_gateways.clear();
   for (const std::uint32_t gateway : status.session_gateways()) {
     volume.session_gateways.push_back(NodeId{gateway});
   }
-  // A replica of an earlier epoch may hold a history that a rollback has discarded.
+  // A replica of an earlier epoch may hold a history that a rollback has discarded. One of
+  // version 0.2.0 briefly takes a raised version for a fence.
   proto::Volume& record = *volume.record.mutable_volume();
   if (status.fence_generation() > record.spec().fence().generation() &&
+      status.fence_generation() != record.spec().rollback_session_version() &&
       status.activated_epoch() >= record.epoch() && !record.is_deleted()) {
     count_probe("config.fence_recorded");
     proto::Fence& fence = *record.mutable_spec()->mutable_fence();
@@ -40,28 +44,33 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
   }
 }
 
-void apply_gateway_fence(const Zone& zone, VolumeState& volume) {
-  proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
-  // A generation from before the previous rollback may belong to a history that it has discarded.
-  const auto& rollbacks = volume.record.volume().rollbacks();
-  const Epoch min_epoch = rollbacks.size() < 2 ? 0 : rollbacks[rollbacks.size() - 2].epoch();
-  if (const std::uint32_t generation = zone.gateways.get_writer_generation(volume.id, min_epoch);
-      generation > spec.fence().generation()) {
-    count_probe("config.gateway_fence_recorded");
-    spec.mutable_fence()->set_generation(generation);
-    spec.mutable_fence()->clear_writer_gateway();
-    spec.mutable_fence()->clear_writer_client();
-  }
-}
-
 std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume) {
   std::vector<NodeId> gateways = zone.gateways.get_attached_gateways(volume.id);
-  for (const NodeId gateway : volume.session_gateways) {
+  const auto add_gateway = [&](NodeId gateway) {
     if (std::ranges::count(gateways, gateway) == 0) {
       gateways.push_back(gateway);
     }
+  };
+  std::ranges::for_each(volume.session_gateways, add_gateway);
+  if (volume.has_evicted_client) {
+    std::ranges::for_each(zone.gateways.list_expecting_gateways(volume.id), add_gateway);
   }
   return gateways;
+}
+
+Status check_evicted_clients(const Zone& zone, const VolumeState& volume) {
+  if (!volume.has_evicted_client) {
+    return {};
+  }
+  const std::vector<NodeId> gateways =
+      zone.gateways.list_unreported_gateways(zone.get_time() - kMaxGatewayReportAge);
+  if (gateways.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume {} may be attached: it has had more clients than its chain lists, and "
+                    "there is no report from {}; use --force to continue anyway",
+                    quote_text(volume.record.volume().spec().name()), fmt::join(gateways, ", "));
 }
 
 void reserve_name(Zone& zone, VolumeState& volume) {

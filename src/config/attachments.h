@@ -11,12 +11,11 @@ namespace catena::config {
 // Notes the sessions in `status`, unless another replica has reported a later state of the log.
 // A new fence goes into the volume's record, because the log can be rolled back.
 void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaStatus& status);
-// Follows a rollback: the members that knew the latest fence may never have reported it, but the
-// writer's gateway knows it too. The caller writes the record.
-void apply_gateway_fence(const Zone& zone, VolumeState& volume);
 // Returns the gateways that have a connection to the volume, or a session that is not fenced. A
 // session outlasts its gateway's process and its connection to the config service.
 std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume);
+// Fails if an unreachable gateway may have a client that the full session table has evicted.
+Status check_evicted_clients(const Zone& zone, const VolumeState& volume);
 
 // Precedes the deletion. A gateway that is cut off from the config service can use the chain under
 // its name until a member has deleted its replica, so the name stays reserved until then. Also

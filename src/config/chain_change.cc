@@ -7,8 +7,8 @@
 #include <tuple>
 
 #include "base/probe.h"
-#include "config/attachments.h"
 #include "config/chain_planner.h"
+#include "config/gateway_fences.h"
 #include "config/retry_policy.h"
 #include "config/rollback_policy.h"
 #include "config/salvage.h"
@@ -221,7 +221,7 @@ void commit_activation(Zone& zone, VolumeState& volume) {
   finish_change(zone, volume, volume.change->coordinator.make_decision());
   if (rollback) {
     record_rollback(volume, *rollback, data_loss);
-    apply_gateway_fence(zone, volume);
+    advance_fence_recovery(zone, volume);
   }
   zone.write_volume_for_members(volume);
 }

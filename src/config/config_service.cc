@@ -364,10 +364,14 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       }
       const bool is_leadership_unconfirmed =
           !entry.body.lookup_names().empty() && !(leader_ && leader_->renew_authority());
-      return gateways_.answer_request(
+      const std::size_t record_count = gateways_.answer_request(
           entry.sender, entry.body, is_leadership_unconfirmed, [this](VolumeId volume) {
             return leader_ ? leader_->find_session_version(volume) : std::nullopt;
           });
+      if (leader_) {
+        leader_->handle_subscriptions(entry.body);
+      }
+      return record_count;
     });
     if (!reports_.empty() || !registrations_.empty() || !gateway_requests_.empty()) {
       lane_task_.schedule();

@@ -24,6 +24,10 @@ std::size_t GatewayDirectory::answer_request(
   }
   Update update;
   apply_subscriptions(gateway, request, update);
+  entry.shard_count = request.shard_count();
+  if (request.complete_subscription_id() == entry.subscription_id || request.shard_count() == 0) {
+    entry.report_time = loop_.get_time();
+  }
   for (const std::string& name : request.lookup_names()) {
     const auto named = state_.get_volume_names().find(name);
     // A volume exists for gateways from its first activation.
@@ -59,7 +63,7 @@ void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayR
   }
   for (const auto& subscription : request.subscriptions()) {
     Subscriber& subscriber = subscribe(gateway, subscription.volume_id());
-    subscriber.writer_epoch = subscription.writer_epoch();
+    subscriber.expects_client = subscription.expects_client();
     subscriber.writer_generation = subscription.writer_generation();
     add_volume(gateway, subscription.volume_id(), subscription.revision(), update);
   }
@@ -132,11 +136,20 @@ void GatewayDirectory::publish_leader(NodeId leader) {
 }
 
 std::vector<NodeId> GatewayDirectory::get_attached_gateways(VolumeId volume) const {
+  return list_subscribers(volume, &Subscriber::is_attached);
+}
+
+std::vector<NodeId> GatewayDirectory::list_expecting_gateways(VolumeId volume) const {
+  return list_subscribers(volume, &Subscriber::expects_client);
+}
+
+std::vector<NodeId> GatewayDirectory::list_subscribers(VolumeId volume,
+                                                       bool Subscriber::* flag) const {
   std::vector<NodeId> attached;
   if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
     for (const Subscriber& subscriber : entry->second) {
       const NodeId gateway = strip_shard(subscriber.gateway);
-      if (subscriber.is_attached && std::ranges::count(attached, gateway) == 0) {
+      if (subscriber.*flag && std::ranges::count(attached, gateway) == 0) {
         attached.push_back(gateway);
       }
     }
@@ -144,11 +157,27 @@ std::vector<NodeId> GatewayDirectory::get_attached_gateways(VolumeId volume) con
   return attached;
 }
 
-std::uint32_t GatewayDirectory::get_writer_generation(VolumeId volume, Epoch min_epoch) const {
+std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) const {
+  std::vector<NodeId> unreported;
+  for (const auto& [id, record] : state_.get_gateways()) {
+    std::uint32_t shard_count = 1;
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+      const auto entry = gateways_.find(make_node_id(Role::kGateway, get_number(id), shard));
+      if (entry == gateways_.end() || entry->second.report_time < time) {
+        unreported.push_back(id);
+        break;
+      }
+      shard_count = entry->second.shard_count;
+    }
+  }
+  return unreported;
+}
+
+std::uint32_t GatewayDirectory::get_writer_generation(VolumeId volume, std::uint32_t limit) const {
   std::uint32_t generation = 0;
   if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
     for (const Subscriber& subscriber : entry->second) {
-      if (subscriber.writer_epoch >= min_epoch) {
+      if (subscriber.writer_generation < limit) {
         generation = std::max(generation, subscriber.writer_generation);
       }
     }

@@ -43,21 +43,27 @@ class GatewayDirectory {
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
   // Returns the gateways that have an NBD client of `volume`, without their shards.
   [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
-  // Returns the highest session generation with which a connected gateway has written `volume`,
-  // first in `min_epoch` or later.
-  [[nodiscard]] std::uint32_t get_writer_generation(VolumeId volume, Epoch min_epoch) const;
+  // The same for a client that has lost its connection and may return.
+  [[nodiscard]] std::vector<NodeId> list_expecting_gateways(VolumeId volume) const;
+  // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
+  [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
+  // Returns the highest session generation below `limit` with which a connected gateway has last
+  // written `volume`.
+  [[nodiscard]] std::uint32_t get_writer_generation(VolumeId volume, std::uint32_t limit) const;
 
  private:
   struct Gateway {
     std::uint64_t subscription_id = 0;
     std::uint64_t credentials_revision = 0;
     absl::btree_set<VolumeId> volumes;
+    std::uint32_t shard_count = 0;
+    std::optional<TimePoint> report_time;  // When `volumes` was last complete.
   };
   struct Subscriber {
     NodeId gateway;
     std::uint32_t writer_generation = 0;
-    Epoch writer_epoch = 0;
     bool is_attached = false;
+    bool expects_client = false;
   };
 
   // A GatewayUpdate whose `volumes` are serialized as they are added, which saves their copies.
@@ -67,6 +73,8 @@ class GatewayDirectory {
     int volume_count = 0;
   };
 
+  [[nodiscard]] std::vector<NodeId> list_subscribers(VolumeId volume,
+                                                     bool Subscriber::* flag) const;
   Subscriber& subscribe(NodeId gateway, VolumeId volume);
   void unsubscribe(NodeId gateway, VolumeId volume);
   void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request, Update& update);

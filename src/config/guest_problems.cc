@@ -6,6 +6,7 @@
 
 #include "base/units.h"
 #include "config/attachments.h"
+#include "config/gateway_fences.h"
 #include "config/guest_accounting.h"
 
 namespace catena::config {
@@ -133,6 +134,32 @@ void add_unknown_gateway_problem(const Zone& zone, std::vector<Problem>& problem
          .reason = fmt::format("the new config leader has no report yet on the guests of {}",
                                format_nodes(gateways)),
          .nodes = gateways});
+  }
+}
+
+// Describes the first volume whose writes wait after a rollback, or only `only_volume`.
+void add_unknown_fence_problem(Zone& zone, VolumeId only_volume, std::vector<Problem>& problems) {
+  for (const auto& [id, incident] : zone.guests.stalls) {
+    const VolumeState* volume =
+        only_volume == 0 || id == only_volume ? zone.find_volume(id) : nullptr;
+    if (volume == nullptr) {
+      continue;
+    }
+    if (const std::vector<NodeId> gateways = list_awaited_gateways(zone, *volume);
+        !gateways.empty()) {
+      problems.push_back(
+          {.kind = "fence_unknown",
+           .severity = Severity::kCritical,
+           .reason = fmt::format("writes wait, because a client on {} may have fenced their client "
+                                 "before the volume returned to an older state",
+                                 format_nodes(gateways)),
+           .action = fmt::format("Start {}, or choose the writer with `catena volume attach {} {}`",
+                                 format_nodes(gateways), volume->record.volume().spec().name(),
+                                 incident.gateway),
+           .nodes = gateways,
+           .volumes = {id}});
+      return;
+    }
   }
 }
 
@@ -328,6 +355,7 @@ std::vector<Problem> list_guest_problems(Zone& zone) {
   std::vector<Problem> problems;
   add_gateway_problem(zone, 0, problems);
   add_unknown_gateway_problem(zone, problems);
+  add_unknown_fence_problem(zone, 0, problems);
   for (const IncidentKind& kind : kIncidentKinds) {
     add_incident_problem(zone, kind, 0, problems);
   }
@@ -341,6 +369,7 @@ std::vector<Problem> list_guest_problems(Zone& zone) {
 std::vector<Problem> explain_guest_io(Zone& zone, const VolumeState& volume) {
   std::vector<Problem> problems;
   add_gateway_problem(zone, volume.id, problems);
+  add_unknown_fence_problem(zone, volume.id, problems);
   for (const IncidentKind& kind : kIncidentKinds) {
     add_incident_problem(zone, kind, volume.id, problems);
   }

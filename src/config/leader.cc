@@ -138,6 +138,18 @@ void Leader::handle_gateway_stalls(
   handle_stalls(NodeId::kNone, stalls);
 }
 
+void Leader::handle_subscriptions(const proto::GatewayRequest& request) {
+  for (const auto& subscription : request.subscriptions()) {
+    if (VolumeState* volume = zone_.find_volume(subscription.volume_id())) {
+      const proto::VolumeSpec& spec = volume->record.volume().spec();
+      if (subscription.writer_generation() < spec.rollback_session_version() &&
+          subscription.writer_generation() > spec.fence().generation()) {
+        zone_.queue.push(*volume);
+      }
+    }
+  }
+}
+
 void Leader::handle_stalls(NodeId reporter,
                            const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
   for_each_prefetched(stalls, &proto::StalledVolume::volume_id,

@@ -48,6 +48,8 @@ class Leader {
     accounting_.handle_report(gateway, std::move(report));
     return zone_.guests.get_report_interval();
   }
+  // Follows GatewayDirectory::answer_request.
+  void handle_subscriptions(const proto::GatewayRequest& request);
   bool renew_authority() { return zone_.committer.renew_authority(); }
   std::optional<std::uint32_t> find_session_version(VolumeId id) {
     const VolumeState* volume = zone_.find_volume(id);

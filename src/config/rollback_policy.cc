@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "config/chain_planner.h"
+#include "config/gateway_fences.h"
 #include "wire/rollback.h"
 
 namespace catena::config {
@@ -173,6 +174,7 @@ void record_rollback(VolumeState& volume, const proto::Rollback& rollback,
     retained.set_base_index(std::min(retained.base_index(), rollback.last_index()));
   }
   volume.record.clear_is_rebuilt();
+  start_fence_recovery(volume, data_loss.has_value());
   if (data_loss) {
     set_data_loss(record, *data_loss);
   }

@@ -8,6 +8,7 @@
 #include "config/chain_change.h"
 #include "config/chain_planner.h"
 #include "config/delegated_change.h"
+#include "config/gateway_fences.h"
 #include "config/rebuild_blocker.h"
 #include "config/urgent_change.h"
 
@@ -238,6 +239,7 @@ void evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) 
     return;
   }
   deliver_record(zone, volume);
+  advance_fence_recovery(zone, volume);
   if (zone.get_time() < volume.retry_time) {
     zone.queue.push_at(volume, volume.retry_time);
   }

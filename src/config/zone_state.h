@@ -167,6 +167,7 @@ struct VolumeState {
 
   std::pair<Epoch, LogIndex> session_position;  // Of the replica that reported `session_gateways`.
   absl::InlinedVector<NodeId, 2> session_gateways;
+  bool has_evicted_client = false;               // See ReplicaStatus.
   std::optional<std::uint32_t> session_version;  // Absent until a replica has reported.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.

@@ -344,7 +344,6 @@ void ClientTable::handle_write_submitted(ClientSession& session) {
 void ClientTable::handle_write_succeeded(ClientSession& session) {
   if (session.record.written_generation() != session.write_window.get_generation()) {
     session.record.set_written_generation(session.write_window.get_generation());
-    session.record.set_written_epoch(volume_.epoch());
     context_.client_store.save_record(session.record, [] {});  // No request waits for it.
   }
   if (std::exchange(session.has_succeeded, true) || !is_anonymous(session.record.identity())) {

@@ -34,11 +34,12 @@ std::unexpected<Error> make_timeout_error() {
 }  // namespace
 
 ConfigClient::ConfigClient(EventLoop& loop, Transport& transport, std::vector<NodeId> replicas,
-                           Handler& handler)
+                           Handler& handler, std::uint32_t shard_count)
     : loop_(loop),
       transport_(transport),
       replicas_(std::move(replicas)),
       handler_(handler),
+      shard_count_(shard_count),
       request_id_(kProbeRequestId + (loop.get_random() / 2)),
       silence_limit_(kMinSilenceLimit),
       failover_backoff_(10ms, 400ms),
@@ -85,11 +86,17 @@ void ConfigClient::set_attached(VolumeId volume, bool is_attached) {
   schedule_request();
 }
 
-void ConfigClient::set_writer_generation(VolumeId volume, std::uint32_t generation, Epoch epoch) {
+void ConfigClient::set_writer_generation(VolumeId volume, std::uint32_t generation) {
   subscriptions_.at(volume).writer_generation = generation;
-  subscriptions_.at(volume).writer_epoch = epoch;
   changed_volumes_.insert(volume);
   schedule_request();
+}
+
+void ConfigClient::set_expects_client(VolumeId volume, bool expects_client) {
+  if (std::exchange(subscriptions_.at(volume).expects_client, expects_client) != expects_client) {
+    changed_volumes_.insert(volume);
+    schedule_request();
+  }
 }
 
 void ConfigClient::report_stall(proto::StalledVolume report) {
@@ -138,6 +145,7 @@ void ConfigClient::send_request() {
 
 void ConfigClient::send_with_stall_reports(NodeId replica, proto::GatewayRequest& request) {
   request.set_credentials_revision(credentials_revision_);
+  request.set_shard_count(shard_count_);
   for (auto& [volume, report] : std::exchange(stall_reports_, {})) {
     *request.add_stalled_volumes() = std::move(report);
   }
@@ -205,6 +213,7 @@ void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
   while (!changed_volumes_.empty() && unconfirmed_volumes_.size() < kMaxBatchSize) {
     unconfirmed_volumes_.push_back(changed_volumes_.extract(changed_volumes_.begin()).value());
   }
+  request.set_complete_subscription_id(changed_volumes_.empty() ? subscription_id_ : 0);
   for (const VolumeId volume : unconfirmed_volumes_) {
     const auto entry = subscriptions_.find(volume);
     if (entry == subscriptions_.end()) {
@@ -216,7 +225,7 @@ void ConfigClient::add_subscription_changes(proto::GatewayRequest& request) {
     subscription.set_volume_id(volume);
     subscription.set_revision(entry->second.revision);
     subscription.set_writer_generation(entry->second.writer_generation);
-    subscription.set_writer_epoch(entry->second.writer_epoch);
+    subscription.set_expects_client(entry->second.expects_client);
     if (entry->second.is_attached) {
       request.add_attached_volume_ids(volume);
     } else {

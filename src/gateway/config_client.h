@@ -45,7 +45,7 @@ class ConfigClient {
   using ListCallback = std::move_only_function<void(Result<std::vector<proto::VolumeSpec>>)>;
 
   ConfigClient(EventLoop& loop, Transport& transport, std::vector<NodeId> replicas,
-               Handler& handler);
+               Handler& handler, std::uint32_t shard_count);
 
   // Succeeds if the leader has the volume. The handler receives the volume, also from a follower,
   // before `callback` runs. A volume that `tenant` may not see is answered like an unknown name.
@@ -57,7 +57,8 @@ class ConfigClient {
   void subscribe(VolumeId volume, std::uint64_t revision);
   void unsubscribe(VolumeId volume);
   void set_attached(VolumeId volume, bool is_attached);
-  void set_writer_generation(VolumeId volume, std::uint32_t generation, Epoch epoch);
+  void set_writer_generation(VolumeId volume, std::uint32_t generation);
+  void set_expects_client(VolumeId volume, bool expects_client);
   // A report is sent at most once; the caller repeats it for as long as the stall lasts.
   void report_stall(proto::StalledVolume report);
   // Drops `report` unless this gateway is connected to the leader.
@@ -71,9 +72,9 @@ class ConfigClient {
  private:
   struct Subscription {
     std::uint64_t revision = 0;
-    Epoch writer_epoch = 0;
     std::uint32_t writer_generation = 0;
     bool is_attached = false;
+    bool expects_client = false;
   };
   struct Lookup {
     std::string tenant;
@@ -125,6 +126,7 @@ class ConfigClient {
   Transport& transport_;
   std::vector<NodeId> replicas_;
   Handler& handler_;
+  std::uint32_t shard_count_;
 
   NodeId replica_;
   NodeId leader_ = NodeId::kNone;  // As last reported.

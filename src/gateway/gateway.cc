@@ -53,7 +53,7 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
       monitor_(loop, transport,
                [this](const proto::HealthReport& report) { config_.report_health(report); }),
       context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
-      config_(loop, transport, std::move(options.config_replicas), *this),
+      config_(loop, transport, std::move(options.config_replicas), *this, options.shard_count),
       progress_timer_(loop),
       eviction_timer_(loop) {
   transport.set_handler(this);

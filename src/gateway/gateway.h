@@ -26,6 +26,7 @@ class VolumeClient;
 
 struct GatewayOptions {
   NodeId node = NodeId::kNone;  // With its shard.
+  std::uint32_t shard_count = 1;
   // The caller has given the transport their addresses.
   std::vector<NodeId> config_replicas;
   // If set, receives all valid tenant credentials at the start, and then each change.

@@ -249,7 +249,8 @@ class GatewayFixture : public testing::Test {
   Gateway gateway_{world_.get_loop(),
                    transport_,
                    client_store_,
-                   {make_node_id(Role::kGateway, 1), {kFirstReplica, kSecondReplica}}};
+                   {.node = make_node_id(Role::kGateway, 1),
+                    .config_replicas = {kFirstReplica, kSecondReplica}}};
   proto::Volume record_;
   NodeId leader_ = kFirstReplica;
   NodeId isolated_replica_ = NodeId::kNone;  // It knows no leader.

@@ -174,8 +174,18 @@ void VolumeClient::restore_session(const proto::ClientRecord& record) {
   clients_.restore_session(record);
   if (record.written_generation() > writer_generation_) {
     writer_generation_ = record.written_generation();
-    config_.set_writer_generation(get_spec().id(), writer_generation_, record.written_epoch());
+    config_.set_writer_generation(get_spec().id(), writer_generation_);
   }
+  report_expected_clients();
+}
+
+void VolumeClient::report_expected_clients() {
+  const auto is_expected = [](const ClientSession& session) {
+    return session.record.state() == proto::ClientRecord::ATTACHED &&
+           session.connection_count == 0 && !session.record.is_fenced();
+  };
+  config_.set_expects_client(get_spec().id(),
+                             std::ranges::any_of(clients_.get_sessions(), is_expected));
 }
 
 void VolumeClient::add_attachment(VolumeAttachment* attachment) {
@@ -206,6 +216,7 @@ void VolumeClient::handle_attachments_changed() {
     is_attached_ = !is_attached_;
     context_.statistics.attached_volume_count += is_attached_ ? 1 : -1;
     config_.set_attached(get_spec().id(), is_attached_);
+    report_expected_clients();
   }
   dispatch_requests();
 }
@@ -392,7 +403,7 @@ void VolumeClient::finish_fragment(const Fragment& fragment, IoStatus status) {
     clients_.handle_write_succeeded(session);
     if (const std::uint32_t generation = session.write_window.get_generation();
         std::exchange(writer_generation_, generation) != generation) {
-      config_.set_writer_generation(get_spec().id(), generation, record_.epoch());
+      config_.set_writer_generation(get_spec().id(), generation);
     }
   }
   if (++request.finished_fragment_count == request.fragment_count &&
@@ -461,6 +472,7 @@ bool VolumeClient::check_progress(TimePoint now) {
 }
 
 void VolumeClient::collect_activity(Duration interval, proto::GuestReport& report) {
+  report_expected_clients();
   const TimePoint now = context_.loop.get_time();
   meter_.finish_period(get_spec().id(), now, interval, is_attached_ ? get_waiting_time(now) : 0ns,
                        report);

@@ -67,6 +67,7 @@ class VolumeClient final : private RequestWindow::Handler {
   void handle_spec_change();
   void handle_deletion();
   void handle_attachments_changed();
+  void report_expected_clients();
   void start_probe();
   void cancel_writes(IoStatus status);
   void abandon_requests(VolumeAttachment* attachment);

@@ -25,6 +25,7 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
   shard->gateway = std::make_unique<Gateway>(
       *shard->loop, *shard->transport, *shard->client_store,
       GatewayOptions{.node = make_node_id(Role::kGateway, get_number(config.id), index),
+                     .shard_count = static_cast<std::uint32_t>(config.gateway.thread_count),
                      .config_replicas = get_config_nodes(config),
                      .credentials_callback =
                          [self = shard.get()](const auto& credentials) {

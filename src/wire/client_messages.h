@@ -28,7 +28,7 @@ enum class Operation : std::uint32_t {
   kOpenSession = 3,
   // Ends the session if `session_token` is its token. `request_number` is only echoed.
   kCloseSession = 4,
-  // Written by the head for `catena volume attach` or a VolumeSpec::fence; not accepted from a
+  // Written by the head for `catena volume attach` or after a rollback; not accepted from a
   // gateway.
   kAttachSession = 5,
 };

@@ -5,7 +5,7 @@ import nbd
 import pytest
 
 from fencing_support import create_tls_volume, restart_gateway
-from harness import require_condition
+from harness import require_condition, wait_until
 
 
 def test_tls_vm_that_started_beside_reader_stays_fenced_without_clients_file(cluster):
@@ -53,14 +53,29 @@ def test_attach_resumes_evicted_vm(cluster):
     assert first_vm.try_write("C"), first_vm.output
 
 
-@pytest.mark.open_bug
-def test_evicted_vm_keeps_volume_attached_while_its_gateway_is_down(cluster):
+def start_evicted_vm(cluster):
     cluster.run_command("volume", "create", "v", "--size", "16M")
     machines = [cluster.start_vm("v") for _ in range(17)]
     time.sleep(3)
     for machine in machines[1:]:
         machine.quit_process()
     time.sleep(3)
+    return machines[0]
+
+
+def test_evicted_vm_keeps_volume_attached_while_its_gateway_is_down(cluster):
+    machine = start_evicted_vm(cluster)
     cluster.kill("gateway-1")
     time.sleep(3)
     assert not cluster.try_command("volume", "delete", "v")
+    machine.kill_process()
+    cluster.start("gateway-1")
+    assert wait_until(lambda: cluster.try_command("volume", "delete", "v"), 20)
+
+
+def test_evicted_vm_keeps_volume_attached_until_it_reconnects(cluster):
+    machine = start_evicted_vm(cluster)
+    cluster.run_command("volume", "resize", "v", "--size", "32M", "--reconnect")
+    time.sleep(3)
+    assert not cluster.try_command("volume", "delete", "v")
+    assert machine.try_write("A")

@@ -28,7 +28,6 @@ def try_write(client, character):
 
 @pytest.mark.parametrize("trigger", ["config_outage", "closed_socket", "evicted_session",
                                      "gateway_restart", "gateway_down", "control"])
-@pytest.mark.open_bug("gateway_down")
 def test_fence_holds_after_confirm(start_cluster, trigger):
     """The old client writes "O", a disk image is saved, and the live VM fences the old client. The
     chain then crashes and resumes from the image, after `volume confirm`."""

@@ -1,6 +1,7 @@
 """The rightful writer of a volume must still write after a return to an older disk."""
 import time
 
+import nbd
 import pytest
 
 from fencing_support import create_tls_volume
@@ -69,7 +70,6 @@ def test_reopened_disk_writes_after_confirm(start_cluster):
 
 @pytest.mark.parametrize("has_rollback", [True, False], ids=["trigger", "control"])
 @pytest.mark.parametrize("later_client", ["writer", "reader"])
-@pytest.mark.open_bug("writer-trigger", "reader-trigger")
 def test_order_of_unwritten_vm(start_cluster, later_client, has_rollback):
     """A VM connects after the image, and does not write. Another connects after the rollback."""
     cluster = start_cluster(server_count=5)
@@ -122,14 +122,47 @@ def test_discarded_generation_fences_nobody(start_cluster, has_old_gateway):
     other_vm.kill_process()
     cluster.start(*CONFIG_NODES)
     resume_from_image(cluster, chain)
-    machine.write_block("A")
     cluster.run_command("volume", "attach", "v", "gateway-1")
+    machine.write_block("A")
     cluster.start(*chain, *["gateway-2"] * has_old_gateway)
+    if not has_old_gateway:
+        require_condition(wait_until(lambda: cluster.try_command("gateway", "remove", "gateway-2"),
+                                     15), "gateway remove is refused")
     cluster.wait_for_health(15)
     machine.write_block("B")
     resume_from_image(cluster, save_head_image(cluster))
     require_condition(machine.read_character() == "B", "the second confirm lost a write")
     assert machine.try_write("C"), f"output={machine.output!r}"
+
+
+@pytest.mark.parametrize("resolution", ["start", "attach", "remove"])
+def test_earlier_client_waits_for_missing_gateway(start_cluster, resolution):
+    """Only gateway-2 knows of the fence, and it is down when the fenced client writes."""
+    cluster = start_cluster(server_count=5)
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    old_client = cluster.connect_client("v")
+    old_client.write_blocks("O", 0, 1)
+    chain = save_head_image(cluster)
+    live_vm = cluster.start_vm("v", "gateway-2")
+    cluster.kill(*CONFIG_NODES)
+    live_vm.write_block("N")
+    time.sleep(1)
+    cluster.kill("gateway-2", *chain)
+    cluster.start(*CONFIG_NODES)
+    resume_from_image(cluster, chain)
+    assert not try_write(old_client, "X")
+    assert old_client.read_data(0).startswith(b"O")
+    assert wait_until(lambda: any(problem["kind"] == "fence_unknown"
+                                  for problem in cluster.run_json("status")["problems"]), 10)
+    if resolution == "start":
+        cluster.start("gateway-2")
+        with pytest.raises(nbd.Error, match="EPERM"):
+            old_client.write_blocks("X", 0, 1)
+        assert (live_vm.read_character(), live_vm.try_write("M")) == ("O", True)
+        return
+    cluster.run_command(*(("volume", "attach", "v", "gateway-1") if resolution == "attach" else
+                          ("gateway", "remove", "gateway-2")))
+    assert try_write(old_client, "Y")
 
 
 @pytest.mark.parametrize("has_attach", [True, False], ids=["trigger", "control"])

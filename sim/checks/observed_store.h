@@ -24,6 +24,9 @@ class ObservedStore final : public Store {
   void discard_uncommitted(VolumeId volume, LogIndex first_index) override;
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
+  void evict_disk_cache(Callback callback) override {
+    store_->evict_disk_cache(std::move(callback));
+  }
   void scrub_metadata(VolumeId volume) override { store_->scrub_metadata(volume); }
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;

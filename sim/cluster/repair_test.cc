@@ -129,6 +129,24 @@ TEST_F(DamageReportTest, BlocksThatFreedNoSpaceAreReadButNotRepairedInsideTheRes
   check_healing();
 }
 
+TEST_F(DamageReportTest, ScrubResumesAfterEachSuspension) {
+  // The scrub of one replica takes 5 s.
+  const NodeId head = start_with_volume({.server_bandwidth = kMiB}).front();
+  complete_write(kFirstBlock);
+  world_.run_for(1s);
+  install_extent(head, {kVolumeBlocks - 1, 1, load_map(head).get_version(0), ExtentKind::kLost});
+  ASSERT_FALSE(load_map(head).list_lost_extents().empty());
+  execute_admin_request(
+      *cluster_, parse_admin_request("set_setting { key: 'recovery.scrub_interval' value: '1s' }"))
+      .value();
+  for (int round = 0; round < 20; ++round) {
+    world_.run_for(1s);
+    set_recovery_paused(true);
+    set_recovery_paused(false);
+  }
+  EXPECT_TRUE(load_map(head).list_lost_extents().empty());
+}
+
 class DeleteOrderTest : public DamageReportTest {
  protected:
   // Leaves a delete order for the only replica that has the first block.

@@ -49,6 +49,11 @@ IntervalSet IntervalSet::intersect(const IntervalSet& other) const {
   return intersection;
 }
 
+bool IntervalSet::contains_interval(Interval interval) const {
+  const auto first = std::ranges::lower_bound(intervals_, interval.end, {}, &Interval::end);
+  return first != intervals_.end() && first->begin <= interval.begin;
+}
+
 std::uint64_t IntervalSet::count_values() const {
   std::uint64_t count = 0;
   for (const Interval interval : intervals_) {

@@ -30,6 +30,7 @@ class IntervalSet {
   [[nodiscard]] IntervalSet intersect(const IntervalSet& other) const;
   [[nodiscard]] bool overlaps(Interval interval) const;
   [[nodiscard]] bool contains(std::uint64_t value) const { return overlaps({value, value + 1}); }
+  [[nodiscard]] bool contains_interval(Interval interval) const;
   [[nodiscard]] std::uint64_t count_values() const;
   [[nodiscard]] bool empty() const { return intervals_.empty(); }
   [[nodiscard]] const std::vector<Interval>& get_intervals() const { return intervals_; }

@@ -27,7 +27,7 @@ void BlockRepairer::repair(std::uint64_t block, Completion completion) {
   for (const proto::RetainedReplica& retained : log_.get_activation().retained()) {
     // It counts as a possible copy until a repair under a grant has asked it without a read error.
     const auto source = log_.get_repair_sources().find(NodeId{retained.server()});
-    if (log_.get_damaged_blocks().contains(block) && source != log_.get_repair_sources().end() &&
+    if (log_.is_damage_observed(block) && source != log_.get_repair_sources().end() &&
         !source->second) {
       continue;
     }

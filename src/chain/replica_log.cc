@@ -204,11 +204,14 @@ void ReplicaLog::advance_cursor(BackfillCursor cursor, std::uint64_t copied_byte
 }
 
 bool ReplicaLog::add_damaged_blocks(const IntervalSet& blocks) {
-  if (blocks.intersect(damaged_blocks_) == blocks) {
+  if (std::ranges::all_of(blocks.get_intervals(), [this](Interval interval) {
+        return observed_damaged_blocks_.contains_interval(interval);
+      })) {
     return false;
   }
   for (const Interval interval : blocks.get_intervals()) {
     damaged_blocks_.add(interval);
+    observed_damaged_blocks_.add(interval);
   }
   clear_repair_sources();
   store_metadata();
@@ -223,6 +226,7 @@ void ReplicaLog::clear_repair_sources() {
 void ReplicaLog::remove_damaged_blocks(const IntervalSet& blocks) {
   if (!damaged_blocks_.intersect(blocks).empty()) {
     damaged_blocks_.remove_all(blocks);
+    observed_damaged_blocks_.remove_all(blocks);
     store_metadata();
   }
 }

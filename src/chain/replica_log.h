@@ -81,10 +81,18 @@ class ReplicaLog {
   // largest volume removes its versions from the gaps, and is cleared.
   void advance_cursor(BackfillCursor cursor, std::uint64_t copied_bytes);
 
+  // The block at which an interrupted scrub resumes, or 0. Not durable.
+  [[nodiscard]] std::uint64_t get_scrub_cursor() const { return scrub_cursor_; }
+  void set_scrub_cursor(std::uint64_t block) { scrub_cursor_ = block; }
+
   // Returns the blocks that are known to be unreadable here. Beyond a limit on the number of
   // intervals, it also includes the blocks between the closest ones.
   [[nodiscard]] const IntervalSet& get_damaged_blocks() const { return damaged_blocks_; }
-  // Returns whether any block is new, which increments the damage sequence.
+  // Returns whether this process has found `block` itself damaged.
+  [[nodiscard]] bool is_damage_observed(std::uint64_t block) const {
+    return observed_damaged_blocks_.contains(block);
+  }
+  // Returns whether any block is newly observed, which increments the damage sequence.
   bool add_damaged_blocks(const IntervalSet& blocks);
   void remove_damaged_blocks(const IntervalSet& blocks);
   [[nodiscard]] std::uint64_t get_damage_sequence() const { return damage_sequence_; }
@@ -107,7 +115,9 @@ class ReplicaLog {
   VolumeId volume_;
   proto::ReplicaMetadata metadata_;
   IntervalSet gaps_;
+  std::uint64_t scrub_cursor_ = 0;
   IntervalSet damaged_blocks_;
+  IntervalSet observed_damaged_blocks_;  // Without the joined ones. Not durable.
   std::uint64_t damage_sequence_ = 0;
   std::map<NodeId, bool> repair_sources_;
   LogIndex commit_index_ = 0;

@@ -11,19 +11,37 @@ namespace catena {
 void Scrub::run() {
   // The last install of an interrupted repair may still be queued in the store.
   get_context().store.sync(get_lifetime().guard([this] {
-    if (get_grant().kind() == proto::Grant::REPAIR) {
-      remaining_blocks_ = get_log().get_damaged_blocks();
-    } else {
-      remaining_blocks_ = {{0, kMaxVolumeBlockCount}};
-      get_context().store.scrub_metadata(get_log().get_volume());
-      get_log().clear_repair_sources();
-    }
-    damage_sequence_ = get_log().get_damage_sequence();
-    compare_next_range();
+    get_context().store.evict_disk_cache(get_lifetime().guard([this] {
+      select_remaining_blocks();
+      damage_sequence_ = get_log().get_damage_sequence();
+      compare_next_range();
+    }));
   }));
 }
 
+void Scrub::select_remaining_blocks() {
+  if (get_grant().kind() == proto::Grant::REPAIR) {
+    remaining_blocks_ = get_log().get_damaged_blocks();
+    return;
+  }
+  remaining_blocks_ = {{get_log().get_scrub_cursor(), kMaxVolumeBlockCount}};
+  if (get_log().get_scrub_cursor() == 0) {
+    get_context().store.scrub_metadata(get_log().get_volume());
+    get_log().clear_repair_sources();
+  }
+}
+
+// The blocks stay damaged, and those of the later ranges may need no space.
+void Scrub::handle_reserve_reached() {
+  is_source_exhausted_ = false;
+  verify_repairs();
+}
+
 void Scrub::compare_next_range() {
+  if (get_grant().kind() == proto::Grant::SCRUB) {
+    get_log().set_scrub_cursor(
+        remaining_blocks_.empty() ? 0 : remaining_blocks_.get_intervals().front().begin);
+  }
   comparable_versions_ = get_log().get_coverage();
   if (remaining_blocks_.empty() || comparable_versions_.empty()) {
     // A replica that covers nothing yet has asked for nothing.

@@ -9,7 +9,8 @@ namespace catena {
 // replaces what is damaged or outdated. The source paces the work as if it sent the blocks. Blocks
 // that the source cannot supply remain among the replica's damaged blocks, and the scrub continues.
 //
-// Under a REPAIR grant it visits only those damaged blocks.
+// A later grant resumes an interrupted scrub. Under a REPAIR grant it visits only those damaged
+// blocks.
 class Scrub final : public GrantedTask {
  public:
   using GrantedTask::GrantedTask;
@@ -17,6 +18,8 @@ class Scrub final : public GrantedTask {
  private:
   void run() override;
   void handle_end() override;
+  void handle_reserve_reached() override;
+  void select_remaining_blocks();
   void compare_next_range();
   void verify_blocks(std::move_only_function<void(const RangeMap&)> callback);
   void add_outdated_blocks(const RangeMap& source_map, const RangeMap& local_map);

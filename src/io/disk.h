@@ -32,6 +32,8 @@ class Disk {
   }
   // Drops flushed content from the operating system's cache, so that its next read uses the disk.
   virtual void evict_cached_range(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
+  // The same for the whole disk, without blocking. `completion` may run at once.
+  virtual void evict_cache(Completion completion) { completion({}); }
   // Returns false if a flush does nothing, as on tmpfs.
   [[nodiscard]] virtual bool needs_flush() const { return true; }
 };

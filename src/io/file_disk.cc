@@ -226,6 +226,18 @@ void FileDisk::evict_cached_range(std::uint64_t offset, std::uint64_t size) {
                 POSIX_FADV_DONTNEED);
 }
 
+void FileDisk::evict_cache(Completion completion) {
+  io_uring_sqe request{};
+  io_uring_prep_fadvise(&request, file_->descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+  file_->loop.start_operation(
+      request, [file = file_, completion = std::move(completion)](int result) mutable {
+        if (file->is_open) {
+          completion(result == 0 ? Status()
+                                 : make_file_error("evict the cache of", file->path, -result));
+        }
+      });
+}
+
 bool FileDisk::needs_flush() const { return !file_->is_in_memory; }
 
 void FileDisk::flush(Completion completion) { file_->flush(std::move(completion)); }

@@ -332,6 +332,29 @@ TEST_F(StorageServerTest, BackfillCopiesLostBlocksOnlyIfItsGrantAcceptsThem) {
   EXPECT_FALSE(get_status(3).has_damage());
 }
 
+TEST_F(StorageServerTest, DamageInsideAJoinedRangeIsAskedForAgain) {
+  constexpr int kIntervalCount = 33;
+  write_blocks(1, 1, 'z');
+  for (int index = 0; index < kIntervalCount; ++index) {
+    write_blocks(2ULL * index, 1, static_cast<char>('A' + index));
+  }
+  get_world().run_for(1s);
+  for (int index = 0; index < kIntervalCount; ++index) {
+    corrupt_block(0, static_cast<char>('A' + index));
+    corrupt_block(2, static_cast<char>('A' + index));
+  }
+  run_grant(0, 2, kFastRate, 5s, proto::Grant::SCRUB);
+  const proto::ReplicaDamage damage =
+      run_grant(0, 2, kFastRate, 5s, proto::Grant::REPAIR).status().damage();
+  ASSERT_TRUE(decode_intervals(damage.blocks()).contains(1));
+  ASSERT_EQ(damage.asked_servers_size(), 1);
+
+  corrupt_block(1, 'z');
+  corrupt_block(2, 'z');
+  run_grant(2, 1, kFastRate, 5s, proto::Grant::SCRUB);  // Its source finds the new damage.
+  EXPECT_EQ(get_status(2).damage().asked_servers_size(), 0);
+}
+
 // The parameter tells whether the retained replica has prepared an epoch that was abandoned.
 class RetainedRecordTest : public StorageServerTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, RetainedRecordTest, testing::Bool());

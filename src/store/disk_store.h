@@ -48,6 +48,7 @@ class DiskStore final : public Store {
                Completion<void> completion) override;
   void mark_complete(VolumeId volume) override;
   void set_damaged_block_count(VolumeId volume, std::uint64_t block_count) override;
+  void evict_disk_cache(Callback callback) override { state_->io.evict_cache(std::move(callback)); }
   void scrub_metadata(VolumeId volume) override;
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;

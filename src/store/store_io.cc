@@ -140,6 +140,12 @@ void StoreIo::flush(Callback callback) {
   }
 }
 
+void StoreIo::evict_cache(Callback callback) {
+  disk_.evict_cache(guard_completion([this, callback = std::move(callback)](const Status&) mutable {
+    defer(std::move(callback));
+  }));
+}
+
 void StoreIo::fail(Error error) {
   if (!failure_) {
     failure_ = std::move(error);

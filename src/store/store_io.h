@@ -65,6 +65,7 @@ class StoreIo {
   // Runs `callback` when a request may be repeated after the failure of `attempt`.
   void retry_later(int attempt, Callback callback);
 
+  void evict_cache(Callback callback);
   void evict_cached_block(std::uint64_t offset) { disk_.evict_cached_range(offset, kBlockSize); }
   void read(std::uint64_t offset, Buffer destination, Disk::Completion completion);
   void wait_for_hung_reads(Callback callback) {

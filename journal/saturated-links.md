@@ -1,25 +1,44 @@
-# Single writes starve on a saturated link (open)
+# Single writes starved on a saturated link
 
 **Found by** the fair-sharing benchmark and a load test on separate machines.
 
-**How it shows.** 24 volumes each keep four writes of 256 KiB in flight over one link of 100 Mbit/s, for 40 s. In order,
-a write would take 2 s per hop. Each figure is the longest write of one run, on a busy machine.
+**How it showed.** 24 volumes each keep four writes of 256 KiB in flight over one link of 100 Mbit/s, for 40 s. In order,
+a write would take 2 s per hop. With the links between servers limited, some volumes completed no write at all.
+
+## Causes and fixes
+
+Four fixed timeouts took a long queue for a loss, and each made the queue longer.
+
+| Timeout | Effect | Now |
+|---|---|---|
+| The head returned its credit after 1 s without a commit | It ignored the answer to its request, for ever if the round trip stayed above 1 s | The second counts from the answer, unless a member is unreachable |
+| The gateway resent after 0.3 to 3 s, through the next member | Relayed copies filled the saturated links; one write was sent 77 times | A large transfer backs off, and waits three times the recent latency of all volumes, up to 20 s. Large writes are relayed only around a silent server or after refusals |
+| The leader gave a chain a new epoch after 10 s without progress | The queued records were void and were sent again | It also waits six times the link delay that the members report |
+| A new member repeated its request for the log after 400 ms, and gave up after 1.2 s | Each attempt queued 3 MiB, and no change ended | It waits three times the link delay |
+
+The link delay is the round trip of a probe's echo, which now carries its send time. Version 0.2.0 echoes it too.
+
+## Measurements
+
+Each figure is the longest write of one run on a busy machine, with the number of completed writes if it was recorded.
 
 | | The gateway's link is limited | The links between servers are limited |
 |---|---|---|
-| Unchanged | 12, 15, 16 s | 35, 36, 40, 40 s |
-| Large writes wait for the gateway's transport in one FIFO per server | 18, 27 s | |
-| The head keeps its credit until the chain has answered in this round | | 40, 40 s |
-| The same until it has answered the latest demand | | 32, 32, 40 s |
+| Unchanged | 12 to 17 s (1,339) | 35 to 40 s (555) |
+| Not kept: one FIFO per server in the gateway | 18, 27 s | |
+| The credit alone | | 32, 32, 40 s |
+| Not kept: a timeout from transfers that were sent once, of which there may be none | 13, 14 s | 36, 40 s (600, 243) |
+| The credit and the resends | 17 s (1,697) | 8 s (873) |
+| The same at 25 Mbit/s for 100 s | 65 s (857) | 100 s (46) |
+| All four, at 25 Mbit/s for 100 s | 63 s (850) | 61 s (489) |
 
-None of the three changes was kept.
+**Cost.** If only the link from a gateway to a head fails silently, a volume with large writes changes its route after
+about 1 s instead of 0.3 s.
 
-**Causes, as far as known.** The queue is in the kernel: send buffers held 1 to 3.5 MB each, so the gateway's own order
-hardly matters, and the connections get unequal shares. The gateway's timeout ends at 3 s, so it resent 500 to 1,200
-messages into that queue. Between servers, requests for credit and the steps of a chain change wait behind the data.
-Most starved volumes went through several epochs of the same chain, probably because the leader takes 10 s without
-progress for an unexplained stall.
+**Tests.** `test_saturated_link.py`, `sim/cluster/saturated_link_test.cc`, and the large writes of `RequestWindowTest`.
 
-**Not tried.** Bounding the bytes in flight per link, and a separate lane for credit and chain changes.
+## Remaining
 
-**Test.** `test_saturated_link.py`, expected to fail.
+TCP shares a link unequally among connections, by 5 to 9 times here, and only a fair queue would change that. The
+gateway's case of `test_saturated_link.py` therefore still misses its limit. At 25 Mbit/s, one record can take over a second
+on its connection, which counts as silence, so servers still leave chains.

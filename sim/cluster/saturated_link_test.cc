@@ -13,6 +13,18 @@ class SaturatedLinkTest : private LinkModel, public ScenarioTest {
     cluster_->get_network().set_link_model(this);
   }
 
+  // The guest keeps writing while the queues grow.
+  void grow_queues(Duration final_delay) {
+    for (std::uint64_t block = 0; queueing_delay_ < final_delay; ++block) {
+      queueing_delay_ += 20ms;
+      const std::uint64_t sector = (block % kVolumeBlocks) * kSectorsPerBlock;
+      get_guest().write({sector, sector + kSectorsPerBlock});
+      world_.run_for(200ms);
+    }
+  }
+
+  Epoch get_epoch() { return cluster_->get_metadata().find_volume(1)->volume().epoch(); }
+
   Duration queueing_delay_{0};
 
  private:
@@ -31,6 +43,27 @@ TEST_F(SaturatedLinkTest, WriteGetsCreditThatTakesOverASecond) {
   queueing_delay_ = 400ms;
   get_guest().write({0, kMaxTransferBlockCount * kSectorsPerBlock});
   workload_->wait_until_idle("six hops", 3s);
+}
+
+TEST_F(SaturatedLinkTest, LongWaitForTheLinksCausesNoChainChange) {
+  const Epoch epoch = get_epoch();
+  grow_queues(4s);
+  get_guest().write({0, kMaxTransferBlockCount * kSectorsPerBlock});
+  workload_->wait_until_idle("queued writes", 2min);
+  EXPECT_EQ(get_epoch(), epoch);
+}
+
+TEST_F(SaturatedLinkTest, FailoverFetchesTheLogOnce) {
+  grow_queues(1s);
+  int reply_count = 0;
+  cluster_->set_message_observer([&](const Message& message) {
+    reply_count += static_cast<int>(message.type == MessageType::kLogReply);
+  });
+  const Epoch epoch = get_epoch();
+  cluster_->stop_node(get_chain().back(), StopMode::kCrash);
+  EXPECT_TRUE(world_.run_until([&] { return get_epoch() != epoch; }, 5s));
+  EXPECT_EQ(reply_count, 1);
+  cluster_->set_message_observer(nullptr);
 }
 
 }  // namespace

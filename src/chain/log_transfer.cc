@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxReplySize = kMiB;
 constexpr Duration kRetryInterval = 400ms;
 constexpr int kMaxAttemptCount = 3;
+constexpr int kLinkDelayFactor = 3;
 
 void append_bytes(std::vector<std::byte>& output, ByteSpan bytes) {
   output.insert(output.end(), bytes.begin(), bytes.end());
@@ -105,7 +106,19 @@ void LogFetcher::send_request() {
       .first_index = std::max(log_.get_last_index(), prepare_.base_index()) + 1,
       .last_index = prepare_.last_index()};
   context_.transport.send(source, Lane::kData, MessageType::kLogRequest, get_object_bytes(request));
-  timer_.start(kRetryInterval, [this] { send_request(); });
+  timer_.start(kRetryInterval, [this] { handle_timeout(kRetryInterval); });
+}
+
+// On a saturated link, each further request would add a reply to the queue.
+void LogFetcher::handle_timeout(Duration waited) {
+  const NodeId source{prepare_.source()};
+  PeerMonitor& monitor = context_.host.get_peer_monitor();
+  monitor.probe_peer(source);
+  if (waited < kLinkDelayFactor * monitor.get_link_delay(source)) {
+    timer_.start(kRetryInterval, [this, waited] { handle_timeout(waited + kRetryInterval); });
+  } else {
+    send_request();
+  }
 }
 
 void LogFetcher::complete(Status status) {

@@ -26,6 +26,7 @@ class LogFetcher {
 
  private:
   void send_request();
+  void handle_timeout(Duration waited);
   void complete(Status status);
 
   ChainContext& context_;

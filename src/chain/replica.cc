@@ -471,6 +471,10 @@ std::optional<proto::StalledVolume> Replica::find_stall(TimePoint now) const {
   stall.set_epoch(log_->get_activation().epoch());
   stall.set_stalled_ns(duration.count());
   stall.set_is_out_of_space(member_ && member_->is_out_of_space());
+  for (const proto::Member& member : log_->get_activation().members()) {
+    const Duration delay = context_.host.get_peer_monitor().get_link_delay(NodeId{member.server()});
+    stall.set_link_delay_ns(std::max<std::uint64_t>(stall.link_delay_ns(), delay.count()));
+  }
   return stall;
 }
 

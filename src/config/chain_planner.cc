@@ -14,6 +14,9 @@ constexpr int kStatusDelayFactor = 2;
 constexpr int kUnexplainedStallFactor = 10;
 constexpr int kHangFactor = 3;
 
+// On each of two links, a write may need a round trip for a new round, for credit and for itself.
+constexpr int kRoundTripsPerWrite = 6;
+
 // The members of the last active epoch, as a change would find them.
 struct ChainSurvey {
   ServerList survivors;  // Commandable, with their disks, in chain order.
@@ -212,9 +215,11 @@ ChainPlan plan_intact_chain(const Zone& zone, const FailureDetector& detector,
     return plan;
   }
   // A new epoch restarts the wait for a verdict on a link, so that must be able to end first.
+  // It also voids the records that wait for a saturated link, and sends them again.
   if (volume.stall.is_reported_by_member &&
       volume.stall.report_time - volume.stall.start_time >
-          (kUnexplainedStallFactor * zone.failure_timeout) + detector.get_noise_delay()) {
+          (kUnexplainedStallFactor * zone.failure_timeout) + detector.get_noise_delay() +
+              (kRoundTripsPerWrite * volume.stall.link_delay)) {
     count_probe("config.unexplained_stall");
     return {.members = keep_members(volume, survey.survivors)};
   }

@@ -23,6 +23,7 @@ constexpr int kHeartbeatDelayFactor = 4;
 constexpr double kHeartbeatDelayDecay = 1 - (1.0 / 28);  // For each heartbeat.
 
 constexpr Duration kLinkFailureMemory = 10s;  // Affects the choice of servers for this long.
+constexpr Duration kMaxLinkDelay = 1min;
 constexpr Duration kAvoidanceDuration = 3s;
 constexpr Duration kStallEvaluationInterval = 200ms;
 constexpr double kRepeatedEvaluationsPerSecond = 5000;
@@ -208,6 +209,9 @@ void FailureDetector::handle_stall_report(NodeId reporter, VolumeState& volume,
   stall.report_time = now;
   stall.waiting_request_count =
       std::max(stall.waiting_request_count, report.waiting_request_count());
+  stall.link_delay =
+      std::max(stall.link_delay,
+               Duration(std::min<std::uint64_t>(report.link_delay_ns(), kMaxLinkDelay.count())));
   stall.is_reported_by_member |= is_from_member;
   for (const std::uint32_t number : report.unreachable_servers()) {
     const NodeId suspect{number};

@@ -126,6 +126,7 @@ struct Stall {
   TimePoint report_time = kDistantPast;
   TimePoint evaluation_time = kDistantPast;  // Reports with nothing new cause none earlier.
   std::uint32_t waiting_request_count = 0;   // The highest that was reported.
+  Duration link_delay{};                     // The longest that was reported.
   bool is_reported_by_member = false;
   std::vector<NodeId> suspects;  // Named as unreachable by a reporter.
 };

@@ -13,6 +13,7 @@ constexpr std::uint64_t kMaxTransferBytes = 4 * kMiB;
 // The timeout follows the observed latency, so that overload causes no resends.
 constexpr Duration kMinTimeout = 300ms;
 constexpr Duration kMaxTimeout = 3s;
+constexpr Duration kMaxTransferTimeout = 20s;
 constexpr int kTimeoutLatencyFactor = 3;
 constexpr int kLatencySmoothingFactor = 8;
 // The timeout also grows with the number of stalled volumes, which bounds the probe rate (I8).
@@ -79,6 +80,11 @@ void RequestWindow::add_entry(std::uint64_t number, std::optional<Fragment> frag
                  now);
 }
 
+bool RequestWindow::is_reachable(const Route& route) {
+  return !context_.monitor.is_unreachable(route.server) &&
+         !context_.monitor.is_unreachable(route.reply_server);
+}
+
 std::optional<RequestWindow::Route> RequestWindow::select_route(const Entry& entry, TimePoint now) {
   if (route_index_ != 0 && now >= route_expiry_time_) {
     route_index_ = 0;
@@ -87,8 +93,7 @@ std::optional<RequestWindow::Route> RequestWindow::select_route(const Entry& ent
   const int route_count = volume_.members().empty() ? 0 : get_route_count();
   for (int step = 0; step < route_count; ++step) {
     const std::optional<Route> route = get_route(entry, (route_index_ + step) % route_count);
-    if (route && !context_.monitor.is_unreachable(route->server) &&
-        !context_.monitor.is_unreachable(route->reply_server)) {
+    if (route && is_reachable(*route)) {
       return route;
     }
     fallback = fallback ? fallback : route;
@@ -213,6 +218,28 @@ Duration RequestWindow::get_min_probe_interval() const {
                       kMaxProbesPerSecond);
 }
 
+// A copy of a message that waits for a saturated link would only lengthen the queue.
+bool RequestWindow::may_be_queued(const Entry& entry, TimePoint now) {
+  if (!entry.fragment || !is_large_transfer(entry.fragment->get_transfer_size())) {
+    return false;
+  }
+  const Duration backoff =
+      std::min(kTimeoutLatencyFactor * (entry.send_time - entry.start_time), kMaxTimeout);
+  const Duration timeout =
+      std::clamp(kTimeoutLatencyFactor * context_.monitor.get_transfer_latency(), backoff,
+                 kMaxTransferTimeout);
+  return now - entry.send_time < timeout && is_reachable(entry.route);
+}
+
+// A relayed write crosses one more link, which may be the saturated one.
+bool RequestWindow::should_keep_route(const Entry& probe) {
+  return route_index_ == 0 && is_reachable(probe.route) &&
+         std::ranges::any_of(entries_, [](const auto& item) {
+           const std::optional<Fragment>& fragment = item.second.fragment;
+           return fragment && is_large_transfer(fragment->payload.data.size());
+         });
+}
+
 void RequestWindow::check_timeouts(TimePoint now) {
   const Duration timeout =
       std::max(std::clamp(kTimeoutLatencyFactor * smoothed_latency_, kMinTimeout, kMaxTimeout),
@@ -220,7 +247,8 @@ void RequestWindow::check_timeouts(TimePoint now) {
   EntryMap::value_type* probe = nullptr;
   for (auto& item : entries_) {
     const Entry& entry = item.second;
-    if (entry.state != State::kSent || now - entry.send_time < timeout) {
+    if (entry.state != State::kSent || now - entry.send_time < timeout ||
+        may_be_queued(entry, now)) {
       continue;
     }
     if (entry.send_time < recovery_time_) {
@@ -234,7 +262,9 @@ void RequestWindow::check_timeouts(TimePoint now) {
     count_probe("gateway.probe_after_timeout");
     next_probe_time_ = now + std::max(probe_backoff_.take_delay(context_.loop.get_random()),
                                       get_min_probe_interval());
-    rotate_route(now);
+    if (!should_keep_route(probe->second)) {
+      rotate_route(now);
+    }
     transmit_entry(*probe, now);
   }
 }
@@ -315,6 +345,9 @@ void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
     const std::uint64_t byte_count = entry.fragment->get_transfer_size();
     transfer_bytes_ -= byte_count;
     if (is_large_transfer(byte_count)) {
+      if (status == IoStatus::kOk) {
+        context_.monitor.record_transfer(context_.loop.get_time() - entry.send_time);
+      }
       finish_large_transfer(byte_count, entry.start_time, status, contention);
     }
     handler_.finish_fragment(*entry.fragment, status);

@@ -86,8 +86,11 @@ class RequestWindow {
 
  private:
   [[nodiscard]] bool is_new_to_chain(const Entry& entry) const;
+  bool is_reachable(const Route& route);
   std::optional<Route> select_route(const Entry& entry, TimePoint now);
   [[nodiscard]] Duration get_min_probe_interval() const;
+  bool may_be_queued(const Entry& entry, TimePoint now);
+  bool should_keep_route(const Entry& probe);
   void rotate_route(TimePoint now);
   void transmit_all(State state);
   void start_backlog(TimePoint stall_start_time);

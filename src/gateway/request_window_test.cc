@@ -22,6 +22,19 @@ class RequestWindowTest : public GatewayFixture {
     return get_only_request(writes);
   }
 
+  void answer_pings_for(Duration duration, NodeId silent_server = NodeId::kNone) {
+    for (; duration > 0ns; duration -= 10ms) {
+      run_for(10ms);
+      for (const auto& ping : transport_.take_messages(MessageType::kPing)) {
+        if (ping.peer != silent_server) {
+          transport_.handler->handle_message(ping.peer, Lane::kControl, MessageType::kPong, {});
+        }
+      }
+    }
+  }
+
+  void write_large_range() { attachment_->write(0, make_data(128 * kKiB), record_result()); }
+
   std::unique_ptr<Attachment> attachment_ = attach_with_session();
 };
 
@@ -140,6 +153,30 @@ TEST_F(RequestWindowTest, TimeoutsProbeEachRouteWithOneWriteAndKeepTheOneThatWor
   EXPECT_THAT(writes, Each(Field(&SentWrite::server, kMiddle)));
 }
 
+TEST_F(RequestWindowTest, LateLargeWriteIsResentWithBackoffAndNotRelayed) {
+  write_large_range();
+  take_writes();
+  answer_pings_for(10s);
+  const auto writes = take_writes();
+  EXPECT_THAT(writes, SizeIs(4));
+  EXPECT_THAT(writes, Each(Field(&SentWrite::server, kHead)));
+}
+
+TEST_F(RequestWindowTest, TimeoutOfLargeWritesFollowsTheirLatencyUnlessTheHeadIsSilent) {
+  write_large_range();
+  const SentWrite first_write = take_write();
+  answer_pings_for(3s);
+  reply_to(first_write);
+  answer_pings_for(7s);
+  take_writes();
+
+  write_large_range();
+  answer_pings_for(1900ms);
+  EXPECT_THAT(take_writes(), SizeIs(1));
+  answer_pings_for(2s, kHead);
+  EXPECT_THAT(take_writes(), testing::Contains(Field(&SentWrite::server, kMiddle)));
+}
+
 TEST_F(RequestWindowTest, RefusedWritesFollowASuccessfulProbe) {
   write_blocks(*attachment_, 10);
   for (const SentWrite& write : take_writes()) {
@@ -182,23 +219,13 @@ TEST_F(RequestWindowTest, ClosedServerOfAnIdleVolumeIsPingedOnceAndReportedWithT
 
 TEST_F(RequestWindowTest, ReportsOnlyTheMemberThatAnswersNoPing) {
   write_blocks(*attachment_, 1);
-  const auto answer_pings_for = [this](Duration duration) {
-    for (; duration > 0ns; duration -= 10ms) {
-      run_for(10ms);
-      for (const auto& ping : transport_.take_messages(MessageType::kPing)) {
-        if (ping.peer != kMiddle) {
-          transport_.handler->handle_message(ping.peer, Lane::kControl, MessageType::kPong, {});
-        }
-      }
-    }
-  };
-  answer_pings_for(100ms);
+  answer_pings_for(100ms, kMiddle);
   EXPECT_THAT(take_stall_reports(), IsEmpty());
-  answer_pings_for(900ms);
+  answer_pings_for(900ms, kMiddle);
   const auto reports = take_stall_reports();
   ASSERT_THAT(reports, SizeIs(3));
   EXPECT_THAT(reports.back().unreachable_servers(), IsEmpty());
-  answer_pings_for(300ms);
+  answer_pings_for(300ms, kMiddle);
   EXPECT_THAT(take_stall_reports().back().unreachable_servers(),
               ElementsAre(std::to_underlying(kMiddle)));
 }

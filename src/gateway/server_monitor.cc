@@ -1,6 +1,7 @@
 #include "gateway/server_monitor.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/median.h"
 #include "health/probe_messages.h"
@@ -16,6 +17,7 @@ constexpr double kRoundBurst = 16;
 // An answer after this fraction of the tolerance starts a round, once in so many requests.
 constexpr int kLateAnswerDivisor = 8;
 constexpr std::uint64_t kRequestsPerRound = 200;
+constexpr Duration kTransferLatencyMemory = 10s;
 
 // The usual latency is the median of the longest latencies of several windows, so a fault that is
 // detected within seconds does not raise it.
@@ -72,6 +74,17 @@ void ServerMonitor::record_answer(const proto::Volume& volume, Duration latency)
   window_start_ = now;
   window_request_count_ = 0;
   window_latency_ = 0ns;
+}
+
+void ServerMonitor::record_transfer(Duration latency) {
+  transfer_latency_ = std::max(get_transfer_latency(), latency);
+  transfer_time_ = loop_.get_time();
+}
+
+Duration ServerMonitor::get_transfer_latency() const {
+  const double age = to_seconds(loop_.get_time() - transfer_time_);
+  return from_seconds(to_seconds(transfer_latency_) *
+                      std::exp(-age / to_seconds(kTransferLatencyMemory)));
 }
 
 Duration ServerMonitor::get_usual_latency() const {

@@ -19,6 +19,10 @@ class ServerMonitor {
   void set_policy(const proto::HealthPolicy& policy);
 
   void record_answer(const proto::Volume& volume, Duration latency);
+  // `latency` is that of a large transfer since it was last sent.
+  void record_transfer(Duration latency);
+  // Returns the decaying peak of those latencies, over all volumes, because they share the links.
+  [[nodiscard]] Duration get_transfer_latency() const;
   // Returns whether a request that is unanswered after `age` needs a round of probes.
   [[nodiscard]] bool is_overdue(Duration age) const { return age >= peers_.get_tolerance() / 4; }
   // Does nothing beyond a bounded rate.
@@ -39,6 +43,9 @@ class ServerMonitor {
 
   std::vector<NodeId> slow_servers_;
   TimePoint policy_time_;
+
+  Duration transfer_latency_{};
+  TimePoint transfer_time_;
 
   TimePoint window_start_;
   std::uint64_t window_request_count_ = 0;

@@ -43,7 +43,7 @@ PeerMonitor::PeerMonitor(EventLoop& loop, Transport& transport, Duration silence
       silence_timeout_(silence_timeout),
       reporter_(std::move(reporter)),
       tolerance_(silence_timeout / 4),
-      payload_(Buffer::allocate(kProbeSize)),
+      payload_(Buffer::allocate(kProbeSize - sizeof(Duration))),
       probe_tokens_(kProbesPerSecond, kProbeBurst, loop.get_time()),
       start_time_(loop.get_time()),
       tick_timer_(loop) {
@@ -116,6 +116,15 @@ bool PeerMonitor::is_unreachable(NodeId server) const {
          (entry->second.is_closed || is_silent(entry->second, get_running_time()));
 }
 
+Duration PeerMonitor::get_link_delay(NodeId server) const {
+  const auto entry = peers_.find(server);
+  if (entry == peers_.end() || is_unreachable(server)) {
+    return 0ns;
+  }
+  const Duration now = get_running_time();
+  return std::max(entry->second.echo_round_trip, now - entry->second.echo_wait_start.value_or(now));
+}
+
 void PeerMonitor::handle_message(NodeId sender, MessageType type, const Buffer& body) {
   const auto entry = peers_.find(sender);
   if (entry == peers_.end()) {
@@ -131,7 +140,13 @@ void PeerMonitor::handle_message(NodeId sender, MessageType type, const Buffer& 
   peer.message_time = now;
   peer.silence_start.reset();
   peer.is_closed = false;
-  if (type == MessageType::kPong && body.empty() && peer.probe_start) {
+  if (type != MessageType::kPong) {
+    return;
+  }
+  if (const auto send_time = Buffer(body).take_value<Duration>()) {
+    peer.echo_round_trip = now - std::clamp(*send_time, 0ns, now);
+    peer.echo_wait_start = *send_time < peer.send_time ? std::optional(now) : std::nullopt;
+  } else if (peer.probe_start) {
     finish_probe(peer, now);
     report_changes(now);
   }
@@ -141,6 +156,7 @@ bool PeerMonitor::handle_connection_closed(NodeId server) {
   const bool is_new = !peers_.contains(server);
   Peer& peer = is_new ? get_peer(server) : peers_.at(server);
   peer.probe_start.reset();
+  peer.echo_wait_start.reset();
   peer.past_lag = 0ns;
   if (std::exchange(peer.is_closed, true)) {
     return false;
@@ -211,7 +227,8 @@ void PeerMonitor::send_probe(NodeId server, Peer& peer, Duration now) {
   peer.silence_start = peer.silence_start.value_or(now);
   peer.send_time = now;
   peer.next_probe_time.reset();
-  transport_.send(server, Lane::kData, MessageType::kPing, {}, payload_);
+  peer.echo_wait_start = peer.echo_wait_start.value_or(now);
+  transport_.send(server, Lane::kData, MessageType::kPing, get_object_bytes(now), payload_);
 }
 
 void PeerMonitor::finish_probe(Peer& peer, Duration now) {

@@ -36,6 +36,9 @@ class PeerMonitor {
   bool watch_peer(NodeId server);
   // Returns whether the connection to `server` is closed, or silent for the silence timeout.
   [[nodiscard]] bool is_unreachable(NodeId server) const;
+  // Returns the round trip of the data connection, with its queues but without the peer's disk. An
+  // unanswered probe counts with its wait so far. It is 0 for an unreachable or unprobed peer.
+  [[nodiscard]] Duration get_link_delay(NodeId server) const;
 
   // Call it for each message on the data lane.
   void handle_message(NodeId sender, MessageType type, const Buffer& body);
@@ -58,6 +61,10 @@ class PeerMonitor {
     Duration send_time = Duration::min() / 2;
     std::optional<Duration> next_probe_time;
     Duration probe_interval{};
+
+    // A probe starts with its send time, and the first of its two answers is an echo.
+    std::optional<Duration> echo_wait_start;
+    Duration echo_round_trip{};
 
     Duration round_trip{};  // Smoothed; 0 if unknown.
     Duration past_lag{};    // Of the finished probes; it decays.

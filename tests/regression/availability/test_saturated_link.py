@@ -44,9 +44,8 @@ def measure_longest_write(clients):
     return longest_seconds
 
 
-@pytest.mark.open_bug("storage")
 @pytest.mark.parametrize("source", ["storage", pytest.param("gateway-1", marks=pytest.mark.xfail(
-    raises=AssertionError, strict=False, reason="TCP's shares vary, so the wait is 12 to 27 s"))])
+    raises=AssertionError, strict=False, reason="TCP's shares vary, so the wait is 12 to 17 s"))])
 def test_no_write_starves(cluster, source):
     cluster.run_command("volume", "create", "v", "--size", "1M", "--count", VOLUME_COUNT)
     clients = [cluster.connect_client(f"v{index}") for index in range(VOLUME_COUNT)]

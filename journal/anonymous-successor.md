@@ -24,5 +24,6 @@ gateway the same sequence. That case keeps the earlier behavior.
 close.md) fenced real migration targets. A first request that reads exactly sector 0 now marks a new QEMU. That is a
 heuristic: a returning client that starts so escapes these two rules. A reader that had started fenced also passed its
 fence to the writer, so its session now ends with its connection. `test_anonymous_migration.py` covers both.
+[cookie-base.md](cookie-base.md) replaces the heuristic and the exception for a resize.
 
 **Test.** `tests/regression/fencing/test_gateway_in_pid_namespace.py`.

@@ -12,6 +12,6 @@ next connection of that identity keeps the fence while the volume is in use.
 **Cost.** After a fenced client was killed, a migration to its host needs `volume attach`.
 
 **What remains.** A client whose connection closes before it is fenced returns as the newest. It looks exactly like a
-migration to a host whose earlier client was killed, which must work.
+migration to a host whose earlier client was killed, which must work. [cookie-base.md](cookie-base.md) closes this.
 
 **Test.** `tests/regression/fencing/test_tls_proxy_unfences_client.py`.

@@ -55,6 +55,10 @@ class Attachment {
   // `callback` runs after each change of get_spec(), and may destroy the attachment.
   virtual void set_spec_callback(std::function<void()> callback) = 0;
 
+  // For an anonymous client with a cookie base, before its first request. A later call with 0
+  // withdraws the base.
+  virtual void set_cookie_base(std::uint64_t cookie_base) = 0;
+
   // Returns whether a read or write of `byte_count` bytes would now wait neither for the rate
   // limits nor for a stalled chain. If not, and once no request is in progress, it does that
   // waiting in advance, and then runs `callback`.

@@ -3,48 +3,11 @@
 #include <list>
 #include <set>
 #include <string>
+#include <vector>
 
-#include "base/lifetime.h"
-#include "gateway/client_record.pb.h"
-#include "gateway/write_window.h"
+#include "gateway/client_session.h"
 
 namespace catena {
-
-// One client's session on one volume. All connections of the client share it, and it outlasts them
-// and the gateway process for as long as the client may return.
-struct ClientSession {
-  ClientSession(GatewayContext& context, const proto::Volume& volume,
-                RequestWindow::Handler& handler, proto::ClientRecord initial_record);
-
-  // No request is sent before the record is durable: a restarted gateway would take the client
-  // for a new one.
-  [[nodiscard]] bool is_saved() const { return pending_save_count == 0; }
-
-  proto::ClientRecord record;
-  WriteWindow write_window;
-  GuestRequestList waiting_writes;  // The first request may have fragments in the window.
-  GuestRequestList held_reads;      // Until is_saved.
-
-  std::size_t connection_count = 0;
-  std::size_t reference_count = 0;  // Includes the attachments that have disconnected cleanly.
-  std::size_t pending_save_count = 0;
-  bool is_interrupted = false;  // A connection was lost, so the client is expected to return.
-  // A connection has ended without NBD_CMD_DISC. Until then, a process that connects again does so
-  // on purpose.
-  bool was_interrupted = false;
-  // Set while a connection has resumed the session and has not written. It may be another one than
-  // that which was lost, so its disconnect does not end the session.
-  bool is_unconfirmed = false;
-  // The same for a fence that the session had when its client closed the socket.
-  bool has_inherited_fence = false;
-  // An anonymous connection has taken the place of a client that may still return.
-  bool may_have_other_owner = false;
-  // Set until its first request if an anonymous connection has got the fence of another one.
-  std::optional<TimePoint> assumed_fence_time;
-  bool has_succeeded = false;  // A write has, since the last connection started.
-  Timer process_timer;
-  Lifetime lifetime;
-};
 
 enum class Departure : std::uint8_t {
   kDisconnected,  // NBD_CMD_DISC.
@@ -64,6 +27,10 @@ class ClientTable {
   [[nodiscard]] bool is_empty() const { return sessions_.empty(); }
   // Returns whether a connection of `identity` may be a reconnect to this volume.
   [[nodiscard]] bool is_bound(const proto::ClientIdentity& identity) const;
+  // Returns the cookie bases of the anonymous clients that a connection of `identity` may belong
+  // to. A client without one appears as 0.
+  [[nodiscard]] std::set<std::uint64_t> list_cookie_bases(
+      const proto::ClientIdentity& identity) const;
   // Returns the volume as `identity` must see it when it connects.
   [[nodiscard]] proto::VolumeSpec describe_volume(const proto::ClientIdentity& identity) const;
 
@@ -71,8 +38,11 @@ class ClientTable {
   void set_known_session_version(std::uint32_t version) { known_session_version_ = version; }
   void restore_session(const proto::ClientRecord& record);
   ClientSession& add_connection(const proto::ClientIdentity& identity);
+  // Returns the session that the anonymous connection of `session` uses from now on. See
+  // Attachment::set_cookie_base.
+  ClientSession& set_cookie_base(ClientSession& session, std::uint64_t cookie_base);
   void remove_connection(ClientSession& session, Departure departure);
-  void handle_read_submitted(ClientSession& session, Interval range);
+  static void handle_read_submitted(ClientSession& session, Interval range);
   void handle_write_submitted(ClientSession& session);
   void handle_write_succeeded(ClientSession& session);
   // Opens and closes the sessions in the chain, as their states require.
@@ -83,13 +53,14 @@ class ClientTable {
   // Returns the sessions of `identity` that `predicate` selects, the lowest generation first.
   std::vector<ClientSession*> select_sessions(const proto::ClientIdentity& identity,
                                               bool (*predicate)(const ClientSession&));
-  ClientSession& connect_anonymous_client(const proto::ClientIdentity& identity);
   ClientSession& add_session(const proto::ClientIdentity& identity, std::uint32_t generation = 0,
                              bool is_fenced = false);
   ClientSession& resume_session(ClientSession& session, const proto::ClientIdentity& identity);
   void set_known_history(proto::ClientRecord& record, const proto::ClientIdentity& identity) const;
   [[nodiscard]] TimePoint get_connect_time(const proto::ClientIdentity& identity) const;
-  void end_redundant_session(ClientSession& session);
+  void renew_session(ClientSession& session, const proto::ClientIdentity& identity,
+                     Renewal renewal);
+  [[nodiscard]] SessionGoal get_goal(const ClientSession& session) const;
   void update_record(ClientSession& session);
   void end_session(ClientSession& session, Departure departure);
   void set_state(ClientSession& session, proto::ClientRecord::State state);
@@ -97,6 +68,22 @@ class ClientTable {
   void watch_process(ClientSession& session, Duration delay);
   [[nodiscard]] bool is_removable(const ClientSession& session) const;
   void remove_sessions();
+
+  // In anonymous_clients.cc.
+  ClientSession& connect_anonymous_client(const proto::ClientIdentity& identity);
+  ClientSession& merge_absent_sessions(const proto::ClientIdentity& identity,
+                                       const std::vector<ClientSession*>& absent);
+  void resume_anonymous_session(ClientSession& session, const proto::ClientIdentity& identity);
+  void handle_anonymous_write(ClientSession& session);
+  void confirm_anonymous_session(ClientSession& session);
+  // Returns whether the record is still needed.
+  bool release_anonymous_session(ClientSession& session, Departure departure);
+  // Ends a session whose clients another record stands for, or none needs to.
+  void discard_session(ClientSession& session);
+  void end_redundant_session(ClientSession& session);
+  void limit_absent_sessions(const proto::ClientIdentity& identity);
+  void limit_absent_addresses(const proto::ClientIdentity& identity);
+  void retire_cookie_base(const proto::ClientIdentity& identity, std::uint64_t cookie_base);
 
   GatewayContext& context_;
   const proto::Volume& volume_;

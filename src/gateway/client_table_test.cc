@@ -133,6 +133,7 @@ TEST_F(ClientTableTest, AnonymousClientIsFencedWhileAWriterHasTheSessionThatMayB
 
 TEST_F(ClientTableTest, AnonymousWriterKeepsItsFenceAfterItsSocketIsClosed) {
   use_anonymous_identity();
+  identity_.set_implementation(proto::ClientIdentity::OTHER);
   auto attachment = attach_with_generation(5);
   complete_write(*attachment);
   attachment->mark_socket_closed();
@@ -145,6 +146,22 @@ TEST_F(ClientTableTest, AnonymousWriterKeepsItsFenceAfterItsSocketIsClosed) {
   const ClaimDetails details = get_details(take_write());
   EXPECT_EQ(details.is_fenced, 1);
   EXPECT_EQ(details.keeps_fence, 1);
+}
+
+TEST_F(ClientTableTest, AnonymousQemuKeepsItsGenerationAfterItsSocketIsClosed) {
+  use_anonymous_identity();
+  identity_.set_implementation(proto::ClientIdentity::QEMU);
+  attach_with_generation(5)->mark_socket_closed();
+  run_for(2ms);
+  reply_to(take_write(), ReplyStatus::kOk, 5);
+  run_for(2ms);
+
+  const auto attachment = attach_volume();
+  attachment->read(0, 512, record_result());
+  run_for(2ms);
+  const SessionClaim claim = get_session_claim(take_write());
+  EXPECT_EQ(claim.generation, 5);
+  EXPECT_EQ(claim.renewal, Renewal::kNever);
 }
 
 TEST_F(ClientTableTest, AmbiguousAnonymousClientGetsTheLowerGeneration) {

@@ -157,7 +157,8 @@ VolumeClient* Gateway::find_bound_client(const std::string& name,
   const VolumeId pinned_id = identity.pinned_volume_id();
   for (const VolumeId volume : entry->second) {
     VolumeClient& client = *clients_.at(volume);
-    if (!is_visible_to(client.get_spec(), identity.tenant())) {
+    if (!is_visible_to(client.get_spec(), identity.tenant()) ||
+        can_defer_binding(client, identity)) {
       continue;
     }
     if ((volume == pinned_id && client.has_chain()) ||
@@ -166,6 +167,19 @@ VolumeClient* Gateway::find_bound_client(const std::string& name,
     }
   }
   return nullptr;
+}
+
+// Returns whether `identity` may negotiate the successor of a deleted volume, because its first
+// request will show whether it is a client of the deleted one. QEMU could not continue with a
+// smaller or a read-only export.
+bool Gateway::can_defer_binding(VolumeClient& client, const proto::ClientIdentity& identity) const {
+  if (!client.is_deleted() || !is_anonymous(identity) || is_pinned(identity)) {
+    return false;
+  }
+  const VolumeClient* successor = find_newest_client(client.get_spec().name(), identity);
+  return successor != nullptr && !successor->get_spec().is_read_only() &&
+         successor->get_spec().size_bytes() >= client.get_spec().size_bytes() &&
+         !client.get_clients().list_cookie_bases(identity).contains(0);
 }
 
 VolumeClient* Gateway::find_newest_client(const std::string& name,
@@ -193,8 +207,16 @@ std::unique_ptr<Attachment> Gateway::attach_volume(VolumeId volume,
   if (client == nullptr || (client->is_deleted() && !client->get_clients().is_bound(identity))) {
     return nullptr;
   }
+  std::set<std::uint64_t> deleted_cookie_bases;
+  for (const VolumeId other_volume : volume_ids_[client->get_spec().name()]) {
+    if (VolumeClient& other = *clients_.at(other_volume);
+        other.is_deleted() && !client->is_deleted() && !is_pinned(identity)) {
+      deleted_cookie_bases.merge(other.get_clients().list_cookie_bases(identity));
+    }
+  }
   return std::make_unique<VolumeAttachment>(context_.loop, *client,
-                                            client->get_clients().add_connection(identity));
+                                            client->get_clients().add_connection(identity),
+                                            std::move(deleted_cookie_bases));
 }
 
 VolumeClient* Gateway::find_client(VolumeId volume) const {

@@ -66,6 +66,7 @@ class Gateway final : public VolumeDirectory,
   [[nodiscard]] VolumeClient* find_client(VolumeId volume) const;
   [[nodiscard]] VolumeClient* find_bound_client(const std::string& name,
                                                 const proto::ClientIdentity& identity) const;
+  bool can_defer_binding(VolumeClient& client, const proto::ClientIdentity& identity) const;
   [[nodiscard]] VolumeClient* find_newest_client(const std::string& name,
                                                  const proto::ClientIdentity& identity) const;
   void confirm_cached_volume(VolumeClient& client, const std::string& name,

@@ -4,9 +4,11 @@
 
 namespace catena {
 
-VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session)
+VolumeAttachment::VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
+                                   std::set<std::uint64_t> deleted_cookie_bases)
     : volume_(volume),
-      session_(session),
+      session_(&session),
+      deleted_cookie_bases_(std::move(deleted_cookie_bases)),
       spec_timer_(loop),
       close_timer_(loop),
       preparation_timer_(loop) {
@@ -19,6 +21,20 @@ const proto::VolumeSpec& VolumeAttachment::get_spec() const { return volume_.get
 
 void VolumeAttachment::set_spec_callback(std::function<void()> callback) {
   spec_callback_ = std::move(callback);
+}
+
+void VolumeAttachment::set_cookie_base(std::uint64_t cookie_base) {
+  if (expects_deleted_volume_) {
+    return;
+  }
+  expects_deleted_volume_ = std::exchange(deleted_cookie_bases_, {}).contains(cookie_base);
+  if (expects_deleted_volume_) {
+    volume_.close_attachment(this);
+    return;
+  }
+  --session_->reference_count;
+  session_ = &volume_.get_clients().set_cookie_base(*session_, cookie_base);
+  ++session_->reference_count;
 }
 
 bool VolumeAttachment::prepare_transfer(std::uint64_t byte_count, Callback callback) {

@@ -11,13 +11,16 @@ class VolumeClient;
 // The Attachment that a VolumeClient serves.
 class VolumeAttachment final : public Attachment {
  public:
-  VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session);
+  // `deleted_cookie_bases` are those of the clients that expect a deleted volume of this name.
+  VolumeAttachment(EventLoop& loop, VolumeClient& volume, ClientSession& session,
+                   std::set<std::uint64_t> deleted_cookie_bases);
   VolumeAttachment(const VolumeAttachment&) = delete;
   VolumeAttachment& operator=(const VolumeAttachment&) = delete;
   ~VolumeAttachment() override;
 
   [[nodiscard]] const proto::VolumeSpec& get_spec() const override;
   void set_spec_callback(std::function<void()> callback) override;
+  void set_cookie_base(std::uint64_t cookie_base) override;
   bool prepare_transfer(std::uint64_t byte_count, Callback callback) override;
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void write(std::uint64_t offset, Buffer data, Completion completion) override;
@@ -31,7 +34,8 @@ class VolumeAttachment final : public Attachment {
   // For the VolumeClient. It calls handle_request_finished before the request's completion.
   void handle_request_finished();
   void handle_spec_changed();
-  [[nodiscard]] ClientSession& get_session() const { return session_; }
+  [[nodiscard]] ClientSession& get_session() const { return *session_; }
+  [[nodiscard]] bool expects_deleted_volume() const { return expects_deleted_volume_; }
 
  private:
   void submit_request(RequestKind kind, std::uint64_t offset, std::uint64_t length, Buffer data,
@@ -39,7 +43,9 @@ class VolumeAttachment final : public Attachment {
   void finish_close_if_drained();
 
   VolumeClient& volume_;
-  ClientSession& session_;
+  ClientSession* session_;
+  std::set<std::uint64_t> deleted_cookie_bases_;
+  bool expects_deleted_volume_ = false;
   Departure departure_ = Departure::kInterrupted;
   std::size_t request_count_ = 0;
   bool has_written_ = false;

@@ -196,15 +196,16 @@ void VolumeClient::add_attachment(VolumeAttachment* attachment) {
 }
 
 void VolumeClient::close_attachment(VolumeAttachment* attachment) {
-  std::erase(attachments_, attachment);
-  clients_.remove_connection(attachment->get_session(), Departure::kDisconnected);
-  handle_attachments_changed();
+  if (std::erase(attachments_, attachment) != 0) {
+    clients_.remove_connection(attachment->get_session(), Departure::kDisconnected);
+    handle_attachments_changed();
+  }
 }
 
 void VolumeClient::remove_attachment(VolumeAttachment* attachment, Departure departure) {
   --attachment->get_session().reference_count;
+  abandon_requests(attachment);
   if (std::erase(attachments_, attachment) != 0) {
-    abandon_requests(attachment);
     clients_.remove_connection(attachment->get_session(), departure);
   }
   handle_attachments_changed();
@@ -248,7 +249,7 @@ void VolumeClient::abandon_requests(VolumeAttachment* attachment) {
 
 IoStatus VolumeClient::validate_request(const GuestRequest& request) const {
   const auto [begin, end] = request.remaining_range;
-  if (is_deleted()) {
+  if (is_deleted() || request.attachment->expects_deleted_volume()) {
     return IoStatus::kDeleted;
   }
   if (request.is_write() && get_spec().is_read_only() && !is_restored_) {

@@ -60,7 +60,10 @@ void WriteWindow::update_session(SessionGoal goal) {
     return;
   }
   const bool is_open = session_state_ == SessionState::kOpen;
-  if (goal == SessionGoal::kOpen) {
+  if (is_closed() && std::exchange(resets_generation_, false) && is_fenced_) {
+    claim_.generation = 0;
+  }
+  if (goal == SessionGoal::kOpen && !resets_generation_) {
     if (!is_open || requested_renewal_ != Renewal::kNever) {
       claim_.renewal = std::exchange(requested_renewal_, Renewal::kNever);
       open_session();

@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "io/socket.h"
+#include "nbd/cookie_base.h"
 
 namespace catena::nbd {
 namespace {
@@ -132,6 +133,12 @@ void Connection::start(std::unique_ptr<Attachment> attachment) {
   stream_.resume_reading();
   if (backlog_ != nullptr) {
     backlog_->handle_input_processed(stream_.get_input_size() == 0);
+  }
+}
+
+void Connection::mark_revoked() {
+  if (attachment_ != nullptr && state_.identity.process().empty()) {
+    attachment_->mark_socket_closed();
   }
 }
 
@@ -343,6 +350,7 @@ bool Connection::read_request() {
     close_stream();
     return true;
   }
+  check_cookie(request);
   if ((is_modifying(command) && !check_predecessors()) || !reserve_memory()) {
     return true;
   }
@@ -373,6 +381,29 @@ bool Connection::read_request() {
     hold_reply_memory(take_pending_memory(), queued_bytes);
   }
   return true;
+}
+
+void Connection::check_cookie(const Request& request) {
+  if (state_.identity.implementation() != proto::ClientIdentity::QEMU ||
+      request.command.get() == Command::kDisconnect) {
+    return;
+  }
+  const std::uint64_t cookie = request.cookie.get();
+  const std::uint64_t expected_base =
+      cookie_base_.value_or(cookie);  // The first request has slot 0.
+  const std::uint64_t base = get_cookie_base(cookie) == expected_base ? expected_base : 0;
+  if (std::exchange(cookie_base_, base).value_or(0) == base) {
+    return;
+  }
+  // QEMU has abandoned its previous connection, which a proxy may keep open.
+  for (const auto& other : handler_.get_connections(volume_.id())) {
+    if (base != 0 && other.get() != this && other->cookie_base_ == base &&
+        other->phase_ <= Phase::kDraining &&
+        other->state_.identity.credential() == state_.identity.credential()) {
+      other->close_stream();
+    }
+  }
+  attachment_->set_cookie_base(base);
 }
 
 bool Connection::reserve_memory() {

@@ -37,6 +37,9 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // Disconnects if `attachment` is null.
   void start(std::unique_ptr<Attachment> attachment);
 
+  // The client cannot return, so a remote one, whose exit is invisible, releases the volume.
+  void mark_revoked();
+
   [[nodiscard]] bool has_started() const { return has_started_; }
   // A remote client that has lost this connection must resume its session, so `successor` waits
   // until it is known whether this one is half-open.
@@ -73,6 +76,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void resume_if_possible();
   // Returns false if it needs more input.
   bool read_request();
+  void check_cookie(const Request& request);
   // Returns false, and pauses the connection, while pending_request_ waits for memory.
   bool reserve_memory();
   MemoryBudget::Reservation take_pending_memory();
@@ -119,6 +123,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool is_stream_closed_ = false;
   bool has_unread_disconnect_ = false;  // The client has closed its socket after NBD_CMD_DISC.
   bool has_logged_failure_ = false;
+  std::optional<std::uint64_t> cookie_base_;  // Of all requests so far.
 
   TimePoint resume_time_ = TimePoint::min();  // When reading last resumed after backpressure.
   std::uint64_t received_bytes_ = 0;

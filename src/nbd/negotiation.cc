@@ -174,6 +174,7 @@ bool Negotiation::authenticate_client() {
     if (state_.principal) {
       state_.identity.set_tenant(state_.principal->credential.tenant());
       if (state_.identity.process().empty()) {
+        state_.identity.set_credential(state_.principal->credential.identity());
         state_.identity.set_program(fmt::format("{} {}", state_.principal->credential.identity(),
                                                 state_.identity.program()));
       }
@@ -357,6 +358,10 @@ void Negotiation::answer_export_request(const ExportRequest& request,
   if (option != Option::kInfo) {
     if (state_.allocation_export != request.name) {
       state_.allocation_export.reset();
+    }
+    if (state_.identity.process().empty()) {
+      state_.identity.set_implementation(state_.allocation_export ? proto::ClientIdentity::QEMU
+                                                                  : proto::ClientIdentity::OTHER);
     }
     context_.handler.start_transmission(this, stream_.detach(), std::move(state_), *volume);
   }

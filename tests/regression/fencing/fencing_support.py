@@ -58,6 +58,13 @@ def connect_tls_client(cluster, options, negotiates_like_qemu=False):
     return handle
 
 
+def set_source_address(cluster, address):
+    """Sets the address from which new connections reach gateway-1."""
+    host = cluster.get_node("gateway-1")["nbd_tls_address"].rsplit(":", 1)[0]
+    subprocess.run(f"ip route replace local {host}/32 dev lo src {address} table local".split(),
+                   check=True)
+
+
 def reset_client_side(cluster, machine, options):
     """Resets the only TLS connection to gateway-1, as a firewall that lost its state does."""
     arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)

@@ -40,7 +40,6 @@ def test_migration_target_writes(cluster, arguments, history):
     assert cluster.connect_client("v").read_data(0)[:1] == b"C"
 
 
-@pytest.mark.open_bug
 def test_new_client_writes_without_reading_partition_table(cluster, arguments):
     start_source(cluster, arguments, "gateway_restart")
     assert cluster.start_qemu(arguments).try_write("C")

@@ -1,4 +1,4 @@
-"""Each test has a counterpart that sends the gateway the same bytes and needs the other outcome."""
+"""Each test has a counterpart that needs the other outcome, and differs at most in its cookies."""
 import time
 
 import pytest
@@ -13,7 +13,6 @@ def get_plain_arguments(cluster, *options):
     return [argument.replace(f'"{export}"', '"v"') for argument in arguments]
 
 
-@pytest.mark.open_bug
 def test_new_tls_vm_writes_after_its_predecessor_died_unseen(cluster):
     """The counterpart is a fenced VM that reconnects."""
     options = create_tls_volume(cluster)["host"]
@@ -25,7 +24,6 @@ def test_new_tls_vm_writes_after_its_predecessor_died_unseen(cluster):
     assert cluster.start_vm("v", "gateway-1", *options).try_write("C")
 
 
-@pytest.mark.open_bug
 def test_older_tls_vm_stays_fenced_through_two_gateway_restarts(cluster):
     """The counterpart is a single VM that reconnects twice."""
     options = create_tls_volume(cluster)["host"]
@@ -37,7 +35,6 @@ def test_older_tls_vm_stays_fenced_through_two_gateway_restarts(cluster):
     assert not older_vm.try_write("X")
 
 
-@pytest.mark.open_bug
 def test_new_tls_vm_opens_reused_plain_name(cluster):
     """The counterpart is a VM of the deleted volume whose proxy has closed its connection."""
     options = create_tls_volume(cluster)["host"]

@@ -77,9 +77,8 @@ def test_fenced_tls_client_stays_fenced_after_reconnect(cluster, is_reset, fence
         f"(old VM can write, block 0, live VM can write)={outcome}: output={live_vm.output!r}")
 
 
-@pytest.mark.open_bug
 def test_tls_client_is_fenced_by_writer_that_starts_after_orderly_close(cluster):
-    """To the gateway, the old VM was killed, and its reconnect is the target of a migration."""
+    """Only its cookies tell the reconnect from a migration to a host whose VM was killed."""
     old_vm, proxy = start_vm_behind_proxy(cluster)
     old_vm.write_block("O")
     proxy.close_connections()
@@ -90,7 +89,6 @@ def test_tls_client_is_fenced_by_writer_that_starts_after_orderly_close(cluster)
     assert not old_vm.try_write("X")
 
 
-@pytest.mark.open_bug
 def test_fenced_tls_client_stays_fenced_if_it_first_reads_sector_0(cluster):
     old_vm, proxy = start_vm_behind_proxy(cluster)
     old_vm.write_block("O")
@@ -100,3 +98,12 @@ def test_fenced_tls_client_stays_fenced_if_it_first_reads_sector_0(cluster):
     time.sleep(1)
     require_condition(old_vm.read_character(), "the old VM cannot read")
     assert not old_vm.try_write("X")
+
+
+def test_reconnect_keeps_its_rank_if_proxy_closes_only_the_client_side(cluster):
+    source, proxy = start_vm_behind_proxy(cluster)
+    source.write_block("A")
+    target = cluster.start_vm("v", "gateway-2")
+    require_condition(target.read_character() == "A", "the target cannot read")
+    proxy.sockets[0].shutdown(socket.SHUT_RDWR)
+    assert [machine.try_write("B") for machine in (source, target, source)] == [True, True, False]

@@ -1,0 +1,304 @@
+// The rules of ClientTable for clients whose process the gateway cannot see. Each has one
+// connection, which gets the lowest rank of the clients that it may belong to. It starts without a
+// cookie base, and moves to another session if its first request shows that of an earlier client.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "gateway/client_table.h"
+
+namespace catena {
+namespace {
+
+using proto::ClientIdentity;
+using proto::ClientRecord;
+
+// For one credential and volume.
+constexpr std::size_t kMaxAbsentSessionCount = 8;   // With a cookie base.
+constexpr std::size_t kMaxAbsentAddressCount = 64;  // Sessions without one.
+constexpr int kMaxRetiredCookieBaseCount = 4096;
+// Marks the record that has retired_cookie_bases. No client has this base.
+constexpr std::uint64_t kRetiredListCookieBase = 1;
+
+// QEMU reconnects without its guest's knowledge, so that is never a new use of the volume.
+bool may_be_qemu(const ClientRecord& record) {
+  return record.identity().implementation() != ClientIdentity::OTHER;
+}
+
+bool is_absent(const ClientSession& session) {
+  return is_released(session) ? session.record.keeps_generation() && may_be_qemu(session.record)
+                              : session.connection_count == 0;
+}
+
+// Returns whether the session's connection passes its fence on to a further one.
+bool is_predecessor(const ClientSession& session) {
+  return session.connection_count > 0 &&
+         (session.record.has_written() || session.may_have_other_owner ||
+          session.record.identity().cookie_base() != 0);
+}
+
+ClientIdentity replace_cookie_base(ClientIdentity identity, std::uint64_t cookie_base) {
+  identity.set_cookie_base(cookie_base);
+  return identity;
+}
+
+}  // namespace
+
+std::set<std::uint64_t> ClientTable::list_cookie_bases(const ClientIdentity& identity) const {
+  std::set<std::uint64_t> cookie_bases;
+  for (const ClientSession& session : sessions_) {
+    if (const ClientRecord& record = session.record; is_session_of(session, identity)) {
+      cookie_bases.insert(record.identity().cookie_base());
+      if (record.was_released()) {
+        cookie_bases.insert(0);
+      }
+      cookie_bases.insert(record.retired_cookie_bases().begin(),
+                          record.retired_cookie_bases().end());
+    }
+  }
+  return cookie_bases;
+}
+
+ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& identity) {
+  for (ClientSession& session : sessions_) {
+    end_redundant_session(session);
+  }
+  limit_absent_addresses(identity);
+  if (const auto absent = select_sessions(identity, is_absent); !absent.empty()) {
+    return resume_session(merge_absent_sessions(identity, absent), identity);
+  }
+  const auto predecessors = select_sessions(identity, is_predecessor);
+  auto released = select_sessions(identity, is_released);
+  std::ranges::stable_partition(
+      released, [](const ClientSession* session) { return session->record.keeps_generation(); });
+  if (!released.empty() &&
+      (predecessors.empty() || (released.front()->record.keeps_generation() &&
+                                get_rank(released.front()) <= get_rank(predecessors.front())))) {
+    return resume_session(*released.front(), identity);
+  }
+  if (predecessors.empty()) {
+    ClientSession& session = add_session(identity);
+    session.anonymous_connection.is_first_owner = true;
+    return session;
+  }
+  // This may be the client whose place a connected writer has taken.
+  const ClientRecord& predecessor = predecessors.front()->record;
+  if (std::ranges::any_of(predecessors, [](const ClientSession* writer) {
+        return writer->may_have_other_owner && writer->anonymous_connection.has_written;
+      })) {
+    return add_session(identity, predecessor.generation(), true);
+  }
+  // Or a connected one that has lost its connection without the gateway's knowledge.
+  ClientSession& session = add_session(identity, predecessor.generation(), predecessor.is_fenced());
+  session.write_window.request_renewal(Renewal::kIfUnfenced, get_connect_time(identity),
+                                       predecessor.id());
+  return session;
+}
+
+// `absent` has the lowest rank first.
+ClientSession& ClientTable::merge_absent_sessions(const ClientIdentity& identity,
+                                                  const std::vector<ClientSession*>& absent) {
+  ClientSession* lowest = absent.front();
+  // `volume attach` raises a generation without the gateway's knowledge.
+  const bool is_rank_unknown = absent.size() > 1 && lowest->record.known_attachment_sequence() <
+                                                        volume_.spec().attachment_sequence();
+  if (!lowest->record.is_fenced() && (is_rank_unknown || lowest->record.has_two_owners())) {
+    lowest = &add_session(identity, lowest->record.generation(), true);
+    lowest->is_interrupted = true;
+  }
+  for (ClientSession* other : absent) {
+    if (other != lowest) {
+      count_probe("gateway.ambiguous_session_ended");
+      lowest->record.set_has_written(lowest->record.has_written() || other->record.has_written());
+      lowest->record.set_matches_any_address(lowest->record.matches_any_address() ||
+                                             other->record.matches_any_address());
+      save_session(*lowest);
+      other->record.set_was_released(identity.cookie_base() == 0);
+      discard_session(*other);
+    }
+  }
+  return *lowest;
+}
+
+void ClientTable::resume_anonymous_session(ClientSession& session, const ClientIdentity& identity) {
+  ClientRecord& record = session.record;
+  const bool is_first_owner = is_released(session) && !record.keeps_generation();
+  session.anonymous_connection = {.is_first_owner = is_first_owner};
+  session.may_have_other_owner = !is_first_owner && identity.cookie_base() == 0;
+  if (!is_released(session)) {
+    return;
+  }
+  session.has_inherited_generation = session.may_have_other_owner;
+  if (is_first_owner || !may_be_qemu(record)) {
+    record.mutable_identity()->set_implementation(identity.implementation());
+    renew_session(session, identity, Renewal::kAlways);  // See ClaimDetails::keeps_fence.
+  }
+}
+
+ClientSession& ClientTable::set_cookie_base(ClientSession& session, std::uint64_t cookie_base) {
+  AnonymousConnection& connection = session.anonymous_connection;
+  connection.identity.set_cookie_base(cookie_base);
+  const ClientIdentity identity = connection.identity;
+  if (cookie_base != 0 && list_cookie_bases(identity).contains(cookie_base)) {
+    remove_connection(session, Departure::kDisconnected);
+    if (select_sessions(identity, [](const ClientSession&) { return true; }).empty()) {
+      add_session(identity, 0, true);  // The client was retired.
+    }
+    return add_connection(identity);
+  }
+  if (connection.is_first_owner || cookie_base == 0) {
+    session.record.mutable_identity()->set_cookie_base(cookie_base);
+    save_session(session);
+    limit_absent_sessions(identity);
+  }
+  return session;
+}
+
+void ClientTable::handle_read_submitted(ClientSession& session, Interval range) {
+  AnonymousConnection& connection = session.anonymous_connection;
+  if (!std::exchange(connection.has_read, true)) {
+    connection.has_read_partition_table = range.begin == 0 && range.end == kSectorSize;
+  }
+}
+
+// That a connection looks like a starting QEMU proves nothing, so it never lifts a fence.
+void ClientTable::handle_anonymous_write(ClientSession& session) {
+  AnonymousConnection& connection = session.anonymous_connection;
+  if (std::exchange(connection.has_written, true)) {
+    return;
+  }
+  ClientRecord& record = session.record;
+  const std::string previous = record.SerializeAsString();
+  record.set_has_written(true);
+  if (session.may_have_other_owner && may_be_qemu(record)) {
+    const std::uint64_t cookie_base = connection.identity.cookie_base();
+    if (record.writer_cookie_base() != 0 && record.writer_cookie_base() != cookie_base) {
+      retire_cookie_base(connection.identity, record.writer_cookie_base());
+    }
+    record.set_writer_cookie_base(cookie_base);
+    if (session.is_unconfirmed && connection.has_read_partition_table && cookie_base == 0) {
+      record.set_has_two_owners(true);
+    }
+    // This client may be newer than those of higher rank, so whichever writes first fences the
+    // rest.
+    if (connection.has_read_partition_table ||
+        std::ranges::any_of(sessions_, [&](const ClientSession& other) {
+          return may_belong_to(other, record.identity()) && get_rank(&other) > get_rank(&session);
+        })) {
+      renew_session(session, connection.identity, Renewal::kIfUnfenced);
+    }
+  }
+  if (record.SerializeAsString() != previous) {
+    save_session(session);
+  }
+}
+
+// The writer now stands for every client of its identity that another session only waited for.
+void ClientTable::confirm_anonymous_session(ClientSession& session) {
+  session.is_unconfirmed = session.has_inherited_generation = false;
+  for (ClientSession& other : sessions_) {
+    if (&other == &session || !may_belong_to(other, session.record.identity()) ||
+        !(other.is_unconfirmed || other.has_inherited_generation ||
+          (is_released(other) && other.record.keeps_generation()))) {
+      continue;
+    }
+    session.may_have_other_owner = true;
+    other.is_unconfirmed = other.has_inherited_generation = other.may_have_other_owner = false;
+    if (other.connection_count == 0) {
+      discard_session(other);
+    }
+  }
+}
+
+// A client that may return needs a record to keep its generation, and to bind its plain name. One
+// record with was_released does the latter for all clients of its identity without a cookie base.
+bool ClientTable::release_anonymous_session(ClientSession& session, Departure departure) {
+  ClientRecord& record = session.record;
+  const bool is_closed = departure != Departure::kDisconnected;
+  const bool binds_name =
+      record.was_released() || (is_closed && record.identity().cookie_base() == 0);
+  record.set_was_released(binds_name && !is_pinned(record.identity()) &&
+                          std::ranges::none_of(sessions_, [&](const ClientSession& other) {
+                            return &other != &session && other.record.was_released() &&
+                                   is_session_of(other, record.identity());
+                          }));
+  record.set_keeps_generation(
+      (is_closed || session.has_inherited_generation || record.has_two_owners()) &&
+      (may_be_qemu(record) || record.has_written()));
+  if (!record.keeps_generation()) {
+    record.set_has_written(false);
+    record.mutable_identity()->clear_cookie_base();
+    record.clear_writer_cookie_base();
+    record.clear_matches_any_address();
+  }
+  return record.was_released() || record.keeps_generation();
+}
+
+void ClientTable::discard_session(ClientSession& session) {
+  session.has_inherited_generation = false;
+  session.record.clear_has_two_owners();
+  end_session(session, Departure::kDisconnected);
+}
+
+// A reader that started fenced beside a writer would do so again, so the writer need not resume it.
+void ClientTable::end_redundant_session(ClientSession& session) {
+  const ClientRecord& record = session.record;
+  if (record.state() != ClientRecord::ENDED && is_absent(session) &&
+      is_anonymous(record.identity()) && record.is_fenced() && !record.has_written() &&
+      std::ranges::any_of(sessions_, [&](const ClientSession& other) {
+        return other.record.has_written() && other.record.generation() == record.generation() &&
+               may_belong_to(other, record.identity());
+      })) {
+    discard_session(session);
+  }
+}
+
+// Nothing shows that a remote client has died, so each killed one would leave a session.
+void ClientTable::limit_absent_sessions(const ClientIdentity& identity) {
+  std::vector<ClientSession*> absent;
+  for (ClientSession& session : sessions_) {
+    if (is_session_of(session, identity) && is_absent(session) &&
+        session.record.identity().cookie_base() > kRetiredListCookieBase) {
+      absent.push_back(&session);
+    }
+  }
+  if (absent.size() <= kMaxAbsentSessionCount) {
+    return;
+  }
+  absent.erase(std::ranges::max_element(absent, {}, [](const ClientSession* session) {
+    return session->record.written_generation();
+  }));
+  absent.resize(absent.size() + 1 - kMaxAbsentSessionCount);
+  for (ClientSession* session : absent) {
+    retire_cookie_base(identity, session->record.identity().cookie_base());
+    discard_session(*session);
+  }
+}
+
+// The next connection from any address then takes over the oldest session, instead of adding one.
+void ClientTable::limit_absent_addresses(const ClientIdentity& identity) {
+  const auto is_counted = [&](const ClientSession& session) {
+    return is_session_of(session, identity) && session.connection_count == 0 &&
+           session.record.identity().cookie_base() == 0 &&
+           session.record.identity().implementation() == identity.implementation();
+  };
+  if (std::cmp_greater(std::ranges::count_if(sessions_, is_counted), kMaxAbsentAddressCount)) {
+    ClientSession& oldest = *std::ranges::find_if(sessions_, is_counted);
+    oldest.record.set_matches_any_address(true);
+    save_session(oldest);
+  }
+}
+
+void ClientTable::retire_cookie_base(const ClientIdentity& identity, std::uint64_t cookie_base) {
+  const ClientIdentity list_identity = replace_cookie_base(identity, kRetiredListCookieBase);
+  const auto lists = select_sessions(list_identity, is_released);
+  ClientSession& list = lists.empty() ? add_session(list_identity, 0, true) : *lists.front();
+  list.record.add_retired_cookie_bases(cookie_base);
+  if (list.record.retired_cookie_bases_size() > kMaxRetiredCookieBaseCount) {
+    // It becomes the fenced session of a client that any connection may belong to.
+    list.record.clear_retired_cookie_bases();
+    list.record.mutable_identity()->clear_cookie_base();
+  }
+  end_session(list, Departure::kSocketClosed);
+}
+
+}  // namespace catena

@@ -1,0 +1,113 @@
+"""The cookies of QEMU 7.2 tell remote TLS clients of one credential and address apart."""
+import ctypes
+import time
+
+import pytest
+
+from fencing_support import create_tls_volume, restart_gateway, set_source_address
+from harness import require_condition, wait_until
+
+
+@pytest.fixture
+def arguments(cluster):
+    return cluster.get_qemu_arguments("v", "gateway-1", *create_tls_volume(cluster)["host"])
+
+
+def start_writer(cluster, arguments, character):
+    machine = cluster.start_qemu(arguments)
+    machine.write_block(character)
+    return machine
+
+
+def test_each_vm_resumes_its_own_session(cluster, arguments):
+    machines = [start_writer(cluster, arguments, character) for character in "AB"]
+    for order in ([0, 1], [1, 0]):
+        restart_gateway(cluster)
+        for index in order:
+            assert machines[index].try_write("XN"[index]) == (index == 1)
+    for machine in machines:
+        machine.quit_process()
+    assert wait_until(lambda: cluster.try_command("volume", "delete", "v"), 30)
+
+
+def test_older_vm_is_fenced_after_resize_with_reconnect(cluster, arguments):
+    older_vm = start_writer(cluster, arguments, "A")
+    cluster.run_command("volume", "resize", "v", "--size", "32M", "--reconnect")
+    later_vm = start_writer(cluster, arguments, "B")
+    assert (older_vm.try_write("X"), later_vm.try_write("C")) == (False, True)
+
+
+def test_fence_outlasts_many_killed_successors(cluster, arguments):
+    older_vm = start_writer(cluster, arguments, "A")
+    restart_gateway(cluster)
+    for _ in range(40):
+        start_writer(cluster, arguments, "B").kill_process()
+    live_vm = start_writer(cluster, arguments, "C")
+    restart_gateway(cluster)
+    assert (older_vm.try_write("X"), live_vm.try_write("D")) == (False, True)
+    assert (cluster.directory / "data/gateway-1/clients").stat().st_size < 4096
+
+
+def test_idle_writer_outlasts_many_killed_readers(cluster, arguments):
+    writer = start_writer(cluster, arguments, "A")
+    restart_gateway(cluster)
+    for _ in range(20):
+        reader = cluster.start_qemu(arguments)
+        require_condition(reader.read_character() == "A", "the reader cannot read")
+        reader.kill_process()
+    assert writer.try_write("B")
+
+
+def test_vm_without_a_request_is_fenced_by_its_successors(cluster, arguments):
+    """The gateway knows no cookie of the first VM, so the others take over its session in turn."""
+    machines = [cluster.start_qemu(arguments)]
+    require_condition(
+        wait_until(lambda: cluster.run_json("volume", "show", "v")["attached_gateways"], 30),
+        "volume v is not attached")
+    for character in "AB":
+        restart_gateway(cluster)
+        machines.append(start_writer(cluster, arguments, character))
+    restart_gateway(cluster)
+    assert [machines[index].try_write("C") for index in (1, 2, 0)] == [False, True, False]
+
+
+def test_volume_is_detached_after_the_successor_of_a_lost_vm(cluster, arguments):
+    lost_vm = start_writer(cluster, arguments, "A")
+    restart_gateway(cluster)
+    lost_vm.kill_process()
+    start_writer(cluster, arguments, "B").quit_process()
+    assert wait_until(lambda: cluster.try_command("volume", "delete", "v"), 30)
+
+
+def test_fenced_vm_stays_fenced_at_another_address(cluster, arguments):
+    older_vm = start_writer(cluster, arguments, "A")
+    cluster.start_vm("v", "gateway-2").write_block("B")
+    restart_gateway(cluster)
+    set_source_address(cluster, "127.250.0.2")
+    assert not older_vm.try_write("X") and "not permitted" in older_vm.output
+
+
+def test_vms_without_address_randomization_are_two_clients(cluster, arguments):
+    set_personality = ctypes.CDLL(None).personality
+    previous_personality = set_personality(0x40000)  # ADDR_NO_RANDOMIZE, which children inherit.
+    try:
+        machines = [start_writer(cluster, arguments, character) for character in "AB"]
+    finally:
+        set_personality(previous_personality)
+    assert [machine.try_write("C") for machine in machines] == [False, True]
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_attach_passes_over_a_lost_client(cluster, arguments, has_written):
+    """A lost writer may only be idle, so the first command selects it."""
+    machine = start_writer(cluster, arguments, "A")
+    lost_vm = cluster.start_qemu(arguments)
+    require_condition(lost_vm.try_write("B") if has_written else lost_vm.read_character(),
+                      f"output={lost_vm.output!r}")
+    restart_gateway(cluster)
+    lost_vm.kill_process()
+    require_condition(machine.read_character(), "the VM cannot read")
+    for _ in range(1 + has_written):
+        time.sleep(2)
+        cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert machine.try_write("C")

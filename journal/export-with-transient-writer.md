@@ -9,12 +9,17 @@ had the second write but not the first.
 
 **Fix.** The image is compared with the volume in a second pass. If nothing is written during either pass, a matching
 image is the volume's state in that pass. Polling the attachments was rejected: the export's own connection is one, and
-reports are asynchronous. Comparing the chain's write position would be exact, but neither the admin API nor NBD exposes
-it. What remains is clients that write during both passes, leave each time, and undo their writes so that both passes
-read the same mixture.
+reports are asynchronous.
+
+**The comparison alone missed clients that undo their writes,** so that both passes read the same mixture. A test that pauses
+`qemu-img` at three points showed it on real processes. The export now also compares the chain's count of written bytes before
+and after. The leader asks every member for it, because the tail commits first. Trims are not counted, but undoing one takes a
+write. The log index was rejected, because each reader's session raises it too.
+
+**Cost.** Two more requests. An export without `--force` fails while the config store awaits a rebuild.
 
 **The first version was very slow for vmdk, vdi and vhdx,** as a tester showed: 17 s for an empty 20 GiB vhdx, because
 `qemu-img compare` reads what these formats report as allocated. They are now converted from a verified qcow2, and their
 import is not compared (`test_sparse_transfer_time.py`).
 
-**Tests.** `test_export_detects_writer_during_copy`.
+**Tests.** `test_export_detects_writer_during_copy` and `test_export_detects_writers_that_undo_their_writes`.

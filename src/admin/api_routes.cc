@@ -34,6 +34,8 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
      "Give a volume to a gateway and fence every other writer"},
     {"GET", "/v1/volumes/{name}/explanation", "explain_volume", "explanation",
      "Explain why a volume is slow, stalled or waiting"},
+    {"GET", "/v1/volumes/{name}/position", "get_write_position", "write_position",
+     "Get the number of bytes that have been written to a volume"},
     {"POST", "/v1/volumes/{name}/confirm", "confirm_witness", "empty",
      "Accept one restarted server as the only witness of a volume"},
     {"POST", "/v1/volumes/{name}/salvage", "salvage_volume", "salvage",

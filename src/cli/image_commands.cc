@@ -252,6 +252,51 @@ Status write_verified_image(const std::string& source, const std::filesystem::pa
                    : write_image(first_path, first_format, path, format, size_bytes, options);
 }
 
+// Returns nullopt if the config leader, of version 0.2.0, lacks the operation.
+Result<std::optional<std::uint64_t>> get_written_bytes(AdminClient& client,
+                                                       const admin::VolumeInfo& volume) {
+  admin::Request request;
+  request.mutable_get_write_position()->set_name(volume.name());
+  const Result<admin::Response> response = client.call(request);
+  if (!response && response.error().message.starts_with("no such operation")) {
+    return std::nullopt;
+  }
+  CATENA_RETURN_IF_ERROR(response);
+  if (response->write_position().volume_id() != volume.id()) {
+    return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", volume.id());
+  }
+  return response->write_position().written_bytes();
+}
+
+// The comparison misses a change that is undone in between, which takes a write of data.
+Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volume,
+                              const std::string& source, const std::filesystem::path& path,
+                              const ImageOptions& options) {
+  const std::string format = get_image_format(options.file, options.format);
+  if (options.is_forced && may_have_writer(volume)) {
+    fmt::print(stderr,
+               "warning: volume '{}' is attached through {}, so the image may be inconsistent\n",
+               volume.name(), volume.attached_gateways(0));
+    return write_image(source, "raw", path, format, volume.size_bytes(), options);
+  }
+  const Result<std::optional<std::uint64_t>> first_bytes = get_written_bytes(client, volume);
+  if (!first_bytes && !options.is_forced) {
+    return make_error(first_bytes.error().code,
+                      "cannot check for writes during the export, which --force waives: {}",
+                      first_bytes.error().message);
+  }
+  CATENA_RETURN_IF_ERROR(write_verified_image(source, path, format, volume.size_bytes(), options));
+  if (!first_bytes.value_or(std::nullopt)) {
+    return {};
+  }
+  CATENA_ASSIGN_OR_RETURN(const auto last_bytes, get_written_bytes(client, volume));
+  if (last_bytes && last_bytes != *first_bytes) {
+    return make_error(ErrorCode::kFailedPrecondition, "volume '{}' was written during the export",
+                      volume.name());
+  }
+  return {};
+}
+
 Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const std::filesystem::path path,
                           follow_symlinks(std::filesystem::absolute(options.file)));
@@ -273,11 +318,7 @@ Status export_image(const ClusterConfig& cluster, const ImageOptions& options) {
     std::error_code ignored;
     std::filesystem::remove_all(directory, ignored);
   };
-  const std::string format = get_image_format(options.file, options.format);
-  CATENA_RETURN_IF_ERROR(
-      options.is_forced && may_have_writer(volume)
-          ? write_image(source, "raw", temporary_path, format, volume.size_bytes(), options)
-          : write_verified_image(source, temporary_path, format, volume.size_bytes(), options));
+  CATENA_RETURN_IF_ERROR(write_consistent_image(client, volume, source, temporary_path, options));
   // A client may have attached during the copy.
   CATENA_RETURN_IF_ERROR(get_exportable_volume(client, options));
   CATENA_RETURN_IF_ERROR(options.is_forced ? rename_file_durably(temporary_path, path)

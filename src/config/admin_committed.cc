@@ -93,6 +93,8 @@ AdminResult answer_from_committed_state(const ReplicaContext& replica,
       return list_usage(replica);
     case admin::Request::kListTop:
       return make_error(ErrorCode::kUnavailable, "only the config leader knows the load");
+    case admin::Request::kGetWritePosition:
+      return make_error(ErrorCode::kUnavailable, "only the config leader can ask the chain");
     case admin::Request::kGetSettings:
       return list_settings(merge_settings(replica.options, replica.committed.get_cluster()));
     case admin::Request::kGetStatus:

@@ -9,6 +9,7 @@
 #include "config/guest_accounting.h"
 #include "config/incomplete_volumes.h"
 #include "config/salvage.h"
+#include "config/write_position.h"
 
 namespace catena::config {
 namespace {
@@ -31,6 +32,9 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
     callback(std::move(*result));
   } else if (Status status = admit_change(); !status) {
     callback(std::unexpected(std::move(status.error())));
+  } else if (request.has_get_write_position()) {
+    run_operation(start_write_position_query(zone_, detector_, request.get_write_position()),
+                  std::move(callback));
   } else {
     const auto start_operation = [&] {
       Result<AdminOperation> operation = start_change(request);

@@ -69,16 +69,6 @@ Status validate_size(std::uint64_t size_bytes) {
   return {};
 }
 
-// Has the chain repaired as if guest I/O waited for it.
-void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
-                           TimePoint start_time) {
-  proto::StalledVolume stall;
-  stall.set_volume_id(volume.id);
-  stall.set_epoch(volume.record.volume().epoch());
-  stall.set_stalled_ns((zone.get_time() - start_time).count());
-  detector.handle_stall_report(NodeId::kNone, zone.get_volume(volume.id), stall);
-}
-
 class VolumeCreation {
  public:
   VolumeCreation(Zone& zone, admin::CreateVolumeRequest request, NameRange names)
@@ -304,6 +294,15 @@ Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, cons
 }
 
 }  // namespace
+
+void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+                           TimePoint start_time) {
+  proto::StalledVolume stall;
+  stall.set_volume_id(volume.id);
+  stall.set_epoch(volume.record.volume().epoch());
+  stall.set_stalled_ns((zone.get_time() - start_time).count());
+  detector.handle_stall_report(NodeId::kNone, zone.get_volume(volume.id), stall);
+}
 
 std::vector<VolumeId> list_target_volumes(const Zone& zone, const admin::Request& request) {
   switch (request.operation_case()) {

@@ -8,6 +8,10 @@
 
 namespace catena::config {
 
+// Has the chain repaired as if guest I/O waited for it.
+void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+                           TimePoint start_time);
+
 // Returns the existing volumes that `request` would change.
 std::vector<VolumeId> list_target_volumes(const Zone& zone, const admin::Request& request);
 

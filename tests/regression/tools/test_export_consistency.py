@@ -1,4 +1,9 @@
 """`volume export` without --force must yield a state that the volume had, or fail."""
+import contextlib
+import os
+import pathlib
+import re
+import signal
 import subprocess
 
 import pytest
@@ -62,6 +67,64 @@ def test_export_detects_writer_during_copy(slow_volume_cluster, tmp_path, does_w
         state = (chr(image[0]), chr(image[-1]))
         assert state in [("A", "A"), ("B", "A"), ("B", "B")], (
             f"the volume never had (first block, last block)={state}: output={output!r}")
+
+
+@contextlib.contextmanager
+def pause_qemu_img(process, subcommand, counter_name, min_bytes):
+    """Pauses the child of `process` once `counter_name` of its file I/O has reached `min_bytes`."""
+    def find_child():
+        with contextlib.suppress(OSError):
+            children_path = pathlib.Path(f"/proc/{process.pid}/task/{process.pid}/children")
+            for pid in children_path.read_text().split():
+                directory = pathlib.Path("/proc", pid)
+                match = re.search(rf"{counter_name}: (\d+)", (directory / "io").read_text())
+                if subcommand in (directory / "cmdline").read_text() and int(match[1]) >= min_bytes:
+                    return int(pid)
+        return None
+
+    require_condition(wait_until(find_child, IO_TIMEOUT, 0.01), f"no qemu-img {subcommand}")
+    pid = find_child()
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_export_detects_writers_that_undo_their_writes(slow_volume_cluster, tmp_path):
+    """The last block is "B" only while the early one is, but both passes read "A" and then "B"."""
+    cluster, path = slow_volume_cluster, tmp_path / "backup.raw"
+    early_block = 16 * MIB // BLOCK_SIZE
+
+    def write_in_order(character, blocks):
+        writer = cluster.connect_client("v", "gateway-2")
+        for block in blocks:
+            writer.write_data(make_block(character), block)
+        writer.close_connection()
+
+    process = start_export(cluster, path)
+    with pause_qemu_img(process, "convert", "wchar", 17 * MIB):
+        write_in_order("B", [early_block, LAST_BLOCK])
+    with pause_qemu_img(process, "compare", "rchar", 0):
+        write_in_order("A", [LAST_BLOCK, early_block])
+    with pause_qemu_img(process, "compare", "rchar", 20 * MIB):
+        write_in_order("B", [early_block, LAST_BLOCK])
+
+    output = process.communicate(timeout=COMMAND_TIMEOUT)[0]
+    assert process.returncode == 1 and not path.exists(), f"output={output!r}"
+    assert "was written during the export" in output
+
+
+@pytest.mark.parametrize("position", range(3))
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_export_succeeds_with_a_failed_member(cluster, tmp_path, fault, position):
+    cluster.run_command("volume", "create", "v", "--size", BLOCK_SIZE)
+    client = cluster.connect_client("v")
+    client.write_data(make_block("A"), 0)
+    client.close_connection()
+    getattr(cluster, fault)(cluster.run_json("volume", "show", "v")["chain"][position]["server"])
+    cluster.run_command("volume", "export", "v", tmp_path / "backup.raw")
+    assert (tmp_path / "backup.raw").read_bytes() == make_block("A")
 
 
 @pytest.mark.parametrize("is_created_during_copy", [True, False],

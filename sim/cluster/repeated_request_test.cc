@@ -55,6 +55,39 @@ TEST_F(RepeatedRequestTest, InterruptedDeletionSucceedsAndNeverReachesANewerVolu
   EXPECT_EQ(count_volumes(), 1);
 }
 
+TEST_F(RepeatedRequestTest, DeletionWithoutAKeyKeepsTheVolumeOfAnotherTenant) {
+  const std::string deletion = "delete_volume { name: 'v' }";
+  ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
+  ASSERT_TRUE(execute_request(deletion));
+  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 tenant: 't' }"));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_FALSE(execute_request(deletion));
+    world_.run_for(config::RequestLog::kRetentionTime / 2);
+  }
+  EXPECT_TRUE(execute_request(deletion));
+}
+
+TEST_F(RepeatedRequestTest, DeletionWithoutAKeyKeepsANewerVolumeAtTheNextLeader) {
+  const std::string creation = "create_volume { name: 'v' size_bytes: 4096 }";
+  const std::string deletion = "delete_volume { name: 'v' }";
+  ASSERT_TRUE(execute_request(creation));
+  ASSERT_TRUE(execute_request(deletion));
+  change_leader();
+  ASSERT_FALSE(execute_request(deletion));
+  ASSERT_TRUE(execute_request(creation));
+  ASSERT_FALSE(execute_request(deletion));
+  EXPECT_TRUE(execute_request("idempotency_key: 'a' " + deletion));
+}
+
+TEST_F(RepeatedRequestTest, TenantReusesANameWithoutKeys) {
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
+    ASSERT_TRUE(execute_request("update_volume { name: 'v' size_bytes: 8192 }"));
+    ASSERT_TRUE(execute_request("delete_volume { name: 'v' }"));
+  }
+}
+
 TEST_F(RepeatedRequestTest, DeletionKeepsTheNewerTenant) {
   const std::string deletion = "idempotency_key: 'a' delete_tenant { name: 't' }";
   for (int round = 0; round < 2; ++round) {

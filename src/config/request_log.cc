@@ -1,6 +1,9 @@
 #include "config/request_log.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <set>
 
 #include "base/checksum.h"
 #include "config/admin_volumes.h"
@@ -14,6 +17,21 @@ constexpr const char* kStartSuffix = "/start";
 constexpr const char* kResultSuffix = "/result";
 constexpr int kExpiryChecksPerRequest = 8;
 
+// The checksum keeps a key that is reused for another request from returning the wrong result.
+std::string make_request_id(const admin::Request& request) {
+  return fmt::format("{}/{:08x}", request.idempotency_key(),
+                     compute_crc32c(to_bytes(request.SerializeAsString())));
+}
+
+std::uint32_t compute_tenant_checksum(const Zone& zone, const std::vector<VolumeId>& ids) {
+  std::set<std::string> tenants;
+  for (const VolumeId id : ids) {
+    const proto::VolumeSpec& spec = zone.get_volume(id).record.volume().spec();
+    tenants.insert(fmt::format("{}/{}", spec.tenant(), spec.tenant_id()));
+  }
+  return compute_crc32c(to_bytes(fmt::format("{}", fmt::join(tenants, "/"))));
+}
+
 }  // namespace
 
 RequestLog::RequestLog(Zone& zone) : zone_(zone) {
@@ -21,6 +39,7 @@ RequestLog::RequestLog(Zone& zone) : zone_(zone) {
     Entry& entry = get_or_add_entry(name.substr(0, name.rfind('/')));
     if (name.ends_with(kStartSuffix)) {
       entry.volume_ids = {record.first_volume_id(), record.last_volume_id() + 1};
+      entry.unix_time = record.time();
     } else if (record.has_response()) {
       entry.result = record.response();
     } else {
@@ -42,11 +61,10 @@ RequestLog::Entry& RequestLog::get_or_add_entry(const std::string& id) {
 AdminOperation RequestLog::start_attempt(const admin::Request& request,
                                          const std::function<AdminOperation()>& start_change) {
   if (request.idempotency_key().empty()) {
-    return start_change();
+    const Status status = admit_request_without_key(request);
+    return status ? start_change() : make_finished_operation(std::unexpected(status.error()));
   }
-  // The checksum keeps a key that is reused for another request from returning the wrong result.
-  const std::string id = fmt::format("{}/{:08x}", request.idempotency_key(),
-                                     compute_crc32c(to_bytes(request.SerializeAsString())));
+  const std::string id = make_request_id(request);
   Entry& entry = get_or_add_entry(id);
   erase_expired_entries();
   if (entry.result) {
@@ -67,6 +85,44 @@ AdminOperation RequestLog::start_attempt(const admin::Request& request,
       };
 }
 
+// An equal request for the same tenant at the same leader counts as new, because a program may
+// create and delete one name in a loop.
+Status RequestLog::admit_request_without_key(const admin::Request& request) {
+  const std::vector<VolumeId> ids = list_target_volumes(zone_, request);
+  if (ids.empty()) {
+    return {};
+  }
+  const auto [first_id, last_id] = std::ranges::minmax(ids);
+  const std::uint32_t tenant_checksum = compute_tenant_checksum(zone_, ids);
+  const std::string id = make_request_id(request);
+  if (const auto found = entries_.find(id); found != entries_.end()) {
+    const Entry& entry = found->second;
+    const Duration age = std::max(zone_.get_time() - entry.attempt_time,
+                                  from_seconds(zone_.options.get_unix_time() - entry.unix_time));
+    if (age < kRetentionTime && entry.tenant_checksum != tenant_checksum &&
+        (first_id < entry.volume_ids.begin || last_id >= entry.volume_ids.end)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "an equal request has recently reached an earlier volume of this name; if "
+                        "this one is no repetition, add the header Catena-Idempotency-Key");
+    }
+  }
+  get_or_add_entry(id).tenant_checksum = tenant_checksum;
+  record_volumes(id, {first_id, last_id + 1});
+  erase_expired_entries();
+  return {};
+}
+
+void RequestLog::record_volumes(const std::string& id, Interval volume_ids) {
+  Entry& entry = entries_.at(id);
+  entry.volume_ids = volume_ids;
+  entry.unix_time = zone_.options.get_unix_time();
+  proto::RequestRecord record;
+  record.set_first_volume_id(volume_ids.begin);
+  record.set_last_volume_id(volume_ids.end - 1);
+  record.set_time(entry.unix_time);
+  zone_.committer.write(make_request_key(id + kStartSuffix), record);
+}
+
 // Records the volumes of a first attempt. Returns the result of a later one that must not run.
 std::optional<AdminResult> RequestLog::check_volumes(const std::string& id,
                                                      const admin::Request& request) {
@@ -80,11 +136,7 @@ std::optional<AdminResult> RequestLog::check_volumes(const std::string& id,
   }
   const auto [first_id, last_id] = std::ranges::minmax(ids);
   if (expected_ids.end == 0) {
-    expected_ids = {first_id, last_id + 1};
-    proto::RequestRecord record;
-    record.set_first_volume_id(first_id);
-    record.set_last_volume_id(last_id);
-    zone_.committer.write(make_request_key(id + kStartSuffix), record);
+    record_volumes(id, {first_id, last_id + 1});
   } else if (first_id < expected_ids.begin || last_id >= expected_ids.end) {
     const VolumeState& volume = zone_.get_volume(last_id >= expected_ids.end ? last_id : first_id);
     return make_error(ErrorCode::kFailedPrecondition,

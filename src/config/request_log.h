@@ -11,7 +11,8 @@
 namespace catena::config {
 
 // Commits the progress of the operator requests that have an idempotency key, so that a repetition
-// gets the first result and does not act on what others have changed since.
+// gets the first result and does not act on what others have changed since. Of other requests
+// it commits the volumes, to refuse what is probably a repetition that would reach newer ones.
 class RequestLog {
  public:
   // How long a request is remembered after its last attempt, at least.
@@ -30,10 +31,15 @@ class RequestLog {
     std::optional<AdminResult> result;
     bool is_running = false;
     TimePoint attempt_time;
+    // Only without a key. The checksum is absent if an earlier leader got the attempt.
+    std::optional<std::uint32_t> tenant_checksum;
+    double unix_time = 0;
   };
 
   Entry& get_or_add_entry(const std::string& id);
   std::optional<AdminResult> check_volumes(const std::string& id, const admin::Request& request);
+  Status admit_request_without_key(const admin::Request& request);
+  void record_volumes(const std::string& id, Interval volume_ids);
   void finish_attempt(const std::string& id, const AdminResult& result);
   void erase_expired_entries();
 

@@ -10,6 +10,7 @@ import threading
 import pytest
 
 from harness import CATENA_BINARY, COMMAND_TIMEOUT, make_block, require_condition, wait_until
+from metadata_support import connect_admin_api, list_volume_names
 
 VOLUME_SIZE = 4 << 20
 COMMANDS = {"delete": ["delete", "v"],
@@ -90,3 +91,27 @@ def test_command_changes_only_the_volume_that_it_first_reached(cluster, operatio
         f"the {operation} reached the newer volume: returncode={command.returncode} "
         f"output={output!r}")
     assert cluster.connect_client("v").read_data(0) == make_block("N")
+
+
+@pytest.mark.parametrize("tenant, does_leader_fail",
+                         [("bob", False), ("default", True), ("default", False)],
+                         ids=["other_tenant", "next_leader", "same_tenant_and_leader"])
+@pytest.mark.open_bug("same_tenant_and_leader")
+def test_repetition_without_idempotency_key_keeps_newer_volume(cluster, tenant, does_leader_fail):
+    """An API client reads no reply to its deletion, and repeats it after the name was reused."""
+    def send_deletion():
+        leader = cluster.run_json("status")["config"]["leader"]
+        connection, headers = connect_admin_api(cluster, leader)
+        cluster.exit_stack.callback(connection.close)
+        connection.request("DELETE", "/v1/volumes/v?force=true", headers=headers)
+        return leader, connection
+
+    cluster.run_command("tenant", "create", "bob")
+    cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE)
+    first_leader = send_deletion()[0]
+    require_condition(wait_until(lambda: not list_volume_names(cluster), 8), "v was not deleted")
+    if does_leader_fail:
+        cluster.kill(first_leader)
+    cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE, "--tenant", tenant)
+    status = send_deletion()[1].getresponse().status
+    assert (status, list_volume_names(cluster)) == (422, ["v"])

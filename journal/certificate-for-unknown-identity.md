@@ -7,7 +7,7 @@
 
 **Cause.** The command used only `secrets.toml`.
 
-**Fix.** It asks the cluster, and so no longer works offline. Rejecting certificates that are older than their
-credential would compare the clocks of two machines, for two commands that run within a second.
+**Fix.** It asks the cluster, and so no longer works offline. For those that 0.2.0 has issued, a new credential
+refuses certificates from over an hour before its creation. The hour allows for the clocks of two machines.
 
-**Tests.** `test_certificate_of_unknown_identity_opens_no_later_credential`.
+**Tests.** `test_certificate_of_unknown_identity_opens_no_later_credential` and `CredentialTest`.

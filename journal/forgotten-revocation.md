@@ -7,10 +7,13 @@ the rebuild made it valid again.
 
 **Cause.** Only etcd stores revocations.
 
-**Fix, in part.** Each storage server keeps the last 1,024 revocations in memory, to relay them to gateways. It now reports
-them to a rebuild, which revokes them again. That has no cost.
+**Fix.** The servers report to a rebuild the revocations that they relay to gateways, and it revokes them again. The first version had them
+only in memory, so a restart of all servers lost them. Each server now also stores the last 2 KiB, and the revision of the last that it has dropped.
+If the rebuild finds a gap between those and the restored store, `resume --all` is refused until no credential is suspended. Storing all
+of them was rejected, because a server writes its metadata with each chain change.
 
-**Still open.** If every server has restarted too, no record of the revocation remains. The credential is then only suspended, and the
-operator must repeat the revocation from the change log. A server's metadata slot of 4 KiB has no room for the identities, so storing them needs a new disk format.
+**Cost.** One small write and sync on each server for a revocation, and up to 2 KiB more metadata.
 
-**Tests.** `RebuildTest.RevocationThatOnlyTheServersRememberIsRestored`, and for the open case `RevocationIsForgottenIfAllServersRestartToo`.
+**Limit.** A revocation that no reporting server has received leaves no trace. They receive it with their next heartbeat.
+
+**Tests.** `test_restored_store_forgets_revocation.py`, `RebuildTest.RevocationOutlastsARestartOfAllServers` and `ManyRevocationsTest`.

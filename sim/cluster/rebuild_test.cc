@@ -262,7 +262,7 @@ TEST_F(RebuildTest, LaterDeletionsDoNotDisplaceOneThatAServerHasMissed) {
   check_healing();
 }
 
-TEST_F(RebuildTest, VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator) {
+TEST_F(RebuildTest, OtherMissedDeletionsDoNotDisplaceOneThatIsStillPending) {
   const std::vector<NodeId> chain = start_with_volume();
   const NodeId server = chain.front();
   std::vector<NodeId> spare_servers = cluster_->list_nodes(Role::kStorage);
@@ -284,7 +284,28 @@ TEST_F(RebuildTest, VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperato
   world_.run_for(5s);
 
   ASSERT_EQ(rebuild_store(), "");
-  EXPECT_TRUE(has_volume("v1"));  // A known issue: it should stay deleted.
+  EXPECT_FALSE(has_volume("v1"));
+  check_healing();
+}
+
+// Asserts that a known issue still occurs. See journal/rebuild-restored-deleted-volume.md.
+TEST_F(RebuildTest, VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator) {
+  const NodeId server = start_with_volume().front();
+  stop_nodes({server});
+  ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", server)));
+  world_.run_for(10s);
+  workload_->delete_volume(get_guest().get_volume());
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_TRUE(execute_request("create_volume { name: 'other' size_bytes: 4096 count: 10 }"));
+    ASSERT_TRUE(execute_request("delete_volume { name: 'other' count: 10 }"));
+  }
+  world_.run_for(3s);
+  cluster_->roll_back_metadata({});
+  cluster_->start_node(server);
+  world_.run_for(5s);
+
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_TRUE(has_volume("v1"));  // It should stay deleted.
   EXPECT_THAT(list_problems(), HasSubstr("may have been deleted"));
   ASSERT_TRUE(execute_request("delete_volume { name: 'v1' force: true }"));
   check_healing();
@@ -309,14 +330,48 @@ TEST_F(RebuildTest, RevocationThatOnlyTheServersRememberIsRestored) {
   EXPECT_EQ(count_resumed_credentials(), 0);
 }
 
-// Asserts that a known issue still occurs. See journal/forgotten-revocation.md.
-TEST_F(RebuildTest, RevocationIsForgottenIfAllServersRestartToo) {
+TEST_F(RebuildTest, RevocationOutlastsARestartOfAllServers) {
   restore_store_without_revocation();
   stop_servers();
   start_servers();
   world_.run_for(5s);
-  EXPECT_EQ(count_resumed_credentials(), 1);
+  EXPECT_EQ(count_resumed_credentials(), 0);
 }
+
+class ManyRevocationsTest : public RebuildTest, public ::testing::WithParamInterface<bool> {};
+
+// A server's memory holds them all, and its disk does not.
+TEST_P(ManyRevocationsTest, AllCredentialsResumeOnlyIfNoRevocationIsLost) {
+  const bool do_servers_restart = GetParam();
+  const auto change_credential = [this](const char* operation, int number) {
+    ASSERT_TRUE(execute_request(fmt::format("{} identity: 'c{:040}' }}", operation, number)));
+  };
+  constexpr const char* kAddition = "add_credential { tenant: 'default'";
+  start_with_volume();
+  change_credential(kAddition, 0);
+  change_credential(kAddition, 1);
+  const MetadataBatch backup = save_store();
+  for (int number = 1; number < 100; ++number) {
+    change_credential(kAddition, number);
+    change_credential("revoke_credential {", number);
+  }
+  world_.run_for(3s);
+  if (do_servers_restart) {
+    stop_servers();
+  }
+  restore_store(backup);
+  start_servers();
+  world_.run_for(5s);
+  ASSERT_EQ(rebuild_store(), "");
+
+  EXPECT_NE(execute_request("resume_credentials { all: true }").has_value(), do_servers_restart);
+  change_credential("resume_credentials {", 0);
+  EXPECT_EQ(cluster_->get_metadata().get_tenants().at("default").credentials_size(), 1);
+  change_credential("revoke_credential {", 1);
+  EXPECT_TRUE(execute_request("resume_credentials { all: true }"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restart, ManyRevocationsTest, ::testing::Bool());
 
 TEST_F(RebuildTest, BlankServersDoNotConfirmARestoredStore) {
   start_cluster({.server_count = 7, .rack_count = 7});

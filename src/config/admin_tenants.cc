@@ -16,6 +16,8 @@ namespace {
 constexpr int kMaxCredentialsPerTenant = 64;
 constexpr std::size_t kMinKeyBytes = 16;
 constexpr std::size_t kMaxKeyBytes = 64;
+// By which the clock of the machine that issues a certificate may be behind the leader's.
+constexpr double kMaxIssuerClockLagSeconds = 3600;
 
 using Credentials = google::protobuf::RepeatedPtrField<proto::TenantCredential>;
 
@@ -59,6 +61,10 @@ admin::TenantInfo describe_tenant(const TenantState& tenant) {
 
 admin::Response write_tenant(Zone& zone, const TenantState& tenant) {
   zone.committer.write(make_tenant_key(tenant.record.name()), tenant.record);
+  if (proto::ClusterRecord& cluster = zone.committer.get_cluster();
+      cluster.has_lost_revocations() && count_suspended_credentials(zone.tenants) == 0) {
+    cluster.clear_has_lost_revocations();
+  }
   admin::Response response;
   *response.mutable_tenant() = describe_tenant(tenant);
   return response;
@@ -208,7 +214,11 @@ AdminResult add_credential(Zone& zone, const admin::AddCredentialRequest& reques
   credential.set_identity(request.identity());
   credential.set_tenant(request.tenant());
   credential.set_pre_shared_key(key_bytes);
-  credential.set_min_certificate_time(zone.committer.get_cluster().rebuild_time());
+  // Version 0.2.0 issued certificates for identities that did not exist.
+  credential.set_min_certificate_time(
+      std::max(zone.committer.get_cluster().rebuild_time(),
+               static_cast<std::uint64_t>(
+                   std::max(0.0, zone.options.get_unix_time() - kMaxIssuerClockLagSeconds))));
   CATENA_RETURN_IF_ERROR(check_credential_capacity(zone.tenants, credential));
   *tenant->record.add_credentials() = std::move(credential);
   return write_tenant(zone, *tenant);
@@ -236,6 +246,12 @@ AdminResult resume_credentials(Zone& zone, const admin::ResumeCredentialsRequest
   if (!request.all() && find_credential_owner(zone, request.identity()) == nullptr) {
     return make_error(ErrorCode::kNotFound, "credential {} does not exist",
                       quote_text(request.identity()));
+  }
+  if (request.all() && zone.committer.get_cluster().has_lost_revocations() &&
+      count_suspended_credentials(zone.tenants) != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the rebuild could not restore every revocation, so a suspended credential "
+                      "may have been revoked; resume or revoke each by its identity");
   }
   for (auto& [name, tenant] : zone.tenants) {
     proto::TenantRecord& record = tenant.record;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "config/zone_fixture.h"
+
 namespace catena::config {
 namespace {
 
@@ -25,6 +27,17 @@ TEST(CredentialCapacityTest, RefusesTheCredentialThatWouldOverflowAGatewayUpdate
   add_credentials(6'000);
   EXPECT_GT(update.ByteSizeLong(), kMaxCredentialBytes);
   EXPECT_FALSE(check_credential_capacity(tenants, credential));
+}
+
+using CredentialTest = ZoneFixture;
+
+TEST_F(CredentialTest, RefusesCertificatesFromOverAnHourBeforeItsCreation) {
+  options_.get_unix_time = [] { return 10'000.0; };
+  admin::AddCredentialRequest request;
+  request.set_tenant("default");
+  request.set_identity("vm");
+  ASSERT_TRUE(add_credential(zone_, request));
+  EXPECT_EQ(zone_.tenants["default"].record.credentials(0).min_certificate_time(), 6'400);
 }
 
 }  // namespace

@@ -65,6 +65,10 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
                           registration.deleted_volume_ids().end());
   for (const proto::Revocation& revocation : registration.revocations()) {
     revoked_identities_.insert(revocation.identity());
+    if (revocation.revision() > registration.forgotten_revocation_revision()) {
+      revocation_revisions_.add(
+          {registration.forgotten_revocation_revision() + 1, revocation.revision() + 1});
+    }
   }
   if (!registration.zone_servers().empty()) {
     server_sets_[server] = {registration.highest_revision(),
@@ -231,6 +235,12 @@ void Rebuild::assign_tenant(proto::VolumeSpec& spec) {
   }
 }
 
+bool Rebuild::has_lost_revocations() const {
+  return !revocation_revisions_.empty() &&
+         revocation_revisions_.get_intervals().back().begin >
+             zone_.committed.get_revocation_log().get_highest_revision() + 1;
+}
+
 void Rebuild::write_tenants() {
   restore_revocations(zone_, revoked_identities_);
   for (auto& [name, tenant] : zone_.tenants) {
@@ -238,6 +248,9 @@ void Rebuild::write_tenants() {
     record.mutable_suspended_credentials()->MergeFrom(record.credentials());
     record.clear_credentials();
     zone_.committer.write(make_tenant_key(name), record);
+  }
+  if (has_lost_revocations() && count_suspended_credentials(zone_.tenants) != 0) {
+    zone_.committer.get_cluster().set_has_lost_revocations(true);
   }
 }
 

@@ -38,6 +38,7 @@ class Rebuild {
   [[nodiscard]] bool is_gone(const proto::Volume& volume) const;
   void mark_deleted(proto::Volume& volume);
   void assign_tenant(proto::VolumeSpec& spec);
+  [[nodiscard]] bool has_lost_revocations() const;
   void write_tenants();
   void write_servers();
   void restore_volume(proto::VolumeRecord& record, std::set<std::string>& names);
@@ -55,7 +56,8 @@ class Rebuild {
   std::map<NodeId, ServerSet> server_sets_;
   IntervalSet zone_servers_;  // Derived from `server_sets_`.
   std::set<std::string> revoked_identities_;
-  IntervalSet tracked_ids_;  // See volume_ids.h.
+  IntervalSet revocation_revisions_;  // Those of which `revoked_identities_` lacks none.
+  IntervalSet tracked_ids_;           // See volume_ids.h.
   std::map<VolumeId, proto::Volume> activations_;
   std::map<VolumeId, std::set<NodeId>> stored_volumes_;  // The servers that reported a replica.
   std::set<VolumeId> deleted_volumes_;                   // According to a server.

@@ -310,6 +310,7 @@ void Zone::request_status(NodeId server, VolumeId volume) {
 void Zone::send_commands() {
   proto::ServerCommands header;
   header.set_term(term);
+  header.set_are_deletions_complete(delete_order_count == 0);
   header.set_revision(committed.get_cluster().revision());
   for (const NodeId id : std::exchange(commanded_servers_, {})) {
     ServerState& server = get_server(id);

@@ -25,9 +25,15 @@ constexpr std::size_t kHeartbeatsPerStallReport = 4;
 constexpr std::size_t kMinStallShare = 8;
 // A registration describes every replica in one message, with its gaps, damage and chain.
 constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / (8 * kKiB);
-// With 8 bytes each, their ids and kMaxServerSetSize fill the server's metadata slot of 4 KiB.
+// The server's metadata is written with each chain change, and is limited to 32 KiB.
 constexpr int kMaxDeletedVolumeCount = 256;
 constexpr int kMaxPartlyDeletedVolumeCount = 128;
+constexpr int kMaxPendingDeletionCount = 2048;  // Replaces that while the zone has delete orders.
+constexpr std::size_t kMaxRevocationBytes = 2 * kKiB;
+
+void keep_last_ids(google::protobuf::RepeatedField<std::uint64_t>& ids, int max_count) {
+  ids.erase(ids.begin(), ids.end() - std::min(ids.size(), max_count));
+}
 
 }  // namespace
 
@@ -96,6 +102,9 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
           std::ranges::count(commands.partly_deleted_volume_ids(), order.volume_id()) != 0);
     }
   }
+  if (commands.are_deletions_complete()) {
+    keep_last_ids(*metadata_.mutable_partly_deleted_volume_ids(), kMaxPartlyDeletedVolumeCount);
+  }
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
                              !commands.delete_orders().empty() ||
                              !commands.delegated_changes().empty();
@@ -131,17 +140,36 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
 
 // Keeps a rebuild of the config store from restoring `volume` from a server that missed its order.
 void ReplicaTable::record_deleted_volume(VolumeId volume, bool is_partly_deleted) {
-  const auto append_id = [&](auto& ids, int max_count) {
-    if (ids.size() >= max_count) {
-      ids.erase(ids.begin());
-    }
-    ids.Add(volume);
-  };
-  append_id(*metadata_.mutable_deleted_volume_ids(), kMaxDeletedVolumeCount);
+  metadata_.add_deleted_volume_ids(volume);
+  keep_last_ids(*metadata_.mutable_deleted_volume_ids(), kMaxDeletedVolumeCount);
   if (is_partly_deleted) {
-    append_id(*metadata_.mutable_partly_deleted_volume_ids(), kMaxPartlyDeletedVolumeCount);
+    metadata_.add_partly_deleted_volume_ids(volume);
+    keep_last_ids(*metadata_.mutable_partly_deleted_volume_ids(), kMaxPendingDeletionCount);
   }
   is_metadata_dirty_ = true;
+}
+
+void ReplicaTable::store_revocations(const RevocationLog::Revocations& revocations) {
+  RevocationLog::Revocations& stored = *metadata_.mutable_revocations();
+  const int previous_count = stored.size();
+  for (const proto::Revocation& revocation : revocations) {
+    if (stored.empty() || revocation.revision() > stored.rbegin()->revision()) {
+      *stored.Add() = revocation;
+    }
+  }
+  if (stored.size() == previous_count) {
+    return;
+  }
+  std::size_t byte_count = 0;
+  for (int index = stored.size() - 1; index >= 0; --index) {
+    byte_count += stored[index].ByteSizeLong();
+    if (byte_count > kMaxRevocationBytes) {
+      metadata_.set_forgotten_revocation_revision(stored[index].revision());
+      stored.DeleteSubrange(0, index + 1);
+      break;
+    }
+  }
+  exercise_disk([] {});
 }
 
 void ReplicaTable::handle_change_request(NodeId sender, const proto::ChangeRequest& request) {
@@ -227,6 +255,13 @@ void ReplicaTable::send_registration(proto::Registration registration, bool incl
     *registration.mutable_deleted_volume_ids() = metadata_.deleted_volume_ids();
     registration.mutable_deleted_volume_ids()->MergeFrom(metadata_.partly_deleted_volume_ids());
     registration.set_zone_servers(metadata_.zone_servers());
+    // The process's memory, which `registration` holds already, may reach further back.
+    if (const std::uint64_t revision = metadata_.forgotten_revocation_revision();
+        std::ranges::count(registration.revocations(), revision, &proto::Revocation::revision) ==
+        0) {
+      registration.set_forgotten_revocation_revision(revision);
+    }
+    registration.mutable_revocations()->MergeFrom(metadata_.revocations());
   }
   for (const VolumeId volume : stored_volumes_) {
     Replica& replica = *find_replica(volume);

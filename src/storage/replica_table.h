@@ -12,6 +12,7 @@
 #include "health/peer_monitor.h"
 #include "storage/config_link.h"
 #include "storage/storage_options.h"
+#include "wire/revocation_log.h"
 
 namespace catena {
 
@@ -28,6 +29,8 @@ class ReplicaTable final : public ReplicaHost {
   void handle_commands(NodeId sender, const proto::ServerCommands& commands);
   void handle_change_request(NodeId sender, const proto::ChangeRequest& request);
   void handle_connection_closed(NodeId peer, Lane lane);
+  // Stores the latest of them for a rebuild of the config store.
+  void store_revocations(const RevocationLog::Revocations& revocations);
   void fill_heartbeat(proto::Heartbeat& heartbeat);
   // Adds the inventory and sends `registration` once that is durable.
   void send_registration(proto::Registration registration, bool include_activations);

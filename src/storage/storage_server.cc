@@ -104,6 +104,7 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
       config_link_.handle_heartbeat_reply(sender, *reply);
       revocation_relay_.add_revocations(reply->revocations());
       if (replicas_ && reply->is_leader()) {
+        replicas_->store_revocations(reply->revocations());
         replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
         replicas_->get_peer_monitor().set_policy(reply->health_policy());
       }
@@ -140,6 +141,9 @@ void StorageServer::send_registration(bool include_activations) {
   registration.set_is_for_rebuild(include_activations);
   if (include_activations) {
     revocation_relay_.get_log().copy_after(0, *registration.mutable_revocations());
+    if (!revocation_relay_.get_log().is_complete_after(0)) {
+      registration.set_forgotten_revocation_revision(registration.revocations(0).revision());
+    }
   }
   if (replicas_) {
     replicas_->send_registration(std::move(registration), include_activations);

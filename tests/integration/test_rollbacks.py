@@ -176,13 +176,14 @@ def test_credential_that_the_store_has_forgotten_opens_nothing(cluster, work_dir
     for tenant in ("acme", "other"):
         cluster.run("tenant", "create", tenant)
         cluster.create_volume(tenant, "1M", "--tenant", tenant)
-    kept, revoked = (TlsClient(cluster, method, name, "acme") for name in ("kept", "revoked"))
+    kept, revoked, suspended = (TlsClient(cluster, method, name, "acme")
+                                for name in ("kept", "revoked", "suspended"))
     save_metadata_store(cluster, work_directory)
     forgotten = TlsClient(cluster, method, "forgotten", "acme")
     cluster.run("credential", "revoke", "revoked")
     cluster.create_volume("later")
     restore_metadata_store(cluster, work_directory)
-    cluster.kill(*cluster.get_node_ids("storage"))  # They would restore the revocation.
+    cluster.kill(*cluster.get_node_ids("storage"))
     cluster.start(*cluster.get_node_ids("storage"))
 
     assert cluster.run_json("config", "rebuild")["suspended_credential_count"] == 2
@@ -193,12 +194,14 @@ def test_credential_that_the_store_has_forgotten_opens_nothing(cluster, work_dir
     cluster.run("credential", "resume", "kept")
     wait_until(lambda: can_read(kept, "acme"), "the resumed credential works")
     assert not can_read(revoked, "acme")
+    assert not can_read(suspended, "acme")
     assert not can_read(forgotten, "other")
 
     shutil.rmtree(forgotten.directory)
     reissued = TlsClient(cluster, "x509", "forgotten", None)
     assert can_read(reissued, "other")
     cluster.run("credential", "revoke", "revoked")
+    cluster.run("credential", "revoke", "suspended")
     wait_until(lambda: cluster.get_status()["problems"] == [], "the status lists no problem")
 
 

@@ -1,0 +1,19 @@
+"""etcd is restored from before a revocation, and every storage server restarts."""
+from harness import CONFIG_NODES
+from metadata_support import rebuild_metadata_store, replace_metadata_store, save_metadata_store
+
+SERVERS = [f"storage-{number}" for number in (1, 2, 3)]
+
+
+def test_resuming_all_credentials_keeps_the_revocation(cluster):
+    for identity in ("revoked", "valid"):
+        cluster.run_command("credential", "create", identity, "--tenant", "default")
+    save_metadata_store(cluster)
+    cluster.run_command("credential", "revoke", "revoked")
+    cluster.run_command("status", "--wait")
+    cluster.kill(*CONFIG_NODES, *SERVERS)
+    cluster.start(*SERVERS)
+    replace_metadata_store(cluster, is_restored=True)
+    rebuild_metadata_store(cluster)
+    cluster.run_command("credential", "resume", "--all")
+    assert cluster.run_json("tenant", "list")[0]["credentials"] == ["valid"]

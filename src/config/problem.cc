@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <utility>
 
 namespace catena::config {
 namespace {
@@ -37,9 +38,11 @@ admin::Problem describe_problem(Zone& zone, const Problem& problem) {
       *entry.mutable_warning() += fmt::format("{}{}", entry.warning().empty() ? "" : "; ", warning);
     }
   }
-  for (const NodeId node :
-       std::span(problem.nodes).first(std::min(problem.nodes.size(), kMaxNamedCount))) {
-    entry.add_nodes(format_node_id(node));
+  for (const NodeId node : problem.nodes) {
+    // `catena status --wait` compares the gateways with those that it ignores.
+    if (std::cmp_less(entry.nodes_size(), kMaxNamedCount) || problem.kind.starts_with("gateway")) {
+      entry.add_nodes(format_node_id(node));
+    }
   }
   for (const VolumeId id :
        std::span(problem.volumes).first(std::min(problem.volumes.size(), kMaxNamedCount))) {

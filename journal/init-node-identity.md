@@ -19,8 +19,11 @@ whether the server was removed, and refuses if it gets no answer. And if the fir
 inventory after all, ports moved. They are now read from the generated files, and a retired server's are not reused
 (`test_init_corrections.py`).
 
-If no `init` runs between a retirement and an addition, the inventory is unchanged, and the server keeps its id and stays
-removed until `server add`. A tester reported that. We left it, because a removed server may be readmitted, and added the
-missing `init` to the manual's steps.
+An `init` of 0.2.0 recorded a retirement only by deleting the server's generated files, so the id was reused after the upgrade. Such
+an entry now counts as retired.
+
+**Open.** If no `init` runs between a retirement and an addition, the server keeps its id and stays removed until `server add`. The inventory,
+`nodes.toml` and the cluster are then the same as for a removed server that will be readmitted with its data, and which must keep its id. A refusal
+would block key rotations for good, because `servers = N` cannot omit a server other than the last. The case `no_init` in `test_init_again.py` is expected to fail.
 
 **Tests.** `test_init_again.py`, and three cases in `deployment_test.cc`.

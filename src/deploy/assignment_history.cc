@@ -49,6 +49,23 @@ Status restore_retired_nodes(const Inventory& inventory, const std::filesystem::
   return {};
 }
 
+void mark_unrecorded_retirements(
+    const std::function<std::filesystem::path(const NodeAssignment&)>& get_node_file,
+    std::vector<NodeAssignment>& assignments) {
+  const auto has_file = [&](const NodeAssignment& node) {
+    std::error_code error;
+    return exists(get_node_file(node), error);
+  };
+  // A directory that was restored from a backup has no generated files.
+  if (std::ranges::none_of(assignments, has_file)) {
+    return;
+  }
+  for (NodeAssignment& node : assignments) {
+    node.is_retired |=
+        get_role(node.id) == Role::kStorage && node.port_number == 0 && !has_file(node);
+  }
+}
+
 void restore_port_numbers(
     const std::function<std::filesystem::path(const NodeAssignment&)>& get_node_file,
     std::vector<NodeAssignment>& assignments) {

@@ -20,6 +20,11 @@ Status restore_retired_nodes(const Inventory& inventory, const std::filesystem::
                              const RemovalQuery& is_removed,
                              std::vector<NodeAssignment>& assignments);
 
+// Marks the servers that version 0.2.0 has retired, which it did only by deleting their files.
+void mark_unrecorded_retirements(
+    const std::function<std::filesystem::path(const NodeAssignment&)>& get_node_file,
+    std::vector<NodeAssignment>& assignments);
+
 // Derives the port numbers that version 0.2.0 did not record from the files of the servers.
 void restore_port_numbers(
     const std::function<std::filesystem::path(const NodeAssignment&)>& get_node_file,

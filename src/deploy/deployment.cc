@@ -180,11 +180,11 @@ Result<std::vector<PlannedNode>> write_deployment(const Inventory& inventory,
                                                   const RemovalQuery& is_removed) {
   CATENA_RETURN_IF_ERROR(validate_inventory(inventory));
   CATENA_ASSIGN_OR_RETURN(std::vector<NodeAssignment> assignments, load_assignments(directory));
-  restore_port_numbers(
-      [&](const NodeAssignment& node) {
-        return get_node_directory(directory, node.host_name, node.id) / kNodeFileName;
-      },
-      assignments);
+  const auto get_node_file = [&](const NodeAssignment& node) {
+    return get_node_directory(directory, node.host_name, node.id) / kNodeFileName;
+  };
+  mark_unrecorded_retirements(get_node_file, assignments);
+  restore_port_numbers(get_node_file, assignments);
   CATENA_RETURN_IF_ERROR(
       restore_retired_nodes(inventory, directory / kClusterFileName, is_removed, assignments));
   const std::vector<NodeAssignment> old_assignments = assignments;

@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from harness import HEAL_TIMEOUT, require_condition, wait_until
+from harness import (CATENA_BINARY, CATENA_PREVIOUS_BINARY, HEAL_TIMEOUT, require_condition,
+                     wait_until)
 
 
 class Deployment:
@@ -107,6 +108,24 @@ def test_server_added_after_retirement_gets_new_id(deployment, host):
 
     require_condition(wait_until(list_modes, HEAL_TIMEOUT), f"{new_server} did not register")
     assert (new_server, list_modes()) == ("storage-5", ["active"])
+
+
+@pytest.mark.parametrize("does_init_run", [True, False], ids=["previous_release", "no_init"])
+@pytest.mark.open_bug("no_init")
+def test_server_added_after_unrecorded_retirement_gets_new_id(deployment, does_init_run):
+    """Version 0.2.0 keeps a retired server in nodes.toml like any other."""
+    deployment.cluster.binary = CATENA_PREVIOUS_BINARY
+    deployment.set_host("a", "config = true\nservers = 1")
+    deployment.set_host("a", "config = true\nservers = 2")
+    deployment.cluster.binary = CATENA_BINARY
+    deployment.start_hosts(server_count=4)
+    deployment.retire_server("a", "storage-4")
+    if does_init_run:
+        deployment.cluster.binary = CATENA_PREVIOUS_BINARY
+        deployment.set_host("a", "config = true\nservers = 1")
+        deployment.cluster.binary = CATENA_BINARY
+    deployment.set_host("a", "config = true\nservers = 2")
+    assert deployment.list_servers("a") == ["storage-1", "storage-5"]
 
 
 @pytest.mark.parametrize("is_device_retired", [True, False],

@@ -9,7 +9,10 @@
 **Fix.** A node refuses to start on a loopback address if a config replica has another kind. Choosing an interface
 instead would be a guess.
 
-**Open.** A gateway's TLS port has the same problem (`test_gateway_loopback_address.py`). A refusal there would stop working
-hosts whose guests use only the Unix sockets.
+A gateway's TLS port had the same problem, but a refusal would stop hosts whose guests use only the Unix sockets. If its name resolves
+to 127.0.1.1, it now listens on all IPv4 addresses. We first tried the address from which it reaches the config service, but on a host with several
+that need not be the one that clients use.
 
-**Tests.** `test_server_without_address_key`.
+**Cost.** That port, which requires a credential, is then open on every interface.
+
+**Tests.** `test_server_without_address_key` and `test_gateway_loopback_address.py`.

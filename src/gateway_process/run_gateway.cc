@@ -39,6 +39,16 @@ Status check_peer_is_owner(const FileDescriptor& socket) {
   return {};
 }
 
+// Debian resolves a host's own name to 127.0.1.1, so the address that remote clients get for that
+// name may be any of the host's.
+Result<SocketAddress> resolve_tls_address(const std::string& host_and_port) {
+  CATENA_ASSIGN_OR_RETURN(const auto address, SocketAddress::parse_tcp(host_and_port));
+  if (address.to_string().starts_with("127.0.1.1:") && address.to_string() != host_and_port) {
+    return SocketAddress::parse_tcp(fmt::format("0.0.0.0:{}", address.get_port()));
+  }
+  return address;
+}
+
 Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
   std::vector<Endpoint> endpoints;
   if (!settings.nbd_socket.empty()) {
@@ -57,7 +67,7 @@ Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
     endpoints.push_back({.address = address, .is_owner_only = settings.nbd_owner_only});
   }
   if (!settings.nbd_tls_address.empty()) {
-    CATENA_ASSIGN_OR_RETURN(const auto address, SocketAddress::parse_tcp(settings.nbd_tls_address));
+    CATENA_ASSIGN_OR_RETURN(const auto address, resolve_tls_address(settings.nbd_tls_address));
     endpoints.push_back({address, true});
     if (!settings.nbd_socket.empty()) {
       CATENA_ASSIGN_OR_RETURN(

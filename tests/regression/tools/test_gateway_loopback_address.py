@@ -11,7 +11,6 @@ from test_inventory_hosts import apply_inventory
 
 @pytest.mark.parametrize("own_address", ["127.0.1.1", "192.0.2.9"],
                          ids=["debian_hosts_file", "control_external_address"])
-@pytest.mark.open_bug("debian_hosts_file")
 def test_gateway_is_reachable_or_refuses_to_start(empty_cluster, own_address):
     cluster = empty_cluster
     require_condition(apply_inventory(cluster, '[[hosts]]\nname = "vm"\ngateways = 1\n'), "init")

@@ -12,6 +12,8 @@
  * - A change of config leader abandons the proposal, as does a change of its servers.
  * - With MAX_DELEGATIONS 1, the head may run one change, concurrently with any later proposal. The
  *   config service adopts its decision at any time, or never unless a seal report carries it.
+ * - With MAX_STANDBY_CHANGES 1, one member that stays may run the leader's proposal beside it, with
+ *   the same epoch. It takes the place of the delegated change.
  * - With MAX_ROLLBACKS 1, the operator may confirm a witness whenever the witnesses do not suffice.
  *   The writes that it lacks then no longer count as committed or acknowledged. A Prepare may then
  *   also be interrupted after it has raised the commit index.
@@ -84,12 +86,20 @@ byte source;
 byte prepared_servers;
 bool is_decision_reported;
 bool is_confirmed;
+#if MAX_STANDBY_CHANGES > 0
+/* As above, among proposed_members only. */
+bool has_unrestarted_member;
+byte member_last_index;
+byte member_source;
+#endif
 
-/* The change that the head runs. */
+/* The change that the head, or a standby runner in its place, runs. */
 mtype = { RECORDING, ACTIVATING };
 typedef Delegation {
   mtype step = IDLE;
   byte head;
+  byte source;
+  bool is_standby;
   byte previous_epoch;        /* 0 until the change starts. */
   byte old_members;
   byte epoch;
@@ -119,6 +129,8 @@ hidden byte is_readable;
 #define IS_ACTIVE (SELF.active_epoch != 0 && SELF.sealed_epoch <= SELF.active_epoch)
 #define IS_HEAD ((SELF.members & (BIT(self) - 1)) == 0)
 #define IS_TAIL ((SELF.members >> (self + 1)) == 0)
+#define HAS_RUN_SINCE(epoch) \
+  (SELF.first_prepared_epoch != 0 && SELF.first_prepared_epoch <= (epoch))
 #define SERVES(server, epoch) \
   (servers[server].active_epoch == (epoch) && servers[server].sealed_epoch <= (epoch))
 #define IS_DECISION_PENDING(server) \
@@ -291,8 +303,11 @@ inline handle_seal() {
   :: CONTAINS(active_members & ~new_disks, self) && !IS_DIVERGENT(self) &&
      MINE.prepared_epoch >= active_epoch ->
      witnesses = witnesses | BIT(self);
-     has_unrestarted_witness = has_unrestarted_witness ||
-         (SELF.first_prepared_epoch != 0 && SELF.first_prepared_epoch <= active_epoch)
+#if MAX_STANDBY_CHANGES > 0
+     has_unrestarted_member = has_unrestarted_member ||
+         (CONTAINS(proposed_members, self) && HAS_RUN_SINCE(active_epoch));
+#endif
+     has_unrestarted_witness = has_unrestarted_witness || HAS_RUN_SINCE(active_epoch)
   :: else
   fi;
   base_index =
@@ -302,8 +317,50 @@ inline handle_seal() {
 #else
   value = (MINE.prepared_epoch >= active_epoch -> MINE.last_index : MINE.commit_index);
 #endif
+#if MAX_STANDBY_CHANGES > 0
+  if
+  :: CONTAINS(proposed_members, self) && value > member_last_index ->
+     member_last_index = value;
+     member_source = self
+  :: else
+  fi;
+#endif
   if
   :: !IS_DIVERGENT(self) && value > last_index -> last_index = value; source = self
+  :: else
+  fi
+}
+
+inline start_delegation(runner) {
+  delegation.step = SEALING;
+  delegation.head = runner;
+  delegation.source = runner;
+  delegation.previous_epoch = active_epoch;
+  delegation.old_members = active_members;
+  delegation.epoch = proposed_epoch;
+  delegation.members = proposed_members;
+  delegation.awaited_servers = active_members | proposed_members
+}
+
+inline start_standby_change() {
+  delegation.is_standby = true;
+  start_delegation(self);
+  handle_seal()
+}
+
+/* The runner gives up if an old member has restarted, and otherwise takes the longest log among
+   the new members. */
+inline merge_standby_report() {
+  if
+  :: CONTAINS(delegation.old_members, self) && !HAS_RUN_SINCE(delegation.previous_epoch) ->
+     delegation.head = SERVER_COUNT
+  :: else
+  fi;
+  value = (MINE.prepared_epoch >= delegation.previous_epoch -> MINE.last_index : MINE.commit_index);
+  if
+  :: CONTAINS(delegation.members, self) && value > delegation.last_index ->
+     delegation.last_index = value;
+     delegation.source = self
   :: else
   fi
 }
@@ -346,12 +403,18 @@ inline prepare_replica(new_epoch, old_epoch, new_base, new_last, log_source) {
 }
 
 inline handle_prepare() {
-  prepare_replica(proposed_epoch, active_epoch, base_index, last_index, source);
+  if
+  :: MINE.prepared_epoch != proposed_epoch ->
+     prepare_replica(proposed_epoch, active_epoch, base_index, last_index, source)
+  :: else
+  fi;
   prepared_servers = prepared_servers | BIT(self)
 }
 
 inline activate_replica(new_epoch, new_members, new_last) {
-  commit_through(new_last);
+  /* A standby runner's last index may include a write of the new epoch. */
+  j = (new_last < MINE.last_index -> new_last : MINE.last_index);
+  commit_through(j);
   sync_store();
   SELF.active_epoch = new_epoch;
   SELF.members = new_members;
@@ -371,11 +434,15 @@ inline handle_change_request() {
   if
   :: delegation.step == SEALING ->
      seal_replica(delegation.epoch);
+     if
+     :: delegation.is_standby -> merge_standby_report()
+     :: else
+     fi;
      delegation.base_index =
          (MINE.commit_index > delegation.base_index -> MINE.commit_index : delegation.base_index)
-  :: delegation.step == PREPARING ->
+  :: delegation.step == PREPARING && MINE.prepared_epoch != delegation.epoch ->
      prepare_replica(delegation.epoch, delegation.previous_epoch, delegation.base_index,
-                     delegation.last_index, delegation.head)
+                     delegation.last_index, delegation.source)
   :: delegation.step == RECORDING ->
 #ifndef MISTAKE_LEAVING_MEMBER_FORGETS_DECISION
      MINE.has_decision = true
@@ -394,7 +461,7 @@ inline start_next_step() {
   if
   :: delegation.step == SEALING ->
      delegation.step = PREPARING;
-     delegation.last_index = MINE.last_index;
+     delegation.last_index = (delegation.is_standby -> delegation.last_index : MINE.last_index);
      delegation.awaited_servers = delegation.members
   :: delegation.step == PREPARING ->
      delegation.step = RECORDING;
@@ -417,12 +484,15 @@ inline revert_delegation() {
 
 #define IS_COORDINATOR (self == delegation.head && SELF.sealed_epoch == delegation.epoch && \
                         delegation.step != IDLE && delegation.step != ACTIVATING)
+#define HAS_GIVEN_UP (delegation.step == SEALING && SELF.active_epoch == delegation.epoch)
+#define ACCEPTS_SEAL \
+  ((SELF.sealed_epoch < delegation.epoch && MINE.prepared_epoch < delegation.epoch) || \
+   (delegation.is_standby && SELF.sealed_epoch == delegation.epoch))
 #define ACCEPTS_CHANGE_REQUEST \
   (CONTAINS(delegation.awaited_servers & ~delegation.restarted_servers, self) && \
-   (delegation.step == SEALING -> SELF.sealed_epoch < delegation.epoch && \
-                                  MINE.prepared_epoch < delegation.epoch \
-                                : SELF.sealed_epoch == delegation.epoch) && \
-   (delegation.step != PREPARING || servers[delegation.head].sealed_epoch == delegation.epoch))
+   (delegation.step == SEALING -> ACCEPTS_SEAL : SELF.sealed_epoch == delegation.epoch) && \
+   (delegation.step != PREPARING || MINE.prepared_epoch == delegation.epoch || \
+    servers[delegation.source].sealed_epoch == delegation.epoch))
 
 /* A crash keeps the commit index and the log at some point since the last sync. */
 inline lose_unsynced_state() {
@@ -465,6 +535,11 @@ end:
        handle_seal()
      }
   :: d_step {
+       MAX_STANDBY_CHANGES > 0 && delegation.step == IDLE && phase == SEALING &&
+       CONTAINS(proposed_members, self) && SERVES(self, active_epoch) ->
+       start_standby_change()
+     }
+  :: d_step {
        phase == PREPARING && CONTAINS(proposed_members & ~prepared_servers, self) &&
        SELF.sealed_epoch == proposed_epoch &&
        (last_index == base_index || servers[source].sealed_epoch == proposed_epoch) ->
@@ -482,7 +557,9 @@ end:
        handle_activation()
      }
   :: d_step { ACCEPTS_CHANGE_REQUEST -> handle_change_request() }
-  :: d_step { IS_COORDINATOR && delegation.awaited_servers == 0 -> start_next_step() }
+  :: d_step {
+       IS_COORDINATOR && delegation.awaited_servers == 0 && !HAS_GIVEN_UP -> start_next_step()
+     }
   :: d_step {
        IS_COORDINATOR && delegation.may_revert && delegation.step != RECORDING ->
        revert_delegation()
@@ -521,6 +598,11 @@ inline clear_proposal() {
   source = 0;
   prepared_servers = 0;
   is_decision_reported = false;
+#if MAX_STANDBY_CHANGES > 0
+  has_unrestarted_member = false;
+  member_last_index = 0;
+  member_source = 0;
+#endif
   is_confirmed = false
 }
 
@@ -556,13 +638,7 @@ inline delegate_proposal(reserves_epoch) {
   }
   if
   :: count == 0 && SERVES(value, active_epoch) ->
-     delegation.step = SEALING;
-     delegation.head = value;
-     delegation.previous_epoch = active_epoch;
-     delegation.old_members = active_members;
-     delegation.epoch = proposed_epoch;
-     delegation.members = proposed_members;
-     delegation.awaited_servers = active_members | proposed_members;
+     start_delegation(value);
      delegation.may_revert = reserves_epoch && proposed_epoch < MAX_EPOCH;
      proposed_epoch = proposed_epoch + delegation.may_revert;
      clear_proposal()
@@ -667,10 +743,19 @@ inline delete_retained_replicas() {
 #define MISSING_MEMBERS (active_members & ~new_disks & ~sealed_servers)
 
 /* A change without a confirmation lacks a committed record only if two old disks hide it, and no
-   member holds it. */
+   member holds it. A standby runner may already have started the proposed epoch. */
 inline start_prepare_phase() {
+#if MAX_STANDBY_CHANGES > 0 && !defined(MISTAKE_LEADER_AND_STANDBY_RUNNER_CHOOSE_OTHER_LOGS)
   if
-  :: last_index < MAX_INDEX && committed_records[last_index] != 0 ->
+  :: has_unrestarted_member && member_last_index >= base_index ->
+     last_index = member_last_index;
+     source = member_source
+  :: else
+  fi;
+#endif
+  if
+  :: last_index < MAX_INDEX && committed_records[last_index] != 0 &&
+     committed_records[last_index] != proposed_epoch ->
      assert(old_disk_count >= 2);
      FOR_SERVERS(j) {
        assert(!CONTAINS(active_members, j) ||

@@ -26,6 +26,7 @@ class Bounds:
     max_restarts: int = 0
     max_disk_faults: int = 0
     max_delegations: int = 0
+    max_standby_changes: int = 0
     max_rollbacks: int = 0
 
 
@@ -48,6 +49,14 @@ class SessionOrderBounds:
 
 
 @dataclasses.dataclass(frozen=True)
+class SessionRollbackBounds:
+    """The same for the model of sessions across rollbacks."""
+
+    model: ClassVar[str] = "session_rollback.pml"
+    max_rollbacks: int = 2
+
+
+@dataclasses.dataclass(frozen=True)
 class LeaseBounds:
     """The same for the model of read leases."""
 
@@ -57,7 +66,8 @@ class LeaseBounds:
     max_restarts: int = 0
 
 
-AnyBounds = Bounds | AttachmentBounds | LeaseBounds | SessionOrderBounds
+AnyBounds = Bounds | AttachmentBounds | LeaseBounds | SessionOrderBounds | SessionRollbackBounds
+STANDBY_BOUNDS = Bounds(max_standby_changes=1)
 ROLLBACK_BOUNDS = Bounds(initial_members=0b11, max_disk_faults=1, max_rollbacks=1)
 SKIPPED_EPOCH_BOUNDS = Bounds(
     initial_members=0b11, max_restarts=1, max_delegations=1, max_rollbacks=1
@@ -70,6 +80,9 @@ FAST_BOUNDS: list[AnyBounds] = [
     AttachmentBounds(),
     NAME_REUSE_BOUNDS,
     SessionOrderBounds(),
+    SessionRollbackBounds(),
+    STANDBY_BOUNDS,
+    Bounds(max_epoch=2, max_restarts=1, max_standby_changes=1),
     LeaseBounds(max_restarts=1),
     ROLLBACK_BOUNDS,
     SKIPPED_EPOCH_BOUNDS,
@@ -105,6 +118,8 @@ MISTAKES: dict[str, AnyBounds] = {
     "LATE_SESSION_PASSES_A_READER": SessionOrderBounds(),
     "READER_PASSES_ON_ITS_FENCE": SessionOrderBounds(),
     "UNKNOWN_ORDER_IS_GUESSED": SessionOrderBounds(),
+    "MISSING_GATEWAY_IS_NOT_AWAITED": SessionRollbackBounds(),
+    "ROLLBACK_REUSES_GENERATIONS": SessionRollbackBounds(),
     "CLIENT_ACCEPTS_REVOKED_REPLY": LeaseBounds(),
     "LEASE_SHARED_BETWEEN_GATEWAYS": LeaseBounds(),
     "LEASE_SURVIVES_GATEWAY_RESTART": LeaseBounds(),
@@ -114,6 +129,7 @@ MISTAKES: dict[str, AnyBounds] = {
     "DIVERGENT_REPLICA_TRUSTED": ROLLBACK_BOUNDS,
     "INTERRUPTED_PREPARE_FORGETS_CHECK": ROLLBACK_BOUNDS,
     "LAST_REMAINING_WITNESS_SUFFICES": SHORT_CHAIN_TWO_DISK_BOUNDS,
+    "LEADER_AND_STANDBY_RUNNER_CHOOSE_OTHER_LOGS": STANDBY_BOUNDS,
     "LEAVING_MEMBER_FORGETS_DECISION": Bounds(server_count=4, max_delegations=1),
     "LONE_RESTARTED_WITNESS": Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=1),
     "LONGEST_LOG_IGNORES_EPOCH": Bounds(),

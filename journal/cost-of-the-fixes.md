@@ -16,3 +16,19 @@ was `dev up --capacity 4G` with volumes of 256 MiB, and each `catena bench` ran 
 Identical runs differ by up to 2.5x, so this shows no cost and no gain, and excludes only a large loss. On a busy machine,
 large requests had seemed 12 to 72% slower. A client with several connections does pay; the changelog has those figures,
 from single runs on a busy machine with tmpfs.
+
+## A round of lease requests for each read
+
+`7f41ab7` and `13ff251` differ only by [this fix](suspended-host.md). Same method, prefilled volumes. During the third run of the
+fix the sandbox's processors waited 66 s for their host, against under 0.5 s in the other five.
+
+| | Before | After |
+|---|---|---|
+| 4 KiB reads/s, 16 volumes at depth 16, skewed | 114,300; 119,400; 124,100 | 118,200; 113,400; 80,100 |
+| p50 of one volume at depth 1, µs | 126; 116; 124 | 152; 139; 197 |
+| p50 at 40,000 reads/s in an open loop, µs | 178; 166; 178 | 223; 207; 3,047 |
+| p99 of the same, µs | 401; 389; 582 | 524; 451; 587,203 |
+| 1 MiB reads, MiB/s | 2,256; 2,662; 2,201 | 2,455; 2,386; 1,588 |
+
+On loopback a read takes 25 to 45 µs longer. Between machines it should take the longer of the disk read and one round trip;
+that was not measured.

@@ -272,6 +272,7 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
       volume.epoch() < state.activations.rbegin()->first) {
     return;
   }
+  state.may_have_outdated_record = false;
   if (std::exchange(state.is_rolled_back, false)) {
     // A rebuild may lose an activation in which no member has served, like an abandoned proposal.
     state.activations.erase(

@@ -74,6 +74,8 @@ def test_abandoned_write_precedes_write_of_next_connection(start_cluster, is_loa
             offset = BACKLOG_START + sent_count * REQUEST_SIZE
             first_connection.sendall(encode_write(offset, b"O" * REQUEST_SIZE))
             sent_count += 1
+    require_condition(not is_loaded or sent_count * REQUEST_SIZE > 24 * MIB,
+                      f"sent_count={sent_count} leaves under 16 MiB that the gateway has not read")
     last_offset = BACKLOG_START + (sent_count - 1) * REQUEST_SIZE  # Of the last complete request.
 
     # The client abandons the connection, and writes newer data through another one.

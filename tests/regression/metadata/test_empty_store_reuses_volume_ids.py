@@ -48,6 +48,7 @@ def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early,
     if is_created_early and is_restored:
         # Blank servers do not confirm a store that knows other servers.
         require_status(cluster, lambda status: has_problem(status, "config_starting"), "it waits")
+        assert not cluster.try_command("volume", "create", "early", "--size", "4M")
         require_condition(wait_until(lambda: cluster.try_command("config", "rebuild", "--force"),
                                      HEAL_TIMEOUT), "the forced rebuild is refused")
     machine = start_new_vm() if is_created_early else None

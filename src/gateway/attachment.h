@@ -55,6 +55,9 @@ class Attachment {
   // `callback` runs after each change of get_spec(), and may destroy the attachment.
   virtual void set_spec_callback(std::function<void()> callback) = 0;
 
+  // Runs `callback`, possibly inside this call, once a restarted gateway would know the client. It
+  // must not use the attachment.
+  virtual void wait_until_recorded(Callback callback) = 0;
   // For an anonymous client with a cookie base, before its first request. A later call with 0
   // withdraws the base.
   virtual void set_cookie_base(std::uint64_t cookie_base) = 0;

@@ -32,6 +32,8 @@ struct ClientSession {
   std::size_t connection_count = 0;
   std::size_t reference_count = 0;  // Includes the attachments that have disconnected cleanly.
   std::size_t pending_save_count = 0;
+  TimePoint unsaved_time;                // Since when pending_save_count has been nonzero.
+  std::vector<Callback> save_callbacks;  // Run when it reaches zero.
   bool is_interrupted = false;  // A connection was lost, so the client is expected to return.
   // A connection has ended without NBD_CMD_DISC. Until then, a process that connects again does so
   // on purpose.

@@ -257,9 +257,15 @@ void ClientTable::set_state(ClientSession& session, ClientRecord::State state) {
 }
 
 void ClientTable::save_session(ClientSession& session) {
-  ++session.pending_save_count;
+  if (session.pending_save_count++ == 0) {
+    session.unsaved_time = context_.loop.get_time();
+  }
   context_.client_store.save_record(session.record, session.lifetime.guard([this, &session] {
-    --session.pending_save_count;
+    if (--session.pending_save_count == 0) {
+      for (Callback& callback : std::exchange(session.save_callbacks, {})) {
+        callback();
+      }
+    }
     handler_.dispatch_requests();
   }));
 }
@@ -302,14 +308,15 @@ void ClientTable::update_record(ClientSession& session) {
   }
 }
 
-// A session without a connection keeps the volume attached. But an anonymous client may be dead for
-// good, and `volume attach` would always select it. So beside an older, connected client, its
-// session is closed if it has not written, or once that command has had the chance to select it.
+// A session without a connection keeps the volume attached. But an anonymous or hidden client may
+// be dead for good, and `volume attach` would always select it. So beside an older, connected
+// client, its session is closed if it has not written, or once that command has had the chance to
+// select it.
 SessionGoal ClientTable::get_goal(const ClientSession& session) const {
   const ClientRecord& record = session.record;
   const bool yields =
       session.connection_count == 0 && record.state() == ClientRecord::ATTACHED &&
-      is_anonymous(record.identity()) &&
+      (is_anonymous(record.identity()) || !record.identity().anonymous_program().empty()) &&
       (!record.has_written() ||
        session.departure_attachment_sequence < volume_.spec().attachment_sequence()) &&
       std::ranges::any_of(sessions_, [&](const ClientSession& other) {

@@ -86,6 +86,16 @@ TEST_F(ClientTableTest, InterruptedClientKeepsItsVolumeWhenTheNameIsReused) {
   EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(ClientTableTest, OlderVolumeTakesTheNameOfADeletedOne) {
+  record_.mutable_spec()->set_id(kVolume + 1);
+  ASSERT_TRUE(find_volume("disk"));
+  record_.set_is_deleted(true);
+  push_record();
+  record_.set_is_deleted(false);
+  record_.mutable_spec()->set_id(kVolume);  // As by the renaming that ends an import.
+  EXPECT_EQ(find_volume("disk").value_or(proto::VolumeSpec()).id(), kVolume);
+}
+
 TEST_F(ClientTableTest, SecondAnonymousConnectionIsAnotherClientUnlessTheFirstIsFenced) {
   use_anonymous_identity();
   const auto first = attach_with_generation(5);

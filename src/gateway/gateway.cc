@@ -189,7 +189,8 @@ VolumeClient* Gateway::find_newest_client(const std::string& name,
     return nullptr;
   }
   for (const VolumeId volume : std::views::reverse(entry->second)) {
-    if (VolumeClient* client = find_client(volume); client->get_spec().name() == name) {
+    if (VolumeClient* client = find_client(volume);
+        client->get_spec().name() == name && !client->is_deleted()) {
       return client->has_chain() && is_visible_to(client->get_spec(), identity.tenant()) ? client
                                                                                          : nullptr;
     }

@@ -23,6 +23,14 @@ void VolumeAttachment::set_spec_callback(std::function<void()> callback) {
   spec_callback_ = std::move(callback);
 }
 
+void VolumeAttachment::wait_until_recorded(Callback callback) {
+  if (session_->is_saved()) {
+    callback();
+  } else {
+    session_->save_callbacks.emplace_back(lifetime_.guard(std::move(callback)));
+  }
+}
+
 void VolumeAttachment::set_cookie_base(std::uint64_t cookie_base) {
   if (expects_deleted_volume_) {
     return;
@@ -93,7 +101,6 @@ void VolumeAttachment::submit_request(RequestKind kind, std::uint64_t offset, st
                        .remaining_data = std::move(data),
                        .max_range_count = max_range_count,
                        .completion = std::move(completion)};
-  request.is_first_write = request.is_write() && !std::exchange(has_written_, true);
   request.is_prepaid = std::exchange(prepaid_bytes_, 0) >= length;
   volume_.submit_request(std::move(request));
 }

@@ -20,6 +20,7 @@ class VolumeAttachment final : public Attachment {
 
   [[nodiscard]] const proto::VolumeSpec& get_spec() const override;
   void set_spec_callback(std::function<void()> callback) override;
+  void wait_until_recorded(Callback callback) override;
   void set_cookie_base(std::uint64_t cookie_base) override;
   bool prepare_transfer(std::uint64_t byte_count, Callback callback) override;
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
@@ -34,6 +35,8 @@ class VolumeAttachment final : public Attachment {
   // For the VolumeClient. It calls handle_request_finished before the request's completion.
   void handle_request_finished();
   void handle_spec_changed();
+  // For a valid write. Returns whether it is the first.
+  bool count_write() { return !std::exchange(has_written_, true); }
   [[nodiscard]] ClientSession& get_session() const { return *session_; }
   [[nodiscard]] bool expects_deleted_volume() const { return expects_deleted_volume_; }
 
@@ -55,6 +58,7 @@ class VolumeAttachment final : public Attachment {
   Timer close_timer_;
   std::uint64_t prepaid_bytes_ = 0;
   Timer preparation_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace catena

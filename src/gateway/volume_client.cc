@@ -268,6 +268,7 @@ void VolumeClient::submit_request(GuestRequest request) {
   request.transfer_size = get_transfer_size(request.kind, request.remaining_range);
   ClientSession& session = request.attachment->get_session();
   if (request.is_write() && status == IoStatus::kOk) {
+    request.is_first_write = request.attachment->count_write();
     clients_.handle_write_submitted(session);
   } else if (request.kind == RequestKind::kRead) {
     clients_.handle_read_submitted(session, request.remaining_range);
@@ -493,6 +494,9 @@ Duration VolumeClient::get_waiting_time(TimePoint now) {
   for (const ClientSession& session : clients_.get_sessions()) {
     include_requests(session.waiting_writes);
     include_requests(session.held_reads);
+    if (session.connection_count > 0 && !session.save_callbacks.empty()) {
+      arrival_time = std::min(arrival_time, session.unsaved_time);
+    }
   }
   return std::max(now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns);
 }

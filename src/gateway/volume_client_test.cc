@@ -153,6 +153,16 @@ TEST_F(VolumeClientTest, FirstWriteOfAnAttachmentFollowsTheWritesOfOpenOnes) {
   EXPECT_THAT(take_writes(), SizeIs(2));
 }
 
+TEST_F(VolumeClientTest, RejectedWriteIsNotTheFirstOfItsAttachment) {
+  const auto first = attach_with_session();
+  write_blocks(*first, 1);
+  take_write();
+  const auto second = attach_volume();
+  second->zero(1, 1, record_result());
+  second->zero(8 * kBlockSize, kBlockSize, record_result());
+  EXPECT_THAT(take_writes(), IsEmpty());
+}
+
 TEST_F(VolumeClientTest, OneUnansweredWriteHoldsTheWindow) {
   const auto attachment = attach_with_session();
   write_blocks(*attachment, kRequestWindow + 1);

@@ -103,7 +103,14 @@ void Stream::write_copy(ByteSpan bytes) {
   }
 }
 
+void Stream::release_output() {
+  if (std::exchange(is_output_held_, false)) {
+    schedule_flush();
+  }
+}
+
 void Stream::close_after_flush() {
+  is_output_held_ = false;
   is_closing_ = true;
   is_paused_ = true;
   schedule_receive();
@@ -315,6 +322,9 @@ void Stream::schedule_flush() {
 }
 
 void Stream::flush() {
+  if (is_output_held_) {
+    return;
+  }
   const std::size_t previous_size = get_queued_bytes();
   if (const Status status = send_output(); !status) {
     handle_hangup(status.error());

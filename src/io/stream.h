@@ -85,6 +85,9 @@ class Stream {
   // is unbounded: limit it with get_queued_bytes.
   void write(const Buffer& buffer);
   void write_copy(ByteSpan bytes);
+  // Sends nothing until release_output or close_after_flush.
+  void hold_output() { is_output_held_ = true; }
+  void release_output();
   // Returns whether the socket's send buffer is full.
   [[nodiscard]] bool is_send_blocked() const { return is_send_blocked_; }
   [[nodiscard]] std::size_t get_queued_bytes() const {
@@ -145,6 +148,7 @@ class Stream {
   bool is_receive_scheduled_ = false;
   bool is_flush_scheduled_ = false;
   bool is_send_blocked_ = false;  // The socket's send buffer is full.
+  bool is_output_held_ = false;
   bool is_closing_ = false;
   Timer linger_timer_{loop_};  // Runs from the end of the output until the peer closes.
 };

@@ -116,19 +116,29 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       predecessor_timer_(loop),
       reply_timer_(loop),
       memory_account_(memory_budget, volume_.id(), volume_.tenant(), *this) {
+  // The output ends the negotiation. After that, QEMU would reconnect to a restarted gateway, which
+  // must not take it for a new client.
+  stream_.hold_output();
   stream_.report_hangup();
   stream_.pause_reading();
 }
 
-void Connection::start(std::unique_ptr<Attachment> attachment) {
-  has_started_ = true;
+void Connection::attach(std::unique_ptr<Attachment> attachment) {
+  was_attached_ = true;
   attachment_ = std::move(attachment);
   if (attachment_ == nullptr) {
     close_stream();
     return;
   }
+  attachment_->wait_until_recorded([this] { stream_.release_output(); });
   attachment_->set_spec_callback([this] { handle_spec_changed(); });
   handle_spec_changed();
+}
+
+void Connection::start() {
+  if (std::exchange(has_started_, true) || phase_ != Phase::kServing) {
+    return;
+  }
   is_paused_ = false;
   stream_.resume_reading();
   if (backlog_ != nullptr) {
@@ -157,7 +167,7 @@ bool Connection::poll_socket(short events) const {
 void Connection::probe_liveness(const Connection& successor) {
   if (&successor == this || !state_.requires_tls || !state_.identity.process().empty() ||
       state_.identity.program() != successor.state_.identity.program() ||
-      liveness_probe_ != nullptr) {
+      cookie_base_.value_or(0) != 0 || liveness_probe_ != nullptr) {
     return;
   }
   // A probe of a connection that was just active takes a second, which a reader is not worth.
@@ -183,11 +193,18 @@ void Connection::check_liveness() {
   }
 }
 
+bool Connection::is_probed_for(const Connection& later) const {
+  return liveness_probe_ != nullptr && state_.identity.program() == later.state_.identity.program();
+}
+
+// A cookie base finds its session without a wait.
+bool Connection::may_pass_session_to(const Connection& later) const {
+  return state_.identity.program() == later.state_.identity.program() &&
+         cookie_base_.value_or(0) == 0 && must_precede(later);
+}
+
 bool Connection::must_precede(const Connection& later) const {
   const bool has_same_program = state_.identity.program() == later.state_.identity.program();
-  if (has_same_program && liveness_probe_ != nullptr) {
-    return true;
-  }
   if (phase_ == Phase::kServing && is_paused_ && stream_.is_send_blocked()) {
     return false;  // Only its client can end that.
   }

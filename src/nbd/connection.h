@@ -35,15 +35,22 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
              MemoryBudget& memory_budget, ServerStatistics& statistics, Handler& handler);
 
   // Disconnects if `attachment` is null.
-  void start(std::unique_ptr<Attachment> attachment);
+  void attach(std::unique_ptr<Attachment> attachment);
+  void start();
+  // Ends the negotiation of a client that another connection has recorded.
+  void release_output() { stream_.release_output(); }
 
   // The client cannot return, so a remote one, whose exit is invisible, releases the volume.
   void mark_revoked();
 
+  [[nodiscard]] bool was_attached() const { return was_attached_; }
   [[nodiscard]] bool has_started() const { return has_started_; }
   // A remote client that has lost this connection must resume its session, so `successor` waits
   // until it is known whether this one is half-open.
   void probe_liveness(const Connection& successor);
+  [[nodiscard]] bool is_probed_for(const Connection& later) const;
+  // Returns whether the end of this connection decides which session `later` gets.
+  [[nodiscard]] bool may_pass_session_to(const Connection& later) const;
   // Returns whether `later` may not start yet.
   [[nodiscard]] bool must_precede(const Connection& later) const;
   // Makes the first write of `successor` wait for the requests that its client has sent here. A TCP
@@ -118,6 +125,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
 
   enum class Phase : std::uint8_t { kServing, kDraining, kClosingAttachment, kClosingStream };
   Phase phase_ = Phase::kServing;
+  bool was_attached_ = false;
   bool has_started_ = false;
   bool is_paused_ = true;
   bool is_stream_closed_ = false;

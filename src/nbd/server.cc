@@ -58,7 +58,6 @@ void Server::limit_negotiations(bool requires_tls) {
 
 void Server::add_connection(FileDescriptor socket, bool requires_tls,
                             proto::ClientIdentity identity) {
-  identity.set_accept_time_ns(loop_.get_time().time_since_epoch().count());
   add_negotiation(std::move(socket),
                   ClientState{.requires_tls = requires_tls, .identity = std::move(identity)});
 }
@@ -160,21 +159,36 @@ void Server::start_transmission(Negotiation* negotiation, DetachedStream stream,
 void Server::remove_negotiation(Negotiation* negotiation) { negotiations_.erase(negotiation); }
 
 // A client may have left unread writes and NBD_CMD_DISC in its socket. They decide what the next
-// client reads and which session the next connection gets, so that one waits for them.
+// client reads and which session its own next connection gets, so each waits for that much.
 void Server::start_connections(VolumeId volume, const Connection* new_connection) {
   const ConnectionList& connections = connections_.at(volume);
+  // Sessions are opened in the order of their clients, and a probe delays that only briefly.
+  bool is_probe_awaited = false;
   for (auto position = connections.begin(); position != connections.end(); ++position) {
     Connection& connection = **position;
     if (connection.has_started()) {
       continue;
     }
-    if (std::any_of(connections.begin(), position,
-                    [&](const auto& earlier) { return earlier->must_precede(connection); })) {
-      count_probe("nbd.wait_for_previous_connection");
+    const auto has_earlier = [&](bool (Connection::*predicate)(const Connection&) const) {
+      return std::any_of(connections.begin(), position,
+                         [&](const auto& earlier) { return ((*earlier).*predicate)(connection); });
+    };
+    if (!connection.was_attached()) {
+      is_probe_awaited = is_probe_awaited || has_earlier(&Connection::is_probed_for);
+      if (has_earlier(&Connection::may_pass_session_to)) {
+        if (!connection.get_state().identity.process().empty()) {
+          connection.release_output();
+        }
+      } else if (!is_probe_awaited) {
+        proto::ClientIdentity identity = connection.get_state().identity;
+        identity.set_has_waited(identity.has_waited() || &connection != new_connection);
+        connection.attach(directory_.attach_volume(volume, identity));
+      }
+    }
+    if (connection.was_attached() && !has_earlier(&Connection::must_precede)) {
+      connection.start();
     } else {
-      proto::ClientIdentity identity = connection.get_state().identity;
-      identity.set_has_waited(&connection != new_connection);
-      connection.start(directory_.attach_volume(volume, identity));
+      count_probe("nbd.wait_for_previous_connection");
     }
   }
 }

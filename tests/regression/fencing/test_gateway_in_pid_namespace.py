@@ -75,6 +75,19 @@ def test_fio_jobs_write_through_unix_socket(cluster, has_pid_namespace):
     assert result.returncode == 0, result.stderr
 
 
+@for_namespaces
+@pytest.mark.open_bug("trigger")
+def test_volume_is_detached_after_its_client_died_unseen(cluster, has_pid_namespace):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    gateway = GatewayProcess(cluster, has_pid_namespace)
+    machine = cluster.start_vm("v")
+    machine.write_block("A")
+    gateway.kill_process()
+    machine.kill_process()
+    gateway.start_process()
+    assert wait_until(lambda: cluster.try_command("volume", "delete", "v"), 15)
+
+
 @pytest.mark.parametrize("options", [(), ("--local",)], ids=["trigger", "control"])
 def test_later_tls_vm_fences_idle_vm_after_gateway_restart(cluster, options):
     """The same overwrite for remote TLS clients, with an ordinary gateway."""

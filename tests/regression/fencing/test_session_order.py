@@ -1,6 +1,8 @@
 """Sessions rank by when their clients connected, also after a restart or a failover."""
 import time
 
+import pytest
+
 from harness import CONFIG_NODES, require_condition
 from packet_filter import end_partition, list_hosts, start_partition
 
@@ -33,7 +35,8 @@ def test_vm_that_starts_in_failover_writes_beside_older_reader(start_cluster):
     assert machine.try_write("A"), machine.output
 
 
-def test_vm_whose_connection_waited_for_killed_client_stays_older(cluster):
+@pytest.mark.parametrize("restarts_gateway", [False, True])
+def test_vm_whose_connection_waited_for_killed_client_stays_older(cluster, restarts_gateway):
     cluster.run_command("volume", "create", "v", "--size", "16M")
     arguments = cluster.get_qemu_arguments("v")
     host, port = cluster.get_node("gateway-1")["address"].rsplit(":", 1)
@@ -51,5 +54,9 @@ def test_vm_whose_connection_waited_for_killed_client_stays_older(cluster):
     live_vm = cluster.start_vm("v", "gateway-2")
     live_vm.write_block("B")
     time.sleep(2)
+    if restarts_gateway:
+        cluster.stop("gateway-1")
     end_partition()
+    if restarts_gateway:
+        cluster.start("gateway-1")
     assert (old_vm.try_write("X"), live_vm.read_character()) == (False, "B")

@@ -4,7 +4,6 @@ import signal
 import time
 
 import nbd
-import pytest
 
 from harness import require_condition
 
@@ -22,8 +21,6 @@ def run_client(host, port):
         handle.poll(100)
 
 
-# Not strict, because on a busy machine the client may be killed before it has sent its requests.
-@pytest.mark.xfail(raises=AssertionError, strict=False)
 def test_restarted_vm_writes_despite_an_earlier_attachment(cluster):
     cluster.run_command("volume", "create", "v", "--size", "16M")
     earlier_vm = cluster.start_vm("v", "gateway-2")

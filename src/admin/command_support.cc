@@ -68,8 +68,8 @@ void AdminCommand::add_argument(const std::string& name, std::string* value,
 
 CLI::Option* AdminCommand::add_size_option(const std::string& name, Setter set_value,
                                            const std::string& description) const {
-  return add_parsed_option(app, name, parse_rate, std::move(set_value), description)
-      ->type_name("SIZE");
+  const auto parse = name.contains("bandwidth") ? parse_rate : parse_size;
+  return add_parsed_option(app, name, parse, std::move(set_value), description)->type_name("SIZE");
 }
 
 CLI::Option* AdminCommand::add_count_option(const std::string& name, Setter set_value,

@@ -45,6 +45,9 @@ Result<NameRange> make_name_range(const std::string& name, std::uint64_t count) 
     return make_error(ErrorCode::kInvalidArgument, "count={} exceeds the limit of {}", count,
                       kMaxVolumesPerRequest);
   }
+  if (name.empty() && count != 0) {
+    return std::unexpected(validate_name("volume", name).error());
+  }
   return NameRange{name, count};
 }
 
@@ -138,8 +141,8 @@ class VolumeCreation {
   Result<bool> check_reserved_names() {
     bool are_released = true;
     for (std::uint64_t index = 0; index < names_.get_size(); ++index) {
-      CATENA_ASSIGN_OR_RETURN(const bool is_released,
-                              is_name_released(zone_, names_.get_name(index), start_time_));
+      const std::string name = request_.incomplete() ? request_.name() : names_.get_name(index);
+      CATENA_ASSIGN_OR_RETURN(const bool is_released, is_name_released(zone_, name, start_time_));
       are_released = are_released && is_released;
     }
     return are_released;

@@ -16,7 +16,7 @@ reports are asynchronous.
 and after. The leader asks every member for it, because the tail commits first. Trims are not counted, but undoing one takes a
 write. The log index was rejected, because each reader's session raises it too.
 
-**Cost.** Two more requests. An export without `--force` fails while the config store awaits a rebuild.
+**Cost.** Two more requests.
 
 **The first version was very slow for vmdk, vdi and vhdx,** as a tester showed: 17 s for an empty 20 GiB vhdx, because
 `qemu-img compare` reads what these formats report as allocated. They are now converted from a verified qcow2, and their

@@ -8,6 +8,7 @@
 
 #include "admin/admin_token.h"
 #include "admin/api_handler.h"
+#include "admin/api_routes.h"
 #include "admin/cluster_metrics.h"
 #include "admin/replica_monitor.h"
 #include "admin/status_summary.h"
@@ -80,6 +81,21 @@ struct AdminBackend {
         });
   }
 
+  // The status and the list of servers show what a rebuild waits for.
+  [[nodiscard]] bool may_be_rolled_back(const admin::Request& request) const {
+    return !service.is_store_current() && !request.has_get_status() &&
+           !request.has_list_servers() && encode_api_request(request).method == "GET";
+  }
+
+  [[nodiscard]] Error describe_store() const {
+    if (service.get_committed_cluster().is_rolled_back()) {
+      return {ErrorCode::kFailedPrecondition,
+              "the config store was lost or rolled back; run `catena config rebuild`"};
+    }
+    return {ErrorCode::kUnavailable,
+            "no config leader has checked the store for a rollback yet; see `catena status`"};
+  }
+
   [[nodiscard]] AdminOutcome answer_stale_query(const admin::Request& request) const {
     const NodeId leader = service.get_leader();
     AdminOutcome outcome{service.answer_stale_query(request), get_leader_address(config, leader)};
@@ -88,13 +104,16 @@ struct AdminBackend {
       return outcome;
     }
     const bool is_leader = leader == config.id;
-    const std::string reason =
+    std::string reason =
         is_leader ? fmt::format("{} has not been able to confirm its leadership in etcd", config.id)
                   : fmt::format(
                         "{} is not the config leader and does not know the health of "
                         "volumes and servers",
                         config.id);
     const proto::ClusterRecord& cluster = service.get_committed_cluster();
+    if (may_be_rolled_back(request)) {
+      reason = describe_store().message;
+    }
     outcome.staleness = {cluster.term(), is_leader, cluster.revision(),
                          reason + monitor.describe_problems()};
     if (outcome.result && outcome.result->has_status()) {
@@ -119,7 +138,7 @@ struct AdminBackend {
         loop.get_time() >= arrived.time + arrived.stale_timeout.value_or(kMaxConfirmationTimeout);
     const bool is_confirmed = store.has_led_until(arrived.time) ||
                               (arrived.stale_timeout && service.is_followed_since(arrived.time));
-    if (is_leader ? is_confirmed : !arrived.stale_timeout) {
+    if (is_leader ? is_confirmed && !may_be_rolled_back(arrived.request) : !arrived.stale_timeout) {
       handle_request(arrived.request, std::move(arrived.callback));
     } else if (is_leader && !is_overdue) {
       loop.start_timer(kConfirmationPollInterval, [this, arrived = std::move(arrived)]() mutable {
@@ -127,6 +146,8 @@ struct AdminBackend {
       });
     } else if (arrived.stale_timeout) {
       arrived.callback(answer_stale_query(arrived.request));
+    } else if (is_confirmed) {
+      arrived.callback({std::unexpected(describe_store())});
     } else {
       arrived.callback({make_error(ErrorCode::kUnavailable, "{} cannot commit to etcd{}", config.id,
                                    monitor.describe_problems())});

@@ -4,9 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <optional>
+#include <set>
 #include <thread>
 
+#include "admin/admin_token.h"
 #include "base/assign_or_return.h"
 #include "etcd/etcd_client.h"
 #include "etcd/leader_key.h"
@@ -85,6 +88,46 @@ JoinPlan plan_new_cluster(const NodeConfig& config, const std::string& suffix) {
   return plan;
 }
 
+// Returns the admin address that the running config replica `peer` has for this one, if it answers.
+std::optional<std::string> find_address_at_peer(const NodeConfig& config,
+                                                const ConfigReplica& peer) {
+  Result<HttpClient> http = HttpClient::create(get_tls_files(config), config.source_host);
+  const std::string token = load_admin_token(config.credentials.admin_token_file).value_or("");
+  const HttpRequest request{
+      "GET", "/v1/status", {{"authorization", "Bearer " + token}, {"catena-stale-after-ms", "0"}}};
+  const Result<HttpResponse> response =
+      http ? http->send(peer.admin_address, request, 2s) : std::unexpected(http.error());
+  auto status = nlohmann::json::parse(response ? response->body : "", nullptr, false);
+  if (!status.is_object()) {
+    return std::nullopt;
+  }
+  for (const auto& replica : status["config"]["replicas"]) {
+    if (replica.value("id", "") == format_node_id(config.id)) {
+      return replica.value("admin_address", "");
+    }
+  }
+  return std::nullopt;
+}
+
+// A blank former host of the replica looks like a new one, except to the other replicas.
+Status check_move_intended(const NodeConfig& config, const EtcdMember& member) {
+  std::set<std::string> addresses;
+  for (const ConfigReplica& peer : config.config_replicas) {
+    if (const auto address =
+            peer.id == config.id ? std::nullopt : find_address_at_peer(config, peer)) {
+      addresses.insert(*address);
+    }
+  }
+  if (addresses != std::set{config.get_own_replica().admin_address}) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} is at {}; to move it to this host, restart the other config replicas with "
+        "their new files, and otherwise delete its configuration from this host",
+        config.id, member.peer_url);
+  }
+  return {};
+}
+
 // Takes the next step towards membership in the running cluster, and fails until none is left.
 Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
   // A linearizable read makes the member that answers the following calls current.
@@ -95,6 +138,9 @@ Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
   if (self == nullptr) {
     CATENA_RETURN_IF_ERROR(client.add_learner(peer_url));
     return make_error(ErrorCode::kUnavailable, "added a learner at {}", peer_url);
+  }
+  if (self->peer_url != peer_url) {
+    CATENA_RETURN_IF_ERROR(check_move_intended(config, *self));
   }
   if (self->has_started || self->peer_url != peer_url) {
     spdlog::warn("removing etcd member {}, whose data is gone", self->name);

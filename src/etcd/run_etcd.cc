@@ -4,9 +4,11 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <ctime>
 #include <filesystem>
+#include <fstream>
 #include <string>
 #include <vector>
 
@@ -46,6 +48,16 @@ Status move_store_aside(const NodeConfig& config, const std::string& name) {
   return {};
 }
 
+// etcd creates its log before it records the founding members there. Without that record, a member
+// has neither voted nor stored anything, and cannot start.
+bool has_only_log_header(const NodeConfig& config) {
+  constexpr std::streamoff kMaxHeaderSize = 128;
+  std::ifstream file(get_store_directory(config) / "member" / "wal" /
+                     "0000000000000000-0000000000000000.wal");
+  return file.seekg(kMaxHeaderSize) &&
+         std::all_of(std::istreambuf_iterator<char>(file), {}, [](char byte) { return byte == 0; });
+}
+
 Result<JoinPlan> prepare_data_directory(const NodeConfig& config) {
   const fs::path name_file = get_name_file(config);
   const Result<std::string> name = read_file(name_file);
@@ -54,7 +66,9 @@ Result<JoinPlan> prepare_data_directory(const NodeConfig& config) {
     if (!name) {
       return std::unexpected(name.error());
     }
-    CATENA_ASSIGN_OR_RETURN(const bool is_member, prepare_member_restart(config, *name));
+    const bool is_unfounded = name->contains(".founder") && has_only_log_header(config);
+    CATENA_ASSIGN_OR_RETURN(const bool is_member,
+                            is_unfounded ? false : prepare_member_restart(config, *name));
     if (is_member) {
       return JoinPlan{*name, {fmt::format("{}={}", *name, get_peer_url(config.get_own_replica()))}};
     }
@@ -114,12 +128,18 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
 Status check_replica_not_moved(const NodeConfig& config, EtcdClient& client) {
   const Result<std::string> name = read_file(get_name_file(config));
   // A linearizable read makes the member's list current.
-  if (!name || !client.read_range(kLeaderKey, "", 0, 1, 500ms)) {
+  if (!client.read_range(kLeaderKey, "", 0, 1, 500ms)) {
     return {};
   }
   for (const EtcdMember& member : client.list_members().value_or(std::vector<EtcdMember>())) {
-    if (member.name.starts_with(fmt::format("{}.", config.id)) && member.name != *name &&
+    if (member.name.starts_with(fmt::format("{}.", config.id)) &&
+        member.name != name.value_or("") &&
         member.peer_url != get_peer_url(config.get_own_replica())) {
+      if (!name) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{} is at {}; to move it to this host, start its etcd member first",
+                          config.id, member.peer_url);
+      }
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} has moved to {}: delete its configuration and '{}' from this host",
                         config.id, member.peer_url, config.etcd_data_directory.string());
@@ -143,7 +163,9 @@ Status run_etcd(const NodeConfig& config) {
   CATENA_ASSIGN_OR_RETURN(const DataDirectoryLock lock,
                           DataDirectoryLock::acquire(config.etcd_data_directory, config.cluster_id,
                                                      get_etcd_member_name(config.id)));
-  CATENA_RETURN_IF_ERROR(check_replica_not_moved(config));
+  if (read_file(get_name_file(config))) {
+    CATENA_RETURN_IF_ERROR(check_replica_not_moved(config));
+  }
   CATENA_ASSIGN_OR_RETURN(const JoinPlan plan, prepare_data_directory(config));
   CATENA_ASSIGN_OR_RETURN(std::vector<std::string> arguments, make_arguments(config, plan));
   std::vector<char*> pointers;

@@ -132,6 +132,13 @@ TEST_F(DeploymentTest, NumberOfConfigReplicasCannotChange) {
   EXPECT_THAT(apply_inventory(), HasSubstr("was created with 3"));
 }
 
+TEST_F(DeploymentTest, OnlyOneConfigReplicaMovesInARun) {
+  inventory_.hosts[0].name = "x";
+  inventory_.hosts[1].name = "y";
+  EXPECT_THAT(apply_inventory(), HasSubstr("lacks 2 of the config hosts"));
+  EXPECT_TRUE(load_node("a", "config-1"));
+}
+
 TEST_F(DeploymentTest, ReplacementConfigReplicaTakesTheFreedId) {
   inventory_.hosts[1].has_config_replica = false;
   inventory_.hosts[3].has_config_replica = true;

@@ -56,16 +56,20 @@ std::vector<std::string> list_server_slots(const Host& host) {
   return slots;
 }
 
+bool is_moved_replica(const Inventory& inventory, const NodeAssignment& assignment) {
+  return get_role(assignment.id) == Role::kConfig &&
+         std::ranges::none_of(inventory.hosts, [&assignment](const Host& host) {
+           return host.has_config_replica && host.name == assignment.host_name;
+         });
+}
+
 class NodePlanner {
  public:
   NodePlanner(const Inventory& inventory, NodeConfig prototype,
               std::vector<NodeAssignment>& assignments)
       : inventory_(inventory), prototype_(std::move(prototype)), assignments_(assignments) {
     std::erase_if(assignments_, [&inventory](const NodeAssignment& assignment) {
-      return get_role(assignment.id) == Role::kConfig &&
-             std::ranges::none_of(inventory.hosts, [&assignment](const Host& host) {
-               return host.has_config_replica && host.name == assignment.host_name;
-             });
+      return is_moved_replica(inventory, assignment);
     });
     for (const NodeAssignment& assignment : assignments_) {
       used_ids_.insert(assignment.id);
@@ -246,6 +250,14 @@ Result<std::vector<PlannedNode>> plan_nodes(const Inventory& inventory,
                       "the inventory has {} config hosts, but the cluster was created with {}, "
                       "and that number cannot change",
                       host_count, replica_count);
+  }
+  if (const auto moved_count = std::ranges::count_if(
+          assignments, [&](const auto& entry) { return is_moved_replica(inventory, entry); });
+      moved_count > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the inventory lacks {} of the config hosts in nodes.toml, so their ids are "
+                      "ambiguous; move or rename one in each run",
+                      moved_count);
   }
   NodeConfig prototype;
   for (const auto& [key, value] : inventory.settings) {

@@ -38,6 +38,11 @@ TEST_F(RepairTest, DrainsDuringReadErrorsKeepTheUnreadableReplicas) {
   world_.run_for(kLivenessTimeout);
   EXPECT_FALSE(is_member(chain[0]) || is_member(chain[1]) || is_member(chain[2]));
   EXPECT_EQ(get_cluster_status(*cluster_).volumes().with_lost_blocks(), 0);
+  const std::string reason =
+      execute_admin_request(*cluster_, parse_admin_request("explain_volume { name: 'v1' }"))
+          ->explanation()
+          .reason();
+  EXPECT_TRUE(reason.contains("whose disk fails reads")) << reason;
 
   for (const NodeId server : chain) {
     cluster_->get_node(server).disk->get_faults().unreadable_offsets = {};

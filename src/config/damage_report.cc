@@ -75,6 +75,14 @@ std::optional<Blocker> explain_damage(const Zone& zone, const VolumeState& volum
   if (damage.members.empty()) {
     return std::nullopt;
   }
+  if (!damage.unavailable_blocks.empty() &&
+      zone.get_server(damage.unasked_server).liveness == Liveness::kReachable) {
+    return Blocker{fmt::format(
+        "blocks are damaged on every readable copy ({}); their reads wait for the former copy on "
+        "{}, whose disk fails reads, so check that disk and restart the server; replacing the "
+        "disk or removing the server gives up these blocks",
+        format_ranges(damage.unavailable_blocks), damage.unasked_server)};
+  }
   if (!damage.unavailable_blocks.empty()) {
     return Blocker{fmt::format(
         "blocks are damaged on every reachable copy ({0}); their reads wait for the former copy on "

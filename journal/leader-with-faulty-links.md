@@ -17,4 +17,4 @@ fell from the fault's 8.1 s to 3.3 s, which still misses the target of 3 s.
 
 **Tests.** `LeaderYieldsOnceAChainWaitsForServersThatOnlyFollowersHear`, and `tests/regression/availability/test_leader_link_faults.py`.
 
-**Remaining.** Nothing moves the leadership of etcd itself away from a host that loses large packets.
+**Remaining.** [etcd's own leader](etcd-leader-loses-large-packets.md) stays on a host that loses large packets.

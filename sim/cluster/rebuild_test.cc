@@ -67,7 +67,6 @@ class RebuildTest : public ScenarioTest {
     ASSERT_TRUE(execute_request("add_credential { tenant: 'default' identity: 'revoked' }"));
     const MetadataBatch backup = save_store();
     ASSERT_TRUE(execute_request("revoke_credential { identity: 'revoked' }"));
-    world_.run_for(3s);
     restore_store(backup);
   }
 

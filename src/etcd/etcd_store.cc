@@ -22,11 +22,10 @@ namespace {
 using Clock = BootClock;
 
 constexpr Duration kRenewInterval = 250ms;
+constexpr Duration kRequestedRenewInterval = 10ms;
 // How long the leader key must be unchanged, and the leader silent, before a replica campaigns.
 constexpr Duration kLeaderTimeout = 800ms;
 constexpr Duration kSuspectedLeaderTimeout = 400ms;
-// After a commit starts, no other replica campaigns for this long. Has a margin for clock drift.
-constexpr Duration kLeaseDuration = kSuspectedLeaderTimeout * 9 / 10;
 constexpr Duration kCampaignStagger = 40ms;  // Per replica, so that campaigns seldom collide.
 constexpr Duration kCampaignRetryDelay = 100ms;
 // A leader that answers but commits nothing has a slow store, or cannot reach it. Linearizable
@@ -113,7 +112,14 @@ class EtcdStore::Implementation {
 
   bool has_led_until(TimePoint time) {
     const std::lock_guard lock(mutex_);
-    return attempt_ && attempt_->phase == Phase::kLeading && time < attempt_->lease_expiry;
+    if (!attempt_ || attempt_->phase != Phase::kLeading) {
+      return false;
+    }
+    if (attempt_->last_write_time <= time) {
+      attempt_->renew_interval = kRequestedRenewInterval;
+      changed_.notify_all();
+    }
+    return time < attempt_->confirmed_time;
   }
 
  private:
@@ -138,7 +144,8 @@ class EtcdStore::Implementation {
     int remaining_probe_count = kMinProbeCount;  // Fast ones, before a campaign.
     Clock::time_point last_write_time;
     Clock::time_point first_campaign_time;
-    Clock::time_point lease_expiry;
+    Clock::time_point confirmed_time;  // The start of the last successful commit.
+    Duration renew_interval = kRenewInterval;
     bool is_leader_suspected = false;
     std::optional<NodeId> announced_leader;
     LogBudget log_budget;
@@ -353,7 +360,8 @@ class EtcdStore::Implementation {
   // Requires `mutex_`. Returns when to campaign or to renew.
   [[nodiscard]] Clock::time_point get_next_write_time(const Attempt& attempt) const {
     if (attempt.phase == Phase::kLeading) {
-      return attempt.last_write_time + (attempt.checkpoint_steps.empty() ? kRenewInterval : 0ns);
+      return attempt.last_write_time +
+             (attempt.checkpoint_steps.empty() ? attempt.renew_interval : 0ns);
     }
     if (attempt.phase != Phase::kFollowing) {
       return Clock::now() + 1h;
@@ -427,6 +435,7 @@ class EtcdStore::Implementation {
   void execute_commit(Commit commit, std::unique_lock<std::mutex>& lock) {
     const AttemptPointer& attempt = commit.attempt;
     attempt->last_write_time = Clock::now();
+    attempt->renew_interval = kRenewInterval;
     const bool has_step = !attempt->checkpoint_steps.empty();
     std::vector<EtcdWrite> writes =
         has_step ? std::move(attempt->checkpoint_steps.front()) : CheckpointStep();
@@ -439,7 +448,7 @@ class EtcdStore::Implementation {
     Status status = write_with_retries(attempt, writes);
     lock.lock();
     if (status) {
-      attempt->lease_expiry = attempt->last_write_time + kLeaseDuration;
+      attempt->confirmed_time = attempt->last_write_time;
       record_writes(*attempt, writes, has_step);
     } else if (attempt->phase == Phase::kLeading) {
       spdlog::warn("{} lost the leadership: {}", self_, status.error().message);

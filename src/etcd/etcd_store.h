@@ -32,8 +32,7 @@ class EtcdStore final : public MetadataStore {
   void record_leader_contact(NodeId leader) override;
 
   // Returns true only if this replica leads and no successor had been elected by `time`, a reading
-  // of BootClock. For a leader that can commit, it becomes true with the next commit at the
-  // latest. Assumes that the replicas' clocks run at about the same rate.
+  // of BootClock. That takes a commit that starts after `time`, which this call requests.
   [[nodiscard]] bool has_led_until(TimePoint time) const;
 
  private:

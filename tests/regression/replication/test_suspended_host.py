@@ -1,11 +1,12 @@
-"""A server whose host was suspended answers no read from a lease that has expired meanwhile."""
+"""A node whose host was suspended answers no read from a lease that has expired meanwhile."""
 import struct
 import subprocess
 import time
 
 import nbd
 import pytest
-from harness import BLOCK_SIZE, IO_TIMEOUT, make_block, require_condition
+from harness import BLOCK_SIZE, CONFIG_NODES, IO_TIMEOUT, make_block, require_condition
+from metadata_support import connect_admin_api
 from packet_filter import end_partition, list_hosts, start_partition
 
 # Subtracts the nanoseconds in the file OFFSET_PATH from each clock whose bit is in CLOCK_MASK.
@@ -47,6 +48,11 @@ def restart_with_clock_offset(cluster, nodes, clocks, directory):
     return offset_path
 
 
+def subtract_elapsed_time(offset_path, start_time):
+    with open(offset_path, "r+b") as file:
+        file.write(struct.pack("q", time.monotonic_ns() - start_time))
+
+
 @pytest.mark.parametrize(
     "stopped_clocks", [[], [time.CLOCK_MONOTONIC], [time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME]],
     ids=["control_process_pause", "host_suspension", "hypervisor_pause"])
@@ -68,8 +74,7 @@ def test_removed_server_answers_no_read_after_suspension(start_cluster, tmp_path
     start_time = time.monotonic_ns()
     start_partition(suspended_hosts, other_hosts)
     writer.write_data(make_block("n"), 0)
-    with open(offset_path, "r+b") as file:
-        file.write(struct.pack("q", time.monotonic_ns() - start_time))
+    subtract_elapsed_time(offset_path, start_time)
     cluster.resume(*suspended_nodes)
 
     buffer = nbd.Buffer(BLOCK_SIZE)
@@ -78,3 +83,27 @@ def test_removed_server_answers_no_read_after_suspension(start_cluster, tmp_path
     end_partition()
     require_condition(is_answered or reader.wait_for_reply(cookie, IO_TIMEOUT), "no read reply")
     assert buffer.to_bytearray()[:1] == b"n"
+
+
+def test_deposed_leader_gives_no_current_answer_after_hypervisor_pause(cluster, tmp_path):
+    replicas = [node for node in CONFIG_NODES if node.startswith("config")]
+    cluster.environment["MIMALLOC_LARGE_OS_PAGES"] = "0"  # A replica then keeps LD_PRELOAD.
+    offset_path = restart_with_clock_offset(cluster, replicas,
+                                            [time.CLOCK_MONOTONIC, time.CLOCK_BOOTTIME], tmp_path)
+    leader = cluster.run_json("status")["config"]["leader"]
+    followers = set(replicas) - {leader}
+    hosts = list_hosts(cluster, leader), list_hosts(cluster, *followers, "storage", "gateway")
+    connection, headers = connect_admin_api(cluster, leader)
+    cluster.exit_stack.callback(connection.close)
+    connection.connect()
+
+    cluster.pause(leader)
+    start_time = time.monotonic_ns()
+    start_partition(*hosts)
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    cluster.kill(*followers)  # They share the offset.
+    connection.request("GET", "/v1/volumes/v", headers=headers)
+    subtract_elapsed_time(offset_path, start_time)
+    cluster.resume(leader)
+
+    assert connection.getresponse().status in (307, 503)

@@ -29,6 +29,12 @@ depends on the wait for it.
 Any answered read used to count as progress of the wait for leases. With a round for each read, a busy gateway could have hidden
 another's lost request for ever, so progress is now that of the oldest read.
 
+**The same mistake elsewhere.** The config leader answered admin requests as current for 360 ms after each commit. Paused with
+its clock and deposed, it said that a live volume does not exist. It now waits for a commit that starts after the request,
+which costs every command one commit of etcd. A linearizable read would write nothing, but waits for the same syncs and needs a
+second path. Grants and the lookup of a name still rely on time. A late grant exceeds a budget, and a late lookup reaches a
+deleted volume, whose requests fail.
+
 **Cost.** Four small messages for each round. A read waits for the slowest member, and for a failed one until it is dropped, as
 a write does. [cost-of-the-fixes.md](cost-of-the-fixes.md) has the figures.
 

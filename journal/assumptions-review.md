@@ -72,7 +72,7 @@ trace ended in a lost write or a wrong read.
 
 | Finding | Result |
 |---|---|
-| The leader could start a change between the report of a decision and its adoption, and then sealed the working epoch itself (I7) | Fixed in `can_start_change`. It has no test of its own. |
+| The leader could start a change between the report of a decision and its adoption, and then sealed the working epoch itself (I7) | Fixed in `can_start_change`. `volume_controller_test.cc` tests it. |
 | With the delete order's `record_epoch` ignored, 3,000 simulator seeds passed, and no test set it | A storage test now fails without it |
 | A block that is damaged at the tail within 300 ms of its first write has no committed copy on the other members yet, so the repair fails | Left. The gateway then reads another member, and a later read or scrub repairs the block. |
 

@@ -23,3 +23,4 @@ that one deep read queue on slow disks then evicted a healthy server.
 **Cost.** A counter for each disk read. In an idle zone on real processes, the write was answered after 7 to 10 s.
 
 **Test.** `HeadWhoseReadsHangLeavesTheChain` in `sim/cluster/repair_test.cc`, and `src/store/read_watchdog_test.cc`.
+A waiting probe could outlive its server until `6bf5fe2`, which `src/storage/probe_handler_test.cc` shows.

@@ -157,6 +157,17 @@ std::vector<NodeId> GatewayDirectory::list_subscribers(VolumeId volume,
   return attached;
 }
 
+std::uint32_t GatewayDirectory::count_shards(NodeId gateway) const {
+  std::uint32_t shard_count = 1;
+  for (std::uint32_t shard = 0; shard < kMaxShardCount; ++shard) {
+    if (const auto entry = gateways_.find(make_node_id(Role::kGateway, get_number(gateway), shard));
+        entry != gateways_.end()) {
+      shard_count = std::max({shard_count, shard + 1, entry->second.shard_count});
+    }
+  }
+  return shard_count;
+}
+
 std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) const {
   std::vector<NodeId> unreported;
   for (const auto& [id, record] : state_.get_gateways()) {

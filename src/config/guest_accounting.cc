@@ -32,9 +32,12 @@ GuestAccounting::GuestAccounting(Zone& zone)
       usage_records_(zone.committed.get_usage_records()),
       tick_task_(zone.loop, 1s, [this] { handle_tick(); }) {}
 
-void GuestAccounting::handle_report(NodeId gateway, proto::GuestReport report) {
+void GuestAccounting::handle_report(NodeId gateway, proto::GuestReport report, bool has_report) {
   const TimePoint now = zone_.get_time();
   zone_.guests.record_contact(strip_shard(gateway), report, now);
+  if (has_report) {
+    zone_.guests.gateways[strip_shard(gateway)].reported_shards.insert(gateway);
+  }
   for (proto::VolumeActivity& activity : *report.mutable_volumes()) {
     const VolumeState* volume = zone_.find_volume(activity.volume_id());
     if (volume != nullptr && Duration(activity.period_ns()) >= kMinReportPeriod) {

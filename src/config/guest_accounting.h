@@ -16,7 +16,7 @@ class GuestAccounting {
   explicit GuestAccounting(Zone& zone);
 
   // Takes each request of `gateway`, with or without volumes in `report`.
-  void handle_report(NodeId gateway, proto::GuestReport report);
+  void handle_report(NodeId gateway, proto::GuestReport report, bool has_report = true);
 
  private:
   struct CopyCounter {

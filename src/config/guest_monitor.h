@@ -59,7 +59,7 @@ class GuestMonitor {
   using Incidents = absl::btree_map<VolumeId, Incident>;
   struct Gateway {
     TimePoint contact_time = kDistantPast;
-    bool has_reported = false;  // Not every contact includes a report.
+    absl::btree_set<NodeId> reported_shards;  // Not every contact includes a report.
     double certificate_expiry_time = 0;
     absl::btree_set<VolumeId> interrupted_volumes;  // Were active when it fell silent.
   };

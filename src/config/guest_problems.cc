@@ -117,12 +117,14 @@ void add_gateway_problem(const Zone& zone, VolumeId only_volume, std::vector<Pro
   }
 }
 
-// The guests of these gateways may have waited since before the election.
+// The guests of these gateways may have waited since before the election. Each shard reports
+// only its own volumes.
 void add_unknown_gateway_problem(const Zone& zone, std::vector<Problem>& problems) {
   std::vector<NodeId> gateways;
   for (const auto& [id, record] : zone.committed.get_gateways()) {
     const auto entry = zone.guests.gateways.find(id);
-    if ((entry == zone.guests.gateways.end() || !entry->second.has_reported) &&
+    if ((entry == zone.guests.gateways.end() ||
+         entry->second.reported_shards.size() < zone.gateways.count_shards(id)) &&
         !find_gateway_outage(zone, id)) {
       gateways.push_back(id);
     }

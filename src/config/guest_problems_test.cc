@@ -45,6 +45,21 @@ TEST_F(GuestProblemsTest, SumsFollowEachGatewaysLatestReportAndEndAtZero) {
   EXPECT_THAT(zone_.guests.volumes, IsEmpty());
 }
 
+TEST_F(GuestProblemsTest, GatewayIsUnknownUntilEachShardHasReported) {
+  const NodeId gateway = make_node_id(Role::kGateway, 1);
+  proto::GatewayRecord record;
+  record.set_id(std::to_underlying(gateway));
+  committed_.apply_changes({{make_gateway_key(gateway), record.SerializeAsString()}});
+  proto::GatewayRequest request;
+  request.set_shard_count(2);
+  gateways_.answer_request(gateway, request, false,
+                           [](VolumeId) { return std::optional<std::uint32_t>(); });
+  accounting_.handle_report(gateway, {});
+  EXPECT_THAT(list_guest_problems(zone_), has_kind("gateway_unknown"));
+  accounting_.handle_report(make_node_id(Role::kGateway, 1, 1), {});
+  EXPECT_THAT(list_guest_problems(zone_), IsEmpty());
+}
+
 TEST_F(GuestProblemsTest, QuadrupledLatencyIsAProblemWhileItLasts) {
   run_load(30, 1000, 1ms);
   run_load(2, 1000, 4ms);

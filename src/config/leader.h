@@ -44,8 +44,7 @@ class Leader {
       const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   // Returns the interval at which gateways should report each volume.
   Duration handle_guest_report(NodeId gateway, proto::GuestReport report, bool has_report) {
-    zone_.guests.gateways[strip_shard(gateway)].has_reported |= has_report;
-    accounting_.handle_report(gateway, std::move(report));
+    accounting_.handle_report(gateway, std::move(report), has_report);
     return zone_.guests.get_report_interval();
   }
   // Follows GatewayDirectory::answer_request.

@@ -55,6 +55,7 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
   highest_volume_id_ = std::max(highest_volume_id_, registration.highest_volume_id());
   for (const proto::ReplicaStatus& status : registration.replicas()) {
     stored_volumes_[status.volume_id()].insert(server);
+    session_gateways_.insert(status.session_gateways().begin(), status.session_gateways().end());
     highest_volume_id_ = std::max(highest_volume_id_, status.volume_id());
     highest_term_ = std::max(highest_term_, status.prepared_epoch() / kEpochsPerTerm);
   }
@@ -266,6 +267,15 @@ void Rebuild::write_servers() {
   }
 }
 
+// A gateway that is down cannot add its own record, and its guests wait.
+void Rebuild::write_gateways() {
+  for (const std::uint32_t id : session_gateways_) {
+    proto::GatewayRecord record;
+    record.set_id(id);
+    zone_.committer.write(make_gateway_key(NodeId{id}), record);
+  }
+}
+
 // `names` are those of the newer volumes, which keep a name that was reused.
 void Rebuild::restore_volume(proto::VolumeRecord& record, std::set<std::string>& names) {
   proto::Volume& volume = *record.mutable_volume();
@@ -345,6 +355,7 @@ void Rebuild::write_state() {
   cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);
   cluster.set_credentials_revision(cluster.revision());
   write_servers();
+  write_gateways();
   write_volumes();
   write_id_ranges();
   write_tenants();

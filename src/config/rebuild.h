@@ -41,6 +41,7 @@ class Rebuild {
   [[nodiscard]] bool has_lost_revocations() const;
   void write_tenants();
   void write_servers();
+  void write_gateways();
   void restore_volume(proto::VolumeRecord& record, std::set<std::string>& names);
   void write_volumes();
   void write_id_ranges();
@@ -53,6 +54,7 @@ class Rebuild {
   bool is_committed_ = false;
 
   std::set<NodeId> reported_servers_;
+  std::set<std::uint32_t> session_gateways_;
   std::map<NodeId, ServerSet> server_sets_;
   IntervalSet zone_servers_;  // Derived from `server_sets_`.
   std::set<std::string> revoked_identities_;

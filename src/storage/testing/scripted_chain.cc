@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "health/probe_messages.h"
 #include "wire/codec.h"
 
 namespace catena {
@@ -61,6 +62,11 @@ void ScriptedChain::start(std::uint32_t server, bool should_format) {
   world_.run_for(1500ms);
   gateway_.get_transport().connect(get_node(server), Lane::kData);
   world_.run_for(10ms);
+}
+
+void ScriptedChain::send_probe(std::uint32_t server) {
+  const std::array<std::byte, kProbeSize> body{};
+  gateway_.get_transport().send(get_node(server), Lane::kData, MessageType::kPing, body);
 }
 
 void ScriptedChain::restart(std::uint32_t server) {

@@ -30,6 +30,8 @@ class ScriptedChain {
   MemoryDisk& get_disk(std::uint32_t server) { return *servers_.at(server).disk; }
   // Cuts the power and starts the server again.
   void restart(std::uint32_t server);
+  // The first step of a shutdown, after which the store still runs.
+  void destroy_server(std::uint32_t server) { servers_.at(server).server.reset(); }
   // Flips a bit in every disk block that is filled with `fill`.
   void corrupt_block(std::uint32_t server, char fill);
 
@@ -66,6 +68,10 @@ class ScriptedChain {
                                                                     std::uint64_t block,
                                                                     Epoch epoch = 0);
   void send_read(std::uint32_t server, std::uint64_t block, Epoch epoch = 0);
+  void send_probe(std::uint32_t server);
+  [[nodiscard]] std::size_t count_probe_replies(std::uint32_t server) {
+    return mailbox_.messages[{get_node(server), MessageType::kPong}].size();
+  }
   [[nodiscard]] bool has_read_reply(std::uint32_t server) {
     return !mailbox_.messages[{get_node(server), MessageType::kReadReply}].empty();
   }

@@ -13,7 +13,11 @@ and bypasses the limits. Not counting the memory of stalled volumes was rejected
 
 **Cost.** One more round trip for such a request. A large request of a limited volume reaches the servers as one burst.
 
-**Open.** A write whose payload the gateway holds when its chain stalls can be neither dropped nor finished. 48 MiB of
-those still delay the large requests of their tenant on that thread, and 88 MiB those of all tenants.
+**Requests that were already admitted.** A write whose payload the gateway holds when its chain stalls can be neither
+dropped nor finished, and 48 MiB of those still blocked the large requests of their tenant. Closing those connections
+would fail clients that do not reconnect, and a larger pool only moves the limit. So once the pool has been exhausted
+and unchanged for 1 s beside a stalled volume, a waiting read or write runs in parts of 32 KiB to 1 MiB, which fit the
+other pools. The parts run one at a time, so such a request is slower. If a later part of a read fails and its reply
+cannot have several chunks, the connection is closed.
 
 **Tests.** `test_stalled_volumes_block_healthy_volume.py`.

@@ -20,5 +20,8 @@ Beyond 2,048 held replies they are sent at once.
 **The check of the fix.** An independent tester (a model) lost a connection after a pause of 1.5 s, with an earlier
 timeout of 1 s that ignored the ranges.
 
+**The wait for reads.** The 197 ms were a defect, since the reader's backlog held no write. A waiting reply now makes
+the gateway read up to 64 KiB ahead on a paused sibling, and passes if it finds only reads there.
+
 **Test.** `tests/regression/fencing/test_resent_write_on_open_connection.py`, and
 `RequestWindowTest.WriteWaitsForAnOverlappingOneOfAnotherConnection`.

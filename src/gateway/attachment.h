@@ -67,6 +67,8 @@ class Attachment {
   // waiting in advance, and then runs `callback`.
   virtual bool prepare_transfer(std::uint64_t byte_count, Callback callback) = 0;
 
+  [[nodiscard]] virtual bool is_other_volume_stalled() const = 0;
+
   // Offsets and lengths are in bytes.
   virtual void read(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;
   virtual void write(std::uint64_t offset, Buffer data, Completion completion) = 0;

@@ -64,6 +64,18 @@ std::optional<Buffer> Stream::read(std::size_t length) {
   return connection_.input.take(length);
 }
 
+Buffer Stream::peek_input(std::size_t limit) {
+  ByteQueue& input = connection_.input;
+  if (*is_open_ && is_readable_ && !input_end_ && input.size() < limit) {
+    const std::size_t receive_size = std::exchange(receive_size_, limit - input.size());
+    read_socket();
+    receive_size_ = receive_size;
+  }
+  Buffer bytes = *read(input.size());
+  input.append(bytes);
+  return bytes;
+}
+
 std::size_t Stream::discard_input(std::size_t length) {
   length = std::min(length, connection_.input.size());
   awaited_length_ = 0;

@@ -60,6 +60,9 @@ class Stream {
   // Removes and returns exactly `length` bytes of input, usually without a copy. Returns nullopt if
   // fewer have arrived; a large `length` is then allocated at once, so bound it first.
   std::optional<Buffer> read(std::size_t length);
+  // Returns all input of a paused stream without removing it, after reading on to about `limit`
+  // bytes.
+  Buffer peek_input(std::size_t limit);
   // Drops up to `length` bytes of input and returns how many it dropped.
   std::size_t discard_input(std::size_t length);
   [[nodiscard]] std::size_t get_input_size() const { return connection_.input.size(); }

@@ -42,7 +42,11 @@ std::uint64_t Backlog::measure_end() {
 }
 
 bool Backlog::check_position(std::uint64_t& end, const IntervalSet& ranges) {
-  if (end > parsed_position_ && (!stream_.is_paused() || end == UINT64_MAX)) {
+  const bool has_only_reads = end > parsed_position_ && stream_.is_paused() && !may_have_write_();
+  if (has_only_reads) {
+    parsed_position_ = get_received_position(stream_);
+  }
+  if (end > parsed_position_ && (has_only_reads || !stream_.is_paused() || end == UINT64_MAX)) {
     end = std::min(end, measure_end());
   }
   if (end > parsed_position_ && stream_.is_paused() && stream_.is_send_blocked() &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -12,7 +13,9 @@ namespace catena::nbd {
 // client may have abandoned them without any sign. A position counts the bytes of the socket.
 class Backlog {
  public:
-  Backlog(EventLoop& loop, const Stream& stream) : loop_(loop), stream_(stream) {}
+  // `may_have_write` examines the input of the paused `stream`, to which it may add.
+  Backlog(EventLoop& loop, const Stream& stream, std::function<bool()> may_have_write)
+      : loop_(loop), stream_(stream), may_have_write_(std::move(may_have_write)) {}
 
   // `is_parsed`: every complete request among the received bytes has started.
   void handle_input_processed(bool is_parsed);
@@ -33,6 +36,7 @@ class Backlog {
  private:
   EventLoop& loop_;
   const Stream& stream_;
+  std::function<bool()> may_have_write_;
   std::uint64_t parsed_position_ = 0;
   std::uint64_t overtaken_end_ = 0;
   IntervalSet overtaken_ranges_;

@@ -15,8 +15,6 @@ namespace {
 
 constexpr std::size_t kMaxRequestCount = 512;
 constexpr std::size_t kMaxBufferedBytes = 8 * kMiB;
-// The memory of a request without its payload, and of a reply with an error message.
-constexpr std::size_t kRequestOverheadBytes = kKiB;
 // A storage server reports at most 16,384 intervals, which are then encoded as extents.
 constexpr std::size_t kMaxBlockStatusBytes = 512 * kKiB;
 // A client that transfers this much is slow, and not stalled.
@@ -26,6 +24,7 @@ constexpr std::uint64_t kMinProgressBytes = kMiB;
 constexpr std::uint64_t kMaxProxyBacklogBytes = 16 * kMiB;
 // After backpressure, a proxy needs a round trip to refill an empty socket.
 constexpr Duration kRefillDelay = 200ms;
+constexpr std::size_t kMaxReadAheadBytes = 64 * kKiB;
 constexpr Duration kHeldReplyCheckInterval = 1ms;
 // Two connections that both stopped reading at this count would wait for each other.
 constexpr std::size_t kMaxHeldReplyCount = 2048;
@@ -112,7 +111,8 @@ Connection::Connection(UringLoop& loop, DetachedStream stream, ClientState state
       volume_(std::move(volume)),
       stream_(loop, std::move(stream), *this),
       writer_(stream_, state_.has_structured_replies),
-      backlog_(std::make_shared<Backlog>(loop, stream_)),
+      backlog_(
+          std::make_shared<Backlog>(loop, stream_, [this] { return may_have_unread_write(); })),
       predecessor_timer_(loop),
       reply_timer_(loop),
       memory_account_(memory_budget, volume_.id(), volume_.tenant(), *this) {
@@ -253,7 +253,7 @@ int Connection::count_stalled_checks() {
 }
 
 void Connection::handle_spec_changed() {
-  if (phase_ == Phase::kServing &&
+  if (phase_ == Phase::kServing && !split_request_ &&
       attachment_->get_spec().reconnect_sequence() > volume_.reconnect_sequence()) {
     disconnect_for_reconnect();
   }
@@ -261,7 +261,7 @@ void Connection::handle_spec_changed() {
 
 bool Connection::has_capacity() const {
   return phase_ == Phase::kServing && attachment_ != nullptr && !predecessor_timer_.is_running() &&
-         !is_waiting_for_memory_ &&
+         !is_waiting_for_memory_ && !(split_request_ && request_count_ > 0) &&
          (pending_request_ ||
           (request_count_ < kMaxRequestCount &&
            stream_.get_queued_bytes() < queued_reply_bytes_ + kMaxUnreservedReplyBytes &&
@@ -292,7 +292,7 @@ void Connection::handle_output_sent() {
     queued_reply_bytes_ -= queued_replies_.front().byte_count;
     queued_replies_.pop_front();
   }
-  if (is_waiting_for_memory_ && reserve_memory()) {
+  if (is_waiting_for_memory_ && (split_request_ || reserve_memory())) {
     handle_memory_granted();
   } else {
     resume_if_possible();
@@ -322,22 +322,39 @@ void Connection::resume_if_possible() {
 // The requests before NBD_CMD_DISC must run. The held writes of a killed client must not run long
 // after its successor has started.
 bool Connection::handle_hangup(ByteSpan input) {
+  has_unread_disconnect_ =
+      phase_ == Phase::kServing &&
+      find_unread_request(input, [](Command command) { return command == Command::kDisconnect; });
+  return has_unread_disconnect_;
+}
+
+std::optional<Request> Connection::find_unread_request(ByteSpan input,
+                                                       bool (*predicate)(Command)) const {
   std::optional<Request> request = pending_request_;
-  std::size_t consumed_bytes = discarded_byte_count_;  // Of the payload of `request`.
-  while (phase_ == Phase::kServing && !has_unread_disconnect_) {
-    if (!request && input.size() >= sizeof(Request)) {
+  std::size_t consumed_bytes =
+      split_request_ ? split_request_->started_bytes : discarded_byte_count_;
+  while (request || input.size() >= sizeof(Request)) {
+    if (!request) {
       std::memcpy(static_cast<void*>(&request.emplace()), input.data(), sizeof(Request));
       input = input.subspan(sizeof(Request));
     }
-    if (!request || request->magic.get() != kRequestMagic) {
+    if (request->magic.get() != kRequestMagic) {
       break;
     }
-    has_unread_disconnect_ = request->command.get() == Command::kDisconnect;
-    const std::size_t length = get_write_length(*request) - std::exchange(consumed_bytes, 0);
+    if (predicate(request->command.get())) {
+      return request;
+    }
+    std::size_t length = get_write_length(*request);
+    length -= std::min(length, std::exchange(consumed_bytes, 0));
     input = input.subspan(std::min(length, input.size()));
     request.reset();
   }
-  return has_unread_disconnect_;
+  return std::nullopt;
+}
+
+bool Connection::may_have_unread_write() {
+  return find_unread_request({}, is_modifying) ||
+         find_unread_request(stream_.peek_input(kMaxReadAheadBytes).get_bytes(), is_modifying);
 }
 
 void Connection::handle_close(const Error& reason) {
@@ -368,20 +385,18 @@ bool Connection::read_request() {
     return true;
   }
   check_cookie(request);
-  if ((is_modifying(command) && !check_predecessors()) || !reserve_memory()) {
+  if (is_modifying(command) && !check_predecessors()) {
     return true;
+  }
+  if (split_request_ || !reserve_memory()) {
+    return !(split_request_ || must_split_request()) || start_request_part();
   }
   const std::size_t payload_length = get_write_length(request);
   std::optional<Buffer> payload = read_write_payload(payload_length);
   if (!payload) {
     return false;
   }
-  if (is_modifying(command) && backlog_->is_overtaken(get_range(request))) {
-    spdlog::warn(
-        "closing a connection to volume {}: while its client did not read its replies, "
-        "another connection of that client overtook its writes",
-        volume_.name());
-    close_stream();
+  if (!check_write_order(request)) {
     return true;
   }
   pending_request_.reset();
@@ -396,6 +411,18 @@ bool Connection::read_request() {
   }
   if (pending_memory_) {  // The request was answered at once.
     hold_reply_memory(take_pending_memory(), queued_bytes);
+  }
+  return true;
+}
+
+bool Connection::check_write_order(const Request& request) {
+  if (is_modifying(request.command.get()) && backlog_->is_overtaken(get_range(request))) {
+    spdlog::warn(
+        "closing a connection to volume {}: while its client did not read its replies, "
+        "another connection of that client overtook its writes",
+        volume_.name());
+    close_stream();
+    return false;
   }
   return true;
 }
@@ -487,7 +514,7 @@ std::optional<Buffer> Connection::read_write_payload(std::size_t length) {
   return Buffer();
 }
 
-bool Connection::validate_request(const Request& request) {
+std::string Connection::describe_request_error(const Request& request) const {
   const Command command = request.command.get();
   std::string message;
   if (command > Command::kBlockStatus) {
@@ -498,15 +525,13 @@ bool Connection::validate_request(const Request& request) {
     message = fmt::format("the limit is length={}", kMaxPayloadSize);
   } else if (command == Command::kBlockStatus && !state_.allocation_export) {
     message = fmt::format("the meta context {} was not negotiated", kAllocationContext);
-  } else {
-    return true;
   }
-  send_error(request, ErrorNumber::kInvalid, message);
-  return false;
+  return message;
 }
 
 void Connection::execute_request(const Request& request, Buffer payload) {
-  if (!validate_request(request)) {
+  if (const std::string message = describe_request_error(request); !message.empty()) {
+    send_error(request, ErrorNumber::kInvalid, message);
     return;
   }
   const std::uint64_t offset = request.offset.get();
@@ -564,7 +589,8 @@ Attachment::Completion Connection::make_completion(const Request& request) {
 }
 
 void Connection::finish_request(const Request& request, TimePoint start_time,
-                                const IoResult& result, MemoryBudget::Reservation memory) {
+                                const IoResult& result, MemoryBudget::Reservation memory,
+                                std::size_t sent_bytes) {
   const Command command = request.command.get();
   --request_count_;
   const std::size_t queued_bytes = stream_.get_queued_bytes();
@@ -575,7 +601,7 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
       held_replies_.push_back(request);
       release_write_replies();
     } else {
-      writer_.send_success(request, result);
+      writer_.send_success(request, result, sent_bytes);
     }
   } else {
     const Failure failure = describe_failure(result.status, command);

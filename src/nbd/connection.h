@@ -67,6 +67,9 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   [[nodiscard]] const ClientState& get_state() const { return state_; }
 
  private:
+  // The memory of a request without its payload, and of a reply with an error message.
+  static constexpr std::size_t kRequestOverheadBytes = kKiB;
+
   void handle_input() override;
   void handle_output_sent() override;
   bool handle_hangup(ByteSpan input) override;
@@ -83,6 +86,13 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void resume_if_possible();
   // Returns false if it needs more input.
   bool read_request();
+  // Returns the first unstarted request that `predicate` selects. `input` is the stream's.
+  [[nodiscard]] std::optional<Request> find_unread_request(ByteSpan input,
+                                                           bool (*predicate)(Command)) const;
+  // Reads ahead. Returns whether the input of the stream may have a write that has not started.
+  bool may_have_unread_write();
+  // Returns false, and closes the connection, if `request` may not write any more.
+  bool check_write_order(const Request& request);
   void check_cookie(const Request& request);
   // Returns false, and pauses the connection, while pending_request_ waits for memory.
   bool reserve_memory();
@@ -100,13 +110,20 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void release_write_replies();
   void send_held_replies(std::size_t reply_count);
   std::optional<Buffer> read_write_payload(std::size_t length);
-  [[nodiscard]] bool validate_request(const Request& request);
+  // Returns an empty string for a valid request.
+  [[nodiscard]] std::string describe_request_error(const Request& request) const;
   void execute_request(const Request& request, Buffer payload);
   void execute_write_zeroes(const Request& request);
   Attachment::Completion make_completion(const Request& request);
   void finish_request(const Request& request, TimePoint start_time, const IoResult& result,
-                      MemoryBudget::Reservation memory);
+                      MemoryBudget::Reservation memory, std::size_t sent_bytes = 0);
   void send_error(const Request& request, ErrorNumber error, std::string_view message);
+
+  // In split_request.cc.
+  [[nodiscard]] bool must_split_request() const;
+  // Returns false if it needs more input.
+  bool start_request_part();
+  void finish_request_part(const IoResult& result, MemoryBudget::Reservation memory);
 
   // Ends the session's use by this connection, once its requests are answered.
   void disconnect_cleanly();
@@ -153,6 +170,14 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   std::optional<Request> pending_request_;  // It waits for a predecessor, memory or its payload.
   std::size_t discarded_byte_count_ = 0;    // Of the payload of an oversized write.
   std::size_t request_count_ = 0;
+  struct SplitRequest {
+    TimePoint start_time;
+    std::size_t started_bytes = 0;
+    std::size_t part_length = 0;      // Of the part that has memory.
+    IoStatus status = IoStatus::kOk;  // Of the first part that failed.
+  };
+  std::optional<SplitRequest> split_request_;  // The progress of pending_request_.
+  Timer part_timer_{loop_};
 
   struct QueuedReply {
     std::size_t byte_count;

@@ -12,6 +12,7 @@ namespace {
 
 // Other connections' releases in the share pool are too frequent to start a scan each.
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kStalledPoolAge = 1s;
 
 }  // namespace
 
@@ -25,10 +26,19 @@ struct MemoryBudget::Usage {
   std::size_t extra_connection_count = 0;
   // The last scan in which the queued pool at this level refused an account that holds nothing.
   std::optional<std::uint64_t> starved_scan_number;
+  TimePoint queued_change_time;  // Of the last reservation or release in the queued pool.
 
   std::size_t& get_bytes(Pool pool) { return pool_bytes[std::to_underlying(pool)]; }
   [[nodiscard]] std::size_t get_total_bytes() const {
     return std::reduce(pool_bytes.begin(), pool_bytes.end());
+  }
+  void add_bytes(Pool pool, std::ptrdiff_t byte_count) {
+    for (Usage* level = this; level != nullptr; level = level->parent.get()) {
+      level->get_bytes(pool) += byte_count;
+      if (pool == Pool::kQueued) {
+        level->queued_change_time = budget.loop_.get_time();
+      }
+    }
   }
   bool is_exhausted() { return get_bytes(Pool::kQueued) >= limits.queued_bytes; }
 
@@ -56,9 +66,7 @@ struct MemoryBudget::Usage {
 MemoryBudget::Reservation::Reservation(std::shared_ptr<Usage> usage, Pool pool,
                                        std::size_t byte_count)
     : usage_(std::move(usage)), pool_(pool), byte_count_(byte_count) {
-  for (Usage* level = usage_.get(); level != nullptr; level = level->parent.get()) {
-    level->get_bytes(pool) += byte_count;
-  }
+  usage_->add_bytes(pool, static_cast<std::ptrdiff_t>(byte_count));
 }
 
 MemoryBudget::Reservation::~Reservation() {
@@ -70,9 +78,7 @@ MemoryBudget::Reservation::~Reservation() {
       !budget.release_timer_.is_running() && usage_->find_exhausted_ancestor() != nullptr) {
     budget.release_timer_.start(0ns, [&budget] { budget.grant_waiting_accounts(); });
   }
-  for (Usage* level = usage_.get(); level != nullptr; level = level->parent.get()) {
-    level->get_bytes(pool_) -= byte_count_;
-  }
+  usage_->add_bytes(pool_, -static_cast<std::ptrdiff_t>(byte_count_));
 }
 
 template <typename Key>
@@ -136,6 +142,19 @@ std::optional<MemoryBudget::Reservation> MemoryBudget::Account::reserve(std::siz
   return std::nullopt;
 }
 
+std::optional<MemoryBudget::Reservation> MemoryBudget::Account::reserve_without_waiting(
+    std::size_t byte_count) {
+  stop_waiting();
+  requested_bytes_ = byte_count;
+  return try_grant(false) ? reserve(byte_count) : std::nullopt;
+}
+
+bool MemoryBudget::Account::is_queued_pool_stalled() const {
+  const Usage* exhausted = usage_->find_exhausted_ancestor();
+  return exhausted != nullptr &&
+         budget_.loop_.get_time() - exhausted->queued_change_time >= kStalledPoolAge;
+}
+
 bool MemoryBudget::Account::try_grant(bool may_use_queued_pool) {
   if (usage_->get_bytes(Pool::kPrivate) + requested_bytes_ <= kPrivateBytes) {
     grant_.emplace(usage_, Pool::kPrivate, requested_bytes_);
@@ -183,11 +202,14 @@ void MemoryBudget::grant_waiting_accounts() {
   const bool had_waiting_accounts = !waiting_accounts_.empty();
   for (auto position = waiting_accounts_.begin(); position != waiting_accounts_.end();) {
     Account& account = **position++;
-    if (account.try_grant(true)) {
-      account.grant_timer_.start(0ns, [&account] { account.handler_.handle_memory_granted(); });
-    } else if (Usage* exhausted = account.usage_->find_exhausted_ancestor();
-               exhausted != nullptr && account.get_reserved_bytes() == 0) {
+    bool is_ready = account.try_grant(true);
+    if (Usage* exhausted = account.usage_->find_exhausted_ancestor();
+        exhausted != nullptr && account.get_reserved_bytes() == 0) {
       exhausted->starved_scan_number = scan_number_;
+      is_ready = account.is_queued_pool_stalled();
+    }
+    if (is_ready) {
+      account.grant_timer_.start(0ns, [&account] { account.handler_.handle_memory_granted(); });
     }
   }
   if (had_waiting_accounts && !retry_timer_.is_running()) {

@@ -62,7 +62,7 @@ class MemoryBudget {
   class GrantHandler {
    public:
     virtual ~GrantHandler() = default;
-    // The account's next call of reserve succeeds.
+    // The account's next call of reserve succeeds, or is_queued_pool_stalled is true.
     virtual void handle_memory_granted() = 0;
     // Asked before a grant from the queued pool. If it returns false, the account keeps waiting.
     virtual bool prepare_queued_request() { return true; }
@@ -79,6 +79,10 @@ class MemoryBudget {
 
     // After it has returned nullopt, `byte_count` must stay the same until it succeeds.
     std::optional<Reservation> reserve(std::size_t byte_count);
+    // Ends any wait, and uses only the private and the share pool.
+    std::optional<Reservation> reserve_without_waiting(std::size_t byte_count);
+    // Returns whether the queued pool is exhausted, and has released nothing for a second.
+    [[nodiscard]] bool is_queued_pool_stalled() const;
     [[nodiscard]] std::size_t get_reserved_bytes() const;
     // Returns whether this account holds memory that an account without any is waiting for.
     [[nodiscard]] bool is_blocking_others() const;

@@ -28,17 +28,26 @@ std::vector<Extent> build_extents(std::uint64_t offset, const IoResult& result) 
 
 }  // namespace
 
-void ReplyWriter::send_success(const Request& request, const IoResult& result) {
+void ReplyWriter::send_success(const Request& request, const IoResult& result,
+                               std::size_t sent_bytes) {
   const Command command = request.command.get();
   if (command == Command::kBlockStatus) {
     send_block_status(request, result);
     return;
   }
   if (command == Command::kRead && has_structured_replies_) {
-    send_chunk_header(request, ChunkType::kOffsetData,
-                      sizeof(request.offset) + request.length.get());
-    stream_.write_copy(get_object_bytes(request.offset));
-  } else {
+    std::size_t length = 0;
+    for (const Buffer& buffer : result.data) {
+      length += buffer.size();
+    }
+    length = can_fragment(request) ? length : request.length.get();
+    if (sent_bytes == 0 || can_fragment(request)) {
+      const BigEndian<std::uint64_t> offset(request.offset.get() + sent_bytes);
+      send_chunk_header(request, ChunkType::kOffsetData, sizeof(offset) + length,
+                        sent_bytes + length == request.length.get());
+      stream_.write_copy(get_object_bytes(offset));
+    }
+  } else if (sent_bytes == 0) {
     stream_.write_copy(get_object_bytes(SimpleReply{.cookie = request.cookie}));
   }
   for (const Buffer& buffer : result.data) {
@@ -65,11 +74,13 @@ void ReplyWriter::send_error(const Request& request, ErrorNumber error, std::str
   stream_.write_copy(to_bytes(message));
 }
 
-void ReplyWriter::send_chunk_header(const Request& request, ChunkType type, std::size_t length) {
-  stream_.write_copy(get_object_bytes(ChunkHeader{.flags = kChunkDone,
-                                                  .type = type,
-                                                  .cookie = request.cookie,
-                                                  .length = static_cast<std::uint32_t>(length)}));
+void ReplyWriter::send_chunk_header(const Request& request, ChunkType type, std::size_t length,
+                                    bool is_last) {
+  stream_.write_copy(
+      get_object_bytes(ChunkHeader{.flags = static_cast<std::uint16_t>(is_last ? kChunkDone : 0),
+                                   .type = type,
+                                   .cookie = request.cookie,
+                                   .length = static_cast<std::uint32_t>(length)}));
 }
 
 void ReplyWriter::send_block_status(const Request& request, const IoResult& result) {

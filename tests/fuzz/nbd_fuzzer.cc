@@ -45,6 +45,7 @@ class NullAttachment final : public Attachment {
   void close(Callback callback) override { loop_.defer(lifetime_.guard(std::move(callback))); }
   void set_cookie_base(std::uint64_t /*cookie_base*/) override {}
   void wait_until_recorded(Callback callback) override { callback(); }
+  [[nodiscard]] bool is_other_volume_stalled() const override { return true; }
   void mark_socket_closed() override {}
   bool prepare_transfer(std::uint64_t /*byte_count*/, Callback /*callback*/) override {
     return true;

@@ -1,6 +1,8 @@
 """Stalled and rate-limited volumes leave the gateway's memory to the other volumes."""
+import os
 import time
 
+import nbd
 import pytest
 
 from harness import HELD_REQUEST_TIMEOUT, require_condition
@@ -60,8 +62,8 @@ def test_limited_volumes_do_not_delay_another(start_cluster, other_tenant, tenan
         assert time.monotonic() - start_time > 31
 
 
-@pytest.mark.open_bug
-def test_writes_that_began_before_the_stall_do_not_delay_another_volume(start_cluster):
+def stall_admitted_writes(start_cluster):
+    """Returns the cluster, an untouched volume and its VM."""
     cluster = start_cluster(server_count=6, settings=["gateway.thread_count=1"])
     stalled_volumes, untouched_volume, servers = create_volumes(cluster)
     clients = [cluster.connect_client(volume) for volume in stalled_volumes]
@@ -71,5 +73,41 @@ def test_writes_that_began_before_the_stall_do_not_delay_another_volume(start_cl
     cluster.kill(*servers)
     for client, cookie in zip(clients, cookies):
         require_condition(not client.wait_for_reply(cookie, 2), "the write did not stall")
+    return cluster, untouched_volume, untouched_vm
+
+
+def test_writes_that_began_before_the_stall_do_not_delay_another_volume(start_cluster):
+    untouched_vm = stall_admitted_writes(start_cluster)[2]
     untouched_vm.send_command("read 0 4M")
     assert untouched_vm.wait_for_prompt(2 * HELD_REQUEST_TIMEOUT)
+
+
+def test_large_requests_beside_stalled_writes_transfer_the_right_bytes(start_cluster):
+    cluster, volume, _ = stall_admitted_writes(start_cluster)
+    handles = []
+    for is_structured, flags in [(True, 0), (True, nbd.CMD_FLAG_DF), (False, 0)]:
+        handles.append(handle := nbd.NBD())
+        handle.set_request_structured_replies(is_structured)
+        handle.connect_uri(cluster.get_nbd_uri(volume))
+        contents = {512: os.urandom(32 << 20), 40 << 20: os.urandom((5 << 20) + 1536)}
+        buffers = {offset: nbd.Buffer(len(data)) for offset, data in contents.items()}
+        wait_for_replies(handle, [
+            handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
+            for offset, data in contents.items()])
+        wait_for_replies(handle, [
+            handle.aio_pread_structured(buffer, offset, lambda *_: 0, flags=flags)
+            for offset, buffer in buffers.items()])
+        assert all(buffers[offset].to_bytearray() == data for offset, data in contents.items())
+    with pytest.raises(nbd.Error, match="not permitted"):
+        cluster.run_command("volume", "attach", volume, "gateway-2")
+        handles[0].pwrite(bytes(8 << 20), 512)
+    assert handles[0].pread(8 << 20, 512) == contents[512][:8 << 20]
+    assert cluster.get_metric("gateway-1", "gateway_request_memory_bytes") < 68 << 20
+
+
+def wait_for_replies(handle, cookies):
+    deadline = time.monotonic() + 60
+    for cookie in cookies:
+        while not handle.aio_command_completed(cookie):
+            assert time.monotonic() < deadline, "a request has no reply after 60 s"
+            handle.poll(100)

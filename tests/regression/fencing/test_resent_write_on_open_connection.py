@@ -87,3 +87,16 @@ def test_original_write_does_not_follow_its_resent_copy(start_cluster, is_alread
     receive_reply(second_connection)
     character = chr(receive_bytes(second_connection, BLOCK_SIZE)[0])
     assert character == "N", f"the acknowledged write at offset={last_offset} was overwritten"
+
+
+def test_write_does_not_wait_for_unread_reads_of_another_connection(cluster):
+    """The reader takes no reply, so a write that waited for it would take 10 s."""
+    cluster.run_command("volume", "create", "v", "--size", "64M")
+    reader, writer = open_export(cluster), open_export(cluster)
+    write_data(writer, 0, make_block("A"))
+    writer.settimeout(5)
+    for _ in range(2):  # The second batch stays in the socket of the paused connection.
+        for _ in range(64):
+            send_request(reader, READ_COMMAND, 0, 1 << 20)
+        time.sleep(0.5)
+        write_data(writer, 0, make_block("B"))

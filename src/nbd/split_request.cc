@@ -1,0 +1,104 @@
+// Volumes whose chains have stalled can hold the whole queued pool for good. A Connection then runs
+// a large read or write in parts, one at a time, that fit the other pools.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "nbd/connection.h"
+
+namespace catena::nbd {
+namespace {
+
+constexpr std::size_t kMaxPartLength = kMiB;
+constexpr std::size_t kMinPartLength = MemoryBudget::kPrivateBytes / 2;
+
+}  // namespace
+
+// No other reply may be sent between the parts of a read.
+bool Connection::must_split_request() const {
+  const Request& request = pending_request_.value();
+  const std::uint64_t offset = request.offset.get();
+  const std::uint64_t length = request.length.get();
+  const std::uint64_t volume_size = attachment_->get_spec().size_bytes();
+  return (request.command.get() == Command::kRead || request.command.get() == Command::kWrite) &&
+         memory_account_.get_reserved_bytes() == 0 && held_replies_.empty() &&
+         memory_account_.is_queued_pool_stalled() && attachment_->is_other_volume_stalled() &&
+         describe_request_error(request).empty() && length != 0 &&
+         (offset | length) % kSectorSize == 0 && offset < volume_size &&
+         length <= volume_size - offset;
+}
+
+bool Connection::start_request_part() {
+  const Request request = pending_request_.value();
+  if (!split_request_) {
+    count_probe("nbd.request_split");
+    split_request_ = SplitRequest{.start_time = loop_.get_time()};
+  }
+  SplitRequest& split = *split_request_;
+  for (std::size_t limit = kMaxPartLength; !pending_memory_ && limit >= kMinPartLength;
+       limit /= 2) {
+    split.part_length = std::min<std::size_t>(limit, request.length.get() - split.started_bytes);
+    if (auto memory =
+            memory_account_.reserve_without_waiting(kRequestOverheadBytes + split.part_length)) {
+      pending_memory_.emplace(*std::move(memory));
+    }
+  }
+  is_waiting_for_memory_ = !pending_memory_;  // Until the previous part has been sent.
+  if (is_waiting_for_memory_) {
+    return true;
+  }
+  const bool is_write = request.command.get() == Command::kWrite;
+  std::optional<Buffer> payload = read_write_payload(is_write ? split.part_length : 0);
+  if (!payload || !check_write_order(request)) {
+    return payload.has_value();
+  }
+  const std::uint64_t offset = request.offset.get() + split.started_bytes;
+  split.started_bytes += split.part_length;
+  received_bytes_ += payload->size();
+  transferred_bytes_ += split.part_length;
+  ++request_count_;
+  auto completion = [this, memory = take_pending_memory()](const IoResult& result) mutable {
+    finish_request_part(result, std::move(memory));
+  };
+  if (is_write) {
+    last_write_end_ = received_bytes_;
+    attachment_->write(offset, *std::move(payload), std::move(completion));
+  } else {
+    attachment_->read(offset, split.part_length, std::move(completion));
+  }
+  return true;
+}
+
+void Connection::finish_request_part(const IoResult& result, MemoryBudget::Reservation memory) {
+  const Request request = pending_request_.value();
+  SplitRequest& split = split_request_.value();
+  const bool is_read = request.command.get() == Command::kRead;
+  const std::size_t sent_bytes = is_read ? split.started_bytes - split.part_length : 0;
+  split.status = split.status == IoStatus::kOk ? result.status : split.status;
+  const bool has_read_failed = is_read && split.status != IoStatus::kOk;
+  if (has_read_failed && sent_bytes != 0 && !writer_.can_fragment(request)) {
+    close_stream();  // The protocol has no other way to fail a reply that has begun.
+  } else if (has_read_failed || split.started_bytes == request.length.get()) {
+    const SplitRequest finished = split;
+    split_request_.reset();
+    pending_request_.reset();
+    finish_request(request, finished.start_time,
+                   is_read ? result : IoResult{.status = finished.status}, std::move(memory),
+                   sent_bytes);
+  } else {
+    if (is_read) {
+      const std::size_t queued_bytes = stream_.get_queued_bytes();
+      writer_.send_success(request, result, sent_bytes);
+      hold_reply_memory(std::move(memory), queued_bytes);
+    }
+    --request_count_;
+    part_timer_.start(0ns, [this] { handle_memory_granted(); });
+    return;
+  }
+  // A requested reconnect has waited for this request, and the Backlog must learn of its end.
+  part_timer_.start(0ns, [this] {
+    handle_spec_changed();
+    handle_input();
+  });
+}
+
+}  // namespace catena::nbd

@@ -30,8 +30,7 @@ A member that leaves the chain is now the source if its log is the longest and t
 Accepting a lone witness that is not below the leader's last known index was rejected: members report that index only now and
 then, and a new leader has none, so it can prove a disk old but never current.
 
-What remains: if two members run on old disks and the third is blank or removed, nothing in the zone shows the later writes,
-unless the leader has seen them. If its disk returns, `volume show` reports the loss.
+[two-old-disks.md](two-old-disks.md) covers two old disks beside a blank or removed member. If its disk returns, `volume show` reports the loss.
 
 ## A regression of this fix
 

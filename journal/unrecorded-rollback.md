@@ -13,7 +13,7 @@ It delegates no change until the head has that record. Doing this in the convers
 zones that already run 0.2.0.
 
 **Cost.** A tail that had merely committed a few records more than the others is copied anew, and while that runs it cannot
-help a merge. For the same reason, a volume without a full member trusts such a replica as before: refusing it would
-certainly lose data. Upgrading a healthy zone avoids both.
+help a merge. A volume without a full member [asks the operator](unverified-format-1-replica.md).
+Upgrading a healthy zone avoids both.
 
 **Test.** `tests/regression/tools/test_upgrade_after_rollback.py`.

@@ -1,5 +1,7 @@
 // Clients whose sessions reach the chain long after they have connected.
 
+#include <deque>
+
 #include "sim/cluster/scenario_fixture.h"
 
 namespace catena::sim {
@@ -20,8 +22,10 @@ class LateSessionTest : public ScenarioTest {
     world_.run_for(500ms);
   }
 
-  std::unique_ptr<Attachment> connect_client(NodeId gateway, const std::string& process) {
+  std::unique_ptr<Attachment> connect_client(NodeId gateway, const std::string& process,
+                                             TimePoint accept_time = {}) {
     proto::ClientIdentity identity;
+    identity.set_accept_time_ns(accept_time.time_since_epoch().count());
     identity.set_program(process);
     identity.set_process(process);
     auto attachment = cluster_->get_node(gateway).gateway->attach_volume(1, identity);
@@ -39,6 +43,18 @@ class LateSessionTest : public ScenarioTest {
   std::unique_ptr<Attachment> connect_isolated_client() {
     cluster_->get_network().isolate(kFirstGateway);
     return connect_client(kFirstGateway, "old");
+  }
+
+  // Isolates the first gateway, and returns a client of the second that has written since.
+  std::unique_ptr<Attachment> start_unseen_writer() {
+    cluster_->get_network().isolate(kFirstGateway);
+    auto client = connect_client(kSecondGateway, "old");
+    EXPECT_EQ(write_block(*client), IoStatus::kOk);
+    return client;
+  }
+
+  TimePoint get_first_gateway_time() {
+    return cluster_->get_node(kFirstGateway).process->get_loop().get_time();
   }
 
   void attach_gateway(NodeId gateway) {
@@ -109,18 +125,112 @@ TEST_F(LateSessionTest, NewerWriterThatHasLeftInAnEarlierEpochFencesIt) {
   EXPECT_EQ(write_block(*old_client), IoStatus::kFenced);
 }
 
-// A known issue: the client is the newest, but the restarted head cannot establish that.
-TEST_F(LateSessionTest, NewestClientIsStillFencedIfItsHeadRestartsInItsPartition) {
-  cluster_->get_network().isolate(kFirstGateway);
-  const auto old_client = connect_client(kSecondGateway, "old");
-  ASSERT_EQ(write_block(*old_client), IoStatus::kOk);
+TEST_F(LateSessionTest, NewerWriterFencesAClientWhoseLookupHasWaited) {
+  const TimePoint accept_time = get_first_gateway_time();
+  world_.run_for(1s);
+  const auto new_client = connect_client(kSecondGateway, "new");
+  ASSERT_EQ(write_block(*new_client), IoStatus::kOk);
+  look_up_volume(kFirstGateway);
+  EXPECT_EQ(write_block(*connect_client(kFirstGateway, "old", accept_time)), IoStatus::kFenced);
+  EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+}
+
+// A known issue: the restarted head can only rank the client by its lookup.
+TEST_F(LateSessionTest, ClientWhoseLookupHasWaitedStillWinsIfTheHeadRestarts) {
+  const TimePoint accept_time = get_first_gateway_time();
+  world_.run_for(1s);
+  const auto new_client = connect_client(kSecondGateway, "new");
+  ASSERT_EQ(write_block(*new_client), IoStatus::kOk);
+  restart_servers();
+  look_up_volume(kFirstGateway);
+  EXPECT_EQ(write_block(*connect_client(kFirstGateway, "old", accept_time)), IoStatus::kOk);
+}
+
+TEST_F(LateSessionTest, AttachFencesAClientWhoseLookupHasWaited) {
+  const TimePoint accept_time = get_first_gateway_time();
+  world_.run_for(1s);
+  attach_gateway(kSecondGateway);
+  look_up_volume(kFirstGateway);
+  EXPECT_EQ(write_block(*connect_client(kFirstGateway, "old", accept_time)), IoStatus::kFenced);
+}
+
+TEST_F(LateSessionTest, NewestClientWritesIfItsHeadRestartsInItsPartition) {
+  const auto old_client = start_unseen_writer();
   const auto new_client = connect_client(kFirstGateway, "new");
+  restart_servers();
+  heal_network();
+  EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+  EXPECT_EQ(write_block(*old_client), IoStatus::kFenced);
+}
+
+// A known issue: the client is the newest, but no running process can establish that.
+TEST_F(LateSessionTest, NewestClientIsStillFencedIfHeadAndLeaderRestartInItsPartition) {
+  const auto old_client = start_unseen_writer();
+  const auto new_client = connect_client(kFirstGateway, "new");
+  stop_config_service();
+  start_config_service();
   restart_servers();
   heal_network();
   EXPECT_EQ(write_block(*new_client), IoStatus::kFenced);
 
   attach_gateway(kFirstGateway);
   EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+}
+
+TEST_F(LateSessionTest, HeldWriteOfAKilledClientNeverLands) {
+  auto killed_client = connect_isolated_client();
+  killed_client->write_zeroes(0, kBlockSize, [](const IoResult&) {});
+  const auto new_client = connect_client(kSecondGateway, "new");
+  ASSERT_EQ(write_block(*new_client), IoStatus::kOk);
+  // The gateway sees the end of a paused TCP connection only after it has sent the write.
+  cluster_->get_node(kFirstGateway).client_store.exited_processes.insert("old");
+  heal_network();
+  killed_client->mark_socket_closed();
+  killed_client.reset();
+  std::optional<bool> is_hole;
+  new_client->query_allocation(0, kBlockSize, 0,
+                               [&](const IoResult& result) { is_hole = result.allocated.empty(); });
+  world_.run_for(1s);
+  EXPECT_EQ(is_hole, true);
+  EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+}
+
+TEST_F(LateSessionTest, RandomClientsNeverWriteAfterALaterOne) {
+  Random& random = world_.get_random();
+  std::deque<std::unique_ptr<Attachment>> clients;  // Oldest first.
+  for (int round = 0; round < 40; ++round) {
+    cluster_->get_network().isolate(random.draw_choice({kFirstGateway, kSecondGateway}));
+    for (int index = 0; index < 3; ++index) {
+      clients.push_back(connect_client(random.draw_choice({kFirstGateway, kSecondGateway}),
+                                       fmt::format("client {} {}", round, index)));
+      if (random.draw_chance(0.15)) {
+        restart_servers();
+      }
+    }
+    heal_network();
+    std::size_t writer_index = 0;
+    for (int count = 0; count < 8; ++count) {
+      const std::size_t index = random.draw_below(clients.size());
+      if (write_block(*clients[index]) == IoStatus::kOk) {
+        ASSERT_GE(index, std::exchange(writer_index, index)) << "round=" << round;
+      }
+    }
+    while (clients.size() > 2) {
+      clients.front()->mark_socket_closed();
+      clients.pop_front();
+    }
+  }
+}
+
+TEST_F(LateSessionTest, FencedAnonymousReaderDoesNotFenceTheNextClientOfItsIdentity) {
+  proto::ClientIdentity identity;
+  identity.set_program("credential and address");
+  Gateway& gateway = *cluster_->get_node(kFirstGateway).gateway;
+  const auto reader = gateway.attach_volume(1, identity);
+  world_.run_for(1s);
+  const auto writer = connect_client(kSecondGateway, "writer");
+  ASSERT_EQ(write_block(*writer), IoStatus::kOk);
+  EXPECT_EQ(write_block(*gateway.attach_volume(1, identity)), IoStatus::kOk);
 }
 
 TEST_F(LateSessionTest, AttachOfAnotherGatewayFencesIt) {

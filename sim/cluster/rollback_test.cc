@@ -27,14 +27,18 @@ class RollbackTest : public ScenarioTest {
   }
 
   // Stops the whole zone after a write. The first `old_disk_count` members get disks that lack it.
-  // Returns the chain.
-  std::vector<NodeId> lose_power_with_old_disks(std::size_t old_disk_count) {
+  // The config service misses the write unless `is_write_recorded`. Returns the chain.
+  std::vector<NodeId> lose_power_with_old_disks(std::size_t old_disk_count,
+                                                bool is_write_recorded = false) {
     const std::vector<NodeId> chain = start_with_volume();
     world_.run_for(3s);
     std::vector<DiskImage> images;
     images.reserve(old_disk_count);
     for (std::size_t index = 0; index < old_disk_count; ++index) {
       images.push_back(cluster_->get_node(chain[index]).image);
+    }
+    if (!is_write_recorded) {
+      stop_config_service();
     }
     complete_write(kFirstBlock);
     world_.run_for(3s);
@@ -82,6 +86,14 @@ TEST_F(RollbackTest, TwoOldDisksWaitForTheThirdMember) {
   EXPECT_EQ(get_record().rollbacks_size(), 0);
 }
 
+TEST_F(RollbackTest, TwoDisksBelowTheRecordedCommitIndexWaitBesideABlankOne) {
+  const std::vector<NodeId> chain = lose_power_with_old_disks(2, true);
+  cluster_->erase_disk(chain[2]);
+  start_servers();
+  expect_read_to_wait(60s);
+  EXPECT_EQ(explain_volume().command(), fmt::format("catena volume confirm v1 {}", chain[0]));
+}
+
 TEST_F(RollbackTest, OldDiskWaitsForMembersWhoseDisksHaveFailed) {
   const std::vector<NodeId> chain = lose_power_with_old_disks(1);
   for (const NodeId server : {chain[1], chain[2]}) {
@@ -113,13 +125,13 @@ TEST_F(RollbackTest, OldDiskWaitsForTheOriginalDisksOfBlankMembers) {
 }
 
 TEST_F(RollbackTest, PowerLossWithOneLostDiskNeedsNoOperator) {
-  cluster_->erase_disk(lose_power_with_old_disks(0).front());
+  cluster_->erase_disk(lose_power_with_old_disks(0, true).front());
   start_servers();
   check_healing();
 }
 
 TEST_F(RollbackTest, RemovalOfTheMissingMemberEndsTheWait) {
-  const NodeId missing_server = lose_power_with_old_disks(0).front();
+  const NodeId missing_server = lose_power_with_old_disks(0, true).front();
   start_servers_except(missing_server);
   expect_read_to_wait(20s);
   ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", missing_server)));
@@ -140,7 +152,7 @@ TEST_F(RollbackTest, IdleChainWithADeadMemberSurvivesARollingRestart) {
 }
 
 TEST_F(RollbackTest, IdleVolumeNamesTheMemberThatItWaitsFor) {
-  const NodeId missing_server = lose_power_with_old_disks(0).front();
+  const NodeId missing_server = lose_power_with_old_disks(0, true).front();
   start_servers_except(missing_server);
   world_.run_for(15s);
   EXPECT_EQ(explain_volume().command(), fmt::format("catena server remove {}", missing_server));

@@ -94,6 +94,11 @@ proto::SealReport Replica::make_seal_report(Epoch epoch) {
 }
 
 void Replica::handle_prepare(const proto::Prepare& prepare) {
+  if (prepare.has_session_version()) {
+    session_history_.leader_version = prepare.session_version();
+    session_history_.leader_version_time =
+        context_.loop.get_time() - Duration(prepare.session_version_age_ns());
+  }
   apply_prepare(prepare, [this, epoch = prepare.epoch()](const Status& status) {
     report_prepare(epoch, status);
   });

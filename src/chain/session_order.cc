@@ -15,7 +15,8 @@ constexpr Duration kInitialRoundTripLimit = 25ms;
 void SessionOrder::History::start_epoch(Epoch previous_epoch, Epoch next_epoch,
                                         std::uint32_t version, TimePoint now) {
   if (epoch == 0 || epoch != previous_epoch || final_version != version) {
-    *this = {.final_version = version, .start_time = now};
+    *this = {.final_version = version,
+             .start_time = leader_version == version ? leader_version_time : now};
   }
   epoch = next_epoch;
 }
@@ -128,9 +129,13 @@ std::vector<RecordTag> SessionOrder::make_attach_tags(const proto::VolumeSpec& s
   return {tag};
 }
 
-// `event_time` is absent for an event from before the History.
+// `event_time` is absent for an event from before the History. What a gateway knows counts only
+// without it, because the gateway may have learned that long after the client connected.
 bool SessionOrder::is_newer(std::optional<TimePoint> event_time, bool is_known_to_client,
                             const Origin& client) const {
+  if (event_time && client.connect_time != TimePoint::min()) {
+    return *event_time > client.connect_time;
+  }
   return !is_known_to_client && event_time.value_or(history_.start_time) > client.connect_time;
 }
 

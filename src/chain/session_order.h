@@ -33,6 +33,9 @@ class SessionOrder {
     TimePoint start_time;
     std::map<std::uint32_t, Origin> origins;  // By generation; of the sessions and the last writer.
     std::optional<TimePoint> attachment_time;
+    // From the last Prepare: the table has had this version since that time or earlier.
+    std::optional<std::uint32_t> leader_version;
+    TimePoint leader_version_time;
 
     void start_epoch(Epoch previous_epoch, Epoch next_epoch, std::uint32_t version, TimePoint now);
     void observe_version(std::uint32_t version, TimePoint now) {

@@ -13,6 +13,7 @@
 #include "config/chain_planner.h"
 #include "config/incomplete_volumes.h"
 #include "config/rebuild_blocker.h"
+#include "config/rollback_policy.h"
 #include "config/urgent_change.h"
 #include "config/volume_controller.h"
 #include "config/volume_ids.h"
@@ -458,6 +459,10 @@ Result<AdminOperation> confirm_witness(Zone& zone, FailureDetector& detector,
                                        const admin::ConfirmWitnessRequest& request) {
   CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
   CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
+  if (server == find_unverified_replica(*volume)) {
+    confirm_unverified_replica(zone, *volume, server);
+    return []() -> std::optional<AdminResult> { return make_empty_response(); };
+  }
   const proto::Member* member = find_member(volume->record.volume(), server);
   const MemberState state =
       member == nullptr ? MemberState::kLost : get_member_state(zone, *volume, *member);

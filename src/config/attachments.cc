@@ -22,7 +22,9 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
     return;
   }
   volume.session_position = position;
-  volume.session_version = status.session_version();
+  if (std::exchange(volume.session_version, status.session_version()) != status.session_version()) {
+    volume.session_version_time = zone.get_time();
+  }
   volume.has_evicted_client = status.has_evicted_client();
   volume.session_gateways.clear();
   for (const std::uint32_t gateway : status.session_gateways()) {
@@ -133,6 +135,7 @@ void take_name_history(Zone& zone, proto::VolumeSpec& spec) {
   const auto entry = zone.deleted_names.find(spec.name());
   if (entry == zone.deleted_names.end()) {
     history.set_first_use_time(zone.options.get_unix_time());
+    history.set_rebuild_time(static_cast<double>(zone.committer.get_cluster().rebuild_time()));
     return;
   }
   const proto::NameRecord& previous = entry->second;

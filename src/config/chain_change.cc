@@ -107,8 +107,12 @@ void send_phase_commands(Zone& zone, VolumeState& volume) {
     return;
   }
   const ChangeCoordinator& coordinator = volume.change->coordinator;
-  const std::optional<proto::Prepare> prepare =
+  std::optional<proto::Prepare> prepare =
       coordinator.get_log() ? std::optional(coordinator.make_prepare()) : std::nullopt;
+  if (prepare && volume.session_version && !coordinator.get_rollback()) {
+    prepare->set_session_version(*volume.session_version);
+    prepare->set_session_version_age_ns((zone.get_time() - volume.session_version_time).count());
+  }
   const bool has_standby = !prepare && can_members_finish(zone, volume);
   for (const Participant& participant : coordinator.get_participants()) {
     if (!coordinator.is_awaited(participant)) {

@@ -22,6 +22,7 @@ void start_fence_recovery(VolumeState& volume, bool is_loss_accepted) {
                 volume.session_version.value_or(0)});
   spec.set_rollback_session_version(
       version + std::min(kMaxVersionStep, (UINT32_MAX - version) / kRemainingRangeDivisor));
+  volume.session_version_time = volume.activation_time;  // Discarded sessions may be that recent.
   spec.set_may_lack_fence(spec.may_lack_fence() || is_loss_accepted);
 }
 

@@ -5,6 +5,7 @@
 #include "config/admin_dispatcher.h"
 #include "config/automatic_drain.h"
 #include "config/chain_planner.h"
+#include "config/commit_recorder.h"
 #include "config/failure_detector.h"
 #include "config/guest_accounting.h"
 #include "config/rebuild.h"
@@ -44,6 +45,7 @@ class Leader {
       const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   // Returns the interval at which gateways should report each volume.
   Duration handle_guest_report(NodeId gateway, proto::GuestReport report, bool has_report) {
+    commit_recorder_.handle_report(report);
     accounting_.handle_report(gateway, std::move(report), has_report);
     return zone_.guests.get_report_interval();
   }
@@ -91,6 +93,7 @@ class Leader {
   AutomaticDrain automatic_drain_;
   RecoveryExecutor recovery_;
   GuestAccounting accounting_{zone_};
+  CommitRecorder commit_recorder_{zone_};
   const std::uint64_t start_revision_;
   std::uint64_t highest_peer_revision_ = 0;
   bool has_heard_all_servers_ = false;  // Or has waited long enough for them.

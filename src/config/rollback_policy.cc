@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/probe.h"
 #include "config/chain_planner.h"
@@ -64,17 +65,32 @@ bool is_format_1_replica(const proto::Volume& record, const proto::ReplicaStatus
   return !record.spec().has_name_history() && status.previous_epoch() == 0;
 }
 
+// Returns the index through which the retained replicas show the history of `epoch` to be valid.
+LogIndex get_highest_base_index(const proto::Volume& record, Epoch epoch) {
+  LogIndex index = 0;
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    if (retained.dropped_from_epoch() <= epoch) {
+      index = std::max(index, retained.base_index());
+    }
+  }
+  return index;
+}
+
+// Returns whether `rollback` only assumes that `replica` is divergent.
+bool is_assumed_for(const proto::Rollback& rollback, const ReplicaState& replica) {
+  return rollback.is_assumed() && rollback.previous_epoch() == replica.prepared_epoch;
+}
+
 // Version 0.1.0 recorded no rollback, so the indexes that a replica has committed beyond the base
 // index of the change that dropped it may have been reused. Returns whether it changed `record`.
 bool add_format_1_rollback(proto::Volume& record, NodeId server,
                            const proto::ReplicaStatus& status) {
   const Epoch epoch = status.prepared_epoch();
   const proto::RetainedReplica* retained = find_retained(record, server);
-  const LogIndex valid_index = retained == nullptr ? 0 : retained->base_index();
-  // Without a full member, the volume needs this replica for its merge.
+  const LogIndex valid_index =
+      retained == nullptr ? get_highest_base_index(record, epoch) : retained->base_index();
   if (status.commit_index() <= valid_index || epoch >= record.epoch() ||
       find_member(record, server) != nullptr ||
-      std::ranges::none_of(record.members(), &proto::Member::is_full) ||
       std::ranges::count(record.rollbacks(), epoch, &proto::Rollback::previous_epoch) != 0 ||
       is_divergent(status, record)) {
     return false;
@@ -83,6 +99,7 @@ bool add_format_1_rollback(proto::Volume& record, NodeId server,
   assumed_rollback.set_epoch(epoch + 1);
   assumed_rollback.set_previous_epoch(epoch);
   assumed_rollback.set_last_index(valid_index);
+  assumed_rollback.set_is_assumed(true);
   append_rollback(*record.mutable_rollbacks(), assumed_rollback, record.retained());
   return true;
 }
@@ -95,7 +112,9 @@ void set_data_loss(proto::Volume& record, const proto::DataLoss& loss) {
 }  // namespace
 
 LogIndex get_known_commit_index(const VolumeState& volume) {
-  const auto [epoch, commit_index] = volume.session_position;
+  const auto [epoch, commit_index] =
+      std::max(volume.session_position,
+               std::pair(volume.record.commit_epoch(), volume.record.commit_index()));
   return epoch == volume.record.volume().epoch() ? commit_index : 0;
 }
 
@@ -198,6 +217,34 @@ void check_replica_history(Zone& zone, VolumeState& volume, NodeId server,
     set_data_loss(record, loss);
     zone.write_volume_for_members(volume);
   }
+}
+
+NodeId find_unverified_replica(const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  if (std::ranges::any_of(record.members(), &proto::Member::is_full)) {
+    return NodeId::kNone;
+  }
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    const ReplicaState* replica = find_replica(volume, NodeId{retained.server()});
+    if (replica != nullptr &&
+        std::ranges::any_of(record.rollbacks(), [&](const proto::Rollback& rollback) {
+          return is_assumed_for(rollback, *replica);
+        })) {
+      return replica->server;
+    }
+  }
+  return NodeId::kNone;
+}
+
+// The rollback stays without an effect, so that it is not assumed again.
+void confirm_unverified_replica(Zone& zone, VolumeState& volume, NodeId server) {
+  for (proto::Rollback& rollback : *volume.record.mutable_volume()->mutable_rollbacks()) {
+    if (is_assumed_for(rollback, *find_replica(volume, server))) {
+      rollback.set_last_index(std::numeric_limits<LogIndex>::max());
+      rollback.clear_is_assumed();
+    }
+  }
+  zone.write_volume_for_members(volume);
 }
 
 bool has_undelivered_rollbacks(const Zone& zone, const VolumeState& volume) {

@@ -28,6 +28,12 @@ void record_rollback(VolumeState& volume, const proto::Rollback& rollback,
 void check_replica_history(Zone& zone, VolumeState& volume, NodeId server,
                            const proto::ReplicaStatus& status);
 
+// Returns a server whose replica of format 1 may hold discarded writes, if no member is full.
+// Otherwise it returns NodeId::kNone.
+NodeId find_unverified_replica(const VolumeState& volume);
+// Lets the volume use that replica.
+void confirm_unverified_replica(Zone& zone, VolumeState& volume, NodeId server);
+
 // Returns whether the head may lack a rollback, and would then let a divergent replica join.
 bool has_undelivered_rollbacks(const Zone& zone, const VolumeState& volume);
 

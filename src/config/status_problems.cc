@@ -12,6 +12,7 @@
 #include "config/guest_problems.h"
 #include "config/incomplete_volumes.h"
 #include "config/rebuild_blocker.h"
+#include "config/rollback_policy.h"
 #include "config/server_problems.h"
 
 namespace catena::config {
@@ -101,6 +102,16 @@ std::optional<Problem> find_outage(Zone& zone, const VolumeState& volume) {
   } else if (zone.scheduler.is_merging(volume.id)) {
     problem.reason = zone.scheduler.explain_volume(volume.id, zone.get_time()) + conditions;
     return problem;
+  } else if (const NodeId server = find_unverified_replica(volume); server != NodeId::kNone) {
+    problem.reason = fmt::format(
+        "no member is full, and {} may hold writes that `volume confirm` discarded under version "
+        "0.1.0",
+        server);
+    problem.action =
+        "If that command was never used on this volume, confirm the replica. Otherwise the "
+        "discarded writes would replace later ones";
+    problem.command =
+        fmt::format("catena volume confirm {} {}", volume.record.volume().spec().name(), server);
   } else {
     problem.reason = "no full copy is reachable" + conditions;
     problem.action = "Put an old disk back or readmit a removed server. Otherwise see what remains";

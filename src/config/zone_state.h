@@ -170,6 +170,7 @@ struct VolumeState {
   absl::InlinedVector<NodeId, 2> session_gateways;
   bool has_evicted_client = false;               // See ReplicaStatus.
   std::optional<std::uint32_t> session_version;  // Absent until a replica has reported.
+  TimePoint session_version_time;                // Of its first report.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};

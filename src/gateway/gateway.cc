@@ -34,7 +34,10 @@ Status check_name_history(const proto::VolumeSpec& spec, const proto::ClientIden
   const bool may_be_unrecorded =
       identity.start_time() < history.reuse_time() &&
       std::max(identity.start_time(), history.first_use_time()) < store_time;
-  if (may_be_unrecorded || (history.has_other_tenant() && !has_credential)) {
+  const bool may_be_forgotten =
+      identity.start_time() != 0 &&
+      identity.start_time() < std::min(history.rebuild_time(), store_time);
+  if (may_be_unrecorded || may_be_forgotten || (history.has_other_tenant() && !has_credential)) {
     count_probe("gateway.reused_name_refused");
     return make_error(ErrorCode::kFailedPrecondition,
                       "this client may expect a deleted volume of that name; open the pinned name "

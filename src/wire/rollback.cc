@@ -65,6 +65,7 @@ void append_rollback(Rollbacks& rollbacks, const proto::Rollback& rollback,
   proto::Rollback& later = rollbacks[index];
   later.set_previous_epoch(std::min(earlier.previous_epoch(), later.previous_epoch()));
   later.set_last_index(std::min(earlier.last_index(), later.last_index()));
+  later.set_is_assumed(earlier.is_assumed() && later.is_assumed());
   rollbacks.DeleteSubrange(index - 1, 1);
 }
 

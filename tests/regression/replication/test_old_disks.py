@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness import HELD_REQUEST_TIMEOUT, require_condition, wait_until
+from harness import CONFIG_NODES, HELD_REQUEST_TIMEOUT, require_condition, wait_until
 
 BLOCK_COUNT = 16
 
@@ -26,7 +26,7 @@ def read_first_character(cluster):
     return character
 
 
-def write_two_versions(cluster):
+def write_two_versions(cluster, has_config_outage=False):
     """Writes "A", saves an image of each member's store, and writes "B". Returns the chain."""
     cluster.run_command("volume", "create", "v", "--size", "4M")
     chain = cluster.get_chain("v")
@@ -35,6 +35,8 @@ def write_two_versions(cluster):
     time.sleep(1.5)  # An idle store confirms its last log group.
     for server in chain:
         copy_store(cluster.get_store_path(server), cluster.directory / f"old-{server}")
+    if has_config_outage:
+        cluster.kill(*CONFIG_NODES)
     client.write_blocks("B", 0, BLOCK_COUNT)
     client.close_connection()
     time.sleep(1.5)
@@ -81,6 +83,25 @@ def test_two_old_disks_do_not_discard_the_current_replica(cluster, third_member,
     assert early_character in ("B", None) and final_character == "B", (
         f"early_character={early_character} final_character={final_character}, expected B\n" +
         describe_outcome(cluster, chain))
+
+
+@pytest.mark.parametrize("case", ["old_disks", "config_outage", "control"])
+@pytest.mark.open_bug("config_outage")
+def test_two_old_disks_beside_a_blank_one_are_not_accepted_automatically(cluster, case):
+    """The whole zone loses power, so no process remembers the later writes."""
+    *old_members, blank_member = chain = write_two_versions(cluster, case == "config_outage")
+    if case != "config_outage":
+        time.sleep(5)  # The leader records the commit index.
+        cluster.kill(*CONFIG_NODES)
+    cluster.kill(*chain, "gateway-1", "gateway-2")
+    for server in old_members if case != "control" else []:
+        restore_old_image(cluster, server)
+    shutil.rmtree(cluster.get_store_path(blank_member).parent)
+    cluster.start(*CONFIG_NODES, *chain, "gateway-1", "gateway-2")
+    cluster.wait_for_health(30 if case == "control" else 10)
+    assert read_first_character(cluster) == ("B" if case == "control" else None)
+    if case != "control":
+        assert "volume confirm" in cluster.explain_volume("v")
 
 
 @pytest.mark.parametrize("peer_state", ["blank", "failed", "removed", "control_down"])

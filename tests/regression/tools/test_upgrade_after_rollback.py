@@ -1,4 +1,5 @@
 """Replicas that return after the upgrade with writes that `volume confirm` discarded before it."""
+import shutil
 import subprocess
 import time
 
@@ -23,12 +24,8 @@ def read_characters(cluster):
     return data and data[::BLOCK_SIZE].replace(b"\0", b".").decode()
 
 
-@pytest.mark.parametrize("first_binary", [CATENA_OLD_BINARY, CATENA_BINARY],
-                         ids=["upgrade", "control_restart"])
-def test_discarded_writes_stay_discarded_after_upgrade(start_cluster, first_binary):
-    """Version 0.1.0 records no rollback, so a retained replica that is ahead of the change that
-    dropped it must not catch up as if it were only behind."""
-    cluster = start_cluster(server_count=4, binary=first_binary)
+def discard_writes(cluster):
+    """Continues volume v from an old disk of its head. Returns that server and the contents."""
     cluster.run_command("volume", "create", "v", "--size", "16M")
     client = cluster.connect_client("v")
     head, *other_members = cluster.get_chain("v")
@@ -48,9 +45,46 @@ def test_discarded_writes_stay_discarded_after_upgrade(start_cluster, first_bina
     client.close_connection()
     expected_characters = read_characters(cluster)
     require_condition(expected_characters.startswith("C" * 80), f"read {expected_characters}")
+    return head, expected_characters
 
+
+@pytest.mark.parametrize("first_binary", [CATENA_OLD_BINARY, CATENA_BINARY],
+                         ids=["upgrade", "control_restart"])
+def test_discarded_writes_stay_discarded_after_upgrade(start_cluster, first_binary):
+    """Version 0.1.0 records no rollback, so a retained replica that is ahead of the change that
+    dropped it must not catch up as if it were only behind."""
+    cluster = start_cluster(server_count=4, binary=first_binary)
+    _, expected_characters = discard_writes(cluster)
     cluster.restart_with_binary(CATENA_BINARY)  # This also starts the two other members.
     time.sleep(3)  # Returning replicas may still change position in the chain.
     assert read_characters(cluster) == expected_characters
     assert cluster.wait_for_health(), cluster.explain_volume("v")
     assert read_characters(cluster) == expected_characters
+
+
+def run_advised_confirmation(cluster):
+    command = cluster.run_json("volume", "explain", "v")["command"].split()[1:]
+    return command[:2] == ["volume", "confirm"] and cluster.try_command(*command)
+
+
+def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):
+    """The confirmed member loses its disk before it has been copied."""
+    cluster = start_cluster(server_count=4, binary=CATENA_OLD_BINARY)
+    cluster.run_command("recovery", "pause")
+    head, expected_characters = discard_writes(cluster)
+    cluster.kill(head)
+    shutil.rmtree(cluster.get_store_path(head).parent)
+    cluster.start(head)
+    time.sleep(3)  # The leader records that it is no longer full.
+    cluster.down()
+    cluster.binary = CATENA_BINARY
+    cluster.up()
+    cluster.run_command("recovery", "resume")
+    require_condition(wait_until(lambda: run_advised_confirmation(cluster), HEAL_TIMEOUT, 1),
+                      "the partial member was not confirmed")
+    cluster.wait_for_health(10)
+    assert read_characters(cluster) in (expected_characters, None)
+
+    assert run_advised_confirmation(cluster)
+    assert cluster.wait_for_health(), cluster.explain_volume("v")
+    assert read_characters(cluster)[80:100] == "A" * 20

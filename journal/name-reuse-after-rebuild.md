@@ -1,0 +1,16 @@
+# A client of a deleted volume reached the next one after a rebuild
+
+**Found by** code review, and shown on real processes.
+
+**How it showed.** A volume was deleted under a running VM. The store and the gateway's `clients` file were lost, and the name
+was used again. The VM wrote to the new volume.
+
+**Cause.** Without a record of the name, the new volume counted as its first.
+
+**Fix.** Such a volume carries the time of the last rebuild. A process that is older than both that and the `clients` file must
+use the pinned name.
+
+**What remains.** An anonymous client has no known age, and refusing it would end the plain names of all later volumes. A name that
+0.1.0 has reused left no trace, and its old client sends the same as a rightful one.
+
+**Test.** `tests/regression/fencing/test_name_reuse_after_rebuild.py`.

@@ -48,6 +48,11 @@ Duration get_retry_delay(std::uint32_t failure_count) {
   return kInitialRetryDelay * (1U << std::min(failure_count - 1, kMaxRetryDoublings));
 }
 
+bool can_scrub(const Zone& zone, const Volume& volume, const Replica& replica) {
+  return !volume.is_changing && volume.copy_count >= kMinMemberCount && volume.is_active(replica) &&
+         volume.is_full(replica) && zone.is_present(replica);
+}
+
 // Keeps the first of `sources` after `replica`, in the cyclic order of the volume's replicas.
 void keep_successor(ReplicaList& sources, const Replica* replica) {
   if (!sources.empty()) {
@@ -96,6 +101,7 @@ void CopyQueue::set_backfills(VolumeId volume_id, const ReplicaList& destination
     add_or_update_copy({volume_id, destinations[index]->server}, *volume, *destinations[index],
                        urgency);
   }
+  queue_due_scrubs(volume_id);
 }
 
 void CopyQueue::add_backfill(const Volume& volume, const Replica& destination) {
@@ -105,9 +111,23 @@ void CopyQueue::add_backfill(const Volume& volume, const Replica& destination) {
 
 void CopyQueue::add_scrub(const Volume& volume) {
   for (const Replica& replica : volume.replicas) {
-    if (volume.is_full(replica)) {
-      add_or_update_copy({volume.id, replica.server, proto::Grant::SCRUB}, volume, replica,
-                         kScrubUrgency);
+    due_scrubs_.insert({volume.id, replica.server, proto::Grant::SCRUB});
+  }
+  queue_due_scrubs(volume.id);
+}
+
+void CopyQueue::queue_due_scrubs(VolumeId volume_id) {
+  const Volume* volume = zone_.find_volume(volume_id);
+  auto key = due_scrubs_.lower_bound({volume_id});
+  while (key != due_scrubs_.end() && key->volume_id == volume_id) {
+    const Replica* replica = volume != nullptr ? volume->find_replica(key->destination) : nullptr;
+    if (replica == nullptr) {
+      key = due_scrubs_.erase(key);
+    } else if (can_scrub(zone_, *volume, *replica)) {
+      add_or_update_copy(*key, *volume, *replica, kScrubUrgency);
+      key = due_scrubs_.erase(key);
+    } else {
+      ++key;
     }
   }
 }
@@ -466,6 +486,10 @@ bool CopyQueue::start_grants_from(WaitingEntry& cursor, std::size_t max_count) {
     }
     if (result == StartResult::kObsolete) {
       remove_copy(cursor.second);
+      if (is_scrub(cursor.second.kind)) {
+        due_scrubs_.insert(cursor.second);
+        queue_due_scrubs(cursor.second.volume_id);  // Discards it if the replica is gone.
+      }
     }
   }
   return true;

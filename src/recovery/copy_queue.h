@@ -34,7 +34,8 @@ class CopyQueue {
   // No grant is issued before `first_grant_time`.
   CopyQueue(Zone& zone, std::uint64_t term, TimePoint first_grant_time);
 
-  // Makes the backfills of a volume equal to `destinations`, and cancels the others.
+  // Makes the backfills of a volume equal to `destinations`, and cancels the others. Also queues
+  // its due scrubs that have become possible.
   void set_backfills(VolumeId volume_id, const ReplicaList& destinations);
   void add_backfill(const Volume& volume, const Replica& destination);
   void add_scrub(const Volume& volume);
@@ -96,6 +97,7 @@ class CopyQueue {
 
   void add_or_update_copy(const Key& key, const Volume& volume, const Replica& destination,
                           Urgency urgency);
+  void queue_due_scrubs(VolumeId volume_id);
   void remove_copy(const Key& key);
   void enqueue(const Key& key, Copy& copy);
   void dequeue(const Key& key, Copy& copy);
@@ -132,6 +134,8 @@ class CopyQueue {
 
   absl::btree_map<Key, Copy> copies_;
   absl::btree_set<WaitingEntry> waiting_;
+  // They wait for their replica outside copies_, whose number of scrubs is limited.
+  absl::btree_set<Key> due_scrubs_;
   absl::btree_map<std::uint64_t, Grant> grants_;
   std::vector<proto::Grant> messages_;
   WaitingEntry scan_cursor_;

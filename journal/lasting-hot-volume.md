@@ -14,5 +14,4 @@
 
 ## Remaining
 
-A lighter load that rises slowly, and random delays that add up at two observers, can still exceed the tolerance. At `c71fb81` the seeds 530939, 1377543 and 1385122 did so by 2 to 11%.
-A higher tolerance would miss more real faults (`failure-detection.md`, `probe-aliasing.md`). `ExpectedFailureTest.RandomPausesDropHealthyServers` shows it.
+See `chance-delays.md`.

@@ -145,8 +145,9 @@ void LagJudge::judge_servers() {
     update_tolerance();
   }
   const EvidenceMap uncorrected_evidence = collect_evidence({});
-  update_noise(uncorrected_evidence);
   const EvidenceMap evidence_map = collect_evidence(uncorrected_evidence);
+  update_domain_lags(evidence_map, now - noise_time_);
+  update_noise(uncorrected_evidence);
   const bool may_name_unreachable_servers = !evidence_map.empty() && is_outage_small();
   for (auto& [id, server] : zone_.servers) {
     const auto entry = evidence_map.find(id);
@@ -201,10 +202,10 @@ void LagJudge::update_domains() {
     }
   }
   median_work_rate_ = find_median(std::move(work_rates));
-  const std::size_t domain_count = racks.size() < kCopyCount ? domains_.size() : racks.size();
-  max_slow_domain_count_ = domain_count < kSlowDomainDivisor
+  domain_count_ = racks.size() < kCopyCount ? domains_.size() : racks.size();
+  max_slow_domain_count_ = domain_count_ < kSlowDomainDivisor
                                ? 1
-                               : std::max<std::size_t>(domain_count / kSlowDomainDivisor, 2);
+                               : std::max<std::size_t>(domain_count_ / kSlowDomainDivisor, 2);
   if (racks.size() < kCopyCount) {
     domains_.clear();
   }
@@ -227,11 +228,12 @@ void LagJudge::update_tolerance() {
   }
   const Duration timeout = zone_.options.failure_timeout;
   is_tolerance_measured_ = !latencies.empty();
-  const Duration tolerance =
-      is_tolerance_measured_
-          ? std::clamp(kUsualLatencyFactor * find_median(std::move(latencies)),
-                       timeout / kMinToleranceDivisor, timeout / kMaxToleranceDivisor)
-          : timeout / kUnmeasuredToleranceDivisor;
+  const Duration measured_tolerance = kUsualLatencyFactor * find_median(std::move(latencies));
+  is_tolerance_capped_ = measured_tolerance > timeout / kMaxToleranceDivisor;
+  const Duration tolerance = is_tolerance_measured_
+                                 ? std::clamp(measured_tolerance, timeout / kMinToleranceDivisor,
+                                              timeout / kMaxToleranceDivisor)
+                                 : timeout / kUnmeasuredToleranceDivisor;
   const Duration previous = std::exchange(tolerance_, tolerance);
   if (tolerance > 2 * previous || previous > 2 * tolerance) {
     spdlog::info("a server is slow from lag={:.0f}ms", 1000 * to_seconds(tolerance));
@@ -252,10 +254,14 @@ LagJudge::EvidenceMap LagJudge::collect_evidence(const EvidenceMap& observer_evi
     }
     const auto own = observer_evidence.find(observer);
     const Duration own_lag = own == observer_evidence.end() ? 0ns : own->second.second.lag;
+    // An observer learns of a lower tolerance only later, and its lags then shrink with it.
+    const Duration excess_tolerance =
+        std::max(to_duration(observation.report.tolerance_ns()) - tolerance_, 0ns);
     for (const proto::PeerLag& peer : observation.report.peers()) {
       Evidence& entry = evidence[NodeId{peer.server()}];
       entry.is_closed |= peer.is_closed();
-      entry.add_accusation({observer, get_domain(observer), to_duration(peer.lag_ns()) - own_lag});
+      entry.add_accusation({observer, get_domain(observer),
+                            to_duration(peer.lag_ns()) - own_lag - excess_tolerance});
     }
   }
   return evidence;
@@ -286,6 +292,27 @@ void LagJudge::update_noise(const EvidenceMap& evidence) {
 
 Duration LagJudge::get_threshold() const { return std::max(tolerance_, kNoiseFactor * noise_); }
 
+void LagJudge::update_domain_lags(const EvidenceMap& evidence, Duration elapsed) {
+  const double decay = get_decay(elapsed, kNoiseMemory);
+  for (auto& [domain, lag] : domain_lags_) {
+    lag = std::min(from_seconds(to_seconds(lag) * decay), tolerance_);
+  }
+  for (const auto& [id, entry] : evidence) {
+    Duration& lag = domain_lags_[get_domain(id)];
+    lag = std::clamp(entry.first.lag, lag, tolerance_);
+  }
+}
+
+// Returns the lag that half of the other domains have recently had for some observer.
+Duration LagJudge::get_common_lag(NodeId suspect) const {
+  std::vector<Duration> lags;
+  for (const auto& [domain, lag] : domain_lags_) {
+    lags.push_back(domain == get_domain(suspect) ? tolerance_ : lag);
+  }
+  lags.resize(std::max(lags.size(), domain_count_));
+  return find_median(std::move(lags));
+}
+
 // In a larger one, stall reports order the changes by their urgency.
 bool LagJudge::is_outage_small() const {
   absl::btree_set<NodeId> domains;
@@ -312,9 +339,10 @@ void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evide
   if (server.is_slow || is_excused_by_load(server) || server.lag < threshold) {
     return;
   }
-  // Without a measured tolerance, only time shows whether the rest of the zone lags too.
+  // Unless the lag is clearly unusual, only time shows whether the rest of the zone lags too.
   server.lag_start_time = std::min(server.lag_start_time, now);
-  if (!is_tolerance_measured_ &&
+  const bool is_marginal = server.lag < tolerance_ + get_common_lag(server.id);
+  if ((!is_tolerance_measured_ || is_tolerance_capped_ || is_marginal) &&
       now - server.lag_start_time < kUnmeasuredVerdictDelay * zone_.failure_timeout) {
     return;
   }

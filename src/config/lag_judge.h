@@ -60,6 +60,8 @@ class LagJudge {
   [[nodiscard]] EvidenceMap collect_evidence(const EvidenceMap& observer_evidence) const;
   void update_noise(const EvidenceMap& evidence);
   [[nodiscard]] Duration get_threshold() const;
+  void update_domain_lags(const EvidenceMap& evidence, Duration elapsed);
+  [[nodiscard]] Duration get_common_lag(NodeId suspect) const;
   [[nodiscard]] bool is_outage_small() const;
   void judge_reachable_server(ServerState& server, const Evidence& evidence);
   bool check_saturation(const ServerState& server);
@@ -73,14 +75,18 @@ class LagJudge {
   absl::btree_map<NodeId, TimePoint> answer_times_;  // No report is answered earlier.
   // Maps each server to the first of its rack, or to itself in a zone of fewer than three racks.
   absl::btree_map<NodeId, NodeId> domains_;
+  std::size_t domain_count_ = 0;
   std::size_t max_slow_domain_count_ = 1;
   double median_work_rate_ = 0;
   TimePoint survey_time_ = kDistantPast;
 
   Duration tolerance_;
   bool is_tolerance_measured_ = false;
+  bool is_tolerance_capped_ = false;  // Usual delays may then add up to it.
   Duration noise_{};  // The decaying peak of the lag that too many domains have for a verdict.
   TimePoint noise_time_;
+  // The decaying peak of the lag that any one observer has reported, up to the tolerance.
+  absl::btree_map<NodeId, Duration> domain_lags_;
 
   absl::btree_map<NodeId, Verdict> verdicts_;
   std::vector<NodeId> slow_servers_;

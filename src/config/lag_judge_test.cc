@@ -9,17 +9,8 @@ constexpr Duration kInterval = 10ms;
 constexpr std::uint64_t kMedianWork = 10;  // In each interval.
 constexpr std::uint64_t kBusyWork = 14;
 
-// The busiest server has just had a brief verdict.
-class LagJudgeTest : public ZoneFixture {
+class FirstVerdictTest : public ZoneFixture {
  protected:
-  LagJudgeTest() {
-    run_zone(10s, 0ms, kBusyWork);
-    run_zone(1s, 100ms, kBusyWork);
-    EXPECT_TRUE(busy_server_.is_slow);
-    run_zone(1s, 0ms, kBusyWork);
-    EXPECT_FALSE(busy_server_.is_slow);
-  }
-
   void run_zone(Duration duration, Duration busy_lag, std::uint64_t busy_work) {
     for (; duration > 0ns; duration -= kInterval) {
       world_.run_for(kInterval);
@@ -35,11 +26,17 @@ class LagJudgeTest : public ZoneFixture {
         server.record.set_disk_id(number);
       }
       proto::HealthReport report;
-      report.set_usual_latency_ns(Duration(1ms).count());
+      report.set_usual_latency_ns(usual_latency_.count());
+      report.set_tolerance_ns(observer_tolerance_.count());
       proto::PeerLag& peer = *report.add_peers();
       peer.set_server(std::to_underlying(busy_server_.id));
       peer.set_lag_ns(busy_lag.count());
       judge_.handle_report(make_node_id(Role::kGateway, 1), report);
+      for (const std::uint32_t number : {2, 3}) {
+        proto::PeerLag& other = *report.add_peers();
+        other.set_server(std::to_underlying(make_node_id(Role::kStorage, number)));
+        other.set_lag_ns(other_lag_.count());
+      }
       judge_.handle_report(make_node_id(Role::kGateway, 2), report);
       judge_.judge_servers();
     }
@@ -47,6 +44,56 @@ class LagJudgeTest : public ZoneFixture {
 
   LagJudge judge_{zone_};
   ServerState& busy_server_ = zone_.get_server(make_node_id(Role::kStorage, 1));
+  Duration usual_latency_ = 1ms;  // The tolerance is then 40 ms.
+  Duration observer_tolerance_{};
+  Duration other_lag_{};  // Of two other servers, for one observer.
+};
+
+TEST_F(FirstVerdictTest, LagThatIsCloseToTheUsualLatencyMustLast) {
+  usual_latency_ = 600ms;
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(2s, 700ms, kMedianWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+  run_zone(2s, 700ms, kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+TEST_F(FirstVerdictTest, LagThatIsCloseToThatOfOtherServersMustLast) {
+  other_lag_ = 30ms;
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(2s, 50ms, kMedianWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+  run_zone(kInterval, 80ms, kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+TEST_F(FirstVerdictTest, LagWithinTheObserversEarlierToleranceIsNoEvidence) {
+  observer_tolerance_ = 250ms;
+  run_zone(10s, 100ms, kMedianWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+  run_zone(kInterval, 300ms, kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+// An open bug: the usual work follows the load, which then excuses no lag.
+TEST_F(FirstVerdictTest, ExpectedFailureSlowlyRisingLoadCausesAVerdict) {
+  for (std::uint64_t work = kMedianWork; work <= 4 * kMedianWork; ++work) {
+    run_zone(1s, 0ms, work);
+  }
+  run_zone(1s, 100ms, 4 * kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+// The busiest server has just had a brief verdict.
+class LagJudgeTest : public FirstVerdictTest {
+ protected:
+  LagJudgeTest() {
+    run_zone(10s, 0ms, kBusyWork);
+    run_zone(1s, 100ms, kBusyWork);
+    EXPECT_TRUE(busy_server_.is_slow);
+    run_zone(1s, 0ms, kBusyWork);
+    EXPECT_FALSE(busy_server_.is_slow);
+  }
 };
 
 TEST_F(LagJudgeTest, ServerThatLagsAgainAtItsUsualWorkStays) {

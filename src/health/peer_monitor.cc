@@ -53,7 +53,13 @@ PeerMonitor::PeerMonitor(EventLoop& loop, Transport& transport, Duration silence
 
 void PeerMonitor::set_policy(const proto::HealthPolicy& policy) {
   if (policy.tolerance_ns() != 0) {
-    tolerance_ = std::clamp<Duration>(Duration(policy.tolerance_ns()), 1ms, 24h);
+    const Duration tolerance = std::clamp<Duration>(Duration(policy.tolerance_ns()), 1ms, 24h);
+    // Delays that were tolerated when they occurred do not become evidence later.
+    const double factor = std::min(to_seconds(tolerance) / to_seconds(tolerance_), 1.0);
+    for (auto& [server, peer] : peers_) {
+      peer.past_lag = from_seconds(to_seconds(peer.past_lag) * factor);
+    }
+    tolerance_ = tolerance;
   }
   for (const auto* members : {&policy.tested_servers(), &policy.reference_servers()}) {
     for (const proto::Member& member : *members) {
@@ -231,6 +237,18 @@ void PeerMonitor::send_probe(NodeId server, Peer& peer, Duration now) {
   transport_.send(server, Lane::kData, MessageType::kPing, get_object_bytes(now), payload_);
 }
 
+// An isolated delay that has ended is no evidence of a fault, unless the peer is being tested.
+void PeerMonitor::add_past_lag(Peer& peer, Duration now) const {
+  Duration excess = get_excess_wait(peer, now);
+  if (const Duration limit = tolerance_ / 2; excess > limit) {
+    if (now >= peer.test_end && peer.probe_start > peer.long_delay_time + kLagMemory) {
+      excess = limit;
+    }
+    peer.long_delay_time = now;
+  }
+  peer.past_lag = std::min(peer.past_lag + excess, kMaxPastLag * tolerance_);
+}
+
 void PeerMonitor::finish_probe(Peer& peer, Duration now) {
   const bool is_late = get_excess_wait(peer, now) > 0ns;
   if (!peer.is_connecting) {
@@ -240,8 +258,7 @@ void PeerMonitor::finish_probe(Peer& peer, Duration now) {
     update_reference(now);
     // Without another peer to compare with, only a single long wait is evidence.
     if (reference_round_trip_ > 0ns) {
-      peer.past_lag =
-          std::min(peer.past_lag + get_excess_wait(peer, now), kMaxPastLag * tolerance_);
+      add_past_lag(peer, now);
     }
   }
   peer.probe_start.reset();
@@ -291,16 +308,16 @@ Duration PeerMonitor::get_lag(const Peer& peer, Duration now) const {
 
 void PeerMonitor::report_changes(Duration now) {
   int lagging_count = 0;
-  bool has_growth = false;
+  bool has_change = false;
   for (const auto& [server, peer] : peers_) {
     const Duration lag = get_lag(peer, now);
     lagging_count += static_cast<int>(lag >= tolerance_ / kTicksPerTolerance || peer.is_closed);
-    has_growth |= lag >= std::max(tolerance_ / 2, peer.reported_lag * 3 / 2) ||
-                  (lag >= tolerance_ && peer.reported_lag < tolerance_);
+    has_change |= lag >= std::max(tolerance_ / 2, peer.reported_lag * 3 / 2) ||
+                  (lag >= tolerance_) != (peer.reported_lag >= tolerance_);
   }
   // In a large fault every observer has many such peers, and the leader must not be flooded.
   const Duration interval =
-      has_growth ? std::min(get_tick_interval() * (lagging_count / 4), kReportInterval)
+      has_change ? std::min(get_tick_interval() * (lagging_count / 4), kReportInterval)
                  : kReportInterval;
   if ((lagging_count != 0 || has_reported_peers_) && now - report_time_ >= interval) {
     send_report();
@@ -322,6 +339,7 @@ void PeerMonitor::send_report() {
   std::ranges::stable_sort(lags, std::greater(), &proto::PeerLag::lag_ns);
   lags.resize(std::min(lags.size(), kMaxReportedPeerCount));
   proto::HealthReport report;
+  report.set_tolerance_ns(tolerance_.count());
   report.mutable_peers()->Add(lags.begin(), lags.end());
   has_reported_peers_ = !lags.empty();
   reporter_(std::move(report));

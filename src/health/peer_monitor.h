@@ -66,8 +66,9 @@ class PeerMonitor {
     std::optional<Duration> echo_wait_start;
     Duration echo_round_trip{};
 
-    Duration round_trip{};  // Smoothed; 0 if unknown.
-    Duration past_lag{};    // Of the finished probes; it decays.
+    Duration round_trip{};                       // Smoothed; 0 if unknown.
+    Duration past_lag{};                         // Of the finished probes; it decays.
+    Duration long_delay_time = Duration::min();  // When the last one ended.
     Duration reported_lag{};
   };
 
@@ -77,6 +78,7 @@ class PeerMonitor {
   void handle_tick();
   void send_due_probe(NodeId server, Peer& peer, Duration now);
   void send_probe(NodeId server, Peer& peer, Duration now);
+  void add_past_lag(Peer& peer, Duration now) const;
   void finish_probe(Peer& peer, Duration now);
   void update_reference(Duration now);
   [[nodiscard]] bool is_silent(const Peer& peer, Duration now) const;

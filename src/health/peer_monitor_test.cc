@@ -1,0 +1,72 @@
+#include "health/peer_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/runtime/process.h"
+#include "wire/message_type.h"
+
+namespace catena {
+namespace {
+
+constexpr NodeId kSuspect = make_node_id(Role::kStorage, 1);
+constexpr NodeId kReference = make_node_id(Role::kStorage, 2);
+constexpr Duration kTolerance = 100ms;
+
+class DiscardingTransport final : public Transport {
+ public:
+  void set_handler(TransportHandler* /*handler*/) override {}
+  void set_address(NodeId /*peer*/, std::string_view /*address*/) override {}
+  void send(NodeId /*peer*/, Lane /*lane*/, MessageType /*type*/, ByteSpan /*header*/,
+            const Buffer& /*first*/, const Buffer& /*second*/) override {}
+  bool connect(NodeId /*peer*/, Lane /*lane*/) override { return true; }
+  void disconnect(NodeId /*peer*/) override {}
+  [[nodiscard]] std::size_t get_queued_bytes(NodeId /*peer*/, Lane /*lane*/) const override {
+    return 0;
+  }
+};
+
+class PeerMonitorTest : public testing::Test {
+ protected:
+  PeerMonitorTest() {
+    set_tolerance(kTolerance);
+    answer_probe(kReference, 1ms);
+  }
+
+  void set_tolerance(Duration tolerance) {
+    proto::HealthPolicy policy;
+    policy.set_tolerance_ns(tolerance.count());
+    monitor_.set_policy(policy);
+  }
+
+  void answer_probe(NodeId server, Duration delay) {
+    monitor_.probe_peer(server);
+    world_.run_for(delay);
+    monitor_.handle_message(server, MessageType::kPong, {});
+  }
+
+  sim::World world_{1};
+  DiscardingTransport transport_;
+  Duration reported_lag_{};
+  PeerMonitor monitor_{
+      world_.get_loop(), transport_, 1s, [this](const proto::HealthReport& report) {
+        reported_lag_ = report.peers().empty() ? 0ns : Duration(report.peers(0).lag_ns());
+      }};
+};
+
+TEST_F(PeerMonitorTest, DelayThatHasEndedExceedsTheToleranceOnlyIfItRepeats) {
+  answer_probe(kSuspect, 300ms);
+  EXPECT_LT(reported_lag_, kTolerance);
+  answer_probe(kSuspect, 300ms);
+  EXPECT_GT(reported_lag_, kTolerance);
+}
+
+TEST_F(PeerMonitorTest, ToleratedDelayStaysToleratedWhenTheToleranceFalls) {
+  answer_probe(kSuspect, 50ms);
+  set_tolerance(20ms);
+  monitor_.send_report();
+  EXPECT_GT(reported_lag_, 0ms);
+  EXPECT_LT(reported_lag_, 20ms);
+}
+
+}  // namespace
+}  // namespace catena

@@ -47,9 +47,8 @@ void BudgetMonitor::handle_sent_message(const Message& message) {
   if (grant_id == 0) {
     require(payload.size() < 2 * kBlockSize, "I6: {} sent {} bytes as the repair of one block",
             message.sender, payload.size());
-    return;
   }
-  require(source.loop->get_time() <= source.grant_expiries[grant_id],
+  require(grant_id == 0 || source.loop->get_time() <= source.grant_expiries[grant_id],
           "I6: {} sent blocks under grant={}, which is unknown or expired", message.sender,
           grant_id);
   const Duration now = world_.get_time();

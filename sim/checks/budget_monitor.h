@@ -9,9 +9,9 @@
 
 namespace catena::sim {
 
-// Checks invariant I6: background data is sent under an unexpired grant, and in no second of the
-// world's time exceeds the budget of the zone or of a server. Replies count with their headers.
-// Budgets are in bytes per second.
+// Checks invariant I6: more than one block is sent only under an unexpired grant, and block replies
+// in no second of the world's time exceed the budget of the zone or of a server. They count with
+// their headers. Budgets are in bytes per second.
 class BudgetMonitor {
  public:
   BudgetMonitor(World& world, std::uint64_t zone_budget, std::uint64_t server_budget)

@@ -74,6 +74,36 @@ TEST_F(FullStoreTest, VolumeWithThreeCopiesGivesOneUpForAVolumeWithOne) {
   workload_->read_volumes();
 }
 
+TEST_F(FullStoreTest, RejoinedMemberFreesTrimmedBlocksWithoutAGrant) {
+  constexpr std::uint64_t kChunkSectors = 10 * kSectorsPerBlock;
+  constexpr std::uint64_t kChunkCount = 85;
+  start_cluster({.server_count = 3, .rack_count = 3, .capacity_blocks = kCapacityBlocks});
+  workload_->create_volume(3 * kCapacityBlocks, {kFirstGateway}, {});
+  workload_->wait_until_idle("volume creation");
+  const NodeId server = get_chain().back();
+  for (std::uint64_t chunk = 0; chunk < 3 * kChunkCount; ++chunk) {
+    if (chunk == kChunkCount) {
+      cluster_->stop_node(server, StopMode::kCrash);
+    } else if (chunk == 2 * kChunkCount) {
+      execute_admin_request(*cluster_, parse_admin_request("pause_recovery {}")).value();
+      cluster_->start_node(server);
+      world_.run_for(30s);
+      ASSERT_EQ(get_chain().back(), server);
+      stop_config_service();
+    }
+    if (chunk >= kChunkCount) {
+      get_guest().zero(
+          {(chunk - kChunkCount) * kChunkSectors, (chunk - kChunkCount + 1) * kChunkSectors});
+    }
+    complete_write({chunk * kChunkSectors, (chunk + 1) * kChunkSectors});
+    ASSERT_LE(cluster_->get_node(get_chain().back()).store->get_space_usage().used_blocks,
+              kCapacityBlocks * 95 / 100);
+  }
+  start_config_service();
+  execute_admin_request(*cluster_, parse_admin_request("resume_recovery {}")).value();
+  check_healing();
+}
+
 INSTANTIATE_TEST_SUITE_P(AtPercent, FullStoreTest, ::testing::Values(88, 91, 93, 94, 96, 99));
 
 }  // namespace

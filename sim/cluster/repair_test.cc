@@ -107,12 +107,25 @@ TEST_F(DamageReportTest, BlockIsNotLostWhileItsReadWaitsForAFailedDisk) {
   EXPECT_EQ(count_lost_volumes(), 0);
 }
 
-// An expected failure: see Known issues in README.md.
-TEST_F(DamageReportTest, RepairForAGuestStillBypassesTheRecoveryBudget) {
-  const std::vector<NodeId> chain = start_with_volume();
-  set_recovery_paused(true);
-  damage_first_block({chain.back()});
-  EXPECT_TRUE(load_map(chain.back()).list_lost_extents().empty());
+// The BudgetMonitor checks each second.
+TEST_F(DamageReportTest, RepairsForAGuestStayWithinTheBudgetInAConfigOutage) {
+  const std::vector<NodeId> chain = start_with_volume({.server_bandwidth = kSlowBandwidth});
+  complete_write(get_sectors(kVolumeBlocks - 1));
+  world_.run_for(1s);
+  stop_config_service();
+  constexpr std::uint64_t kBlockCount = 40;
+  std::uint64_t first_block = 0;
+  for (const NodeId server : chain) {
+    const LogIndex version = load_map(server).get_version(kVolumeBlocks - 1);
+    install_extent(server, {std::exchange(first_block, first_block + kBlockCount), kBlockCount,
+                            version, ExtentKind::kLost});
+  }
+  workload_->read_volumes();
+  std::uint64_t repaired_count = 0;
+  for (const NodeId server : chain) {
+    repaired_count += cluster_->get_node(server).server->get_metrics().repaired_block_count;
+  }
+  EXPECT_GT(repaired_count * kBlockSize, kSlowBandwidth);
 }
 
 TEST_F(DamageReportTest, BlocksThatFreedNoSpaceAreReadButNotRepairedInsideTheReserve) {

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "chain/damage.h"
 #include "chain/range_map.h"
+#include "chain/tombstone_fetcher.h"
 #include "wire/codec.h"
 
 namespace catena {
@@ -55,20 +56,16 @@ void Backfill::apply_tombstones(std::uint64_t first_block) {
     end(proto::GrantReport::OUT_OF_SPACE);
     return;
   }
-  fetch({.range = {first_block, kMaxVolumeBlockCount},
-         .versions = get_log().get_gaps(),
-         .include_data = false,
-         .include_data_extents = false},
-        [this](FetchedBlocks fetched) {
-          const auto resume = [this, block = fetched.next_block] { apply_tombstones(block); };
-          lower_version_bounds(fetched.batch, get_log().get_gaps());
-          if (fetched.batch.extents.empty()) {
-            resume();
-          } else {
-            count_probe("chain.tombstones_applied_at_reserve");
-            install(std::move(fetched.batch), resume);
-          }
-        });
+  fetch(make_tombstone_query(get_log(), first_block), [this](FetchedBlocks fetched) {
+    const auto resume = [this, block = fetched.next_block] { apply_tombstones(block); };
+    lower_version_bounds(fetched.batch, get_log().get_gaps());
+    if (fetched.batch.extents.empty()) {
+      resume();
+    } else {
+      count_probe("chain.tombstones_applied_at_reserve");
+      install(std::move(fetched.batch), resume);
+    }
+  });
 }
 
 void Backfill::fetch_next_batch() {

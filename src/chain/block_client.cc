@@ -1,6 +1,7 @@
 #include "chain/block_client.h"
 
 #include "wire/codec.h"
+#include "wire/grant.h"
 
 namespace catena {
 namespace {
@@ -59,6 +60,12 @@ void continue_query(BlockQuery& query, const FetchedBlocks& fetched) {
   --query.max_continuation_count;
 }
 
+bool BlockClient::can_fetch_without_grant(std::uint64_t bandwidth) {
+  return ungranted_replies_.count_bytes(loop_.get_time()) +
+             ((ungranted_request_count_ + 1) * kMaxUngrantedReplyBytes) <=
+         bandwidth;
+}
+
 void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Completion completion) {
   const std::uint64_t request_id = next_request_id_++;
   proto::BlockRequest message;
@@ -82,6 +89,7 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
   send_protobuf(transport_, peer, Lane::kBulk, MessageType::kBlockRequest, message);
 
   Request& request = requests_.try_emplace(request_id, loop_).first->second;
+  ungranted_request_count_ += query.grant_id == 0 ? 1 : 0;
   request.peer = peer;
   request.query = std::move(query);
   request.completion = std::move(completion);
@@ -91,11 +99,13 @@ void BlockClient::fetch(NodeId peer, BlockQuery query, Duration timeout, Complet
 
 void BlockClient::start_timer(std::uint64_t request_id, Request& request) {
   request.timer.start(request.timeout, [this, request_id, peer = request.peer] {
-    complete(request_id, make_error(ErrorCode::kTimeout, "no blocks received from {}", peer));
+    complete(request_id, make_error(ErrorCode::kTimeout, "no blocks received from {}", peer),
+             kMaxUngrantedReplyBytes);
   });
 }
 
 void BlockClient::handle_reply(NodeId sender, Buffer body) {
+  const std::uint64_t reply_bytes = body.size();
   const auto size = body.take_value<std::uint32_t>();
   if (!size || *size > body.size()) {
     return;
@@ -113,7 +123,7 @@ void BlockClient::handle_reply(NodeId sender, Buffer body) {
   Request& request = entry->second;
   Result<FetchedBlocks> fetched = decode_blocks(request.query, *reply, std::move(body));
   if (!fetched || !fetched->has_continuation) {
-    complete(entry->first, std::move(fetched));
+    complete(entry->first, std::move(fetched), reply_bytes);
     return;
   }
   continue_query(request.query, *fetched);
@@ -122,8 +132,14 @@ void BlockClient::handle_reply(NodeId sender, Buffer body) {
   request.completion(std::move(fetched));
 }
 
-void BlockClient::complete(std::uint64_t request_id, Result<FetchedBlocks> result) {
-  requests_.extract(request_id).mapped().completion(std::move(result));
+void BlockClient::complete(std::uint64_t request_id, Result<FetchedBlocks> result,
+                           std::uint64_t reply_bytes) {
+  const auto request = requests_.extract(request_id);
+  if (request.mapped().query.grant_id == 0) {
+    --ungranted_request_count_;
+    ungranted_replies_.add_bytes(reply_bytes, loop_.get_time());
+  }
+  request.mapped().completion(std::move(result));
 }
 
 }  // namespace catena

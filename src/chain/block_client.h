@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "chain/byte_window.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "store/store.h"
@@ -48,6 +49,8 @@ class BlockClient {
   BlockClient(EventLoop& loop, Transport& transport)
       : loop_(loop), transport_(transport), next_request_id_(loop.get_random()) {}
 
+  // Returns whether one more reply without a grant fits into `bandwidth` bytes per second.
+  [[nodiscard]] bool can_fetch_without_grant(std::uint64_t bandwidth);
   void fetch(NodeId peer, BlockQuery query, Duration timeout, Completion completion);
   void handle_reply(NodeId sender, Buffer body);
 
@@ -64,12 +67,14 @@ class BlockClient {
   };
 
   void start_timer(std::uint64_t request_id, Request& request);
-  void complete(std::uint64_t request_id, Result<FetchedBlocks> result);
+  void complete(std::uint64_t request_id, Result<FetchedBlocks> result, std::uint64_t reply_bytes);
 
   EventLoop& loop_;
   Transport& transport_;
   std::uint64_t next_request_id_;
   std::map<std::uint64_t, Request> requests_;
+  std::uint64_t ungranted_request_count_ = 0;  // In `requests_`.
+  ByteWindow ungranted_replies_;
 };
 
 }  // namespace catena

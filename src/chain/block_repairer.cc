@@ -1,5 +1,6 @@
 #include "chain/block_repairer.h"
 
+#include "base/backoff.h"
 #include "base/copy_bytes.h"
 #include "base/probe.h"
 #include "chain/damage.h"
@@ -9,6 +10,7 @@ namespace catena {
 namespace {
 
 constexpr Duration kFetchTimeout = 500ms;
+constexpr Duration kBandwidthPollInterval = 200ms;
 
 }  // namespace
 
@@ -106,6 +108,14 @@ void BlockRepairer::fetch_from_next_peer(std::uint64_t block) {
     complete(block, make_error(repair.may_have_unreachable_copy ? ErrorCode::kUnavailable
                                                                 : ErrorCode::kCorruption,
                                "no member supplied volume={} block={}", log_.get_volume(), block));
+    return;
+  }
+  if (!context_.block_client.can_fetch_without_grant(context_.ungranted_bandwidth)) {
+    count_probe("chain.repair_waited_for_bandwidth");
+    record_damage(context_, log_, {{block, block + 1}});  // A grant may repair it sooner.
+    context_.loop.start_timer(Backoff(kBandwidthPollInterval, kBandwidthPollInterval)
+                                  .take_delay(context_.loop.get_random()),
+                              lifetime_.guard([this, block] { verify(block); }));
     return;
   }
   const NodeId peer = repair.remaining_peers.back();

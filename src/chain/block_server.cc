@@ -24,7 +24,8 @@ constexpr std::uint64_t kExtentBytes = 32;
 bool is_valid(const proto::BlockRequest& request) {
   return request.first_block() < request.end_block() &&
          request.end_block() <= kMaxVolumeBlockCount &&
-         (request.grant_id() != 0 || request.end_block() == request.first_block() + 1);
+         (request.grant_id() != 0 || request.end_block() == request.first_block() + 1 ||
+          (request.omit_data() && request.omit_data_extents()));
 }
 
 double get_burst_bytes(const proto::Grant& grant) {
@@ -121,8 +122,7 @@ void BlockServer::handle_request(NodeId sender, proto::BlockRequest request) {
     replica->commit_retained_records(request.retained());
   }
   if (request.grant_id() == 0) {
-    load_reply({sender, std::move(request)}, ReplyLimits(kMinGrantBurstBytes),
-               [this](const Reply& reply) { send(reply); });
+    serve_without_grant({sender, std::move(request)});
     return;
   }
   Stream& stream = get_stream(request.grant_id());
@@ -131,6 +131,25 @@ void BlockServer::handle_request(NodeId sender, proto::BlockRequest request) {
   } else {
     stream.early_request = Request{sender, std::move(request)};
   }
+}
+
+// A reply that exceeds the bandwidth is dropped, and its request times out.
+void BlockServer::serve_without_grant(Request request) {
+  ReplyLimits limits(kMinGrantBurstBytes);
+  if (request.message.omit_data()) {
+    limits.extent_count = kBlockSize / kExtentBytes;
+  }
+  load_reply(std::move(request), limits, [this](const Reply& reply) {
+    const TimePoint now = context_.loop.get_time();
+    const std::uint64_t byte_count = sizeof(std::uint32_t) + reply.message.ByteSizeLong() +
+                                     reply.blocks.checksums.size() + reply.blocks.data.size();
+    if (ungranted_replies_.count_bytes(now) + byte_count > context_.ungranted_bandwidth) {
+      count_probe("chain.ungranted_reply_dropped");
+      return;
+    }
+    ungranted_replies_.add_bytes(byte_count, now);
+    send(reply);
+  });
 }
 
 BlockServer::Stream& BlockServer::get_stream(std::uint64_t grant_id) {

@@ -7,6 +7,7 @@
 #include "base/lifetime.h"
 #include "base/token_bucket.h"
 #include "chain/backfill_window.h"
+#include "chain/byte_window.h"
 #include "chain/replica.h"
 #include "wire/chain.pb.h"
 
@@ -69,6 +70,7 @@ class BlockServer {
   using ReplyCallback = std::move_only_function<void(Reply)>;
 
   Stream& get_stream(std::uint64_t grant_id);
+  void serve_without_grant(Request request);
   void serve(Stream& stream, Request request);
   void load_reply(Request request, ReplyLimits limits, ReplyCallback callback);
   void handle_scan(Request request, ReplyLimits limits, IntervalSet covered_versions,
@@ -84,6 +86,7 @@ class BlockServer {
   std::map<std::uint64_t, Stream> streams_;
   BackfillWindow window_;
   TokenBucket unprobed_bucket_;
+  ByteWindow ungranted_replies_;
   std::uint64_t last_window_grant_id_ = 0;  // The streams take turns in the window.
   Lifetime lifetime_;
 };

@@ -14,6 +14,7 @@
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "store/store.h"
+#include "wire/grant.h"
 #include "wire/message_type.h"
 #include "wire/replica_limits.h"
 #include "wire/server.pb.h"
@@ -64,6 +65,7 @@ struct ChainContext {
   ForwardingPolicy forwarding{forward_after_sync};
   ContentionMonitor contention;
   ChainMetrics metrics;
+  std::uint64_t ungranted_bandwidth = kMinUngrantedBandwidth;  // See proto::HeartbeatReply.
   std::uint64_t status_sequence = 0;
   // Between two retries of one stalled chain. It grows with the number of stalled chains, which
   // bounds the server's retry rate (I8).

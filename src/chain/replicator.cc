@@ -34,6 +34,7 @@ Replicator::Replicator(ChainContext& context, const ChainPosition& position, Rep
                                                     : log.get_last_index()),
       sent_durable_index_(log.get_last_index()),
       credit_(context.ledger),
+      tombstone_fetcher_(context, log, position.members.front()),
       refill_timer_(context.loop) {
   schedule_flush();
 }
@@ -53,6 +54,7 @@ void Replicator::handle_progress(const Progress& progress, std::optional<Record>
 
   if (record && record->index == log_.get_last_index() + 1 && has_record_space()) {
     append(std::move(*record));
+    tombstone_fetcher_.resume_pass();
   }
   if (progress.last_index > log_.get_last_index()) {
     count_probe("chain.record_missing");

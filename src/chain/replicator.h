@@ -10,6 +10,7 @@
 #include "chain/chain_position.h"
 #include "chain/context.h"
 #include "chain/replica_log.h"
+#include "chain/tombstone_fetcher.h"
 
 namespace catena {
 
@@ -124,6 +125,7 @@ class Replicator {
   bool has_overwrite_credit_ = false;  // In this round, a member has been full.
   std::uint32_t probe_number_ = 0;
   std::optional<Commit> successor_state_;  // Its latest answer in this round.
+  TombstoneFetcher tombstone_fetcher_;
   Timer refill_timer_;
   Backoff refill_backoff_{1ms, 100ms};
 

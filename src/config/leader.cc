@@ -80,6 +80,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   if (heartbeat.hop_latency_ns() != 0) {
     zone_.scheduler.add_latency_sample(Duration(heartbeat.hop_latency_ns()));
   }
+  reply.set_ungranted_bandwidth(zone_.scheduler.get_ungranted_bandwidth());
   reply.set_zone_has_small_requests(small_request_time_ > zone_.get_time() - kSmallRequestMemory);
   google::protobuf::RepeatedPtrField<proto::StalledVolume> stalls;
   stalls.Swap(heartbeat.mutable_stalled_volumes());

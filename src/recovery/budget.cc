@@ -7,12 +7,36 @@
 namespace catena::recovery {
 namespace {
 
+constexpr std::uint64_t kUngrantedShareDivisor = 64;
+
+std::uint64_t compute_ungranted_bandwidth(const Zone& zone) {
+  const RecoverySettings& settings = zone.settings;
+  const std::uint64_t share = std::min(
+      {settings.zone_bandwidth / std::max<std::uint64_t>(zone.get_server_count(), 1),
+       settings.rack_bandwidth / std::max<std::uint64_t>(zone.get_max_rack_server_count(), 1),
+       settings.server_bandwidth});
+  return std::max(share / kUngrantedShareDivisor, kMinUngrantedBandwidth);
+}
+
+// Copies keep half of a budget, even if that is too small for the minimum of each server.
+std::uint64_t deduct_bandwidth(std::uint64_t budget, std::uint64_t bandwidth) {
+  return budget - std::min(bandwidth, budget / 2);
+}
+
 // Counts periods that last at least a second of real time.
 std::int64_t get_second(TimePoint time) {
   return time.time_since_epoch() / from_seconds(1 + kMaxClockDrift);
 }
 
 }  // namespace
+
+GrantBudgets::GrantBudgets(const Zone& zone)
+    : ungranted_bandwidth(compute_ungranted_bandwidth(zone)),
+      zone_bandwidth(deduct_bandwidth(zone.settings.zone_bandwidth,
+                                      zone.get_server_count() * ungranted_bandwidth)),
+      rack_bandwidth(deduct_bandwidth(zone.settings.rack_bandwidth,
+                                      zone.get_max_rack_server_count() * ungranted_bandwidth)),
+      server_bandwidth(deduct_bandwidth(zone.settings.server_bandwidth, ungranted_bandwidth)) {}
 
 std::uint64_t get_smallest_budget(const RecoverySettings& settings) {
   return std::min({settings.zone_bandwidth, settings.rack_bandwidth, settings.server_bandwidth});
@@ -57,12 +81,12 @@ Route BandwidthLedger::make_route(ServerIndex source, ServerIndex destination,
 std::array<BandwidthLedger::Charge, 5> BandwidthLedger::list_charges(const Route& route) {
   rack_accounts_.resize(zone_.get_topology().get_rack_count());
   server_accounts_.resize(zone_.get_servers().size());
-  const RecoverySettings& settings = zone_.settings;
-  return {{{&zone_account_, settings.zone_bandwidth},
-           {&rack_accounts_[route.source_rack].outbound, settings.rack_bandwidth},
-           {&rack_accounts_[route.destination_rack].inbound, settings.rack_bandwidth},
-           {&server_accounts_[route.source].outbound, settings.server_bandwidth},
-           {&server_accounts_[route.destination].inbound, settings.server_bandwidth}}};
+  const GrantBudgets budgets(zone_);
+  return {{{&zone_account_, budgets.zone_bandwidth},
+           {&rack_accounts_[route.source_rack].outbound, budgets.rack_bandwidth},
+           {&rack_accounts_[route.destination_rack].inbound, budgets.rack_bandwidth},
+           {&server_accounts_[route.source].outbound, budgets.server_bandwidth},
+           {&server_accounts_[route.destination].inbound, budgets.server_bandwidth}}};
 }
 
 std::uint64_t BandwidthLedger::get_available_rate(const Route& route) {
@@ -75,7 +99,7 @@ std::uint64_t BandwidthLedger::get_available_rate(const Route& route) {
 }
 
 std::uint64_t BandwidthLedger::get_available_zone_rate(std::uint64_t preferred_burst_bytes) const {
-  return zone_account_.get_available_rate(zone_.settings.zone_bandwidth, preferred_burst_bytes,
+  return zone_account_.get_available_rate(GrantBudgets(zone_).zone_bandwidth, preferred_burst_bytes,
                                           zone_.now);
 }
 

@@ -77,6 +77,16 @@ class BandwidthLedger {
   std::vector<Duplex> server_accounts_;
 };
 
+// The budgets, less what the servers may transfer without a grant. All are bytes per second.
+struct GrantBudgets {
+  explicit GrantBudgets(const Zone& zone);
+
+  std::uint64_t ungranted_bandwidth;  // Of each server, each way.
+  std::uint64_t zone_bandwidth;
+  std::uint64_t rack_bandwidth;
+  std::uint64_t server_bandwidth;
+};
+
 // Returns the highest rate that one copy can have.
 std::uint64_t get_smallest_budget(const RecoverySettings& settings);
 

@@ -163,7 +163,7 @@ void HealDeadline::spread_unplaced_bytes(Estimate& estimate) const {
 
 // Returns the time at the binding budget.
 double HealDeadline::get_budget_seconds(Estimate& estimate) const {
-  const RecoverySettings& settings = zone_.settings;
+  const GrantBudgets budgets(zone_);
   spread_unplaced_bytes(estimate);
   const auto divide = [](double bytes, std::uint64_t rate) {
     return bytes / static_cast<double>(rate);
@@ -175,9 +175,9 @@ double HealDeadline::get_budget_seconds(Estimate& estimate) const {
     double zone_bytes = 0;
     for (const Server& server : zone_.get_servers()) {
       const double bytes = (*server_bytes)[server.index];
-      seconds = std::max({seconds, divide(bytes, settings.server_bandwidth),
-                          divide(rack_bytes[server.get_rack()] += bytes, settings.rack_bandwidth),
-                          divide(zone_bytes += bytes, settings.zone_bandwidth)});
+      seconds = std::max({seconds, divide(bytes, budgets.server_bandwidth),
+                          divide(rack_bytes[server.get_rack()] += bytes, budgets.rack_bandwidth),
+                          divide(zone_bytes += bytes, budgets.zone_bandwidth)});
     }
   }
   return seconds;

@@ -297,6 +297,10 @@ bool RecoveryScheduler::is_plain_retry_enabled() const {
   return implementation_->zone.settings.is_plain_retry_enabled;
 }
 
+std::uint64_t RecoveryScheduler::get_ungranted_bandwidth() const {
+  return recovery::GrantBudgets(implementation_->zone).ungranted_bandwidth;
+}
+
 void RecoveryScheduler::update_server(const ServerView& server, TimePoint now) {
   implementation_->zone.now = now;
   implementation_->zone.update_server(server);

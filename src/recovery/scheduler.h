@@ -35,6 +35,7 @@ class RecoveryScheduler {
 
   void set_settings(const RecoverySettings& settings);
   [[nodiscard]] bool is_plain_retry_enabled() const;
+  [[nodiscard]] std::uint64_t get_ungranted_bandwidth() const;  // See proto::HeartbeatReply.
 
   // Adds or updates a server. Cheap enough for every heartbeat. A server that a volume names and
   // that was never reported counts as unreachable.

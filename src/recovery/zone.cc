@@ -150,9 +150,19 @@ void Zone::update_server(const ServerView& view) {
   server.location = topology_.get_location(view);
   count_server(1);
   if (is_state_changed) {
+    recount_servers();
     ++topology_version_;
     refresh_volumes_of(server);
   }
+}
+
+void Zone::recount_servers() {
+  std::vector<std::uint64_t> counts(topology_.get_rack_count());
+  for (const Server& server : servers_) {
+    counts[server.get_rack()] += server.view.is_lost ? 0 : 1;
+  }
+  server_count_ = std::reduce(counts.begin(), counts.end());
+  max_rack_server_count_ = std::ranges::max(counts);
 }
 
 void Zone::update_volume(const proto::Volume& record) {

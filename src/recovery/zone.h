@@ -269,6 +269,10 @@ class Zone {
   [[nodiscard]] double get_member_ratio(const Server& server, int added_member_count = 0) const;
   [[nodiscard]] std::uint64_t get_total_headroom() const;
 
+  // Both count the servers that are not lost.
+  [[nodiscard]] std::uint64_t get_server_count() const { return server_count_; }
+  [[nodiscard]] std::uint64_t get_max_rack_server_count() const { return max_rack_server_count_; }
+
   [[nodiscard]] const Topology& get_topology() const { return topology_; }
   [[nodiscard]] const absl::btree_set<VolumeId>& get_volume_ids() const { return volume_ids_; }
   // Returns the volume that follows `id` in a cycle through all. Requires a volume.
@@ -290,6 +294,7 @@ class Zone {
   Replica& find_or_add_replica(Volume& volume, ServerIndex server);
   void replace_replicas(Volume& volume, const proto::Volume& record);
   void remove_volume(Volume& volume);
+  void recount_servers();
   void count_chain(const Volume& volume, int sign);
   void count_volume(const Volume& volume, int sign);
   // Whether nothing waits for `replica` once it has left the chain.
@@ -307,6 +312,8 @@ class Zone {
   absl::btree_set<VolumeId> volumes_without_copy_;
   std::deque<VolumeId> dirty_volumes_;
   RecoveryStatus counts_;
+  std::uint64_t server_count_ = 0;
+  std::uint64_t max_rack_server_count_ = 0;
   std::uint64_t member_count_ = 0;
   std::uint64_t capacity_bytes_ = 0;  // Of the servers that are neither lost nor draining.
   std::uint64_t topology_version_ = 0;

@@ -106,6 +106,8 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
       if (replicas_ && reply->is_leader()) {
         replicas_->store_revocations(reply->revocations());
         replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
+        replicas_->get_context().ungranted_bandwidth =
+            std::max(reply->ungranted_bandwidth(), kMinUngrantedBandwidth);
         replicas_->get_peer_monitor().set_policy(reply->health_policy());
       }
     }

@@ -8,6 +8,7 @@
 #include "chain/session_table.h"
 #include "sim/campaign/damage_injector.h"
 #include "sim/campaign/fault_injector.h"
+#include "sim/campaign/healing_check.h"
 #include "sim/campaign/operator_rollback.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
@@ -87,6 +88,13 @@ class SeedRun {
     }
     if (!is_space_scarce() && random_.draw_chance(0.1)) {
       check_lasting_fault();
+    }
+    if (!is_space_scarce() && cluster_.get_options().server_count > kCopyCount &&
+        cluster_.get_options().replace_delay < 1min && random_.draw_chance(0.2)) {
+      using enum LastingFault;
+      check_healing_during_fault(
+          cluster_, workload_,
+          random_.draw_choice({kCrashLoop, kMaintenance, kBlockedDrain, kHungDisk, kHungReads}));
     }
     if (!is_space_scarce() && random_.draw_chance(0.15)) {
       check_damage();

@@ -104,6 +104,32 @@ TEST_F(FullStoreTest, RejoinedMemberFreesTrimmedBlocksWithoutAGrant) {
   check_healing();
 }
 
+// The parameter tells whether the volume that frees the space is deleted, or else trimmed.
+class ReleasedSpaceTest : public ScenarioTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ReleasedSpaceTest, ::testing::Bool());
+
+TEST_P(ReleasedSpaceTest, ReturningReplicaWaitsForTheSpaceThatAnotherVolumeHasFreed) {
+  start_cluster({.server_count = 3, .rack_count = 3, .capacity_blocks = kCapacityBlocks});
+  workload_->create_volume(kCapacityBlocks, {kFirstGateway}, {});
+  workload_->wait_until_idle("volume creation");
+  complete_write({0, 830 * kSectorsPerBlock});
+  fill_volume(100);
+  const NodeId server = get_chain().back();
+  cluster_->stop_node(server, StopMode::kCrash);
+  if (GetParam()) {
+    workload_->delete_volume(get_guest(1).get_volume());
+  } else {
+    get_guest(1).zero({0, 100 * kSectorsPerBlock});
+  }
+  complete_write({830 * kSectorsPerBlock, 930 * kSectorsPerBlock});
+  execute_admin_request(*cluster_, parse_admin_request("pause_recovery {}")).value();
+  world_.run_for(10s);
+  cluster_->start_node(server);
+  world_.run_for(30s);
+  execute_admin_request(*cluster_, parse_admin_request("resume_recovery {}")).value();
+  EXPECT_EQ(check_healing().new_copies_started(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(AtPercent, FullStoreTest, ::testing::Values(88, 91, 93, 94, 96, 99));
 
 }  // namespace

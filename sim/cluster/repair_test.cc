@@ -113,12 +113,9 @@ TEST_F(DamageReportTest, RepairsForAGuestStayWithinTheBudgetInAConfigOutage) {
   complete_write(get_sectors(kVolumeBlocks - 1));
   world_.run_for(1s);
   stop_config_service();
-  constexpr std::uint64_t kBlockCount = 40;
-  std::uint64_t first_block = 0;
-  for (const NodeId server : chain) {
-    const LogIndex version = load_map(server).get_version(kVolumeBlocks - 1);
-    install_extent(server, {std::exchange(first_block, first_block + kBlockCount), kBlockCount,
-                            version, ExtentKind::kLost});
+  const LogIndex version = load_map(chain[0]).get_version(kVolumeBlocks - 1);
+  for (std::uint64_t block = 0; block < kVolumeBlocks - 1; ++block) {
+    install_extent(chain[block % chain.size()], {block, 1, version, ExtentKind::kLost});
   }
   workload_->read_volumes();
   std::uint64_t repaired_count = 0;

@@ -8,21 +8,32 @@
 #include "base/probe.h"
 #include "wire/codec.h"
 #include "wire/repeated_field.h"
+#include "wire/replica_limits.h"
 
 namespace catena {
 namespace {
 
-// These limits keep the metadata within the store's 32 KiB.
+// This limit keeps the metadata within the store's 32 KiB.
 constexpr std::size_t kMaxIntervalCount = 64;
-constexpr std::size_t kMaxDamagedIntervalCount = 32;
 
 void join_closest_intervals(IntervalSet& set, std::size_t max_count) {
-  while (set.get_intervals().size() > max_count) {
-    const std::vector<Interval>& intervals = set.get_intervals();
-    const std::size_t index = std::ranges::min(
-        std::views::iota(std::size_t{1}, intervals.size()), {},
-        [&](std::size_t right) { return intervals[right].begin - intervals[right - 1].end; });
-    set.add({intervals[index - 1].end, intervals[index].begin});
+  const std::vector<Interval>& intervals = set.get_intervals();
+  if (intervals.size() <= max_count) {
+    return;
+  }
+  std::vector<Interval> gaps;
+  gaps.reserve(intervals.size());
+  for (std::size_t index = 1; index < intervals.size(); ++index) {
+    gaps.push_back({intervals[index - 1].end, intervals[index].begin});
+  }
+  std::vector<Interval> widest_gaps(max_count - 1);
+  std::ranges::partial_sort_copy(gaps, widest_gaps, [](Interval left, Interval right) {
+    return std::pair(left.end - left.begin, left.begin) >
+           std::pair(right.end - right.begin, right.begin);
+  });
+  set = {{intervals.front().begin, intervals.back().end}};
+  for (const Interval gap : widest_gaps) {
+    set.remove(gap);
   }
 }
 
@@ -227,6 +238,13 @@ void ReplicaLog::remove_damaged_blocks(const IntervalSet& blocks) {
   if (!damaged_blocks_.intersect(blocks).empty()) {
     damaged_blocks_.remove_all(blocks);
     observed_damaged_blocks_.remove_all(blocks);
+    store_metadata();
+  }
+}
+
+void ReplicaLog::remove_unobserved_damage() {
+  if (damaged_blocks_ != observed_damaged_blocks_) {
+    damaged_blocks_ = observed_damaged_blocks_;
     store_metadata();
   }
 }

@@ -95,6 +95,8 @@ class ReplicaLog {
   // Returns whether any block is newly observed, which increments the damage sequence.
   bool add_damaged_blocks(const IntervalSet& blocks);
   void remove_damaged_blocks(const IntervalSet& blocks);
+  // Call once all damaged blocks were read. Each interval then begins with a block that is damaged.
+  void remove_unobserved_damage();
   [[nodiscard]] std::uint64_t get_damage_sequence() const { return damage_sequence_; }
   // The servers that were asked for all damaged blocks, and whether each had a read error. Not
   // durable.

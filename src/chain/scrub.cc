@@ -49,6 +49,9 @@ void Scrub::compare_next_range() {
         damage_sequence_ == get_log().get_damage_sequence()) {
       get_log().add_repair_source(NodeId{get_grant().source()}, has_source_read_error_);
     }
+    if (remaining_blocks_.empty()) {
+      get_log().remove_unobserved_damage();
+    }
     end(proto::GrantReport::FINISHED);
     return;
   }

@@ -152,9 +152,9 @@ std::vector<Problem> list_server_problems(Zone& zone) {
   if (!hung.empty()) {
     problems.push_back(
         {.kind = "server_disk_hung",
-         .reason =
-             fmt::format("the disk of {} completes no sync, so its replicas count as unreachable",
-                         format_nodes(hung)),
+         .reason = fmt::format(
+             "a sync or read of the disk of {} hangs, so its replicas count as unreachable",
+             format_nodes(hung)),
          .action = fmt::format("Check the disk. If it is lost, run `catena server remove {}`",
                                hung.front()),
          .nodes = hung});

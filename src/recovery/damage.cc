@@ -11,6 +11,18 @@ IntervalSet get_damaged_blocks(const Replica& replica) {
   return replica.damage ? replica.damage->blocks : IntervalSet();
 }
 
+// A list at its limit may have joined intervals, which include intact blocks.
+IntervalSet get_certainly_damaged_blocks(const ReplicaDamage& damage) {
+  if (damage.blocks.get_intervals().size() < kMaxDamagedIntervalCount) {
+    return damage.blocks;
+  }
+  IntervalSet blocks;
+  for (const Interval interval : damage.blocks.get_intervals()) {
+    blocks.add({interval.begin, interval.begin + 1});
+  }
+  return blocks;
+}
+
 bool is_other_holder(const Zone& zone, const Replica& member, const Replica& replica) {
   return &replica != &member && (replica.is_member() || replica.role == ReplicaRole::kRetained) &&
          !zone.is_destroyed(replica) && !(replica.has_status && replica.prepared_epoch == 0);
@@ -41,7 +53,7 @@ ReplicaList find_repair_sources(const Zone& zone, const Volume& volume,
   }
   for (const Replica& source : volume.replicas) {
     // A full member is asked again until it reports the same damage, which may have been transient.
-    IntervalSet intact_blocks = destination.damage->blocks;
+    IntervalSet intact_blocks = get_certainly_damaged_blocks(*destination.damage);
     intact_blocks.remove_all(get_damaged_blocks(source));
     if (is_other_holder(zone, destination, source) && zone.is_present(source) &&
         (!has_asked(zone, volume, destination, source) ||

@@ -13,6 +13,8 @@ namespace {
 
 // A temporary member starts above the reserve, so that it can take writes for a while.
 constexpr std::uint64_t kTemporaryFloorPercent = kSpaceReservePercent + 1;
+// After a server's return, the sizes of the replicas may be outdated for this long.
+constexpr Duration kUsageReportDelay = 10s;
 
 bool contains(const ReplicaList& list, const Replica& replica) {
   return std::ranges::find(list, &replica) != list.end();
@@ -55,6 +57,29 @@ bool can_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) 
   return zone.settings.is_replica_reuse_enabled && !replica.is_temporary &&
          !volume.is_join_deferred(replica) && is_joinable(zone, volume, replica) &&
          has_space_to_rejoin(zone, volume, replica);
+}
+
+// Whether `replica` cannot rejoin yet, but can once its server has executed the deletions and trims
+// that it has missed.
+bool is_waiting_for_space(const Zone& zone, const Volume& volume, const Replica& replica) {
+  if (!zone.settings.is_replica_reuse_enabled || !lacks_space_to_rejoin(zone, volume, replica)) {
+    return false;
+  }
+  const Server& server = zone.get_server(replica.server);
+  if (zone.now < server.outage_end_time + kUsageReportDelay) {
+    return true;
+  }
+  std::uint64_t live_bytes = 0;
+  for (const VolumeId id : server.volumes) {
+    const Volume& other_volume = *zone.find_volume(id);
+    const Replica& other = *other_volume.find_replica(server.index);
+    if (other.is_member() || is_available_holder(zone, other)) {
+      live_bytes += std::min(other.used_bytes, other_volume.used_bytes);
+    }
+  }
+  return server.get_headroom(kSpaceReservePercent,
+                             subtract_saturating(server.view.used_bytes, live_bytes)) >=
+         volume.get_allocation_bytes(replica);
 }
 
 // Sorts by the bytes left to copy. Only a replica that was dropped as a full member may displace a
@@ -278,7 +303,8 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
                                (!replica.is_recorded_full || plan.targets.size() < kCopyCount) &&
                                !zone.get_server(replica.server).view.is_held_down &&
                                !zone.is_leaving(replica);
-    return confirmed_count >= kCopyCount || is_superseded;
+    return confirmed_count >= kCopyCount ||
+           (is_superseded && !is_waiting_for_space(zone, volume, replica));
   });
 }
 
@@ -313,6 +339,11 @@ const Server* find_last_resort_server(const Zone& zone, const Placement& placeme
 }
 
 }  // namespace
+
+bool lacks_space_to_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
+  return !replica.is_temporary && is_available_holder(zone, replica) &&
+         !has_space_to_rejoin(zone, volume, replica);
+}
 
 const Replica& find_member_with_most_space(const Zone& zone, const Volume& volume,
                                            const ReplicaList& members) {

@@ -26,6 +26,9 @@ struct VolumePlan {
 // Has no side effects. Requires volume.epoch != 0.
 VolumePlan plan_volume(const Zone& zone, const Volume& volume);
 
+// Returns whether `replica` is retained and reachable, but has no space for what it has missed.
+bool lacks_space_to_rejoin(const Zone& zone, const Volume& volume, const Replica& replica);
+
 // Returns the member whose replica can grow largest above the reserve. Requires a member.
 const Replica& find_member_with_most_space(const Zone& zone, const Volume& volume,
                                            const ReplicaList& members);

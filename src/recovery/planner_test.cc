@@ -114,6 +114,42 @@ class PlannerTest : public ::testing::Test {
   proto::Volume record_;
 };
 
+TEST_F(PlannerTest, MergeAtItsMemberLimitAsksAnUnsealedHolderForItsStatus) {
+  scheduler_.set_settings({.limits = {.max_merge_member_count = 2}});
+  add_member(1, {1, 10});
+  add_member(2, {9, 10});
+  add_retained(3);
+  proto::ReplicaStatus status = make_status(kEpoch - 1);
+  status.set_last_index(8);
+  scheduler_.update_replica(get_node(3), status);
+  ASSERT_THAT(schedule().status_requests, ElementsAre(Field(&StatusRequest::server, get_node(3))));
+
+  status.set_last_index(9);
+  scheduler_.update_replica(get_node(3), status);
+  EXPECT_TRUE(has_chain_request(schedule()));
+}
+
+TEST_F(PlannerTest, MembersThatJoinTheSameDamageDifferentlyStopAskingEachOther) {
+  for (const std::uint32_t number : {1, 2}) {
+    add_member(number);
+    proto::ReplicaStatus status = make_status(kEpoch);
+    for (std::uint64_t index = 0; index <= kMaxDamagedIntervalCount; ++index) {
+      proto::IndexInterval& interval = *status.mutable_damage()->add_blocks();
+      interval.set_begin(2 * index);
+      index += index == number ? 1 : 0;
+      interval.set_end((2 * index) + 1);
+    }
+    for (const std::uint32_t other : {3 - number, 3U}) {
+      status.mutable_damage()->add_asked_servers(std::to_underlying(get_node(other)));
+    }
+    scheduler_.update_replica(get_node(number), status);
+  }
+  add_member(3, {1, 9});
+  const std::vector<proto::Grant> grants = schedule().grants;
+  ASSERT_EQ(grants.size(), 1);
+  EXPECT_TRUE(grants[0].accepts_lost_blocks());
+}
+
 TEST_F(PlannerTest, DeletesAnUnrecordedReplicaOnlyOnceTwoMembersAreFull) {
   add_member(1);
   add_member(2, {1, 9});

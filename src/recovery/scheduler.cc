@@ -146,6 +146,7 @@ class RecoveryScheduler::Implementation {
     copies.set_backfills(id, plan.backfills);
     copies.update_repairs(*volume);
     request_statuses(*volume, plan, decisions);
+    request_holder_statuses(*volume, decisions);
     for (const Replica* replica : plan.deletions) {
       decisions.deletions.push_back({id, zone.get_server(replica->server).view.id});
       volume->find_replica(replica->server)->exclusion_end = zone.now + kDeletionTimeout;
@@ -153,6 +154,8 @@ class RecoveryScheduler::Implementation {
     for (const Replica& replica : volume->replicas) {
       if (replica.exclusion_end > zone.now) {
         timers_.emplace(replica.exclusion_end, id);
+      } else if (lacks_space_to_rejoin(zone, *volume, replica)) {
+        timers_.emplace(next_maintenance_time_, id);
       }
     }
     if (const TimePoint time = get_earliest_change_time(*volume, plan); time > zone.now) {
@@ -188,6 +191,26 @@ class RecoveryScheduler::Implementation {
         decisions.status_requests.push_back(
             {volume.id, zone.get_server((*source)->server).view.id});
       }
+    }
+  }
+
+  // A member that was dropped without a seal may hold more than it has reported, and a merge at its
+  // member limit admits only a holder that is known to add something.
+  void request_holder_statuses(Volume& volume, RecoveryDecisions& decisions) {
+    if (volume.copy_count != 0) {
+      return;
+    }
+    const bool is_due = zone.now >= volume.status_request_time + kMaxChangeDelay;
+    for (const Replica& replica : volume.replicas) {
+      if (replica.role != recovery::ReplicaRole::kRetained || replica.active_epoch == 0 ||
+          !zone.is_present(replica)) {
+        continue;
+      }
+      if (is_due) {
+        volume.status_request_time = zone.now;
+        decisions.status_requests.push_back({volume.id, zone.get_server(replica.server).view.id});
+      }
+      timers_.emplace(volume.status_request_time + kMaxChangeDelay, volume.id);
     }
   }
 

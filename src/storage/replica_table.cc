@@ -414,9 +414,9 @@ void ReplicaTable::measure_disk_delay() {
   }
   disk_probe_time_ = context_.loop.get_time();
   context_.store.sync(lifetime_.guard([this] {
-    const TimePoint start_time = *std::exchange(disk_probe_time_, std::nullopt);
-    block_server_.get_window().set_disk_slow(context_.loop.get_time() - start_time >
+    block_server_.get_window().set_disk_slow(context_.loop.get_time() - *disk_probe_time_ >
                                              kSlowDiskDelay);
+    context_.store.wait_for_hung_reads(lifetime_.guard([this] { disk_probe_time_.reset(); }));
   }));
 }
 

@@ -4,6 +4,9 @@
 
 namespace catena {
 
+// Of a replica's stored and reported damage. Beyond it, the closest intervals are joined.
+inline constexpr std::size_t kMaxDamagedIntervalCount = 32;
+
 inline constexpr std::size_t kMaxMemberCount = 8;
 
 // Bounds that keep a replica's metadata within the store's 32 KiB. Only tests lower them.

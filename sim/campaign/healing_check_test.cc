@@ -10,7 +10,7 @@ using enum LastingFault;
 class HealingCheckTest : public ScenarioTest, public ::testing::WithParamInterface<LastingFault> {};
 INSTANTIATE_TEST_SUITE_P(, HealingCheckTest,
                          ::testing::Values(kCrashLoop, kMaintenance, kBlockedDrain, kHungDisk,
-                                           kHungReads));
+                                           kHungReads, kPartialPartition));
 
 TEST_P(HealingCheckTest, VolumeRegainsItsCopiesWhileTheFaultLasts) {
   start_with_volume({.replace_delay = 3s});

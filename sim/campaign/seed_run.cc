@@ -92,9 +92,9 @@ class SeedRun {
     if (!is_space_scarce() && cluster_.get_options().server_count > kCopyCount &&
         cluster_.get_options().replace_delay < 1min && random_.draw_chance(0.2)) {
       using enum LastingFault;
-      check_healing_during_fault(
-          cluster_, workload_,
-          random_.draw_choice({kCrashLoop, kMaintenance, kBlockedDrain, kHungDisk, kHungReads}));
+      check_healing_during_fault(cluster_, workload_,
+                                 random_.draw_choice({kCrashLoop, kMaintenance, kBlockedDrain,
+                                                      kHungDisk, kHungReads, kPartialPartition}));
     }
     if (!is_space_scarce() && random_.draw_chance(0.15)) {
       check_damage();

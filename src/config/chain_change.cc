@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "config/chain_planner.h"
 #include "config/gateway_fences.h"
+#include "config/penalty.h"
 #include "config/retry_policy.h"
 #include "config/rollback_policy.h"
 #include "config/salvage.h"
@@ -210,7 +211,11 @@ void evict_link_end(Zone& zone, FailureDetector& detector, VolumeState& volume,
                      server.record.mode() == proto::ServerRecord::DRAINING);
   };
   ServerState& faulty = get_rank(source) > get_rank(joining) ? source : joining;
-  if (std::ranges::count(detector.list_unlinked_servers(joining.id), source.id) != 0) {
+  // Retries that have backed off are too far apart to confirm the failure of a link.
+  const bool is_repeated =
+      faulty.penalty > kEvictionPenalty && is_commandable(joining) && is_commandable(source);
+  if (is_repeated ||
+      std::ranges::count(detector.list_unlinked_servers(joining.id), source.id) != 0) {
     detector.evict_server(faulty, "it cannot reach its chain neighbors");
   }
   if (faulty.is_held_down) {

@@ -10,6 +10,10 @@ than its client.
 
 **Fix.** A head that has the time of a session or an attachment compares it with the connection's age, whatever the gateway knew.
 
+**A regression of this fix.** An independent tester of the change (a model) found that `volume attach` in an outage of the chain
+then fenced a client that connected after the command. For an attachment that waited for a new epoch, the gateway's knowledge
+counts again (`AttachInAnOutageOfTheChainDoesNotFenceALaterClient`).
+
 **What remains.** A head that has restarted or taken over in between has no such time, and ranks the client by its lookup.
 Fencing it instead would hit every VM that waits for the config service after a power loss.
 

@@ -17,6 +17,10 @@ longer filters it by epoch.
 new version, and then one at the old writer's generation. Current members skip the fencing of both, so a chain change between
 them does no harm, and the leader ignores a report of the first.
 
+**A regression of this fix.** The simulator (seed 3372064 at `fd84577`) fenced the only client after `volume attach` of its own
+gateway and a rollback. The head had recognized an attachment without a client by the table's unchanged version. The recorded
+fence now names that gateway (`LateSessionTest.AttachOfItsOwnGatewayDoesNotFenceItAfterARollback`).
+
 **Cost.** Two log records for each rollback. The step shrinks as the 32-bit range is used up, and is still over 20,000 after
 4,000 rollbacks of one volume. The leader and the head must both be upgraded.
 

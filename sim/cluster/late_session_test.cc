@@ -248,6 +248,26 @@ TEST_F(LateSessionTest, AttachOfAnEarlierEpochFencesIt) {
   EXPECT_EQ(write_block(*old_client), IoStatus::kFenced);
 }
 
+TEST_F(LateSessionTest, AttachOfItsOwnGatewayDoesNotFenceItAfterARollback) {
+  const auto client = connect_isolated_client();
+  attach_gateway(kFirstGateway);
+  world_.run_for(1s);
+  stop_servers();
+  cluster_->erase_disk(get_chain().back());
+  start_servers();
+  heal_network();
+  EXPECT_EQ(write_block(*client), IoStatus::kOk);
+}
+
+TEST_F(LateSessionTest, AttachInAnOutageOfTheChainDoesNotFenceALaterClient) {
+  stop_servers();
+  EXPECT_FALSE(execute_admin_request(
+      *cluster_, parse_admin_request("attach_volume { name: 'v1' gateway: 'gateway-1' }")));
+  const auto client = connect_client(kFirstGateway, "new");
+  start_servers();
+  EXPECT_EQ(write_block(*client), IoStatus::kOk);
+}
+
 TEST_F(LateSessionTest, MigrationTargetThatConnectsInAnOutageOfTheChainTakesOver) {
   attach_gateway(kFirstGateway);
   const auto source = connect_client(kFirstGateway, "source");

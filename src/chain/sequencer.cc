@@ -313,7 +313,9 @@ void Sequencer::append_attachment() {
     return;
   }
   count_probe("chain.session_attached");
-  for (const RecordTag& tag : session_order_.make_attach_tags(spec, context_.loop.get_time())) {
+  for (const RecordTag& tag : session_order_.make_attach_tags(
+           spec, context_.loop.get_time(),
+           spec.attachment_sequence() == initial_attachment_sequence_)) {
     append({}, tag);
   }
 }

@@ -69,6 +69,7 @@ class Sequencer {
 
   SessionTable sessions_;  // As of the last record.
   SessionOrder session_order_;
+  std::uint64_t initial_attachment_sequence_ = log_.get_activation().spec().attachment_sequence();
   std::deque<QueuedRequest> queue_;
   std::uint64_t queued_blocks_ = 0;
   std::uint64_t dequeued_count_ = 0;

@@ -112,9 +112,10 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
   return tags;
 }
 
-std::vector<RecordTag> SessionOrder::make_attach_tags(const proto::VolumeSpec& spec,
-                                                      TimePoint now) {
+std::vector<RecordTag> SessionOrder::make_attach_tags(const proto::VolumeSpec& spec, TimePoint now,
+                                                      bool is_delayed) {
   history_.attachment_time = now;
+  history_.is_attachment_delayed = is_delayed;
   const NodeId gateway{spec.attached_gateway()};
   const RecordTag tag = sessions_.make_attach_tag(gateway, spec.attachment_sequence());
   // Only the attachment supersedes other clients, and not the generation that it assigns.
@@ -158,9 +159,10 @@ bool SessionOrder::is_attached_without_client(NodeId gateway, const proto::Volum
 // Returns whether a newer client has written, or an operator has since attached another gateway.
 bool SessionOrder::is_superseded(const Origin& client, const ClaimDetails& details,
                                  const proto::VolumeSpec& spec) const {
+  const bool is_known = spec.attachment_sequence() <= details.known_attachment_sequence;
   if (NodeId{spec.attached_gateway()} != client.gateway &&
-      is_newer(history_.attachment_time,
-               spec.attachment_sequence() <= details.known_attachment_sequence, client)) {
+      !(is_known && history_.is_attachment_delayed) &&
+      is_newer(history_.attachment_time, is_known, client)) {
     return true;
   }
   const std::uint32_t generation = sessions_.get_counters().writer_generation;
@@ -169,6 +171,8 @@ bool SessionOrder::is_superseded(const Origin& client, const ClaimDetails& detai
     writer_gateway = origin->second.gateway;
   } else if (const Session* writer = find_generation(generation)) {
     writer_gateway = writer->gateway;
+  } else if (spec.fence().generation() == generation) {
+    writer_gateway = NodeId{spec.fence().attached_gateway()};
   }
   return writer_gateway != client.gateway && !is_attached_without_client(client.gateway, spec) &&
          is_newer_generation(generation, client, details);

@@ -33,6 +33,7 @@ class SessionOrder {
     TimePoint start_time;
     std::map<std::uint32_t, Origin> origins;  // By generation; of the sessions and the last writer.
     std::optional<TimePoint> attachment_time;
+    bool is_attachment_delayed = false;  // The command preceded the epoch that applied it.
     // From the last Prepare: the table has had this version since that time or earlier.
     std::optional<std::uint32_t> leader_version;
     TimePoint leader_version_time;
@@ -57,7 +58,8 @@ class SessionOrder {
   // Each returns the tags of the records that the caller appends next.
   std::vector<RecordTag> make_open_tags(const WriteRequest& request, ClaimDetails details,
                                         TimePoint arrival_time, const proto::VolumeSpec& spec);
-  std::vector<RecordTag> make_attach_tags(const proto::VolumeSpec& spec, TimePoint now);
+  std::vector<RecordTag> make_attach_tags(const proto::VolumeSpec& spec, TimePoint now,
+                                          bool is_delayed);
 
  private:
   // A gateway's last kOpenSession request that got kSessionMismatch.

@@ -42,6 +42,10 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
     fence.set_attachment_sequence(status.attachment_sequence());
     fence.set_writer_gateway(status.writer_gateway());
     fence.set_writer_client(status.writer_client());
+    const bool is_attachment = status.fence_generation() == status.session_version() &&
+                               status.writer_gateway() == 0 &&
+                               status.attachment_sequence() == record.spec().attachment_sequence();
+    fence.set_attached_gateway(is_attachment ? record.spec().attached_gateway() : 0);
     zone.write_volume(volume);
   }
 }

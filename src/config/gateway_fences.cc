@@ -39,6 +39,7 @@ void advance_fence_recovery(Zone& zone, VolumeState& volume) {
     spec.mutable_fence()->set_generation(generation);
     spec.mutable_fence()->clear_writer_gateway();
     spec.mutable_fence()->clear_writer_client();
+    spec.mutable_fence()->clear_attached_gateway();
     zone.write_volume_for_members(volume);
   }
   if (!spec.may_lack_fence()) {

@@ -32,6 +32,9 @@ not activated within 1 s runs it as a standby `ChangeRunner`, with the leader's 
 | A later leader misses the epoch | As in a delegated change, every old member stores the decision first |
 | A lease survives | Every old member is sealed, and none has restarted |
 
+A joining server has no runner, so the chain still stalled if it alone missed the leader's activation. A member that has
+the activation now passes it on after that second, until the process that the change named has answered.
+
 Servers of 0.2.0 ignore the new field and answer the usual steps, and a leader of 0.2.0 adopts the decision like any other. Spin finds no violation
 with one standby runner beside the leader, and finds one if the leader takes the log of a leaving member. Its model has no second
 runner, and does not need the rule that an activated runner gives up. The simulator finishes about 130 such changes in 3,000 seeds.

@@ -82,6 +82,24 @@ TEST_F(StandbyChangeTest, ChainServesAfterABriefFaultWhileTheLeaderCannotCommit)
   check_progress_and_healing();
 }
 
+TEST_F(StandbyChangeTest, ChainServesIfOnlyTheJoiningServerMissesTheActivation) {
+  const std::vector<NodeId> chain = start_with_volume();
+  drain_unheard_member(chain[2]);
+  ASSERT_TRUE(world_.run_until([&] { return get_chain() != chain; }, 60s));
+  for (const NodeId server : get_chain()) {
+    for (const NodeId replica : cluster_->list_nodes(Role::kConfig)) {
+      if (std::ranges::count(chain, server) == 0) {
+        cluster_->get_network().partition(replica, server);
+      }
+    }
+  }
+  world_.run_for(100ms);
+  stop_config_service();
+  world_.run_for(10s);
+  cluster_->get_network().heal();
+  check_progress_and_healing();
+}
+
 // An open bug: the old members cannot know whether the leader has committed the new chain.
 TEST_F(StandbyChangeTest, ExpectedFailureChainWaitsIfTheJoiningServerFailsToo) {
   const std::vector<NodeId> chain = start_with_volume();

@@ -74,6 +74,22 @@ void ChangeRunner::handle_reply(NodeId sender, const proto::ChangeReply& reply) 
   }
 }
 
+void ChangeRunner::forward_activation(const proto::Volume& activation) {
+  is_forwarding_ = true;
+  step_ = Request::ACTIVATE;
+  awaited_servers_.clear();
+  for (const Participant& member : coordinator_.get_members()) {
+    if (!member.was_member) {
+      awaited_servers_.insert(member.server);
+    }
+  }
+  if (awaited_servers_.empty()) {
+    timer_.cancel();
+  } else {
+    activation_ = activation;
+  }
+}
+
 void ChangeRunner::reject_joining_servers() {
   if (is_finished() || is_standby_ || step_ > Request::PREPARE) {
     return;
@@ -114,7 +130,7 @@ proto::ChangeRequest ChangeRunner::make_request(const Participant& participant) 
     *request.mutable_seal() = coordinator_.make_seal(participant);
   } else if (step_ == Request::PREPARE) {
     *request.mutable_prepare() = coordinator_.make_prepare();
-  } else if (step_ >= Request::RECORD) {
+  } else if (step_ >= Request::RECORD && !is_forwarding_) {
     *request.mutable_decision() = coordinator_.make_decision();
   }
   if (step_ == Request::ACTIVATE) {

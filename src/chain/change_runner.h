@@ -36,6 +36,9 @@ class ChangeRunner {
   void start() { start_step(proto::ChangeRequest::PROBE); }
   void start_standby();
   void handle_reply(NodeId sender, const proto::ChangeReply& reply);
+  // Turns a standby runner into one that only passes the leader's `activation` to the joining
+  // servers, which have no runner of their own.
+  void forward_activation(const proto::Volume& activation);
   // Continues without the joining servers, unless the new epoch is already decided.
   void reject_joining_servers();
 
@@ -65,6 +68,7 @@ class ChangeRunner {
   ChangeCoordinator coordinator_;
 
   bool is_standby_ = false;
+  bool is_forwarding_ = false;
   Step step_ = proto::ChangeRequest::PROBE;
   std::set<NodeId> awaited_servers_;
   int timeout_count_ = 0;  // Since the last reply.

@@ -178,7 +178,10 @@ void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completio
 void Replica::handle_activation(const proto::Volume& volume) {
   if (change_runner_ && change_runner_->is_standby() &&
       change_runner_->get_epoch() == volume.epoch()) {
-    change_runner_.reset();
+    change_runner_->forward_activation(volume);
+    if (change_runner_->is_finished()) {
+      change_runner_.reset();
+    }
   }
   apply_activation(volume, nullptr);
 }
@@ -266,7 +269,8 @@ void Replica::handle_change_request(NodeId sender, const proto::ChangeRequest& r
       }
       break;
     case proto::ChangeRequest::ACTIVATE:
-      apply_activation(request.activation(), &request.decision());
+      apply_activation(request.activation(),
+                       request.has_decision() ? &request.decision() : nullptr);
       break;
     default:
       break;

@@ -65,3 +65,19 @@ def test_gateway_restart_during_config_outage(cluster, restarts_gateway):
         cluster.stop("gateway-1")
         cluster.start("gateway-1")
     assert machine.try_write("b", STALL_TIMEOUT), f"no reply within {STALL_TIMEOUT} s"
+
+
+@pytest.mark.open_bug
+def test_tls_client_after_gateway_restart_during_config_outage(cluster):
+    key_path = cluster.directory / "tls" / "keys.psk"
+    key_path.parent.mkdir()
+    cluster.run_command("tenant", "create", "acme")
+    cluster.run_command("credential", "create", "host", "--tenant", "acme", "--psk-file", key_path)
+    cluster.run_command("volume", "create", "v", "--size", "4M", "--tenant", "acme")
+    machine = cluster.start_vm("v", "gateway-1", "--tls-dir", key_path.parent,
+                               "--psk-identity", "host")
+    machine.write_block("a")
+    cluster.kill(*CONFIG_NODES)
+    cluster.stop("gateway-1")
+    cluster.start("gateway-1")
+    assert machine.try_write("b", STALL_TIMEOUT), f"no reply within {STALL_TIMEOUT} s"

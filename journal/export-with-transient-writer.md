@@ -13,10 +13,13 @@ reports are asynchronous.
 
 **The comparison alone missed clients that undo their writes,** so that both passes read the same mixture. A test that pauses
 `qemu-img` at three points showed it on real processes. The export now also compares the chain's count of written bytes before
-and after. The leader asks every member for it, because the tail commits first. Trims are not counted, but undoing one takes a
+and after. The leader takes it from a member without uncommitted records, or else asks all. Trims are not counted, but undoing one takes a
 write. The log index was rejected, because each reader's session raises it too.
 
-**Cost.** Two more requests.
+The first version needed every member, and reported a stall if one was silent. As a tester (a model) showed, an export then evicted healthy members
+that only the leader could not hear (`test_export_keeps_members_that_only_the_leader_cannot_hear`).
+
+**Cost.** Two more requests. If the leader hears no member, an export needs `--force`.
 
 **The first version was very slow for vmdk, vdi and vhdx,** as a tester showed: 17 s for an empty 20 GiB vhdx, because
 `qemu-img compare` reads what these formats report as allocated. They are now converted from a verified qcow2, and their

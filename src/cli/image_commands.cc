@@ -289,8 +289,11 @@ Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volu
   if (!first_bytes.value_or(std::nullopt)) {
     return {};
   }
-  CATENA_ASSIGN_OR_RETURN(const auto last_bytes, get_written_bytes(client, volume));
-  if (last_bytes && last_bytes != *first_bytes) {
+  const Result<std::optional<std::uint64_t>> last_bytes = get_written_bytes(client, volume);
+  if (!last_bytes) {
+    return options.is_forced ? Status() : std::unexpected(last_bytes.error());
+  }
+  if (*last_bytes && *last_bytes != *first_bytes) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' was written during the export",
                       volume.name());
   }

@@ -68,7 +68,7 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
   } else if (Status status = admit_change(); !status) {
     callback(std::unexpected(std::move(status.error())));
   } else if (request.has_get_write_position()) {
-    run_operation(start_write_position_query(zone_, detector_, request.get_write_position()),
+    run_operation(start_write_position_query(zone_, request.get_write_position()),
                   std::move(callback));
   } else {
     const auto start_operation = [&] {

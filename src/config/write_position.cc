@@ -4,18 +4,16 @@
 
 #include "base/assign_or_return.h"
 #include "config/admin_reports.h"
-#include "config/admin_volumes.h"
 
 namespace catena::config {
 namespace {
 
-constexpr Duration kStallDelay = 200ms;
 constexpr Duration kQueryTimeout = 1500ms;
 
 class WritePositionQuery {
  public:
-  WritePositionQuery(Zone& zone, FailureDetector& detector, std::string name)
-      : zone_(zone), detector_(detector), name_(std::move(name)), start_time_(zone.get_time()) {}
+  WritePositionQuery(Zone& zone, std::string name)
+      : zone_(zone), name_(std::move(name)), start_time_(zone.get_time()) {}
 
   std::optional<AdminResult> operator()() {
     CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone_, name_));
@@ -28,11 +26,7 @@ class WritePositionQuery {
       response.mutable_write_position()->set_written_bytes(*written_bytes);
       return response;
     }
-    const Duration elapsed = zone_.get_time() - start_time_;
-    if (elapsed > kStallDelay) {
-      request_working_chain(zone_, detector_, *volume, start_time_);
-    }
-    if (elapsed < kQueryTimeout) {
+    if (zone_.get_time() - start_time_ < kQueryTimeout) {
       return std::nullopt;
     }
     return make_error(ErrorCode::kUnavailable,
@@ -55,9 +49,11 @@ class WritePositionQuery {
     }
   }
 
-  // The tail commits first, so a member's count may lack writes that have been read already.
+  // The tail commits first, so a member with uncommitted records may not have counted writes that
+  // have been read already. That takes the answers of all members.
   [[nodiscard]] std::optional<std::uint64_t> find_written_bytes(const VolumeState& volume) const {
     std::optional<std::uint64_t> written_bytes;
+    bool have_all_answered = true;
     for (const proto::Member& member : volume.record.volume().members()) {
       const auto status = statuses_->find(NodeId{member.server()});
       const auto previous = previous_sequences_.find(NodeId{member.server()});
@@ -65,15 +61,17 @@ class WritePositionQuery {
           status->second.volume_id() != volume.id ||
           status->second.sequence() <= previous->second ||
           status->second.active_epoch() != volume.record.volume().epoch()) {
-        return std::nullopt;
+        have_all_answered = false;
+      } else if (status->second.commit_index() == status->second.last_index()) {
+        return status->second.written_bytes();
+      } else {
+        written_bytes = std::max(written_bytes.value_or(0), status->second.written_bytes());
       }
-      written_bytes = std::max(written_bytes.value_or(0), status->second.written_bytes());
     }
-    return written_bytes;
+    return have_all_answered ? written_bytes : std::nullopt;
   }
 
   Zone& zone_;
-  FailureDetector& detector_;
   std::string name_;
   TimePoint start_time_;
   std::shared_ptr<StatusesByServer> statuses_;  // Shared with other requests for the volume.
@@ -82,9 +80,8 @@ class WritePositionQuery {
 
 }  // namespace
 
-AdminOperation start_write_position_query(Zone& zone, FailureDetector& detector,
-                                          const admin::VolumeName& request) {
-  return WritePositionQuery(zone, detector, request.name());
+AdminOperation start_write_position_query(Zone& zone, const admin::VolumeName& request) {
+  return WritePositionQuery(zone, request.name());
 }
 
 }  // namespace catena::config

@@ -10,6 +10,7 @@ import pytest
 
 from harness import (BLOCK_SIZE, COMMAND_TIMEOUT, IO_TIMEOUT, make_block, require_condition,
                      wait_until)
+from packet_filter import list_hosts, start_partition
 
 MIB = 1 << 20
 VOLUME_SIZE = 48 * MIB
@@ -125,6 +126,17 @@ def test_export_succeeds_with_a_failed_member(cluster, tmp_path, fault, position
     getattr(cluster, fault)(cluster.run_json("volume", "show", "v")["chain"][position]["server"])
     cluster.run_command("volume", "export", "v", tmp_path / "backup.raw")
     assert (tmp_path / "backup.raw").read_bytes() == make_block("A")
+
+
+def test_export_keeps_members_that_only_the_leader_cannot_hear(start_cluster, tmp_path):
+    cluster = start_cluster(server_count=6)
+    cluster.run_command("volume", "create", "v", "--size", BLOCK_SIZE)
+    chain = cluster.get_chain("v")
+    start_partition(list_hosts(cluster, "config"), list_hosts(cluster, *chain[1:]))
+    require_condition(wait_until(lambda: cluster.run_json("status")["servers"]["up"] == 4, 30),
+                      "the leader still hears the members")
+    cluster.run_command("volume", "export", "v", tmp_path / "backup.raw")
+    assert cluster.get_chain("v") == chain
 
 
 @pytest.mark.parametrize("is_created_during_copy", [True, False],

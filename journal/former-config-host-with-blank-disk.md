@@ -7,7 +7,8 @@
 **Cause.** A blank member replaced the one of its id at any other address, as the new host of a move must.
 
 **Fix.** It first asks the other config replicas, whose files a move updates beforehand, and waits unless those that answer have its address. Its config
-replica refuses to run meanwhile. Checking only whether the other member runs would fail during that member's restart.
+replica refuses to run meanwhile. Checking only whether the other member runs would fail during that member's restart. The next tester saw the former host join
+while the id had no member, so that case is checked too.
 
 **Cost.** A move needs another config replica to be running.
 

@@ -10,6 +10,8 @@ volume that had since taken the name.
 **Fix, in part.** The leader commits which volumes such a request has found. For 5 minutes it refuses an equal request for other
 volumes, if their tenant differs or the first attempt went to an earlier leader.
 
+A tester (a model) found two names with the same 32-bit checksum, which the first version took for one request. It now adds a 64-bit hash.
+
 **Cost.** One small record for each such request. A program that means the second request gets 422, and must add a key or wait.
 
 **Open.** With the same tenant and leader, the leader sees exactly what a program sends that creates and deletes one name in a loop. Refusing

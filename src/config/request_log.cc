@@ -19,8 +19,12 @@ constexpr int kExpiryChecksPerRequest = 8;
 
 // The checksum keeps a key that is reused for another request from returning the wrong result.
 std::string make_request_id(const admin::Request& request) {
-  return fmt::format("{}/{:08x}", request.idempotency_key(),
-                     compute_crc32c(to_bytes(request.SerializeAsString())));
+  const std::string bytes = request.SerializeAsString();
+  // Among all requests without a key, 32 bits would collide.
+  const std::string key = request.idempotency_key().empty()
+                              ? fmt::format("+{:x}", std::hash<std::string>()(bytes))
+                              : request.idempotency_key();
+  return fmt::format("{}/{:08x}", key, compute_crc32c(to_bytes(bytes)));
 }
 
 std::uint32_t compute_tenant_checksum(const Zone& zone, const std::vector<VolumeId>& ids) {

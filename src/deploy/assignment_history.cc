@@ -40,9 +40,9 @@ Status restore_retired_nodes(const Inventory& inventory, const std::filesystem::
     if (!is_id_removed) {
       return make_error(is_id_removed.error().code,
                         "'{}' of host '{}' was {} before, and the cluster cannot say whether that "
-                        "server was removed: {}; if it was not, delete its `retired = true` in "
-                        "nodes.toml",
-                        node.slot, node.host_name, previous->id, is_id_removed.error().message);
+                        "server was removed: {}; if it was not, delete its {} in nodes.toml",
+                        node.slot, node.host_name, previous->id, is_id_removed.error().message,
+                        previous->port_number == 0 ? "entry" : "`retired = true`");
     }
     previous->is_retired = *is_id_removed;
   }

@@ -110,7 +110,8 @@ std::optional<std::string> find_address_at_peer(const NodeConfig& config,
 }
 
 // A blank former host of the replica looks like a new one, except to the other replicas.
-Status check_move_intended(const NodeConfig& config, const EtcdMember& member) {
+// Only the removal of a member elsewhere needs one of them to answer.
+Status check_move_intended(const NodeConfig& config, bool needs_answer) {
   std::set<std::string> addresses;
   for (const ConfigReplica& peer : config.config_replicas) {
     if (const auto address =
@@ -118,12 +119,13 @@ Status check_move_intended(const NodeConfig& config, const EtcdMember& member) {
       addresses.insert(*address);
     }
   }
-  if (addresses != std::set{config.get_own_replica().admin_address}) {
+  if ((needs_answer || !addresses.empty()) &&
+      addresses != std::set{config.get_own_replica().admin_address}) {
     return make_error(
         ErrorCode::kFailedPrecondition,
-        "{} is at {}; to move it to this host, restart the other config replicas with "
+        "{} is elsewhere; to move it to this host, restart the other config replicas with "
         "their new files, and otherwise delete its configuration from this host",
-        config.id, member.peer_url);
+        config.id);
   }
   return {};
 }
@@ -136,11 +138,12 @@ Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
   const std::string peer_url = get_peer_url(config.get_own_replica());
   const EtcdMember* self = find_member(members, config.get_own_replica());
   if (self == nullptr) {
+    CATENA_RETURN_IF_ERROR(check_move_intended(config, /*needs_answer=*/false));
     CATENA_RETURN_IF_ERROR(client.add_learner(peer_url));
     return make_error(ErrorCode::kUnavailable, "added a learner at {}", peer_url);
   }
   if (self->peer_url != peer_url) {
-    CATENA_RETURN_IF_ERROR(check_move_intended(config, *self));
+    CATENA_RETURN_IF_ERROR(check_move_intended(config, /*needs_answer=*/true));
   }
   if (self->has_started || self->peer_url != peer_url) {
     spdlog::warn("removing etcd member {}, whose data is gone", self->name);

@@ -41,3 +41,17 @@ def test_first_init_after_upgrade_keeps_ports(empty_cluster, first_binary):
     apply_inventory(empty_cluster, 'devices = ["/dev/y"]')
     new_nodes = apply_inventory(empty_cluster, 'devices = ["/dev/y", "/dev/z"]')
     assert new_nodes["storage-6"] != old_nodes["storage-5"]
+
+
+def test_refusal_names_the_entry_that_the_previous_release_has_retired(empty_cluster):
+    cluster = empty_cluster
+    cluster.binary = CATENA_PREVIOUS_BINARY
+    for count in (2, 1):
+        apply_inventory(cluster, f"servers = {count}")
+    cluster.binary = CATENA_BINARY
+    assert apply_inventory(cluster, "servers = 2") is None
+    assert "delete its entry" in cluster.run_process(
+        "init", cluster.directory / "inventory.toml", "--dir", cluster.directory).stderr
+    path = cluster.directory / "nodes.toml"
+    path.write_text(path.read_text().rpartition("[[")[0])
+    assert len(apply_inventory(cluster, "servers = 2")) == 2

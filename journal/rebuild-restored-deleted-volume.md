@@ -8,11 +8,12 @@ restored the volume from that member and healed it.
 **Cause.** A server remembers 256 deletions, in a metadata slot of 4 KiB.
 
 **Fix.** The leader marks the deletions that another server has missed, and each server keeps 128 of those apart from the
-rest. One `delete --count` could exceed that, so it keeps up to 2,048 until the leader says that the zone has no delete order left. Beyond these bounds the volume is listed again, but if at least half of its members have their disks and no replica, it
+rest. One `delete --count` could exceed that, so it keeps up to 2,048 until the leader says that the zone has no delete order left. A tester showed that
+none is marked before the leader has noticed a failure, so up to 1,024 others are kept as long. Beyond these bounds the volume is listed again, but if at least half of its members have their disks and no replica, it
 serves nothing, and `catena status` asks the operator to delete or confirm it. An unbounded list would need a new disk format.
 Deleting by that inference was rejected, because [it has destroyed live volumes](rebuild-deleted-moved-volume.md).
 
-**Cost.** Up to 1 KiB of the metadata slot, and 16 KiB while a server is away.
+**Cost.** Up to 1 KiB of the metadata slot, and 22 KiB while a server is away.
 
 **Open.** A removed server has no delete orders, and may return at any later time. And a deletion that reached none of the volume's servers exists only in the lost
 store. `RebuildTest.VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator` asserts the first case.

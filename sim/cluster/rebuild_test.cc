@@ -287,6 +287,27 @@ TEST_F(RebuildTest, OtherMissedDeletionsDoNotDisplaceOneThatIsStillPending) {
   check_healing();
 }
 
+TEST_F(RebuildTest, DeletionIsRememberedIfAServerHasJustFailed) {
+  const NodeId server = start_with_volume({.server_count = 3}).front();
+  cluster_->get_network().isolate(server);
+  workload_->delete_volume(get_guest().get_volume());
+  cluster_->add_servers(1, cluster_->get_options().capacity_blocks);
+  world_.run_for(5s);
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_TRUE(execute_request("create_volume { name: 'other' size_bytes: 4096 count: 10 }"));
+    ASSERT_TRUE(execute_request("delete_volume { name: 'other' count: 10 }"));
+  }
+  world_.run_for(3s);
+  cluster_->roll_back_metadata({});
+  stop_nodes({server});
+  cluster_->get_network().heal();
+  cluster_->start_node(server);
+  world_.run_for(5s);
+
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_FALSE(has_volume("v1"));
+}
+
 // Asserts that a known issue still occurs. See journal/rebuild-restored-deleted-volume.md.
 TEST_F(RebuildTest, VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator) {
   const NodeId server = start_with_volume().front();

@@ -28,7 +28,9 @@ constexpr std::uint64_t kMaxReplicaCount = kMaxMessageSize / (8 * kKiB);
 // The server's metadata is written with each chain change, and is limited to 32 KiB.
 constexpr int kMaxDeletedVolumeCount = 256;
 constexpr int kMaxPartlyDeletedVolumeCount = 128;
-constexpr int kMaxPendingDeletionCount = 2048;  // Replaces that while the zone has delete orders.
+// These replace them while the zone has delete orders.
+constexpr int kMaxPendingDeletionCount = 1024;
+constexpr int kMaxPendingPartialDeletionCount = 2048;
 constexpr std::size_t kMaxRevocationBytes = 2 * kKiB;
 
 void keep_last_ids(google::protobuf::RepeatedField<std::uint64_t>& ids, int max_count) {
@@ -103,6 +105,7 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
     }
   }
   if (commands.are_deletions_complete()) {
+    keep_last_ids(*metadata_.mutable_deleted_volume_ids(), kMaxDeletedVolumeCount);
     keep_last_ids(*metadata_.mutable_partly_deleted_volume_ids(), kMaxPartlyDeletedVolumeCount);
   }
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
@@ -141,10 +144,10 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
 // Keeps a rebuild of the config store from restoring `volume` from a server that missed its order.
 void ReplicaTable::record_deleted_volume(VolumeId volume, bool is_partly_deleted) {
   metadata_.add_deleted_volume_ids(volume);
-  keep_last_ids(*metadata_.mutable_deleted_volume_ids(), kMaxDeletedVolumeCount);
+  keep_last_ids(*metadata_.mutable_deleted_volume_ids(), kMaxPendingDeletionCount);
   if (is_partly_deleted) {
     metadata_.add_partly_deleted_volume_ids(volume);
-    keep_last_ids(*metadata_.mutable_partly_deleted_volume_ids(), kMaxPendingDeletionCount);
+    keep_last_ids(*metadata_.mutable_partly_deleted_volume_ids(), kMaxPendingPartialDeletionCount);
   }
   is_metadata_dirty_ = true;
 }

@@ -6,9 +6,12 @@
 
 **Cause.** Only changes and gateways were refused.
 
-**Fix.** Reads now need the same evidence as gateways: a commit that does not mark the store as rolled back. Without it they are marked as stale, or refused.
-The status and the list of servers are exempt, because they show what the rebuild waits for.
+**Fix.** Reads from a store that is marked as rolled back are stale, or refused.
+The status and the load are exempt. So was the list of servers, until the next tester (a model) saw a lost mode in it.
 
-**Cost.** After a restart of all config replicas, reads are stale until a majority of the servers has reported. `export` and `qemu-args` fail until then, and until a rebuild.
+**Cost.** `export` and `qemu-args` fail until the rebuild.
+
+**Open.** A restored store counts as current until a server reveals the rollback. The first version also marked an unchecked store, but then a plain
+restart with half of the servers down left every read stale.
 
 **Test.** `test_answers_of_rolled_back_store.py`.

@@ -27,6 +27,8 @@ namespace catena {
 namespace {
 
 constexpr Duration kConfirmationPollInterval = 5ms;
+constexpr const char* kRolledBackReason =
+    "the config store was lost or rolled back; run `catena config rebuild`";
 
 Result<ConfigOptions> make_service_options(const NodeConfig& config) {
   RecoverySettings settings;
@@ -81,19 +83,10 @@ struct AdminBackend {
         });
   }
 
-  // The status and the list of servers show what a rebuild waits for.
-  [[nodiscard]] bool may_be_rolled_back(const admin::Request& request) const {
-    return !service.is_store_current() && !request.has_get_status() &&
-           !request.has_list_servers() && encode_api_request(request).method == "GET";
-  }
-
-  [[nodiscard]] Error describe_store() const {
-    if (service.get_committed_cluster().is_rolled_back()) {
-      return {ErrorCode::kFailedPrecondition,
-              "the config store was lost or rolled back; run `catena config rebuild`"};
-    }
-    return {ErrorCode::kUnavailable,
-            "no config leader has checked the store for a rollback yet; see `catena status`"};
+  // The status shows what a rebuild waits for, and the load is not stored.
+  [[nodiscard]] bool reads_rolled_back_store(const admin::Request& request) const {
+    return service.get_committed_cluster().is_rolled_back() && !request.has_get_status() &&
+           !request.has_list_top() && encode_api_request(request).method == "GET";
   }
 
   [[nodiscard]] AdminOutcome answer_stale_query(const admin::Request& request) const {
@@ -111,8 +104,8 @@ struct AdminBackend {
                         "volumes and servers",
                         config.id);
     const proto::ClusterRecord& cluster = service.get_committed_cluster();
-    if (may_be_rolled_back(request)) {
-      reason = describe_store().message;
+    if (reads_rolled_back_store(request)) {
+      reason = kRolledBackReason;
     }
     outcome.staleness = {cluster.term(), is_leader, cluster.revision(),
                          reason + monitor.describe_problems()};
@@ -138,7 +131,8 @@ struct AdminBackend {
         loop.get_time() >= arrived.time + arrived.stale_timeout.value_or(kMaxConfirmationTimeout);
     const bool is_confirmed = store.has_led_until(arrived.time) ||
                               (arrived.stale_timeout && service.is_followed_since(arrived.time));
-    if (is_leader ? is_confirmed && !may_be_rolled_back(arrived.request) : !arrived.stale_timeout) {
+    if (is_leader ? is_confirmed && !reads_rolled_back_store(arrived.request)
+                  : !arrived.stale_timeout) {
       handle_request(arrived.request, std::move(arrived.callback));
     } else if (is_leader && !is_overdue) {
       loop.start_timer(kConfirmationPollInterval, [this, arrived = std::move(arrived)]() mutable {
@@ -147,7 +141,7 @@ struct AdminBackend {
     } else if (arrived.stale_timeout) {
       arrived.callback(answer_stale_query(arrived.request));
     } else if (is_confirmed) {
-      arrived.callback({std::unexpected(describe_store())});
+      arrived.callback({make_error(ErrorCode::kFailedPrecondition, "{}", kRolledBackReason)});
     } else {
       arrived.callback({make_error(ErrorCode::kUnavailable, "{} cannot commit to etcd{}", config.id,
                                    monitor.describe_problems())});

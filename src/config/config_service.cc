@@ -104,14 +104,6 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
            });
   }
 
-  // A store that was rolled back lacks volumes and revocations. A leader commits only after it has
-  // checked for that, so a commit proves the store current unless it marks it as rolled back.
-  [[nodiscard]] bool is_store_current() const {
-    const proto::ClusterRecord& cluster = committed_.get_cluster();
-    return status_.has_seen_commit() && !cluster.is_rolled_back() &&
-           cluster.revision() >= status_.highest_revision();
-  }
-
  private:
   ReplicaContext get_context() {
     return {loop_, transport_, store_, options_, committed_, gateways_, counters_};
@@ -317,6 +309,14 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     }
   }
 
+  // A store that was rolled back lacks volumes and revocations. A leader commits only after it has
+  // checked for that, so a commit proves the store current unless it marks it as rolled back.
+  [[nodiscard]] bool is_store_current() const {
+    const proto::ClusterRecord& cluster = committed_.get_cluster();
+    return status_.has_seen_commit() && !cluster.is_rolled_back() &&
+           cluster.revision() >= status_.highest_revision();
+  }
+
   // Returns false if the lane is full.
   template <typename Body>
   bool enqueue(RequestLane<Body>& lane, NodeId sender, Body body, std::size_t byte_count) {
@@ -501,8 +501,6 @@ void ConfigService::request_stop(Callback on_stopped) {
 const proto::ClusterRecord& ConfigService::get_committed_cluster() const {
   return implementation_->get_committed().get_cluster();
 }
-
-bool ConfigService::is_store_current() const { return implementation_->is_store_current(); }
 
 NodeId ConfigService::get_leader() const { return implementation_->get_leader(); }
 

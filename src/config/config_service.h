@@ -36,8 +36,6 @@ class ConfigService {
   void request_stop(Callback on_stopped);
 
   [[nodiscard]] const proto::ClusterRecord& get_committed_cluster() const;
-  // Returns false while the store is rolled back, or no leader has checked it for that.
-  [[nodiscard]] bool is_store_current() const;
   // Returns the leader as far as this replica knows, or kNone.
   [[nodiscard]] NodeId get_leader() const;
   // Returns whether every other replica has followed this one after `time`. A successor would be

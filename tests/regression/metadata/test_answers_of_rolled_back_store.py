@@ -1,6 +1,10 @@
 """A leader that knows its store to be lost gives no answer from it as current."""
+import shutil
+
 import pytest
-from metadata_support import fill_volume, replace_metadata_store
+from harness import CONFIG_NODES
+from metadata_support import (fill_volume, get_etcd_directories, replace_metadata_store,
+                              require_status)
 
 
 @pytest.mark.parametrize("is_store_lost", [False, True], ids=["control", "lost_store"])
@@ -21,3 +25,16 @@ def test_listings_are_correct_or_fail(cluster, is_store_lost):
     if result.returncode == 1 and "does not exist" in result.stderr:
         wrong_answers.append(("volume show", result.stderr))
     assert not wrong_answers, str(wrong_answers)
+    assert cluster.run_process("server", "list").returncode == (3 if is_store_lost else 0)
+    assert cluster.try_command("top", "--once")
+
+
+@pytest.mark.open_bug
+def test_listing_is_correct_or_fails_while_no_server_can_reveal_the_loss(cluster):
+    cluster.run("volume", "create", "v", "--size", "4M")
+    cluster.kill(*CONFIG_NODES, *cluster.get_node_ids("storage"))
+    for path in get_etcd_directories(cluster).values():
+        shutil.rmtree(path)
+    cluster.start(*CONFIG_NODES)
+    require_status(cluster, bool, "a leader answers")
+    assert cluster.run_process("volume", "show", "v").stderr.count("does not exist") == 0

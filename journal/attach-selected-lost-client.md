@@ -6,8 +6,15 @@
 
 **Cause.** The session of a lost anonymous connection stays open for good, and the head selects the newest open one.
 
-**Fix.** While an older client is connected, the gateway closes such a session in the chain and keeps its generation. It
-does so at once for a reader. A writer may only be idle, so it gets the first `volume attach`, and the second selects a
-connected client. A revocation releases the sessions of the connections that it closes.
+**Fix.** The gateway closes a lost reader's session in the chain while an older, unfenced client is connected. If that
+client is fenced, it opens its session again with generation 0, which the head selects, until a newer one returns. A lost
+writer may only be idle, so this waits until it has had one `volume attach`. A revocation releases the sessions of the
+connections that it closes.
+
+**What failed.** The first fix closed the lost session in every case. An independent tester (a model) then deleted a
+running machine's volume without `--force`, and found that a hidden writer counted as a reader. Acting on the command as soon as the
+gateway heard of it could overtake the head, so that the first command selected the fenced client.
+
+**What remains.** A lost client keeps its volume attached until another one writes, because it may still be running.
 
 **Test.** `test_attach_passes_over_a_lost_client` in `tests/regression/fencing/test_cookie_base.py`.

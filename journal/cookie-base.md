@@ -37,8 +37,10 @@ restart needs no command. A migration needs one only if the target's host has su
 
 Now let C write and lose its connection, and let D follow. D is either C, or A returning after C was a new machine.
 Fencing D is the only safe result, but it would also stop every single machine at its second reconnect and its
-second restart after a kill. So D is fenced only if A's connection was lost without a close and C began by reading sector
-0, as every starting machine does. That guess can only add a fence. The rest stays open.
+second restart after a kill. 61f1bff fenced D if A's connection was lost and C began by reading sector 0, as a starting
+machine does. The simulator and a tester then saw the only running machine get EPERM: a host crash, and any later
+gateway restart, sufficed. The overwrite instead needs two machines on one host and volume, the older one without
+any request between two lost connections. That rule was removed, and this case stays open.
 
 The same holds for a return from another address, which has the bytes of a migration between two hosts with one
 credential. Fencing it would break every such migration after any client of that credential had been killed.
@@ -46,9 +48,15 @@ credential. Fencing it would break every such migration after any client of that
 A program other than QEMU opens a connection on purpose, and scripts often omit `NBD_CMD_DISC`. After an orderly close
 it is therefore renewed if no other client has the volume, like a local process under a plain name.
 
+**The check of the fix.** An independent tester (a model) found that a QEMU which failed to start left a session without
+a base, and so fenced later machines. A client that closes in order without having read or written is now forgotten:
+it has no outdated view of the volume. A machine that resumed a session without a base, as after the upgrade, was also
+not recognized later. Such a session now lists the bases of its users. A third open case without a base is the return
+of A after C has quit, which has the bytes of a migration back to that host.
+
 **Cost.** With QEMU 8.1 or later over remote TLS, `volume attach` is needed where 0.2.0 guessed right: after a killed
 machine if the volume was written elsewhere, and for a migration within one host after a reconnect. A reconnect writes
 the `clients` file once more. No QEMU above 7.2 was available, so libnbd with the same options and cookies stands in.
 
 **Tests.** In `tests/regression/fencing`: `test_cookie_base.py`, `test_tls_proxy_unfences_client.py`,
-`test_indistinguishable_clients.py`, and `test_clients_without_cookie_base.py`, whose two expected failures are the open cases.
+`test_indistinguishable_clients.py`, and `test_clients_without_cookie_base.py`, whose expected failures are the open cases.

@@ -11,7 +11,8 @@
 
 **Cost.** The write of the `clients` file moves from the first request to the negotiation, so a program that opens
 volumes one after another waits for one write each. A probe can delay other clients of its volume for up to 3.5 s.
-A client that connects late in a pause ranks too low, and may need `volume attach`.
+An older process that connects to a Unix socket late in a pause ranks too low, and may need `volume attach`. At first
+every client did, as an independent tester (a model) showed; the TCP handshake or the process start now bounds the age.
 
 **Tests.** In `tests/regression/fencing`: `test_delayed_connection.py`, `test_waited_connection.py` and
 `test_vm_whose_connection_waited_for_killed_client_stays_older`.

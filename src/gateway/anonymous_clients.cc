@@ -48,6 +48,7 @@ std::set<std::uint64_t> ClientTable::list_cookie_bases(const ClientIdentity& ide
   for (const ClientSession& session : sessions_) {
     if (const ClientRecord& record = session.record; is_session_of(session, identity)) {
       cookie_bases.insert(record.identity().cookie_base());
+      cookie_bases.insert(record.user_cookie_bases().begin(), record.user_cookie_bases().end());
       if (record.was_released()) {
         cookie_bases.insert(0);
       }
@@ -101,7 +102,7 @@ ClientSession& ClientTable::merge_absent_sessions(const ClientIdentity& identity
   // `volume attach` raises a generation without the gateway's knowledge.
   const bool is_rank_unknown = absent.size() > 1 && lowest->record.known_attachment_sequence() <
                                                         volume_.spec().attachment_sequence();
-  if (!lowest->record.is_fenced() && (is_rank_unknown || lowest->record.has_two_owners())) {
+  if (!lowest->record.is_fenced() && is_rank_unknown) {
     lowest = &add_session(identity, lowest->record.generation(), true);
     lowest->is_interrupted = true;
   }
@@ -123,7 +124,8 @@ void ClientTable::resume_anonymous_session(ClientSession& session, const ClientI
   ClientRecord& record = session.record;
   const bool is_first_owner = is_released(session) && !record.keeps_generation();
   session.anonymous_connection = {.is_first_owner = is_first_owner};
-  session.may_have_other_owner = !is_first_owner && identity.cookie_base() == 0;
+  session.may_have_other_owner = !is_first_owner && record.identity().cookie_base() == 0;
+  record.mutable_identity()->set_credential(identity.credential());
   if (!is_released(session)) {
     return;
   }
@@ -138,6 +140,9 @@ ClientSession& ClientTable::set_cookie_base(ClientSession& session, std::uint64_
   AnonymousConnection& connection = session.anonymous_connection;
   connection.identity.set_cookie_base(cookie_base);
   const ClientIdentity identity = connection.identity;
+  if (cookie_base != 0 && may_belong_to(session, identity)) {
+    return session;
+  }
   if (cookie_base != 0 && list_cookie_bases(identity).contains(cookie_base)) {
     remove_connection(session, Departure::kDisconnected);
     if (select_sessions(identity, [](const ClientSession&) { return true; }).empty()) {
@@ -147,9 +152,14 @@ ClientSession& ClientTable::set_cookie_base(ClientSession& session, std::uint64_
   }
   if (connection.is_first_owner || cookie_base == 0) {
     session.record.mutable_identity()->set_cookie_base(cookie_base);
-    save_session(session);
     limit_absent_sessions(identity);
+  } else {
+    if (std::cmp_greater(session.record.user_cookie_bases_size(), kMaxAbsentSessionCount)) {
+      retire_users(session, session.record.user_cookie_bases(0));  // The last writer is the first.
+    }
+    session.record.add_user_cookie_bases(cookie_base);
   }
+  save_session(session);
   return session;
 }
 
@@ -171,13 +181,7 @@ void ClientTable::handle_anonymous_write(ClientSession& session) {
   record.set_has_written(true);
   if (session.may_have_other_owner && may_be_qemu(record)) {
     const std::uint64_t cookie_base = connection.identity.cookie_base();
-    if (record.writer_cookie_base() != 0 && record.writer_cookie_base() != cookie_base) {
-      retire_cookie_base(connection.identity, record.writer_cookie_base());
-    }
-    record.set_writer_cookie_base(cookie_base);
-    if (session.is_unconfirmed && connection.has_read_partition_table && cookie_base == 0) {
-      record.set_has_two_owners(true);
-    }
+    retire_users(session, cookie_base);
     // This client may be newer than those of higher rank, so whichever writes first fences the
     // rest.
     if (connection.has_read_partition_table ||
@@ -214,6 +218,10 @@ void ClientTable::confirm_anonymous_session(ClientSession& session) {
 bool ClientTable::release_anonymous_session(ClientSession& session, Departure departure) {
   ClientRecord& record = session.record;
   const bool is_closed = departure != Departure::kDisconnected;
+  // A client that has neither read nor written, like a QEMU that failed to start, has no outdated
+  // view of the volume. Its return would equal a new start.
+  const bool has_used_volume = session.anonymous_connection.has_read || record.has_written() ||
+                               record.identity().cookie_base() != 0;
   const bool binds_name =
       record.was_released() || (is_closed && record.identity().cookie_base() == 0);
   record.set_was_released(binds_name && !is_pinned(record.identity()) &&
@@ -222,12 +230,12 @@ bool ClientTable::release_anonymous_session(ClientSession& session, Departure de
                                    is_session_of(other, record.identity());
                           }));
   record.set_keeps_generation(
-      (is_closed || session.has_inherited_generation || record.has_two_owners()) &&
+      ((is_closed && has_used_volume) || session.has_inherited_generation) &&
       (may_be_qemu(record) || record.has_written()));
   if (!record.keeps_generation()) {
     record.set_has_written(false);
     record.mutable_identity()->clear_cookie_base();
-    record.clear_writer_cookie_base();
+    retire_users(session, 0);
     record.clear_matches_any_address();
   }
   return record.was_released() || record.keeps_generation();
@@ -235,7 +243,6 @@ bool ClientTable::release_anonymous_session(ClientSession& session, Departure de
 
 void ClientTable::discard_session(ClientSession& session) {
   session.has_inherited_generation = false;
-  session.record.clear_has_two_owners();
   end_session(session, Departure::kDisconnected);
 }
 
@@ -288,6 +295,25 @@ void ClientTable::limit_absent_addresses(const ClientIdentity& identity) {
   }
 }
 
+void ClientTable::remove_user(ClientSession& session, std::uint64_t cookie_base) {
+  auto& users = *session.record.mutable_user_cookie_bases();
+  if (const auto user = std::ranges::find(users, cookie_base); user != users.end()) {
+    users.erase(user);
+    save_session(session);
+  }
+}
+
+void ClientTable::retire_users(ClientSession& session, std::uint64_t kept_cookie_base) {
+  for (const std::uint64_t cookie_base :
+       std::exchange(*session.record.mutable_user_cookie_bases(), {})) {
+    if (cookie_base == kept_cookie_base) {
+      session.record.add_user_cookie_bases(cookie_base);
+    } else {
+      retire_cookie_base(session.record.identity(), cookie_base);
+    }
+  }
+}
+
 void ClientTable::retire_cookie_base(const ClientIdentity& identity, std::uint64_t cookie_base) {
   const ClientIdentity list_identity = replace_cookie_base(identity, kRetiredListCookieBase);
   const auto lists = select_sessions(list_identity, is_released);
@@ -298,6 +324,7 @@ void ClientTable::retire_cookie_base(const ClientIdentity& identity, std::uint64
     list.record.clear_retired_cookie_bases();
     list.record.mutable_identity()->clear_cookie_base();
   }
+  list.record.set_has_written(true);
   end_session(list, Departure::kSocketClosed);
 }
 

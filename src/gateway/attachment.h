@@ -59,8 +59,8 @@ class Attachment {
   // must not use the attachment.
   virtual void wait_until_recorded(Callback callback) = 0;
   // For an anonymous client with a cookie base, before its first request. A later call with 0
-  // withdraws the base.
-  virtual void set_cookie_base(std::uint64_t cookie_base) = 0;
+  // withdraws the base. Returns whether the session belongs to that client alone.
+  virtual bool set_cookie_base(std::uint64_t cookie_base) = 0;
 
   // Returns whether a read or write of `byte_count` bytes would now wait neither for the rate
   // limits nor for a stalled chain. If not, and once no request is in progress, it does that

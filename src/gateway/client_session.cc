@@ -1,5 +1,7 @@
 #include "gateway/client_session.h"
 
+#include <algorithm>
+
 namespace catena {
 
 using proto::ClientIdentity;
@@ -27,6 +29,9 @@ bool is_session_of(const ClientSession& session, const ClientIdentity& identity)
 
 bool may_belong_to(const ClientSession& session, const ClientIdentity& identity) {
   const ClientIdentity& owner = session.record.identity();
+  if (std::ranges::count(session.record.user_cookie_bases(), identity.cookie_base()) != 0) {
+    return is_session_of(session, identity);
+  }
   return is_session_of(session, identity) && owner.cookie_base() == identity.cookie_base() &&
          (!is_anonymous(identity) || identity.cookie_base() != 0 ||
           session.record.matches_any_address() || owner.program() == identity.program()) &&

@@ -16,6 +16,18 @@ constexpr Duration kProcessCheckInterval = 250ms;
 // More than the ids that the sessions of one identity occupy, at 128 connections to a volume.
 constexpr std::uint32_t kAlternativeIdCount = 512;
 
+// Returns whether the client has no connection, and the gateway may never see its exit.
+bool is_lost(const ClientSession& session) {
+  const ClientIdentity& identity = session.record.identity();
+  return session.connection_count == 0 && session.record.state() == ClientRecord::ATTACHED &&
+         (is_anonymous(identity) || !identity.anonymous_program().empty());
+}
+
+bool is_lost_reader(const ClientSession& session) {
+  return is_lost(session) && is_anonymous(session.record.identity()) &&
+         !session.record.has_written();
+}
+
 // Returns whether a connection of the session's client may replace one that was lost.
 bool may_reconnect(const ClientSession& session) {
   return session.record.state() == ClientRecord::ATTACHED &&
@@ -183,7 +195,7 @@ ClientSession& ClientTable::resume_session(ClientSession& session, const ClientI
   }
   record.set_state(ClientRecord::ATTACHED);
   session.is_unconfirmed |=
-      std::exchange(session.is_interrupted, false) && identity.cookie_base() == 0;
+      std::exchange(session.is_interrupted, false) && record.identity().cookie_base() == 0;
   session.process_timer.cancel();
   if (record.SerializeAsString() != previous) {
     save_session(session);
@@ -222,6 +234,9 @@ void ClientTable::handle_write_succeeded(ClientSession& session) {
 void ClientTable::remove_connection(ClientSession& session, Departure departure) {
   session.is_interrupted |= departure == Departure::kInterrupted;
   session.was_interrupted |= departure != Departure::kDisconnected;
+  if (departure == Departure::kDisconnected) {
+    remove_user(session, session.anonymous_connection.identity.cookie_base());
+  }
   if (--session.connection_count > 0) {
     return;
   }
@@ -290,9 +305,6 @@ void ClientTable::update_record(ClientSession& session) {
   ClientRecord& record = session.record;
   const WriteWindow& window = session.write_window;
   if (record.generation() != window.get_generation() || record.is_fenced() != window.is_fenced()) {
-    if (record.is_fenced() && !window.is_fenced()) {
-      record.clear_has_two_owners();  // `volume attach` has chosen one.
-    }
     record.set_generation(window.get_generation());
     record.set_is_fenced(window.is_fenced());
     save_session(session);
@@ -301,6 +313,11 @@ void ClientTable::update_record(ClientSession& session) {
       std::exchange(session.anonymous_connection.has_read_partition_table, false)) {
     session.write_window.request_generation_reset();
   }
+  if (record.is_preferred() != is_preferred(session)) {
+    record.set_is_preferred(!record.is_preferred());
+    session.write_window.request_reopening();
+    save_session(session);
+  }
   // Only a plain name leads to another volume.
   if (volume_.is_deleted() && is_released(session) && is_anonymous(record.identity()) &&
       is_pinned(record.identity())) {
@@ -308,22 +325,48 @@ void ClientTable::update_record(ClientSession& session) {
   }
 }
 
-// A session without a connection keeps the volume attached. But an anonymous or hidden client may
-// be dead for good, and `volume attach` would always select it. So beside an older, connected
-// client, its session is closed if it has not written, or once that command has had the chance to
-// select it.
+// The chain tells a session of its fence only when it writes.
+bool ClientTable::is_known_fenced(const ClientSession& session) const {
+  const std::uint32_t generation = get_age_order(session);
+  return session.write_window.is_fenced() || generation < volume_.spec().fence().generation() ||
+         std::ranges::any_of(
+             sessions_,
+             [&](const ClientSession& other) {
+               return generation < other.record.written_generation();
+             });
+}
+
+// A session without a connection keeps the volume attached, unless another one does.
 SessionGoal ClientTable::get_goal(const ClientSession& session) const {
-  const ClientRecord& record = session.record;
-  const bool yields =
-      session.connection_count == 0 && record.state() == ClientRecord::ATTACHED &&
-      (is_anonymous(record.identity()) || !record.identity().anonymous_program().empty()) &&
-      (!record.has_written() ||
-       session.departure_attachment_sequence < volume_.spec().attachment_sequence()) &&
-      std::ranges::any_of(sessions_, [&](const ClientSession& other) {
-        return other.connection_count > 0 && get_age_order(other) < get_age_order(session);
+  const bool is_dispensable =
+      is_lost_reader(session) && std::ranges::any_of(sessions_, [&](const ClientSession& other) {
+        return other.connection_count > 0 && !is_known_fenced(other) &&
+               get_age_order(other) < get_age_order(session);
       });
-  return record.state() == ClientRecord::ATTACHED && !yields ? SessionGoal::kOpen
-                                                             : SessionGoal::kClosed;
+  return session.record.state() == ClientRecord::ATTACHED && !is_dispensable ? SessionGoal::kOpen
+                                                                             : SessionGoal::kClosed;
+}
+
+// A lost client may be dead for good, and `volume attach` would always select it. A lost writer may
+// also be idle, so it gets one such command. The fence shows that the chain has applied it.
+bool ClientTable::is_preferred(const ClientSession& session) const {
+  if (session.connection_count == 0) {
+    return false;
+  }
+  bool has_newer_session = false;
+  for (const ClientSession& other : sessions_) {
+    if (other.record.state() != ClientRecord::ATTACHED ||
+        get_age_order(other) <= get_age_order(session)) {
+      continue;
+    }
+    if (!is_lost_reader(other) &&
+        (!is_lost(other) ||
+         other.departure_attachment_sequence >= volume_.spec().fence().attachment_sequence())) {
+      return false;
+    }
+    has_newer_session = true;
+  }
+  return has_newer_session && is_known_fenced(session);
 }
 
 // The head relies on the sessions of one gateway being opened in the order of their clients.

@@ -61,6 +61,8 @@ class ClientTable {
   void renew_session(ClientSession& session, const proto::ClientIdentity& identity,
                      Renewal renewal);
   [[nodiscard]] SessionGoal get_goal(const ClientSession& session) const;
+  [[nodiscard]] bool is_known_fenced(const ClientSession& session) const;
+  [[nodiscard]] bool is_preferred(const ClientSession& session) const;
   void update_record(ClientSession& session);
   void end_session(ClientSession& session, Departure departure);
   void set_state(ClientSession& session, proto::ClientRecord::State state);
@@ -83,6 +85,8 @@ class ClientTable {
   void end_redundant_session(ClientSession& session);
   void limit_absent_sessions(const proto::ClientIdentity& identity);
   void limit_absent_addresses(const proto::ClientIdentity& identity);
+  void remove_user(ClientSession& session, std::uint64_t cookie_base);
+  void retire_users(ClientSession& session, std::uint64_t kept_cookie_base);
   void retire_cookie_base(const proto::ClientIdentity& identity, std::uint64_t cookie_base);
 
   GatewayContext& context_;

@@ -161,7 +161,10 @@ TEST_F(ClientTableTest, AnonymousWriterKeepsItsFenceAfterItsSocketIsClosed) {
 TEST_F(ClientTableTest, AnonymousQemuKeepsItsGenerationAfterItsSocketIsClosed) {
   use_anonymous_identity();
   identity_.set_implementation(proto::ClientIdentity::QEMU);
-  attach_with_generation(5)->mark_socket_closed();
+  auto reader = attach_with_generation(5);
+  reader->read(0, 512, record_result());
+  reader->mark_socket_closed();
+  reader.reset();
   run_for(2ms);
   reply_to(take_write(), ReplyStatus::kOk, 5);
   run_for(2ms);

@@ -31,18 +31,19 @@ void VolumeAttachment::wait_until_recorded(Callback callback) {
   }
 }
 
-void VolumeAttachment::set_cookie_base(std::uint64_t cookie_base) {
+bool VolumeAttachment::set_cookie_base(std::uint64_t cookie_base) {
   if (expects_deleted_volume_) {
-    return;
+    return false;
   }
   expects_deleted_volume_ = std::exchange(deleted_cookie_bases_, {}).contains(cookie_base);
   if (expects_deleted_volume_) {
     volume_.close_attachment(this);
-    return;
+    return false;
   }
   --session_->reference_count;
   session_ = &volume_.get_clients().set_cookie_base(*session_, cookie_base);
   ++session_->reference_count;
+  return session_->record.identity().cookie_base() != 0;
 }
 
 bool VolumeAttachment::prepare_transfer(std::uint64_t byte_count, Callback callback) {

@@ -21,7 +21,7 @@ class VolumeAttachment final : public Attachment {
   [[nodiscard]] const proto::VolumeSpec& get_spec() const override;
   void set_spec_callback(std::function<void()> callback) override;
   void wait_until_recorded(Callback callback) override;
-  void set_cookie_base(std::uint64_t cookie_base) override;
+  bool set_cookie_base(std::uint64_t cookie_base) override;
   bool prepare_transfer(std::uint64_t byte_count, Callback callback) override;
   [[nodiscard]] bool is_other_volume_stalled() const override;
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;

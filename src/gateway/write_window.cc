@@ -63,7 +63,8 @@ void WriteWindow::update_session(SessionGoal goal) {
   if (is_closed() && std::exchange(resets_generation_, false) && is_fenced_) {
     claim_.generation = 0;
   }
-  if (goal == SessionGoal::kOpen && !resets_generation_) {
+  reopens_ = reopens_ && !is_closed();
+  if (goal == SessionGoal::kOpen && !reopens_) {
     if (!is_open || requested_renewal_ != Renewal::kNever) {
       claim_.renewal = std::exchange(requested_renewal_, Renewal::kNever);
       open_session();
@@ -176,7 +177,11 @@ void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
                        .operation = get_operation(entry),
                        .session_version = session_version_};
   if (request.operation == Operation::kOpenSession) {
-    set_session_claim(request, claim_);
+    SessionClaim claim = claim_;
+    if (record_.is_preferred() && is_fenced_) {
+      claim.generation = 0;
+    }
+    set_session_claim(request, claim);
     const ClaimDetails details = make_claim_details();
     context_.transport.send(entry.route.server, Lane::kData, MessageType::kWriteRequest,
                             get_object_bytes(request),

@@ -22,7 +22,9 @@ class WriteWindow final : public RequestWindow {
                        std::uint32_t predecessor_client = 0);
   // Closes the session, and if it was fenced, opens it again with generation 0. `volume attach`
   // then takes it for a new client.
-  void request_generation_reset() { resets_generation_ = true; }
+  void request_generation_reset() { resets_generation_ = reopens_ = true; }
+  // Closes and opens the session, which applies ClientRecord::is_preferred.
+  void request_reopening() { reopens_ = true; }
   void set_newest(bool is_newest) { is_newest_ = is_newest; }
   // Takes the next step towards `goal`, if the window is empty.
   void update_session(SessionGoal goal);
@@ -66,6 +68,7 @@ class WriteWindow final : public RequestWindow {
   std::uint64_t fenced_number_ = 0;  // The value of last_number_ when a write was last fenced.
   bool was_opened_ = false;
   bool resets_generation_ = false;
+  bool reopens_ = false;
   bool keeps_fence_ = false;  // See ClaimDetails.
   bool is_newest_ = false;    // See ClaimDetails.
   SessionState session_state_ = SessionState::kUnknown;

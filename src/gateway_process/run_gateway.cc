@@ -52,6 +52,16 @@ Result<SocketAddress> resolve_tls_address(const std::string& host_and_port) {
   return address;
 }
 
+// A client sends nothing before the greeting, so its last TCP packet ended the handshake.
+Duration get_max_connection_age(const FileDescriptor& socket,
+                                const proto::ClientIdentity& identity) {
+  if (const auto address = SocketAddress::get_local(socket); address && !address->is_unix()) {
+    return nbd::measure_peer_silence(socket);
+  }
+  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch() -
+                                              std::chrono::duration<double>(identity.start_time()));
+}
+
 Result<std::vector<Endpoint>> get_endpoints(const GatewaySettings& settings) {
   std::vector<Endpoint> endpoints;
   if (!settings.nbd_socket.empty()) {
@@ -176,8 +186,13 @@ class GatewayProcess {
     Shard& shard = *shards_[accepted_count_++ % shards_.size()];
     const auto add_connection = [&shard, requires_tls, connect_time](
                                     FileDescriptor client, proto::ClientIdentity identity) {
-      identity.set_accept_time_ns(connect_time.time_since_epoch().count());
-      identity.set_has_waited(shard.loop->get_time() - connect_time > kMaxListenerPollGap);
+      const TimePoint now = shard.loop->get_time();
+      Duration age = now - connect_time;
+      if (age > kMaxListenerPollGap) {
+        age = std::clamp(get_max_connection_age(client, identity), 0ns, age);
+      }
+      identity.set_accept_time_ns((now - age).time_since_epoch().count());
+      identity.set_has_waited(age > kMaxListenerPollGap);
       shard.loop->post([&shard, requires_tls, client = std::move(client),
                         identity = std::move(identity)]() mutable {
         shard.server->add_connection(std::move(client), requires_tls, std::move(identity));

@@ -166,8 +166,8 @@ bool Connection::poll_socket(short events) const {
 
 void Connection::probe_liveness(const Connection& successor) {
   if (&successor == this || !state_.requires_tls || !state_.identity.process().empty() ||
-      state_.identity.program() != successor.state_.identity.program() ||
-      cookie_base_.value_or(0) != 0 || liveness_probe_ != nullptr) {
+      state_.identity.program() != successor.state_.identity.program() || has_exclusive_session_ ||
+      liveness_probe_ != nullptr) {
     return;
   }
   // A probe of a connection that was just active takes a second, which a reader is not worth.
@@ -199,8 +199,8 @@ bool Connection::is_probed_for(const Connection& later) const {
 
 // A cookie base finds its session without a wait.
 bool Connection::may_pass_session_to(const Connection& later) const {
-  return state_.identity.program() == later.state_.identity.program() &&
-         cookie_base_.value_or(0) == 0 && must_precede(later);
+  return state_.identity.program() == later.state_.identity.program() && !has_exclusive_session_ &&
+         must_precede(later);
 }
 
 bool Connection::must_precede(const Connection& later) const {
@@ -447,7 +447,7 @@ void Connection::check_cookie(const Request& request) {
       other->close_stream();
     }
   }
-  attachment_->set_cookie_base(base);
+  has_exclusive_session_ = attachment_->set_cookie_base(base);
 }
 
 bool Connection::reserve_memory() {

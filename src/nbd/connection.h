@@ -147,6 +147,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   bool is_paused_ = true;
   bool is_stream_closed_ = false;
   bool has_unread_disconnect_ = false;  // The client has closed its socket after NBD_CMD_DISC.
+  bool has_exclusive_session_ = false;  // See Attachment::set_cookie_base.
   bool has_logged_failure_ = false;
   std::optional<std::uint64_t> cookie_base_;  // Of all requests so far.
 

@@ -43,7 +43,7 @@ class NullAttachment final : public Attachment {
              std::move(completion));
   }
   void close(Callback callback) override { loop_.defer(lifetime_.guard(std::move(callback))); }
-  void set_cookie_base(std::uint64_t /*cookie_base*/) override {}
+  bool set_cookie_base(std::uint64_t /*cookie_base*/) override { return true; }
   void wait_until_recorded(Callback callback) override { callback(); }
   [[nodiscard]] bool is_other_volume_stalled() const override { return true; }
   void mark_socket_closed() override {}

@@ -92,13 +92,20 @@ def test_migrations_between_two_hosts_need_no_command(cluster, connect_qemu):
         source = target
 
 
-@pytest.mark.parametrize("reads_sector_0", [True, False], ids=["vm", "qemu_io"])
-@pytest.mark.open_bug("qemu_io")
-def test_older_qemu_is_fenced_after_two_gateway_restarts(cluster, connect_qemu, reads_sector_0):
-    """Without the read, these are the bytes of one VM that reconnects twice."""
+def test_only_vm_reconnects_after_it_replaced_a_lost_one(cluster, connect_qemu):
+    handles = []
+    for _ in range(2):
+        handles.append(write_sector(connect_qemu(reads_sector_0=True)))
+        restart_gateway(cluster)
+    assert try_write(connect_qemu())
+
+
+@pytest.mark.open_bug
+def test_older_qemu_is_fenced_after_two_gateway_restarts(cluster, connect_qemu):
+    """These are the bytes of the previous test."""
     handles = [write_sector(connect_qemu(reads_sector_0=True))]
     restart_gateway(cluster)
-    handles.append(write_sector(connect_qemu(reads_sector_0)))
+    handles.append(write_sector(connect_qemu(reads_sector_0=True)))
     restart_gateway(cluster)
     assert not try_write(connect_qemu())
 
@@ -133,4 +140,13 @@ def test_qemu_stays_fenced_at_another_address(cluster, connect_qemu):
     write_sector(connect_qemu())
     cluster.start_vm("v", "gateway-2").write_block("N")
     set_source_address(cluster, "127.250.0.2")
+    assert not try_write(connect_qemu(reads_sector_0=True))
+
+
+@pytest.mark.open_bug
+def test_qemu_stays_fenced_after_its_successor_has_quit(cluster, connect_qemu):
+    """These are the bytes of a VM that is killed, restarted, and migrated away and back."""
+    write_sector(connect_qemu(reads_sector_0=True))
+    write_sector(connect_qemu(reads_sector_0=True)).shutdown()
+    cluster.start_vm("v", "gateway-2").write_block("N")
     assert not try_write(connect_qemu(reads_sector_0=True))

@@ -4,8 +4,9 @@ import time
 
 import pytest
 
-from fencing_support import create_tls_volume, restart_gateway, set_source_address
-from harness import require_condition, wait_until
+from fencing_support import (create_tls_volume, reset_client_side, restart_gateway,
+                             set_source_address)
+from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY, require_condition, wait_until
 
 
 @pytest.fixture
@@ -111,3 +112,46 @@ def test_attach_passes_over_a_lost_client(cluster, arguments, has_written):
         time.sleep(2)
         cluster.run_command("volume", "attach", "v", "gateway-1")
     assert machine.try_write("C")
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_idle_vm_keeps_its_rights_beside_a_fenced_one(cluster, arguments, has_written):
+    fenced_vm = start_writer(cluster, arguments, "A")
+    start_writer(cluster, arguments, "B").quit_process()
+    idle_vm = cluster.start_qemu(arguments)
+    require_condition(idle_vm.try_write("B") if has_written else idle_vm.read_character(),
+                      f"output={idle_vm.output!r}")
+    restart_gateway(cluster)
+    require_condition(fenced_vm.read_character(), "the fenced VM cannot read")
+    if has_written:
+        cluster.run_command("volume", "attach", "v", "gateway-1")
+    time.sleep(2)
+    cluster.kill("gateway-1")
+    time.sleep(3)
+    assert not cluster.try_command("volume", "delete", "v")
+    cluster.start("gateway-1")
+    assert (fenced_vm.try_write("X"), idle_vm.try_write("C")) == (False, True)
+    time.sleep(2)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert (fenced_vm.try_write("X"), idle_vm.try_write("D")) == (False, True)
+
+
+def test_failed_start_fences_no_later_vm(cluster, arguments):
+    cluster.start_qemu(arguments).kill_process()
+    cluster.start_vm("v", "gateway-2").write_block("A")
+    assert cluster.start_qemu(arguments).try_write("B")
+
+
+def test_vm_of_version_0_2_0_is_recognized_after_its_first_request(start_cluster):
+    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
+    options = create_tls_volume(cluster)["host"]
+    machine = cluster.start_vm("v", "gateway-1", *options)
+    machine.write_block("A")
+    cluster.restart_with_binary(CATENA_BINARY)
+    machine.write_block("B")
+    reset_client_side(cluster, machine, options)
+    assert machine.try_write("C")
+    cluster.start_vm("v", "gateway-2").write_block("D")
+    restart_gateway(cluster)
+    set_source_address(cluster, "127.250.0.2")
+    assert not machine.try_write("X") and "not permitted" in machine.output

@@ -4,6 +4,8 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from fencing_support import create_tls_volume
 from harness import require_condition, wait_until
 from packet_filter import add_filter_rules
@@ -35,6 +37,20 @@ def test_vm_that_connected_to_paused_gateway_stays_older(cluster):
         cluster.resume("gateway-1")
         require_condition(old_start.result().is_open, "the old VM did not open the volume")
         assert_only_live_vm_writes(old_start.result(), live_vm)
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_vm_that_starts_late_in_a_pause_is_the_newest(cluster, is_remote):
+    options = create_tls_volume(cluster)["host"]
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *(options if is_remote else ()))
+    cluster.pause("gateway-1")
+    start_live_vm(cluster).quit_process()
+    time.sleep(1)
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_qemu, arguments)
+        time.sleep(2)
+        cluster.resume("gateway-1")
+        assert start.result().try_write("C")
 
 
 def test_vm_that_gateway_could_not_record_does_not_return_as_new(cluster):

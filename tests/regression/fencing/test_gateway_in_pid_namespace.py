@@ -2,6 +2,7 @@
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -86,6 +87,19 @@ def test_volume_is_detached_after_its_client_died_unseen(cluster, has_pid_namesp
     machine.kill_process()
     gateway.start_process()
     assert wait_until(lambda: cluster.try_command("volume", "delete", "v"), 15)
+
+
+def test_attach_selects_idle_hidden_writer(cluster):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    GatewayProcess(cluster, has_pid_namespace=True)
+    old_vm, live_vm = cluster.start_vm("v"), cluster.start_vm("v")
+    live_vm.write_block("B")
+    cluster.run_command("volume", "resize", "v", "--size", "32M", "--reconnect")
+    time.sleep(1)
+    require_condition(not old_vm.try_write("X"), "the old VM is not fenced")
+    time.sleep(1)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert (old_vm.try_write("X"), live_vm.try_write("C")) == (False, True)
 
 
 @pytest.mark.parametrize("options", [(), ("--local",)], ids=["trigger", "control"])

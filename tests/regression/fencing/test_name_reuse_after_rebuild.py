@@ -2,22 +2,33 @@
 import re
 import time
 
-from fencing_support import restart_gateway
-from metadata_support import rebuild_metadata_store, replace_metadata_store
+import pytest
+
+from fencing_support import create_tls_volume, restart_gateway
+from metadata_support import rebuild_metadata_store, replace_metadata_store, save_metadata_store
 
 
-def test_vm_does_not_reach_name_that_is_reused_after_a_rebuild(cluster):
-    cluster.run_command("volume", "create", "v", "--size", "8M")
+@pytest.mark.parametrize("client", ["local", "remote"])
+@pytest.mark.open_bug("remote")
+def test_vm_does_not_reach_name_that_is_reused_after_a_rebuild(cluster, client):
+    """The remote client's credential survives in a backup of the store."""
+    tls_options = create_tls_volume(cluster)["host"]
+    options = tls_options if client == "remote" else ()
+    save_metadata_store(cluster)
     plain_arguments = [re.sub('"export":"[^"]+"', '"export":"v"', argument)
-                       for argument in cluster.get_qemu_arguments("v")]
+                       for argument in cluster.get_qemu_arguments("v", "gateway-1", *options)]
     machine = cluster.start_qemu(plain_arguments)
     machine.write_block("A")
     cluster.run_command("volume", "delete", "v", "--force")
     time.sleep(2)
-    replace_metadata_store(cluster, is_restored=False)
+    replace_metadata_store(cluster, is_restored=client == "remote")
     time.sleep(5)  # Every server registers.
     rebuild_metadata_store(cluster)
+    if client == "remote":
+        cluster.run_command("credential", "resume", "--all")
+    else:
+        cluster.run_command("tenant", "create", "acme")
     restart_gateway(cluster, loses_clients_file=True)
-    cluster.run_command("volume", "create", "v", "--size", "8M")
+    cluster.run_command("volume", "create", "v", "--size", "16M", "--tenant", "acme")
     assert not machine.try_write("X")
     assert cluster.start_qemu(plain_arguments).try_write("B")

@@ -103,7 +103,8 @@ def test_order_of_unwritten_vm(start_cluster, later_client, has_rollback):
 
 
 @pytest.mark.parametrize("has_old_gateway", [True, False], ids=["trigger", "control"])
-def test_discarded_generation_fences_nobody(start_cluster, has_old_gateway):
+@pytest.mark.parametrize("writer", ["attached_vm", "restarted_vm"])
+def test_discarded_generation_fences_nobody(start_cluster, writer, has_old_gateway):
     """gateway-2 misses the rollback that discards its writer. A second confirm loses nothing."""
     cluster = start_cluster(server_count=5)
     cluster.run_command("volume", "create", "v", "--size", "4M")
@@ -122,7 +123,11 @@ def test_discarded_generation_fences_nobody(start_cluster, has_old_gateway):
     other_vm.kill_process()
     cluster.start(*CONFIG_NODES)
     resume_from_image(cluster, chain)
-    cluster.run_command("volume", "attach", "v", "gateway-1")
+    if writer == "attached_vm":
+        cluster.run_command("volume", "attach", "v", "gateway-1")
+    else:
+        machine.quit_process()
+        machine = cluster.start_vm("v")
     machine.write_block("A")
     cluster.start(*chain, *["gateway-2"] * has_old_gateway)
     if not has_old_gateway:
@@ -133,6 +138,23 @@ def test_discarded_generation_fences_nobody(start_cluster, has_old_gateway):
     resume_from_image(cluster, save_head_image(cluster))
     require_condition(machine.read_character() == "B", "the second confirm lost a write")
     assert machine.try_write("C"), f"output={machine.output!r}"
+
+
+def test_only_vm_writes_without_a_command_once_missing_gateway_returns(start_cluster):
+    """gateway-2 has had only a reader, so nothing has fenced the VM."""
+    cluster = start_cluster(server_count=5)
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    machine = cluster.start_vm("v")
+    machine.write_block("O")
+    chain = save_head_image(cluster)
+    cluster.start_vm("v", "gateway-2").read_character()
+    cluster.kill("gateway-2")
+    resume_from_image(cluster, chain)
+    machine.start_write("A")
+    time.sleep(2)
+    cluster.start("gateway-2")
+    assert machine.wait_for_write(HEAL_TIMEOUT), f"output={machine.output!r}"
+    assert machine.read_character() == "A"
 
 
 @pytest.mark.parametrize("resolution", ["start", "attach", "remove"])

@@ -34,7 +34,8 @@ void Scrub::select_remaining_blocks() {
 // The blocks stay damaged, and those of the later ranges may need no space.
 void Scrub::handle_reserve_reached() {
   is_source_exhausted_ = false;
-  verify_repairs();
+  blocks_to_repair_.remove(fetched_range_);
+  repair_next_range();
 }
 
 void Scrub::compare_next_range() {
@@ -130,14 +131,14 @@ void Scrub::repair_range(Interval range, LogIndex first_covered_version) {
     is_source_exhausted_ &= !is_source_behind(fetched.commit_index);
     const std::uint64_t block_count = batch.blocks.get_block_count();
     has_unverified_repair_ = true;
-    install(std::move(batch), [this, block_count, next_version = fetched.next_covered_version,
-                               fetched_range = Interval{first_block, fetched.next_block}] {
+    fetched_range_ = {first_block, fetched.next_block};
+    install(std::move(batch), [this, block_count, next_version = fetched.next_covered_version] {
       if (next_version != 0) {
-        repair_range(fetched_range, next_version);
+        repair_range(fetched_range_, next_version);
         return;
       }
       fetched_block_count_ += block_count;
-      blocks_to_repair_.remove(fetched_range);
+      blocks_to_repair_.remove(fetched_range_);
       repair_next_range();
     });
   });

@@ -37,6 +37,7 @@ class Scrub final : public GrantedTask {
   Interval range_;
   std::vector<Extent> lost_extents_;  // In `range_`, before the repairs.
   IntervalSet blocks_to_repair_;
+  Interval fetched_range_;  // Of the running install.
   std::uint64_t fetched_block_count_ = 0;
   bool has_unverified_repair_ = false;
 };

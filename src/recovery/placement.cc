@@ -133,11 +133,14 @@ bool Placement::is_admissible(const Server& server, const PlacementRequest& requ
   }
   const Replica* replica =
       request.volume != nullptr ? request.volume->find_replica(server.index) : nullptr;
-  if (replica == nullptr || zone_.is_destroyed(*replica)) {
-    return replica != nullptr || server.has_replica_slot();
+  if (replica == nullptr) {
+    return server.has_replica_slot();
   }
-  return zone_.now >= replica->exclusion_end && !zone_.is_at_gap_limit(*request.volume, *replica) &&
-         (replica->is_temporary || replica->role == ReplicaRole::kUnrecorded);
+  // The gaps of a destroyed replica are those of an unrecorded one on the server's new disk.
+  return !zone_.is_at_gap_limit(*request.volume, *replica) &&
+         (zone_.is_destroyed(*replica) ||
+          (zone_.now >= replica->exclusion_end &&
+           (replica->is_temporary || replica->role == ReplicaRole::kUnrecorded)));
 }
 
 bool Placement::is_busy(const Server& server, std::uint8_t urgency) const {

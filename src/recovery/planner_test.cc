@@ -150,6 +150,24 @@ TEST_F(PlannerTest, MembersThatJoinTheSameDamageDifferentlyStopAskingEachOther) 
   EXPECT_TRUE(grants[0].accepts_lost_blocks());
 }
 
+TEST_F(PlannerTest, NewCopyAvoidsAnUnrecordedReplicaAtTheGapLimitOnAReplacedDisk) {
+  scheduler_.set_settings({.limits = {.max_gap_count = 1}});
+  add_member(1);
+  add_member(2);
+  add_retained(3);
+  record_.mutable_retained(0)->set_disk_id(1);
+  scheduler_.update_volume(record_);
+  scheduler_.update_server(
+      {.id = get_node(3), .rack = "3", .disk_id = 2, .capacity_bytes = kGiB, .is_reachable = true},
+      now_);
+  scheduler_.update_replica(get_node(3), make_status(0, {1, 9}));
+  set_server(4, true, kGiB / 2);
+  set_server(5, false);
+  const auto requests = schedule().chain_requests;
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_EQ(requests[0].members.back(), make_member(4));
+}
+
 TEST_F(PlannerTest, DeletesAnUnrecordedReplicaOnlyOnceTwoMembersAreFull) {
   add_member(1);
   add_member(2, {1, 9});

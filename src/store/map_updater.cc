@@ -121,6 +121,7 @@ void MapUpdater::update_repair_space(BlockMap& map, void (RepairSpace::*update)(
   const std::uint64_t reserved_blocks = map.repair_space.count_reserved_blocks();
   reserved_blocks_ += reserved_blocks - previous_blocks;
   has_background_release_ |= reserved_blocks < previous_blocks;
+  has_unswept_blocks_ |= map.repair_space.get_unswept_blocks() != 0;
 }
 
 void MapUpdater::make_progress() {
@@ -140,6 +141,11 @@ void MapUpdater::make_progress() {
          mapped_.advance_sweep(maps_, cache_)) {
     remaining_steps_ -= kStepsPerIteration / 32;
     io_.request_progress_after_poll();
+  }
+  if (!mapped_.is_sweep_pending() && std::exchange(has_unswept_blocks_, false)) {
+    for (const auto& [id, map] : maps_) {
+      update_repair_space(*map, &RepairSpace::record_sweep, map->repair_space.get_unswept_blocks());
+    }
   }
   while (!queue_.empty() && can_start_load() && consume_step()) {
     const std::shared_ptr<BlockMap> map = std::move(queue_.front());
@@ -537,6 +543,14 @@ void MapUpdater::restore_page(BlockMap& map, Interval range) {
   if (mapped_.is_sweep_pending() && !mapped_.is_sweeping()) {
     mapped_.request_sweep();
   }
+}
+
+void MapUpdater::abandon_page(BlockMap& map, std::uint64_t block) {
+  count_probe("store.page_abandoned");
+  const auto page = map.find_page(block);
+  page->second.is_unreadable = false;
+  damaged_pages_.push_back({maps_.at(map.id), map.get_page_range(page)});
+  io_.request_progress();
 }
 
 // Frees the only page of a map that has no entries.

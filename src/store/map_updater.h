@@ -65,6 +65,8 @@ class MapUpdater {
   [[nodiscard]] std::uint64_t count_overflow_pages() const;
   // Declares that the unreadable page with `range` may be loaded again.
   void restore_page(BlockMap& map, Interval range);
+  // Treats the unreadable page of `block` as lost, so that the sweep can free its blocks.
+  void abandon_page(BlockMap& map, std::uint64_t block);
   // See Store::has_map_space.
   [[nodiscard]] bool has_space(const BlockMap& map);
   // Returns whether background work has lowered the used blocks since the previous call.
@@ -120,6 +122,7 @@ class MapUpdater {
   std::size_t load_credit_ = 0;
   std::size_t remaining_steps_ = 0;
   bool is_frozen_ = true;
+  bool has_unswept_blocks_ = false;  // In the RepairSpace of any map.
   bool has_background_release_ = false;
 };
 

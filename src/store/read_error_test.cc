@@ -108,10 +108,26 @@ TEST_F(RepairSpaceTest, SpaceIsReleasedWithTheDamageOrTheReplica) {
 }
 
 TEST_F(RepairSpaceTest, UnreadablePagesAreReplacedWithoutFreeSpace) {
+  store->set_damaged_block_count(kVolume, 1000);
   fail_page_reads();
-  EXPECT_TRUE(repair_without_space({0, 1000}));
+  for (int round = 0; round < 2; ++round) {
+    for (std::uint64_t block = 0; block < 1000; ++block) {
+      EXPECT_TRUE(repair_without_space({block, block + 1}) || round == 0);
+      ASSERT_LE(store->get_space_usage().used_blocks, 1000 + (2 * kMaxPageEntries));
+    }
+    EXPECT_EQ(get_used_blocks(), 1000);
+  }
   end_read_errors();
   expect_clean(1000);
+}
+
+TEST_F(RepairSpaceTest, UnreadablePageIsKeptIfTheSourceLacksSomeOfItsWrites) {
+  fail_page_reads();
+  ASSERT_TRUE(repair_without_space({0, 2 * kMaxPageEntries}));
+  EXPECT_FALSE(
+      install(kVolume, {{{999, 1, 20}}, make_test_blocks({999, 1000}, 20), {{20, 21}}, true}, 0));
+  end_read_errors();
+  EXPECT_EQ(read_version(900), 19);
 }
 
 TEST_F(ReadErrorTest, PageReturnsWithItsBlocksAndKeepsLaterWrites) {

@@ -9,24 +9,31 @@
 namespace catena {
 
 // The space that the damaged pages of one block map leave to their repair. It counts as used after
-// a page is dropped, so nothing else takes it and the repair does not lower the free space. All
-// amounts are blocks.
+// the sweep has freed it, so nothing else takes it and the repair does not lower the free space.
+// All amounts are blocks.
 class RepairSpace {
  public:
   void add_damaged_page(std::uint64_t data_count) {
     page_blocks_ += data_count;
     unrepaired_blocks_ += data_count;
   }
-  void drop_page(std::uint64_t data_count) { page_blocks_ -= data_count; }
+  void drop_page(std::uint64_t data_count) { unswept_blocks_ += data_count; }
+  void record_sweep(std::uint64_t block_count) {
+    page_blocks_ -= block_count;
+    unswept_blocks_ -= block_count;
+  }
   void restore_page(std::uint64_t data_count) {
-    drop_page(data_count);
+    page_blocks_ -= data_count;
     record_repair(data_count);
   }
   void record_repair(std::uint64_t block_count) {
     unrepaired_blocks_ = subtract_saturating(unrepaired_blocks_, block_count);
   }
   // Takes a value of count_dropped_blocks from a checkpoint.
-  void add_dropped_blocks(std::uint64_t block_count) { unrepaired_blocks_ += block_count; }
+  void add_dropped_blocks(std::uint64_t block_count) {
+    add_damaged_page(block_count);
+    drop_page(block_count);
+  }
   // See Store::set_damaged_block_count.
   void set_damaged_block_count(std::uint64_t block_count) {
     damaged_block_count_ = block_count;
@@ -35,11 +42,12 @@ class RepairSpace {
     }
   }
 
+  [[nodiscard]] std::uint64_t get_unswept_blocks() const { return unswept_blocks_; }
   [[nodiscard]] std::uint64_t count_dropped_blocks() const {
-    return subtract_saturating(unrepaired_blocks_, page_blocks_);
+    return subtract_saturating(unrepaired_blocks_, page_blocks_ - unswept_blocks_);
   }
   [[nodiscard]] std::uint64_t count_reserved_blocks() const {
-    return std::min(count_dropped_blocks(), damaged_block_count_);
+    return std::min(subtract_saturating(unrepaired_blocks_, page_blocks_), damaged_block_count_);
   }
   // Returns how many lost blocks can be restored without other free space.
   [[nodiscard]] std::uint64_t count_replaceable_blocks() const {
@@ -52,7 +60,8 @@ class RepairSpace {
   // An unreadable page frees its blocks only once all are replaced, and a batch may span two pages.
   static constexpr std::uint64_t kMaxDuplicateBlocks = 2 * kMaxPageEntries;
 
-  std::uint64_t page_blocks_ = 0;        // Of the damaged pages that are not dropped.
+  std::uint64_t page_blocks_ = 0;        // Of the damaged pages whose blocks are still allocated.
+  std::uint64_t unswept_blocks_ = 0;     // The part of them whose pages are dropped.
   std::uint64_t unrepaired_blocks_ = 0;  // Of all damaged pages.
   std::uint64_t damaged_block_count_ = 0;
 };

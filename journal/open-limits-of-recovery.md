@@ -13,5 +13,3 @@
 - `empty_server` and `restore_spread` can move a replica away and back. The second cannot use a server that is being emptied, and
   after three moves a volume moves once in ten minutes. Each move keeps three copies.
 - An interrupted repair backs off although it made progress, by at most 8 s.
-- A scrub's rate is checked against a tenth of the zone's budget before its grant, but not when the grant is raised. The budgets
-  themselves hold.

@@ -381,7 +381,7 @@ void CopyQueue::raise_rates(bool is_beyond_preferred) {
         zone_.now < grant.send_time + kRaiseInterval) {
       continue;
     }
-    const std::uint64_t spare_rate = ledger_.get_available_rate(grant.route);
+    const std::uint64_t spare_rate = get_spare_rate(grant.key, grant.route);
     if (spare_rate < std::max(grant.rate / kMinRaiseDivisor, kBlockSize)) {
       continue;
     }
@@ -527,8 +527,7 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
     return StartResult::kObsolete;
   }
   const std::optional<Route> route = choose_route(*volume, *destination, key, copy);
-  const std::uint64_t rate =
-      route ? std::min(ledger_.get_available_rate(*route), preferred_rate) : 0;
+  const std::uint64_t rate = route ? std::min(get_spare_rate(key, *route), preferred_rate) : 0;
   if (!route || rate < min_rate) {
     return StartResult::kSkipped;
   }
@@ -619,6 +618,12 @@ std::uint64_t CopyQueue::get_preferred_rate(const Key& key, std::uint64_t bytes)
 std::uint64_t CopyQueue::get_min_rate(const Key& key, std::uint64_t bytes) const {
   return std::min(get_preferred_rate(key, bytes),
                   get_smallest_budget(zone_.settings) / kMinRateDivisor);
+}
+
+std::uint64_t CopyQueue::get_spare_rate(const Key& key, const Route& route) {
+  const std::uint64_t rate = ledger_.get_available_rate(route);
+  const std::uint64_t scrub_budget = zone_.settings.zone_bandwidth / kScrubShareDivisor;
+  return is_scrub(key.kind) ? std::min(rate, subtract_saturating(scrub_budget, scrub_rate_)) : rate;
 }
 
 void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {

@@ -120,6 +120,7 @@ class CopyQueue {
                                     const Key& key, const Copy& copy);
   [[nodiscard]] std::uint64_t get_preferred_rate(const Key& key, std::uint64_t bytes) const;
   [[nodiscard]] std::uint64_t get_min_rate(const Key& key, std::uint64_t bytes) const;
+  [[nodiscard]] std::uint64_t get_spare_rate(const Key& key, const Route& route);
   void send_grant(std::uint64_t id, Grant& grant);
   void cancel_grant(std::uint64_t id);
   void suspend_grant(std::uint64_t id);

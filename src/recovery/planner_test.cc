@@ -168,6 +168,23 @@ TEST_F(PlannerTest, NewCopyAvoidsAnUnrecordedReplicaAtTheGapLimitOnAReplacedDisk
   EXPECT_EQ(requests[0].members.back(), make_member(4));
 }
 
+TEST_F(PlannerTest, ScrubsShareATenthOfTheZoneBudget) {
+  scheduler_.set_settings(
+      {.zone_bandwidth = 18 * kMiB, .server_bandwidth = 10 * kMiB, .scrub_interval = 1s});
+  add_member(1);
+  add_member(2);
+  add_member(3);
+  schedule();
+  for (int round = 0; round < 3; ++round) {
+    std::uint64_t total_rate = 0;
+    for (const RecoveryDecisions decisions = schedule();
+         const proto::Grant& grant : decisions.grants) {
+      total_rate += grant.bytes_per_second();
+    }
+    EXPECT_EQ(total_rate, 18 * kMiB / 10);
+  }
+}
+
 TEST_F(PlannerTest, DeletesAnUnrecordedReplicaOnlyOnceTwoMembersAreFull) {
   add_member(1);
   add_member(2, {1, 9});

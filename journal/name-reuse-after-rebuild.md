@@ -10,6 +10,10 @@ was used again. The VM wrote to the new volume.
 **Fix.** Such a volume carries the time of the last rebuild. A process that is older than both that and the `clients` file must
 use the pinned name.
 
+**A regression of this fix.** An independent tester of the tools (a model) found that it refused the audit, which starts its own
+cluster and so is older than every `clients` file. A file that is older than the rebuild and than every volume now counts as
+complete. That misses a loss of the file before all of the zone's present volumes were created.
+
 **What remains.** An anonymous client has no known age, and refusing it would end the plain names of all later volumes. A name that
 0.1.0 has reused left no trace, and its old client sends the same as a rightful one.
 

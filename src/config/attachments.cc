@@ -139,6 +139,7 @@ void take_name_history(Zone& zone, proto::VolumeSpec& spec) {
   const auto entry = zone.deleted_names.find(spec.name());
   if (entry == zone.deleted_names.end()) {
     history.set_first_use_time(zone.options.get_unix_time());
+    history.set_zone_start_time(zone.earliest_unix_time);
     history.set_rebuild_time(static_cast<double>(zone.committer.get_cluster().rebuild_time()));
     return;
   }

@@ -66,6 +66,8 @@ void load_volumes(Zone& zone) {
     volume.record = committed;
     const proto::Volume& record = volume.record.volume();
     volume.committed_revision = record.revision();
+    zone.earliest_unix_time =
+        std::min(zone.earliest_unix_time, record.spec().name_history().first_use_time());
     zone.index_volume(volume);
     zone.scheduler.update_volume(record);
     if (!record.is_deleted()) {

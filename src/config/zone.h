@@ -130,6 +130,8 @@ struct Zone : ReplicaContext {
   absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
   std::uint64_t retained_replica_count = 0;
   std::uint64_t delete_order_count = 0;
+  // The earliest of the last rebuild and the first uses of the names that this leader has loaded.
+  double earliest_unix_time = static_cast<double>(committed.get_cluster().rebuild_time());
   bool has_id_range = false;    // This leadership has assigned a volume id.
   bool needs_new_term = false;  // A volume has used up the epochs of this term.
 

@@ -35,7 +35,7 @@ Status check_name_history(const proto::VolumeSpec& spec, const proto::ClientIden
       identity.start_time() < history.reuse_time() &&
       std::max(identity.start_time(), history.first_use_time()) < store_time;
   const bool may_be_forgotten =
-      identity.start_time() != 0 &&
+      identity.start_time() != 0 && history.zone_start_time() < store_time &&
       identity.start_time() < std::min(history.rebuild_time(), store_time);
   if (may_be_unrecorded || may_be_forgotten || (history.has_other_tenant() && !has_credential)) {
     count_probe("gateway.reused_name_refused");

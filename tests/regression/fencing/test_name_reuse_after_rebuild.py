@@ -5,7 +5,22 @@ import time
 import pytest
 
 from fencing_support import create_tls_volume, restart_gateway
+from harness import NbdClient, make_block
 from metadata_support import rebuild_metadata_store, replace_metadata_store, save_metadata_store
+
+
+def get_plain_arguments(cluster, *options):
+    return [re.sub('"export":"[^"]+"', '"export":"v"', argument)
+            for argument in cluster.get_qemu_arguments("v", "gateway-1", *options)]
+
+
+def test_process_that_started_the_cluster_opens_a_plain_name_after_a_rebuild(cluster):
+    cluster.run_command("volume", "create", "other", "--size", "8M")
+    replace_metadata_store(cluster, is_restored=False)
+    time.sleep(5)  # Every server registers.
+    rebuild_metadata_store(cluster)
+    cluster.run_command("volume", "create", "v", "--size", "8M")
+    assert NbdClient(get_plain_arguments(cluster)).read_data(0) == make_block("\0")
 
 
 @pytest.mark.parametrize("client", ["local", "remote"])
@@ -15,8 +30,7 @@ def test_vm_does_not_reach_name_that_is_reused_after_a_rebuild(cluster, client):
     tls_options = create_tls_volume(cluster)["host"]
     options = tls_options if client == "remote" else ()
     save_metadata_store(cluster)
-    plain_arguments = [re.sub('"export":"[^"]+"', '"export":"v"', argument)
-                       for argument in cluster.get_qemu_arguments("v", "gateway-1", *options)]
+    plain_arguments = get_plain_arguments(cluster, *options)
     machine = cluster.start_qemu(plain_arguments)
     machine.write_block("A")
     cluster.run_command("volume", "delete", "v", "--force")

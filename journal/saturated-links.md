@@ -18,6 +18,9 @@ Four fixed timeouts took a long queue for a loss, and each made the queue longer
 
 The link delay is the round trip of a probe's echo, which now carries its send time. Version 0.2.0 echoes it too.
 
+In 1 of 9 runs, unequal queues then still gave a healthy server a slow verdict. Without a measured tolerance, a lag that
+no gateway sees now counts only while the server completes less work than the median, or little.
+
 ## Measurements
 
 Each figure is the longest write of one run on a busy machine, with the number of completed writes if it was recorded.
@@ -33,7 +36,8 @@ Each figure is the longest write of one run on a busy machine, with the number o
 | All four, at 25 Mbit/s for 100 s | 63 s (850) | 61 s (489) |
 
 **Cost.** If only the link from a gateway to a head fails silently, a volume with large writes changes its route after
-about 1 s instead of 0.3 s.
+about 1 s instead of 0.3 s. In a zone with few requests, a slow server that is the head or tail of no active chain stays
+for as long as it keeps up with the others' work.
 
 **Tests.** `test_saturated_link.py`, `sim/cluster/saturated_link_test.cc`, and the large writes of `RequestWindowTest`.
 
@@ -41,4 +45,4 @@ about 1 s instead of 0.3 s.
 
 TCP shares a link unequally among connections, by 5 to 9 times here, and only a fair queue would change that. The
 gateway's case of `test_saturated_link.py` therefore still misses its limit. At 25 Mbit/s, one record can take over a second
-on its connection, which counts as silence, so servers still leave chains.
+on its connection, which counts as silence, so servers can still leave chains.

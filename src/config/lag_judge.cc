@@ -73,6 +73,9 @@ void describe_server(const ServerState& server, proto::Member& member) {
 }  // namespace
 
 void LagJudge::Evidence::add_accusation(const Accusation& accusation) {
+  if (get_role(accusation.observer) == Role::kGateway) {
+    gateway_lag = std::max(gateway_lag, accusation.lag);
+  }
   if (accusation.lag > first.lag) {
     if (accusation.domain != first.domain) {
       second = first;
@@ -328,7 +331,7 @@ bool LagJudge::is_outage_small() const {
 void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evidence) {
   const TimePoint now = zone_.get_time();
   const Duration threshold = get_threshold();
-  if (server.lag < threshold * 3 / 4) {
+  if (server.lag < threshold * 3 / 4 || has_replication_backlog(server, evidence)) {
     server.lag_start_time = kNever;
   }
   if (server.lag < threshold / 2) {
@@ -355,6 +358,14 @@ void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evide
                               evidence.first.observer, evidence.second.observer,
                               1000 * to_seconds(server.lag), 1000 * to_seconds(threshold)));
   set_slow(server, true);
+}
+
+// Large writes can fill the links between servers with too few requests to measure a tolerance.
+// The server then answers the gateways in time, and completes as much work as the others.
+bool LagJudge::has_replication_backlog(const ServerState& server, const Evidence& evidence) const {
+  return !is_tolerance_measured_ && evidence.gateway_lag < tolerance_ / 2 &&
+         server.work_rate >= median_work_rate_ &&
+         server.work_rate * to_seconds(tolerance_) >= kMinQueuedWork;
 }
 
 // Returns whether `server` lags only under load, and still completes its usual work and more than

@@ -42,6 +42,7 @@ class LagJudge {
     };
     Accusation first;
     Accusation second;
+    Duration gateway_lag{};  // The highest that a gateway has reported.
     bool is_closed = false;
 
     void add_accusation(const Accusation& accusation);
@@ -64,6 +65,8 @@ class LagJudge {
   [[nodiscard]] Duration get_common_lag(NodeId suspect) const;
   [[nodiscard]] bool is_outage_small() const;
   void judge_reachable_server(ServerState& server, const Evidence& evidence);
+  [[nodiscard]] bool has_replication_backlog(const ServerState& server,
+                                             const Evidence& evidence) const;
   bool check_saturation(const ServerState& server);
   bool is_excused_by_load(ServerState& server);
   void set_slow(ServerState& server, bool is_slow);

@@ -31,13 +31,13 @@ class FirstVerdictTest : public ZoneFixture {
       proto::PeerLag& peer = *report.add_peers();
       peer.set_server(std::to_underlying(busy_server_.id));
       peer.set_lag_ns(busy_lag.count());
-      judge_.handle_report(make_node_id(Role::kGateway, 1), report);
+      judge_.handle_report(make_node_id(observer_role_, 4), report);
       for (const std::uint32_t number : {2, 3}) {
         proto::PeerLag& other = *report.add_peers();
         other.set_server(std::to_underlying(make_node_id(Role::kStorage, number)));
         other.set_lag_ns(other_lag_.count());
       }
-      judge_.handle_report(make_node_id(Role::kGateway, 2), report);
+      judge_.handle_report(make_node_id(observer_role_, 5), report);
       judge_.judge_servers();
     }
   }
@@ -45,6 +45,7 @@ class FirstVerdictTest : public ZoneFixture {
   LagJudge judge_{zone_};
   ServerState& busy_server_ = zone_.get_server(make_node_id(Role::kStorage, 1));
   Duration usual_latency_ = 1ms;  // The tolerance is then 40 ms.
+  Role observer_role_ = Role::kGateway;
   Duration observer_tolerance_{};
   Duration other_lag_{};  // Of two other servers, for one observer.
 };
@@ -72,6 +73,23 @@ TEST_F(FirstVerdictTest, LagWithinTheObserversEarlierToleranceIsNoEvidence) {
   run_zone(10s, 100ms, kMedianWork);
   EXPECT_FALSE(busy_server_.is_slow);
   run_zone(kInterval, 300ms, kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+TEST_F(FirstVerdictTest, LagBetweenServersUnderBulkLoadCountsOnlyIfLessWorkIsCompleted) {
+  usual_latency_ = 0ms;
+  observer_role_ = Role::kStorage;
+  run_zone(10s, 0ms, kBusyWork);
+  run_zone(10s, 800ms, kBusyWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+  run_zone(4s, 800ms, kMedianWork / 2);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+TEST_F(FirstVerdictTest, LagThatGatewaysSeeUnderBulkLoadCounts) {
+  usual_latency_ = 0ms;
+  run_zone(10s, 0ms, kBusyWork);
+  run_zone(4s, 800ms, kBusyWork);
   EXPECT_TRUE(busy_server_.is_slow);
 }
 

@@ -32,7 +32,8 @@ another's lost request for ever, so progress is now that of the oldest read.
 **The same mistake elsewhere.** The config leader answered admin requests as current for 360 ms after each commit. Paused with
 its clock and deposed, it said that a live volume does not exist. It now waits for a commit that starts after the request,
 which costs every command one commit of etcd. A linearizable read would write nothing, but waits for the same syncs and needs a
-second path. Grants and the lookup of a name still rely on time. A late grant exceeds a budget, and a late lookup reaches a
+second path. An independent tester (a model) then got 503 for 22 of 34 requests with flushes of 400 ms, instead of 2. Within
+360 ms of a commit, the followers' confirmation therefore suffices too (`test_confirmation_by_followers.py`). Grants and the lookup of a name still rely on time. A late grant exceeds a budget, and a late lookup reaches a
 deleted volume, whose requests fail.
 
 **Cost.** Four small messages for each round. A read waits for the slowest member, and for a failed one until it is dropped, as

@@ -27,6 +27,7 @@ namespace catena {
 namespace {
 
 constexpr Duration kConfirmationPollInterval = 5ms;
+constexpr Duration kMaxCommitAge = 360ms;
 constexpr const char* kRolledBackReason =
     "the config store was lost or rolled back; run `catena config rebuild`";
 
@@ -124,13 +125,15 @@ struct AdminBackend {
 
   // A leader that was paused or cut off may have a successor without knowing it, and would answer
   // without the successor's changes. While etcd is slow, the followers can confirm it for a read
-  // that must not wait.
+  // that must not wait, or for any request after a recent commit.
   void handle_request_if_current(ArrivedRequest arrived) const {
     const bool is_leader = service.get_leader() == config.id;
     const bool is_overdue =
         loop.get_time() >= arrived.time + arrived.stale_timeout.value_or(kMaxConfirmationTimeout);
-    const bool is_confirmed = store.has_led_until(arrived.time) ||
-                              (arrived.stale_timeout && service.is_followed_since(arrived.time));
+    const bool is_confirmed =
+        store.has_led_until(arrived.time) ||
+        (service.is_followed_since(arrived.time) &&
+         (arrived.stale_timeout || store.has_led_until(arrived.time - kMaxCommitAge)));
     if (is_leader ? is_confirmed && !reads_rolled_back_store(arrived.request)
                   : !arrived.stale_timeout) {
       handle_request(arrived.request, std::move(arrived.callback));

@@ -14,6 +14,7 @@ INSTANTIATE_TEST_SUITE_P(, HealingCheckTest,
 
 TEST_P(HealingCheckTest, VolumeRegainsItsCopiesWhileTheFaultLasts) {
   start_with_volume({.replace_delay = 3s});
+  world_.run_for(1min);  // The stores then have nothing left to write.
   check_healing_during_fault(*cluster_, *workload_, GetParam());
   check_healing();
 }

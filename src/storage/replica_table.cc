@@ -20,6 +20,8 @@ constexpr std::uint64_t kUsageReportDivisor = 100;
 constexpr std::uint64_t kBytesPerWorkUnit = 16 * kKiB;
 constexpr Duration kSlowDiskDelay = 20ms;
 constexpr Duration kHungDiskDelay = 20s;
+// The sync of an idle store does not reach the disk, so a probe also writes at this interval.
+constexpr Duration kProbeWriteInterval = 1min;
 // The leader forgets a stall that is not reported for six heartbeats.
 constexpr std::size_t kHeartbeatsPerStallReport = 4;
 constexpr std::size_t kMinStallShare = 8;
@@ -416,6 +418,10 @@ void ReplicaTable::measure_disk_delay() {
     return;
   }
   disk_probe_time_ = context_.loop.get_time();
+  if (*disk_probe_time_ - probe_write_time_ >= kProbeWriteInterval) {
+    probe_write_time_ = *disk_probe_time_;
+    exercise_disk([] {});
+  }
   context_.store.sync(lifetime_.guard([this] {
     block_server_.get_window().set_disk_slow(context_.loop.get_time() - *disk_probe_time_ >
                                              kSlowDiskDelay);

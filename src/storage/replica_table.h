@@ -85,6 +85,7 @@ class ReplicaTable final : public ReplicaHost {
   Timer tick_timer_;
   Timer maintenance_timer_;
   std::optional<TimePoint> disk_probe_time_;  // Set while the probing sync is unfinished.
+  TimePoint probe_write_time_ = context_.start_time;
   Lifetime lifetime_;
 };
 

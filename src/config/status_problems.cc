@@ -185,6 +185,13 @@ void add_volume_problems(Zone& zone, Problems& problems) {
       problems.push_back(*std::move(problem));
     }
   }
+  if (const std::optional<Advice> delay = zone.scheduler.find_heal_delay()) {
+    problems.push_back(make_problem(
+        "recovery_slow", Severity::kWarning,
+        {fmt::format("{}; for this volume, {}", delay->reason,
+                     zone.scheduler.explain_volume(delay->volume_id, zone.get_time()))},
+        delay->volume_id));
+  }
   for (const Advice& advice : zone.scheduler.list_space_problems(kMaxProblemsPerKind)) {
     problems.push_back(make_problem("space", Severity::kWarning, {advice.reason, advice.command},
                                     advice.volume_id));

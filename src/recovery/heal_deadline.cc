@@ -89,7 +89,8 @@ void HealDeadline::update() {
         static_cast<double>(estimate_->change_count) / ChangeWindow::get_required_rate(zone_);
     maintenance_volume_count_ = estimate_->maintenance_volume_count;
     transfer_seconds_ = get_budget_seconds(*estimate_) + largest_copy_seconds;
-    deadline_ = estimate_->hold_down_end + kFixedAllowance +
+    hold_down_end_ = estimate_->hold_down_end;
+    deadline_ = hold_down_end_ + kFixedAllowance +
                 from_seconds(kTransferFactor *
                              std::max(transfer_seconds_, change_seconds + largest_copy_seconds));
     estimate_.reset();

@@ -26,6 +26,8 @@ class HealDeadline {
   void update();
   void reset();
   [[nodiscard]] std::optional<TimePoint> get_deadline() const;
+  // Returns the end of the last hold-down that the deadline includes.
+  [[nodiscard]] TimePoint get_hold_down_end() const { return hold_down_end_; }
   // Returns the share of each grant that its source must use, even under congestion, for the
   // deadline to be met.
   [[nodiscard]] double get_required_share() const;
@@ -54,6 +56,7 @@ class HealDeadline {
   const BlockedVolumes& blocked_volumes_;
 
   std::optional<TimePoint> deadline_;
+  TimePoint hold_down_end_;
   double transfer_seconds_ = 0;  // Of the estimate behind deadline_.
   std::size_t maintenance_volume_count_ = 0;
   std::optional<Estimate> estimate_;

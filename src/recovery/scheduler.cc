@@ -11,6 +11,7 @@
 #include "recovery/damage.h"
 #include "recovery/explain.h"
 #include "recovery/heal_deadline.h"
+#include "recovery/heal_progress.h"
 #include "recovery/hold_down.h"
 #include "recovery/merge.h"
 #include "recovery/move_table.h"
@@ -65,6 +66,7 @@ class RecoveryScheduler::Implementation {
     if (zone.now >= next_maintenance_time_) {
       next_maintenance_time_ = zone.now + kMaintenanceInterval;
       run_maintenance();
+      heal_progress.update(get_heal_status(), deadline.get_hold_down_end());
     }
     fire_timers();
     RecoveryDecisions decisions;
@@ -81,6 +83,15 @@ class RecoveryScheduler::Implementation {
     }
     deadline.update();
     return decisions;
+  }
+
+  // Returns the volume counts, the remaining and blocked bytes, and the deadline.
+  [[nodiscard]] RecoveryStatus get_heal_status() const {
+    RecoveryStatus status = zone.get_counts();
+    changes.add_to_status(status);
+    status.sourceless_volume_count = zone.get_volumes_without_copy().size();
+    status.heal_deadline = deadline.get_deadline();
+    return status;
   }
 
   // A change that ends without a new epoch is retried with exponential backoff.
@@ -101,6 +112,7 @@ class RecoveryScheduler::Implementation {
   recovery::CopyQueue copies;
   recovery::ChangeQueue changes{zone, placement, hold_down, copies};
   recovery::HealDeadline deadline{zone, hold_down, copies, changes.get_blocked_volumes()};
+  recovery::HealProgress heal_progress{zone};
   absl::btree_set<VolumeId> damaged_volumes;
   VolumeId scrub_cursor = 0;
   double scrub_credit = 0;
@@ -395,18 +407,19 @@ std::vector<proto::Grant> RecoveryScheduler::reassign_bandwidth(TimePoint now) {
 }
 
 RecoveryStatus RecoveryScheduler::get_status() const {
-  RecoveryStatus status = implementation_->zone.get_counts();
+  RecoveryStatus status = implementation_->get_heal_status();
   implementation_->copies.add_to_status(status);
-  implementation_->changes.add_to_status(status);
   status.spread = implementation_->zone.get_topology().get_status();
-  status.sourceless_volume_count = implementation_->zone.get_volumes_without_copy().size();
   status.awaited_server_count = std::ranges::count_if(
       implementation_->zone.get_servers(), [](const recovery::Server& server) {
         return !server.view.is_reachable && !server.view.is_lost && !server.is_overdue;
       });
   status.is_correlated_fault = implementation_->hold_down.is_correlated();
-  status.heal_deadline = implementation_->deadline.get_deadline();
   return status;
+}
+
+std::optional<Advice> RecoveryScheduler::find_heal_delay() const {
+  return implementation_->heal_progress.find_delay(implementation_->get_heal_status());
 }
 
 void RecoveryScheduler::prefetch_volumes(std::span<const VolumeId> ids) const {

@@ -78,6 +78,8 @@ class RecoveryScheduler {
   std::vector<proto::Grant> reassign_bandwidth(TimePoint now);
 
   [[nodiscard]] RecoveryStatus get_status() const;
+  // Returns a problem if recovery is too slow for the heal deadline, with a volume that waits.
+  [[nodiscard]] std::optional<Advice> find_heal_delay() const;
   // Starts to load the state of these volumes into the processor's cache.
   void prefetch_volumes(std::span<const VolumeId> ids) const;
   [[nodiscard]] bool is_healthy(VolumeId volume_id) const;

@@ -1,0 +1,88 @@
+#include "recovery/heal_progress.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "base/units.h"
+
+namespace catena::recovery {
+namespace {
+
+// Longer than the pause of grants after an election or a preemption.
+constexpr Duration kSampleInterval = 10s;
+constexpr std::size_t kMaxGroupedVolumeCount = 2000;
+
+// Returns the volumes that wait for a replica on each server, or under kNoServer for a placement.
+std::map<ServerIndex, std::vector<VolumeId>> group_waiting_volumes(const Zone& zone) {
+  std::map<ServerIndex, std::vector<VolumeId>> groups;
+  for (const VolumeId id :
+       zone.get_unsettled_volumes() | std::views::take(kMaxGroupedVolumeCount)) {
+    const Volume& volume = *zone.find_volume(id);
+    const auto* replica = std::ranges::find_if(volume.replicas, [&](const Replica& candidate) {
+      return zone.is_present(candidate) &&
+             !(volume.is_active(candidate) && volume.is_full(candidate));
+    });
+    groups[replica != volume.replicas.end() ? replica->server : kNoServer].push_back(id);
+  }
+  return groups;
+}
+
+}  // namespace
+
+HealProgress::Work HealProgress::get_remaining_work(const RecoveryStatus& status) const {
+  return {static_cast<double>(
+              subtract_saturating(zone_.get_unsettled_volumes().size(),
+                                  status.blocked_volume_count + status.sourceless_volume_count)),
+          static_cast<double>(subtract_saturating(status.remaining_bytes, status.blocked_bytes))};
+}
+
+void HealProgress::update(const RecoveryStatus& status, TimePoint hold_down_end) {
+  if (!status.heal_deadline || zone_.now < hold_down_end) {
+    sample_time_.reset();
+    work_per_second_.reset();
+    return;
+  }
+  if (sample_time_ && zone_.now < *sample_time_ + kSampleInterval) {
+    return;
+  }
+  const Work work = get_remaining_work(status);
+  // An interval in which a further fault has added volumes says nothing about the rate.
+  if (sample_time_ && work.volume_count <= sampled_work_.volume_count) {
+    const double seconds = to_seconds(zone_.now - *sample_time_);
+    work_per_second_ = {(sampled_work_.volume_count - work.volume_count) / seconds,
+                        std::max(sampled_work_.byte_count - work.byte_count, 0.0) / seconds};
+  }
+  sample_time_ = zone_.now;
+  sampled_work_ = work;
+}
+
+std::optional<Advice> HealProgress::find_delay(const RecoveryStatus& status) const {
+  if (!status.heal_deadline || !work_per_second_) {
+    return std::nullopt;
+  }
+  // Either measure suffices: a large copy completes no volume, and a rejoin may copy no byte.
+  const Work work = get_remaining_work(status);
+  const double seconds = std::max(to_seconds(*status.heal_deadline - zone_.now), 0.0);
+  if (work.volume_count <= work_per_second_->volume_count * seconds ||
+      work.byte_count < work_per_second_->byte_count * seconds) {
+    return std::nullopt;
+  }
+  const auto groups = group_waiting_volumes(zone_);
+  const auto& [server, ids] = *std::ranges::max_element(groups, {}, [](const auto& group) {
+    return group.first == kNoServer ? 0 : group.second.size();
+  });
+  std::string reason =
+      fmt::format("recovery is too slow for its deadline, at {}/s and {:.0f} volumes a minute",
+                  format_size(static_cast<std::uint64_t>(work_per_second_->byte_count)),
+                  work_per_second_->volume_count * to_seconds(1min));
+  if (server != kNoServer) {
+    reason +=
+        fmt::format("; {} has the most unfinished replicas", zone_.get_server(server).view.id);
+  }
+  return Advice{ids.front(), std::move(reason)};
+}
+
+}  // namespace catena::recovery

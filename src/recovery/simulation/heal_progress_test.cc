@@ -1,0 +1,46 @@
+// The scheduler reports that recovery is too slow before the heal deadline passes, and only then.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "recovery/simulation/flow_simulation.h"
+
+namespace catena::recovery {
+namespace {
+
+bool wait_for_delay(FlowSimulation& simulation, Duration timeout) {
+  return simulation.run_until(
+      [&] { return simulation.get_scheduler().find_heal_delay().has_value(); }, timeout);
+}
+
+TEST(HealProgressTest, SlowChainChangesAreReportedBeforeTheDeadline) {
+  FlowSimulation simulation({.change_latency = 1min});
+  const auto servers = simulation.choose_servers(1);
+  simulation.stop_servers(servers);
+  simulation.run_for(90s);
+  simulation.start_servers(servers);
+  ASSERT_TRUE(wait_for_delay(simulation, 15s));
+  EXPECT_GT(simulation.get_scheduler().get_status().heal_deadline, simulation.get_time() + 15s);
+  EXPECT_THAT(simulation.get_scheduler().find_heal_delay().value_or(Advice()).reason,
+              testing::HasSubstr(format_node_id(simulation.get_server(servers.front()).id) + " "));
+  ASSERT_TRUE(simulation.run_until_healthy(10min));
+  EXPECT_FALSE(simulation.get_scheduler().find_heal_delay());
+}
+
+TEST(HealProgressTest, HoldDownsAndRecoveryAtTheBudgetAreNotReported) {
+  FlowSimulation simulation({.usage = 0.7, .settings = {.server_bandwidth = kMiB}});
+  const auto servers = simulation.choose_servers(9);
+  simulation.stop_servers(servers);
+  EXPECT_FALSE(wait_for_delay(simulation, 90s));
+  simulation.start_servers(servers);
+  EXPECT_FALSE(wait_for_delay(simulation, 3min));
+  simulation.remove_servers(simulation.choose_servers(2));
+  EXPECT_FALSE(wait_for_delay(simulation, 5min));
+  simulation.stop_servers(std::vector{simulation.list_members(1).front()});
+  EXPECT_FALSE(wait_for_delay(simulation, 15min));
+  EXPECT_EQ(simulation.get_scheduler().get_status().volume_counts_by_copies.back(),
+            FlowOptions().volume_count);
+}
+
+}  // namespace
+}  // namespace catena::recovery

@@ -1,0 +1,27 @@
+# A copy from saturated disks made almost no progress
+
+**Found by** an independent tester of the core (a model).
+
+**How it showed.** Guests saturated two slow disks while the third was refilled. For 150 s hardly anything was copied, and
+the partial replicas were deleted.
+
+**Cause.** A destination repeated its request after 1 s without a reply. The source then discarded its scan and queued a new
+one, so a scan that took over 1 s never produced a reply. Three timeouts failed the grant, and eight failed grants counted
+against the destination.
+
+**Fix.** Until it has replied, a source sends a keepalive every 400 ms, which restarts the timeout and counts against the
+grant. Keepalives end after a minute, and while the disk's reads hang. A longer timeout was rejected: it would also delay
+the change to another source behind a cut link.
+
+**Cost.** A source whose reads hang is left up to 2 s later. `BlockReply` has a new field; 0.2.0 ignores a keepalive, because
+it has no `request_id`. The fix therefore needs both servers of a copy to be upgraded.
+
+**Result.** One run each on real processes, with ten volumes of 1 MiB, eight readers, and FUSE disks limited to 200 reads a
+second: in 62 s the copy received 1.6 MiB at an uneven rate before the fix, and 3.1 MiB at a constant rate after it.
+
+**Still open.** That run misses the heal deadline. Each copy has one small batch in the disk's queue, beside the guests'
+large reads. A larger batch would exceed the grant's burst, and reading ahead is a redesign of the source.
+
+**Tests.** `SlowSourceTest.CopyWaitsForReadsThatOutlastTheFetchTimeout` had 26 failed grants without the fix.
+`CopyLeavesASourceWhoseReadsHang` guards the other side. A test of a source that merely yields to guests passed without the
+fix too, and was dropped.

@@ -1,0 +1,80 @@
+// A copy continues from a source that is slow, and leaves one whose reads hang.
+
+#include "base/probe.h"
+#include "sim/cluster/scenario_fixture.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr Duration kDiskLatency = 1500ms;
+
+class SlowSourceTest : public ScenarioTest {
+ protected:
+  void replace_disk(NodeId server) {
+    cluster_->stop_node(server, StopMode::kCrash);
+    cluster_->erase_disk(server);
+    cluster_->start_node(server);
+  }
+
+  void start_copy_from_slow_disks() {
+    const std::vector<NodeId> chain = start_with_volume({.server_count = 3});
+    world_.run_for(5s);  // The stores then read the blocks from their disks.
+    for (const NodeId source : {chain[0], chain[1]}) {
+      cluster_->get_node(source).disk->get_faults() = {.min_latency = kDiskLatency,
+                                                       .max_latency = kDiskLatency};
+    }
+    replace_disk(chain[2]);
+  }
+
+  void write_for(Duration duration) {
+    const Duration end_time = world_.get_time() + duration;
+    while (world_.get_time() < end_time) {
+      get_guest().write(kFirstBlock);
+      std::ignore =
+          world_.run_until([&] { return get_guest().is_idle(); }, end_time - world_.get_time());
+    }
+  }
+};
+
+TEST_F(SlowSourceTest, CopyWaitsForReadsThatOutlastTheFetchTimeout) {
+  const std::uint64_t failure_count = get_probe_counts()["recovery.grant_failed"];
+  start_copy_from_slow_disks();
+  // A source that yields to guests sends one block at a time.
+  write_for(1min + (kVolumeBlocks * kDiskLatency));
+  EXPECT_EQ(get_probe_counts()["recovery.grant_failed"], failure_count);
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().healthy(), 1);
+}
+
+TEST_F(SlowSourceTest, StatusReportsTheSlowCopyBeforeTheDeadline) {
+  start_copy_from_slow_disks();
+  write_for(15s);
+  const admin::ClusterStatus status = get_cluster_status(*cluster_);
+  EXPECT_GT(status.recovery().heal_deadline(), status.time() + 10);
+  EXPECT_EQ(std::ranges::count(status.problems(), "recovery_slow", &admin::Problem::kind), 1);
+}
+
+TEST_F(SlowSourceTest, KnownIssueSlowDisksMissTheHealDeadline) {
+  start_copy_from_slow_disks();
+  write_for(1min);
+  const admin::ClusterStatus status = get_cluster_status(*cluster_);
+  ASSERT_TRUE(status.recovery().has_heal_deadline());
+  EXPECT_LT(status.recovery().heal_deadline(), status.time());
+}
+
+TEST_F(SlowSourceTest, CopyLeavesASourceWhoseReadsHang) {
+  const std::vector<NodeId> chain = start_with_volume({.server_count = 3});
+  world_.run_for(5s);
+  replace_disk(chain[2]);
+  wait_for_message([&](const Message& message) {
+    const bool is_request = message.type == MessageType::kBlockRequest;
+    if (is_request) {
+      cluster_->get_node(message.receiver).disk->get_faults().ignores_reads = true;
+    }
+    return is_request;
+  });
+  world_.run_for(15s);
+  EXPECT_EQ(get_cluster_status(*cluster_).recovery().copied_bytes(), kVolumeBlocks * kBlockSize);
+}
+
+}  // namespace
+}  // namespace catena::sim

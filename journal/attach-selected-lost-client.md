@@ -13,7 +13,8 @@ connections that it closes.
 
 **What failed.** The first fix closed the lost session in every case. An independent tester (a model) then deleted a
 running machine's volume without `--force`, and found that a hidden writer counted as a reader. Acting on the command as soon as the
-gateway heard of it could overtake the head, so that the first command selected the fenced client.
+gateway heard of it could overtake the head, so that the first command selected the fenced client. So it did
+after a command that had named another gateway, which no longer counts.
 
 **What remains.** A lost client keeps its volume attached until another one writes, because it may still be running.
 

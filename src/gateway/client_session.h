@@ -48,6 +48,7 @@ struct ClientSession {
   AnonymousConnection anonymous_connection;  // The last one.
   bool has_succeeded = false;                // A write has, since the last connection started.
   std::uint64_t departure_attachment_sequence = 0;  // When the last connection ended.
+  bool has_missed_attachment = false;  // `volume attach` has named this gateway since then.
   Timer process_timer;
   Lifetime lifetime;
 };

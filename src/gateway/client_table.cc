@@ -348,7 +348,7 @@ SessionGoal ClientTable::get_goal(const ClientSession& session) const {
 }
 
 // A lost client may be dead for good, and `volume attach` would always select it. A lost writer may
-// also be idle, so it gets one such command. The fence shows that the chain has applied it.
+// also be idle, so it gets one such command.
 bool ClientTable::is_preferred(const ClientSession& session) const {
   if (session.connection_count == 0) {
     return false;
@@ -359,9 +359,7 @@ bool ClientTable::is_preferred(const ClientSession& session) const {
         get_age_order(other) <= get_age_order(session)) {
       continue;
     }
-    if (!is_lost_reader(other) &&
-        (!is_lost(other) ||
-         other.departure_attachment_sequence >= volume_.spec().fence().attachment_sequence())) {
+    if (!is_lost_reader(other) && (!is_lost(other) || !other.has_missed_attachment)) {
       return false;
     }
     has_newer_session = true;
@@ -372,7 +370,14 @@ bool ClientTable::is_preferred(const ClientSession& session) const {
 // The head relies on the sessions of one gateway being opened in the order of their clients.
 void ClientTable::update_sessions() {
   std::uint32_t newest_generation = 0;
-  for (const ClientSession& session : sessions_) {
+  for (ClientSession& session : sessions_) {
+    // The fence shows that the chain has applied an attachment.
+    session.has_missed_attachment =
+        is_lost(session) &&
+        NodeId{volume_.spec().attached_gateway()} == strip_shard(context_.node) &&
+        (session.has_missed_attachment ||
+         (volume_.spec().fence().attachment_sequence() == volume_.spec().attachment_sequence() &&
+          volume_.spec().attachment_sequence() > session.departure_attachment_sequence));
     if (get_goal(session) == SessionGoal::kOpen) {
       newest_generation = std::max(newest_generation, get_age_order(session));
     }

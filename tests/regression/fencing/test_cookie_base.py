@@ -155,3 +155,26 @@ def test_vm_of_version_0_2_0_is_recognized_after_its_first_request(start_cluster
     restart_gateway(cluster)
     set_source_address(cluster, "127.250.0.2")
     assert not machine.try_write("X") and "not permitted" in machine.output
+
+
+def test_attach_selects_idle_writer_after_attach_of_another_gateway(cluster, arguments):
+    fenced_vm, idle_vm = (start_writer(cluster, arguments, character) for character in "AB")
+    restart_gateway(cluster)
+    require_condition(not fenced_vm.try_write("X"), "the older VM is not fenced")
+    for gateway in ("gateway-2", "gateway-1"):
+        cluster.run_command("volume", "attach", "v", gateway)
+        time.sleep(2)
+    assert (fenced_vm.try_write("X"), idle_vm.try_write("C")) == (False, True)
+
+
+@pytest.mark.open_bug
+def test_vm_writes_after_one_of_version_0_2_0_was_killed(start_cluster):
+    """To the gateway, the killed VM may have been new, and the last one that of version 0.2.0."""
+    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *create_tls_volume(cluster)["host"])
+    machine = start_writer(cluster, arguments, "A")
+    cluster.restart_with_binary(CATENA_BINARY)
+    machine.write_block("B")
+    machine.kill_process()
+    cluster.start_vm("v", "gateway-2").write_block("C")
+    assert cluster.start_qemu(arguments).try_write("D")

@@ -8,7 +8,7 @@ import pytest
 
 from fencing_support import create_tls_volume
 from harness import require_condition, wait_until
-from packet_filter import add_filter_rules
+from packet_filter import add_filter_rules, set_filter_rules
 
 
 def start_live_vm(cluster):
@@ -16,6 +16,13 @@ def start_live_vm(cluster):
     live_vm = cluster.start_vm("v", "gateway-2")
     live_vm.write_block("B")
     return live_vm
+
+
+def wait_until_queued(command):
+    """`command` lists listening sockets, with their queue lengths in the third column."""
+    require_condition(wait_until(lambda: any(
+        line.split()[2] != "0" for line in subprocess.getoutput(command).splitlines()), 20),
+        "no connection is queued")
 
 
 def assert_only_live_vm_writes(old_vm, live_vm):
@@ -29,9 +36,7 @@ def test_vm_that_connected_to_paused_gateway_stays_older(cluster):
     cluster.pause("gateway-1")
     with ThreadPoolExecutor() as executor:
         old_start = executor.submit(cluster.start_qemu, arguments)
-        require_condition(wait_until(lambda: any(
-            line.split()[2] != "0" for line in subprocess.getoutput("ss -xlH").splitlines()), 20),
-            "no connection is queued")
+        wait_until_queued("ss -xlH")
         time.sleep(1)
         live_vm = start_live_vm(cluster)
         cluster.resume("gateway-1")
@@ -51,6 +56,23 @@ def test_vm_that_starts_late_in_a_pause_is_the_newest(cluster, is_remote):
         time.sleep(2)
         cluster.resume("gateway-1")
         assert start.result().try_write("C")
+
+
+@pytest.mark.open_bug
+def test_vm_with_slow_negotiation_stays_older_on_one_gateway(cluster):
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *create_tls_volume(cluster)["host"])
+    port = cluster.get_node("gateway-1")["nbd_tls_address"].rsplit(":", 1)[1]
+    cluster.pause("gateway-1")
+    with ThreadPoolExecutor() as executor:
+        old_start = executor.submit(cluster.start_qemu, arguments)
+        wait_until_queued(f"ss -tulH sport = :{port}")
+        add_filter_rules(f"tcp sport {port} drop")
+        cluster.resume("gateway-1")
+        live_vm = cluster.start_vm("v")
+        live_vm.write_block("B")
+        set_filter_rules()
+        require_condition(old_start.result().is_open, "the old VM did not open the volume")
+        assert_only_live_vm_writes(old_start.result(), live_vm)
 
 
 def test_vm_that_gateway_could_not_record_does_not_return_as_new(cluster):

@@ -14,8 +14,9 @@ volumes one after another waits for one write each. A probe can delay other clie
 An older process that connects to a Unix socket late in a pause ranks too low, and may need `volume attach`. At first
 every client did, as an independent tester (a model) showed; the TCP handshake or the process start now bounds the age.
 
-**Open.** One gateway opens its sessions in the order in which negotiations end, so a client with a slow one outranks a
-later one. An independent tester (a model) showed that with a paused gateway. No fix was tried.
+**A slow negotiation.** One gateway opens its sessions in the order in which negotiations end, so a TLS client outranked
+a later local one after a pause, as an independent tester (a model) showed. It now starts fenced if the later one has
+written or connected over 1 s later. Without that margin, a reader that starts together with a machine could fence it.
 
 **Tests.** In `tests/regression/fencing`: `test_delayed_connection.py`, `test_waited_connection.py` and
 `test_vm_whose_connection_waited_for_killed_client_stays_older`.

@@ -13,6 +13,8 @@ using proto::ClientRecord;
 
 // How often the process of a client without a connection is looked for.
 constexpr Duration kProcessCheckInterval = 250ms;
+// Clients that connect within this time may rank in either order until one has written.
+constexpr Duration kMaxConcurrentStartGap = 1s;
 // More than the ids that the sessions of one identity occupy, at 128 connections to a volume.
 constexpr std::uint32_t kAlternativeIdCount = 512;
 
@@ -143,6 +145,18 @@ void ClientTable::set_known_history(ClientRecord& record, const ClientIdentity& 
   record.set_known_attachment_sequence(volume_.spec().attachment_sequence());
 }
 
+// Returns whether a later client has got its session first, so that `identity` would outrank it.
+bool ClientTable::is_overtaken(const ClientIdentity& identity) const {
+  const TimePoint connect_time = get_connect_time(identity);
+  return std::ranges::any_of(sessions_, [&](const ClientSession& other) {
+    const TimePoint other_time(Duration(other.record.identity().accept_time_ns()));
+    const Duration margin = other.record.written_generation() != 0 ? 0ns : kMaxConcurrentStartGap;
+    // A time in the future is from an earlier boot.
+    return other.record.state() == ClientRecord::ATTACHED && other_time > connect_time + margin &&
+           other_time <= context_.loop.get_time();
+  });
+}
+
 ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uint32_t generation,
                                         bool is_fenced) {
   ClientRecord record;
@@ -165,7 +179,7 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
         std::min(record.alternative_id_count(), other.record.id() - record.id() - 1));
   }
   record.set_generation(generation);
-  record.set_is_fenced(is_fenced);
+  record.set_is_fenced(is_fenced || is_overtaken(identity));
   record.set_has_written(false);
   set_known_history(record, identity);
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, std::move(record));

@@ -58,7 +58,6 @@ def test_vm_that_starts_late_in_a_pause_is_the_newest(cluster, is_remote):
         assert start.result().try_write("C")
 
 
-@pytest.mark.open_bug
 def test_vm_with_slow_negotiation_stays_older_on_one_gateway(cluster):
     arguments = cluster.get_qemu_arguments("v", "gateway-1", *create_tls_volume(cluster)["host"])
     port = cluster.get_node("gateway-1")["nbd_tls_address"].rsplit(":", 1)[1]

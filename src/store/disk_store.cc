@@ -42,24 +42,6 @@ BlockAllocator make_data_allocator(StoreState& state) {
   return {state.count_data_locations(), std::move(allocated)};
 }
 
-// No sweep frees the blocks of dropped pages while any page is unreadable. A repair without space
-// therefore gives up the unreadable pages in `batch`, if its source has all of their writes.
-void abandon_supplied_pages(MapUpdater& maps, BlockMap& map, const BlockBatch& batch) {
-  if (!batch.is_repair ||
-      std::ranges::count(batch.extents, ExtentKind::kLost, &Extent::kind) != 0) {
-    return;
-  }
-  for (const Extent& extent : batch.extents) {
-    for (std::uint64_t index = 0; index < extent.get_data_block_count(); ++index) {
-      const std::uint64_t block = extent.first_block + index;
-      if (map.is_unreadable(block) && batch.covered_versions.contains_interval(
-                                          {1, map.find_page(block)->second.max_version + 1})) {
-        maps.abandon_page(map, block);
-      }
-    }
-  }
-}
-
 }  // namespace
 
 DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredReplica> recovered)
@@ -335,6 +317,13 @@ void DiskStore::set_damaged_block_count(VolumeId volume, std::uint64_t block_cou
   }
 }
 
+void DiskStore::abandon_unreadable_pages(VolumeId volume, Interval range,
+                                         const IntervalSet& supplied_blocks) {
+  if (const StoredReplica* replica = state_->replicas.find(volume)) {
+    state_->maps.abandon_pages(*replica->map, range, supplied_blocks);
+  }
+}
+
 void DiskStore::scrub_metadata(VolumeId volume) {
   if (const StoredReplica* replica = state_->replicas.find(volume)) {
     scrubber_.scrub_map(replica->map);
@@ -552,7 +541,6 @@ void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
     task->completion(
         make_error(ErrorCode::kIo, "a map page of volume={} is unreadable", task->map->volume));
   } else if (plan.allocated_blocks > task->max_allocated_blocks) {
-    abandon_supplied_pages(state_->maps, *task->map, task->batch);
     task->completion(make_error(ErrorCode::kNoSpace,
                                 "install needs {} blocks, but max_allocated_blocks={}",
                                 plan.allocated_blocks, task->max_allocated_blocks));

@@ -1,6 +1,7 @@
 #include "store/map_updater.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/arithmetic.h"
 #include "base/probe.h"
@@ -42,6 +43,11 @@ BlockMap::Overlay::iterator find_in_overlay(BlockMap& map, std::uint64_t block) 
   return map.overlay.empty() || map.overlay.rbegin()->get_end() <= block
              ? map.overlay.end()
              : map.overlay.lower_bound(block);
+}
+
+auto list_overlay_entries(const BlockMap& map, Interval range) {
+  return std::ranges::subrange(map.overlay.lower_bound(range.begin),
+                               map.overlay.upper_bound(range.end - 1));
 }
 
 }  // namespace
@@ -536,6 +542,10 @@ void MapUpdater::restore_page(BlockMap& map, Interval range) {
   const auto page = map.find_page(range.begin);
   page->second.is_damaged = false;
   page->second.is_unreadable = false;
+  const auto replaced_count =
+      std::ranges::count_if(list_overlay_entries(map, range), &MapEntry::is_data);
+  update_repair_space(map, &RepairSpace::record_repair,
+                      subtract_saturating(page->second.data_count, replaced_count));
   update_repair_space(map, &RepairSpace::restore_page, page->second.data_count);
   map.erase_lowered_entries(range);
   request_merge(map, range);
@@ -545,12 +555,26 @@ void MapUpdater::restore_page(BlockMap& map, Interval range) {
   }
 }
 
-void MapUpdater::abandon_page(BlockMap& map, std::uint64_t block) {
-  count_probe("store.page_abandoned");
-  const auto page = map.find_page(block);
-  page->second.is_unreadable = false;
-  damaged_pages_.push_back({maps_.at(map.id), map.get_page_range(page)});
-  io_.request_progress();
+void MapUpdater::abandon_pages(BlockMap& map, Interval range, const IntervalSet& supplied_blocks) {
+  while (!map.pages.empty() && range.begin < range.end) {
+    const auto page = map.find_page(range.begin);
+    const Interval page_range = map.get_page_range(page);
+    range.begin = page_range.end;
+    if (!page->second.is_unreadable) {
+      continue;
+    }
+    IntervalSet needed_blocks{{page_range.begin, std::min(page_range.end, map.written_end)}};
+    for (const MapEntry& entry : list_overlay_entries(map, page_range)) {
+      needed_blocks.remove(entry.get_range());
+    }
+    needed_blocks.remove_all(supplied_blocks);
+    if (needed_blocks.empty()) {
+      count_probe("store.page_abandoned");
+      page->second.is_unreadable = false;
+      damaged_pages_.push_back({maps_.at(map.id), page_range});
+      io_.request_progress();
+    }
+  }
 }
 
 // Frees the only page of a map that has no entries.

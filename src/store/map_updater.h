@@ -65,8 +65,8 @@ class MapUpdater {
   [[nodiscard]] std::uint64_t count_overflow_pages() const;
   // Declares that the unreadable page with `range` may be loaded again.
   void restore_page(BlockMap& map, Interval range);
-  // Treats the unreadable page of `block` as lost, so that the sweep can free its blocks.
-  void abandon_page(BlockMap& map, std::uint64_t block);
+  // See Store::abandon_unreadable_pages.
+  void abandon_pages(BlockMap& map, Interval range, const IntervalSet& supplied_blocks);
   // See Store::has_map_space.
   [[nodiscard]] bool has_space(const BlockMap& map);
   // Returns whether background work has lowered the used blocks since the previous call.

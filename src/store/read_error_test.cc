@@ -115,19 +115,29 @@ TEST_F(RepairSpaceTest, UnreadablePagesAreReplacedWithoutFreeSpace) {
       EXPECT_TRUE(repair_without_space({block, block + 1}) || round == 0);
       ASSERT_LE(store->get_space_usage().used_blocks, 1000 + (2 * kMaxPageEntries));
     }
+    store->abandon_unreadable_pages(kVolume, {0, 1000}, {{0, 1000}});
     EXPECT_EQ(get_used_blocks(), 1000);
   }
   end_read_errors();
   expect_clean(1000);
 }
 
-TEST_F(RepairSpaceTest, UnreadablePageIsKeptIfTheSourceLacksSomeOfItsWrites) {
+TEST_F(RepairSpaceTest, UnreadablePageIsKeptUnlessAllOfItsBlocksWereSupplied) {
   fail_page_reads();
   ASSERT_TRUE(repair_without_space({0, 2 * kMaxPageEntries}));
-  EXPECT_FALSE(
-      install(kVolume, {{{999, 1, 20}}, make_test_blocks({999, 1000}, 20), {{20, 21}}, true}, 0));
+  EXPECT_FALSE(repair_without_space({999, 1000}));
+  store->abandon_unreadable_pages(kVolume, {0, 1000}, {{816, 900}, {901, 1000}});
   end_read_errors();
   EXPECT_EQ(read_version(900), 19);
+}
+
+TEST_F(RepairSpaceTest, PartlyRepairedPageThatReturnsLeavesTheSpaceOfADroppedOne) {
+  fail_page_reads();
+  ASSERT_TRUE(repair_without_space({900, 950}));
+  disk->get_faults() = {};
+  drop_first_page();
+  end_read_errors();
+  EXPECT_TRUE(repair_without_space({0, kMaxPageEntries}));
 }
 
 TEST_F(ReadErrorTest, PageReturnsWithItsBlocksAndKeepsLaterWrites) {

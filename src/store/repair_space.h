@@ -22,10 +22,7 @@ class RepairSpace {
     page_blocks_ -= block_count;
     unswept_blocks_ -= block_count;
   }
-  void restore_page(std::uint64_t data_count) {
-    page_blocks_ -= data_count;
-    record_repair(data_count);
-  }
+  void restore_page(std::uint64_t data_count) { page_blocks_ -= data_count; }
   void record_repair(std::uint64_t block_count) {
     unrepaired_blocks_ = subtract_saturating(unrepaired_blocks_, block_count);
   }

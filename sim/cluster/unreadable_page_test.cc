@@ -1,0 +1,52 @@
+// Map pages that fail their reads on servers with less than the reserve free.
+
+#include "sim/cluster/repair_fixture.h"
+
+namespace catena::sim {
+namespace {
+
+class UnreadablePageTest : public RepairTest {
+ protected:
+  static constexpr std::uint64_t kBlockCount = 1940;
+
+  // Leaves no page in a cache but the last two.
+  UnreadablePageTest() {
+    start_cluster({.server_count = 3,
+                   .rack_count = 3,
+                   .capacity_blocks = 2000,
+                   .store = {.map_cache_pages = 2}});
+    fill_volume(kBlockCount);
+    for (int count = 0; count < 200; ++count) {
+      complete_write(get_sectors(kBlockCount - 1));
+    }
+    world_.run_for(30s);
+  }
+
+  // Does so for a minute.
+  void fail_page_reads(NodeId server) {
+    Node& node = cluster_->get_node(server);
+    for (const std::uint64_t offset : node.image.list_written_offsets(
+             {node.geometry.get_page_offset(), node.geometry.get_data_offset()})) {
+      node.disk->get_faults().unreadable_offsets.add({offset, offset + kBlockSize});
+    }
+    load_range_map(*node.store, kVolume, {0, kBlockCount}, [](const Result<RangeMap>&) {});
+    world_.run_for(1min);
+    node.disk->get_faults().unreadable_offsets = {};
+    world_.run_for(1min);
+  }
+};
+
+TEST_F(UnreadablePageTest, PageThatMapsTheOnlyIntactCopyOfABlockIsKept) {
+  const std::vector<NodeId> chain = get_chain();
+  for (const NodeId server : {chain[1], chain[2]}) {
+    Node& node = cluster_->get_node(server);
+    for (std::uint64_t block = 0; block < kBlockCount; block += 150) {
+      node.image.flip_bit(node.geometry.get_data_offset() + (block * kBlockSize));
+    }
+  }
+  fail_page_reads(chain[0]);
+  workload_->read_volumes();
+}
+
+}  // namespace
+}  // namespace catena::sim

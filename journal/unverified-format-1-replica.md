@@ -14,6 +14,9 @@ refusing it would lose the volume.
 **A second fault.** For a replica that the record did not list, the assumed rollback had index 0. That made every older retained
 replica divergent, and useless for a repair or a merge. It now has the highest base index among those.
 
+The first test ran whichever confirmation was advised first, which could be that of the replica, and so failed in 3 of 7 runs. We first
+withheld that advice while a member might still resume. That left an idle volume with only the advice to salvage it, so we corrected the test instead.
+
 **Cost.** One command, for a volume that is upgraded without a full member.
 
 **Test.** `test_discarded_writes_stay_discarded_without_a_full_member` in `tests/regression/tools/test_upgrade_after_rollback.py`,

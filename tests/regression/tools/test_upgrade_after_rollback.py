@@ -62,9 +62,12 @@ def test_discarded_writes_stay_discarded_after_upgrade(start_cluster, first_bina
     assert read_characters(cluster) == expected_characters
 
 
-def run_advised_confirmation(cluster):
+def run_advised_confirmation(cluster, is_member):
+    """Runs it only for a member of the chain, or only for another server."""
     command = cluster.run_json("volume", "explain", "v")["command"].split()[1:]
-    return command[:2] == ["volume", "confirm"] and cluster.try_command(*command)
+    return (command[:2] == ["volume", "confirm"]
+            and (command[3] in cluster.get_chain("v")) == is_member
+            and cluster.try_command(*command))
 
 
 def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):
@@ -76,15 +79,24 @@ def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):
     shutil.rmtree(cluster.get_store_path(head).parent)
     cluster.start(head)
     time.sleep(3)  # The leader records that it is no longer full.
+    old_epoch = cluster.run_json("volume", "show", "v")["epoch"]
     cluster.down()
     cluster.binary = CATENA_BINARY
     cluster.up()
     cluster.run_command("recovery", "resume")
-    require_condition(wait_until(lambda: run_advised_confirmation(cluster), HEAL_TIMEOUT, 1),
-                      "the partial member was not confirmed")
+
+    # Only a waiting request makes the leader ask for a confirmation of the partial member.
+    client = cluster.connect_client("v")
+    client.start_write(bytes(BLOCK_SIZE), CHECKED_BLOCK_COUNT)
+
+    def try_resume_chain():
+        run_advised_confirmation(cluster, is_member=True)
+        return cluster.run_json("volume", "show", "v")["epoch"] > old_epoch
+
+    require_condition(wait_until(try_resume_chain, HEAL_TIMEOUT), cluster.explain_volume("v"))
     cluster.wait_for_health(10)
     assert read_characters(cluster) in (expected_characters, None)
 
-    assert run_advised_confirmation(cluster)
+    assert run_advised_confirmation(cluster, is_member=False)
     assert cluster.wait_for_health(), cluster.explain_volume("v")
     assert read_characters(cluster)[80:100] == "A" * 20

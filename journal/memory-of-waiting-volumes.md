@@ -21,3 +21,10 @@ other pools. The parts run one at a time, so such a request is slower. If a late
 cannot have several chunks, the connection is closed.
 
 **Tests.** `test_stalled_volumes_block_healthy_volume.py`.
+
+## Two connections that waited for each other
+
+An independent tester (a model) ran fio with two jobs beside stalled volumes, and it hung. Each connection held a small write's
+reply for the other's large write, and no request was split while a reply was held. Only a read needs that rule, because its
+parts must not be interleaved with other replies. The first version of `test_two_connections_write_beside_stalled_writes` passed
+without the fix; it now pauses the gateway until both connections have a backlog.

@@ -111,3 +111,24 @@ def wait_for_replies(handle, cookies):
         while not handle.aio_command_completed(cookie):
             assert time.monotonic() < deadline, "a request has no reply after 60 s"
             handle.poll(100)
+
+
+def test_two_connections_write_beside_stalled_writes(start_cluster):
+    """The reply to each small write is held until the other connection's large write has run."""
+    cluster, volume, _ = stall_admitted_writes(start_cluster)
+    handles = [nbd.NBD(), nbd.NBD()]
+    for handle in handles:
+        handle.connect_uri(cluster.get_nbd_uri(volume))
+        handle.pwrite(bytes(4096), 0)
+    for round_index in range(20):
+        cluster.pause("gateway-1")  # Both backlogs then precede the first reply.
+        for index, handle in enumerate(handles):
+            for offset, length in ((0, 4096), (1 << 20, 4 << 20)):
+                handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"A" * length)),
+                                  offset + (index << 23))
+        cluster.resume("gateway-1")
+        deadline = time.monotonic() + 20
+        while any(handle.aio_in_flight() for handle in handles):
+            assert time.monotonic() < deadline, f"no reply within 20 s in {round_index=}"
+            for handle in handles:
+                handle.poll(1)

@@ -178,3 +178,19 @@ def test_vm_writes_after_one_of_version_0_2_0_was_killed(start_cluster):
     machine.kill_process()
     cluster.start_vm("v", "gateway-2").write_block("C")
     assert cluster.start_qemu(arguments).try_write("D")
+
+
+@pytest.mark.open_bug
+def test_attach_selects_newest_vm_that_has_neither_written_nor_reconnected(cluster, arguments):
+    old_vm = cluster.start_vm("v")
+    old_vm.write_block("A")
+    other_vm = cluster.start_vm("v", "gateway-2")
+    other_vm.write_block("B")
+    other_vm.quit_process()
+    live_vm = cluster.start_qemu(arguments)
+    live_vm.read_character()
+    restart_gateway(cluster)
+    old_vm.read_character()
+    time.sleep(2)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert (old_vm.try_write("X"), live_vm.try_write("C")) == (False, True)

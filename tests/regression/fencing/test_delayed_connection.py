@@ -119,3 +119,20 @@ def test_vm_that_waits_for_probe_stays_older_on_one_gateway(cluster):
         live_vm = cluster.start_qemu(later_arguments)
         live_vm.write_block("B")
         assert_only_live_vm_writes(old_start.result(), live_vm)
+
+
+@pytest.mark.open_bug
+def test_reader_that_overtakes_the_only_vm_does_not_fence_it(cluster):
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *create_tls_volume(cluster)["host"])
+    port = cluster.get_node("gateway-1")["nbd_tls_address"].rsplit(":", 1)[1]
+    cluster.pause("gateway-1")
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_qemu, arguments)
+        wait_until_queued(f"ss -tulH sport = :{port}")
+        add_filter_rules(f"tcp sport {port} drop")
+        cluster.resume("gateway-1")
+        time.sleep(2)
+        require_condition(cluster.start_vm("v").read_character(), "the reader failed")
+        set_filter_rules()
+        require_condition(start.result().is_open, "the VM did not open the volume")
+        assert start.result().try_write("A")

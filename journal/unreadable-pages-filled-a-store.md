@@ -8,7 +8,8 @@ guests got ENOSPC. Version 0.2.0 passes.
 **Cause.** Since `76c5a71` an unreadable page is kept. Its blocks cannot be told from those of the dropped pages, so no sweep frees
 anything until the last such page is repaired, which needed that space.
 
-**Fix.** A granted repair that lacks space treats the page as lost, once its source has returned every current block of it intact.
+**Fix.** A granted repair that lacks space treats the page as lost, once its source has returned every current block of it intact,
+and only beside two other copies: with one, the tester lost data by destroying the source before the blocks were copied again.
 The blocks of a dropped page become [space for its repair](repair-used-the-reserve.md) only after the sweep; the first version of that
 rule wrongly assumed that the drop frees them.
 

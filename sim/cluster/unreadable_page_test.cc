@@ -1,5 +1,6 @@
 // Map pages that fail their reads on servers with less than the reserve free.
 
+#include "base/probe.h"
 #include "sim/cluster/repair_fixture.h"
 
 namespace catena::sim {
@@ -45,6 +46,20 @@ TEST_F(UnreadablePageTest, PageThatMapsTheOnlyIntactCopyOfABlockIsKept) {
     }
   }
   fail_page_reads(chain[0]);
+  workload_->read_volumes();
+}
+
+TEST_F(UnreadablePageTest, PagesAreAbandonedOnlyBesideTwoOtherCopies) {
+  const std::vector<NodeId> chain = get_chain();
+  get_probe_counts().erase("store.page_abandoned");
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  fail_page_reads(chain[0]);
+  EXPECT_FALSE(get_probe_counts().contains("store.page_abandoned"));
+
+  cluster_->start_node(chain[2]);
+  wait_until_healthy(*cluster_);
+  fail_page_reads(chain[0]);
+  EXPECT_TRUE(get_probe_counts().contains("store.page_abandoned"));
   workload_->read_volumes();
 }
 

@@ -153,7 +153,7 @@ void Scrub::repair_range(Interval range, LogIndex first_covered_version) {
 }
 
 void Scrub::verify_repairs() {
-  if (!refused_blocks_.empty()) {
+  if (!refused_blocks_.empty() && get_grant().may_abandon_pages()) {
     get_context().store.abandon_unreadable_pages(get_log().get_volume(), range_, refused_blocks_);
   }
   verify_blocks([this](const RangeMap& map) {

@@ -650,6 +650,8 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
     if (const Replica* source =
             volume != nullptr ? volume->find_replica(grant.route.source) : nullptr) {
       allow_lost_blocks(zone_, *volume, *source, message);
+      message.set_may_abandon_pages(!is_backfill(grant.key.kind) &&
+                                    volume->copy_count >= kCopyCount);
     }
   }
 }

@@ -28,3 +28,9 @@ An independent tester (a model) ran fio with two jobs beside stalled volumes, an
 reply for the other's large write, and no request was split while a reply was held. Only a read needs that rule, because its
 parts must not be interleaved with other replies. The first version of `test_two_connections_write_beside_stalled_writes` passed
 without the fix; it now pauses the gateway until both connections have a backlog.
+
+## Any stall split every waiting request
+
+Four cases of `test_gateway_memory.py` failed on a busy machine, because no connection waited for memory. A wait of 150 ms on any
+volume had split all waiting requests, although stopped clients held the pool. A request is now split only if a volume that holds
+the exhausted pool has had no answer for a second. `test_stall_of_a_volume_without_queued_memory_splits_no_request` shows it without load.

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <functional>
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/ids.h"
 #include "base/interval_set.h"
 #include "io/event_loop.h"
 #include "wire/volume.pb.h"
@@ -67,7 +69,9 @@ class Attachment {
   // waiting in advance, and then runs `callback`.
   virtual bool prepare_transfer(std::uint64_t byte_count, Callback callback) = 0;
 
-  [[nodiscard]] virtual bool is_other_volume_stalled() const = 0;
+  // Returns whether `is_selected` accepts another volume whose chain has stopped answering.
+  [[nodiscard]] virtual bool has_silent_volume(
+      absl::FunctionRef<bool(VolumeId)> is_selected) const = 0;
 
   // Offsets and lengths are in bytes.
   virtual void read(std::uint64_t offset, std::uint64_t length, Completion completion) = 0;

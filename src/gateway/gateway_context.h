@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 
 #include "base/buffer.h"
@@ -11,6 +13,8 @@
 #include "io/transport.h"
 
 namespace catena {
+
+class VolumeClient;
 
 struct GatewayStatistics {
   std::uint64_t resent_message_count = 0;
@@ -28,6 +32,7 @@ struct GatewayContext {
   Buffer zeroes;  // As long as the largest fragment.
   BacklogPacer backlog_pacer{loop};
   GatewayStatistics statistics;
+  absl::flat_hash_set<const VolumeClient*> stalled_volumes;
 };
 
 }  // namespace catena

@@ -68,7 +68,9 @@ bool VolumeAttachment::prepare_transfer(std::uint64_t byte_count, Callback callb
   return false;
 }
 
-bool VolumeAttachment::is_other_volume_stalled() const { return volume_.is_other_volume_stalled(); }
+bool VolumeAttachment::has_silent_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
+  return volume_.has_silent_volume(is_selected);
+}
 
 void VolumeAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {
   submit_request(RequestKind::kRead, offset, length, {}, std::move(completion));

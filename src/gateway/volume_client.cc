@@ -38,6 +38,7 @@ VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
 VolumeClient::~VolumeClient() {
   CATENA_CHECK(attachments_.empty(), "volume={} still has attachment_count={}", get_spec().id(),
                attachments_.size());
+  context_.stalled_volumes.erase(this);
 }
 
 TimePoint VolumeClient::get_unused_since() const {
@@ -501,9 +502,20 @@ Duration VolumeClient::get_waiting_time(TimePoint now) {
   return std::max(now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns);
 }
 
+bool VolumeClient::has_silent_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
+  return std::ranges::any_of(context_.stalled_volumes, [&](const VolumeClient* other) {
+    return other != this && other->is_chain_silent() && is_selected(other->get_spec().id());
+  });
+}
+
 void VolumeClient::set_stalled(bool is_stalled) {
   if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
-    context_.statistics.stalled_volume_count += is_stalled ? 1 : -1;
+    if (is_stalled) {
+      context_.stalled_volumes.insert(this);
+    } else {
+      context_.stalled_volumes.erase(this);
+    }
+    context_.statistics.stalled_volume_count = context_.stalled_volumes.size();
     has_reported_long_stall_ = false;
   }
 }

@@ -60,9 +60,7 @@ class VolumeClient final : private RequestWindow::Handler {
   [[nodiscard]] bool can_transfer_promptly(std::uint64_t byte_count) const;
   // Returns whether requests wait and the chain has answered none for a second.
   [[nodiscard]] bool is_chain_silent() const;
-  [[nodiscard]] bool is_other_volume_stalled() const {
-    return context_.statistics.stalled_volume_count > (is_stalled_ ? 1 : 0);
-  }
+  [[nodiscard]] bool has_silent_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const;
 
  private:
   void set_member_addresses();

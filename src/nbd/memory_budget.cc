@@ -155,6 +155,18 @@ bool MemoryBudget::Account::is_queued_pool_stalled() const {
          budget_.loop_.get_time() - exhausted->queued_change_time >= kStalledPoolAge;
 }
 
+bool MemoryBudget::Account::is_blocked_by(VolumeId volume) const {
+  const auto entry = budget_.volume_usages_.find(volume);
+  if (entry == budget_.volume_usages_.end()) {
+    return false;
+  }
+  const std::shared_ptr<Usage> holder = entry->second.lock();
+  const std::shared_ptr<Usage>& tenant = usage_->parent->parent;
+  return holder->get_bytes(Pool::kQueued) > 0 &&
+         (budget_.thread_usage_->is_exhausted() ||
+          (holder->parent == tenant && tenant->is_exhausted()));
+}
+
 bool MemoryBudget::Account::try_grant(bool may_use_queued_pool) {
   if (usage_->get_bytes(Pool::kPrivate) + requested_bytes_ <= kPrivateBytes) {
     grant_.emplace(usage_, Pool::kPrivate, requested_bytes_);

@@ -19,10 +19,11 @@ bool Connection::must_split_request() const {
   const std::uint64_t offset = request.offset.get();
   const std::uint64_t length = request.length.get();
   const std::uint64_t volume_size = attachment_->get_spec().size_bytes();
+  const auto is_blocking = [this](VolumeId other) { return memory_account_.is_blocked_by(other); };
   return ((request.command.get() == Command::kRead && held_replies_.empty()) ||
           request.command.get() == Command::kWrite) &&
          memory_account_.get_reserved_bytes() == 0 && memory_account_.is_queued_pool_stalled() &&
-         attachment_->is_other_volume_stalled() && describe_request_error(request).empty() &&
+         attachment_->has_silent_volume(is_blocking) && describe_request_error(request).empty() &&
          length != 0 && (offset | length) % kSectorSize == 0 && offset < volume_size &&
          length <= volume_size - offset;
 }

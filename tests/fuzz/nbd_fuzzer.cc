@@ -45,7 +45,10 @@ class NullAttachment final : public Attachment {
   void close(Callback callback) override { loop_.defer(lifetime_.guard(std::move(callback))); }
   bool set_cookie_base(std::uint64_t /*cookie_base*/) override { return true; }
   void wait_until_recorded(Callback callback) override { callback(); }
-  [[nodiscard]] bool is_other_volume_stalled() const override { return true; }
+  [[nodiscard]] bool has_silent_volume(
+      absl::FunctionRef<bool(VolumeId)> /*is_selected*/) const override {
+    return true;
+  }
   void mark_socket_closed() override {}
   bool prepare_transfer(std::uint64_t /*byte_count*/, Callback /*callback*/) override {
     return true;

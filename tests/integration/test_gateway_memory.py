@@ -5,6 +5,7 @@ import os
 import resource
 import selectors
 import socket
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -91,6 +92,22 @@ def test_stalled_clients_cost_bounded_memory_and_spare_other_volumes(
         client.socket.close()
     wait_until(lambda: cluster.get_metric("gateway-1", "gateway_request_memory_bytes") == 0,
                "all memory is released")
+
+
+def test_stall_of_a_volume_without_queued_memory_splits_no_request(cluster: Cluster) -> None:
+    clients = open_clients(cluster, 1, 12)
+    send_incomplete_writes(clients)
+    servers = cluster.get_node_ids("storage")
+    with cluster.connect("other0") as handle, ThreadPoolExecutor() as pool:
+        handle.pwrite(bytes(4 * KIB), 0)
+        cluster.pause(*servers)
+        write = pool.submit(handle.pwrite, bytes(4 * KIB), 0)
+        time.sleep(2.5)
+        cluster.resume(*servers)
+        write.result()
+    assert cluster.get_metric("gateway-1", "gateway_memory_waiting_connections") > 0
+    for client in clients:
+        client.socket.close()
 
 
 def test_stalled_client_is_closed_only_when_another_needs_its_memory(cluster: Cluster) -> None:

@@ -15,3 +15,6 @@ The status and the load are exempt. So was the list of servers, until the next t
 restart with half of the servers down left every read stale.
 
 **Test.** `test_answers_of_rolled_back_store.py`.
+
+`dev up` waited for its servers through that refused listing, so it failed after a loss of etcd, as an independent tester
+(a model) found. It now reads them from the status.

@@ -23,10 +23,10 @@ constexpr Duration kStopGracePeriod = 5s;
 // registered.
 Status check_servers_registered(AdminClient& client, std::span<const LocalNode> nodes) {
   admin::Request request;
-  request.mutable_list_servers();
+  request.mutable_get_status()->set_include_servers(true);  // Also works before a rebuild.
   CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request, 1s));
   std::map<std::string_view, const admin::ServerInfo*> servers;
-  for (const admin::ServerInfo& server : response.server_list().servers()) {
+  for (const admin::ServerInfo& server : response.status().server_list()) {
     servers[server.id()] = &server;
   }
   for (const LocalNode& node : nodes) {

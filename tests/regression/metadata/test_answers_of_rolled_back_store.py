@@ -29,6 +29,15 @@ def test_listings_are_correct_or_fail(cluster, is_store_lost):
     assert cluster.try_command("top", "--once")
 
 
+def test_local_cluster_starts_after_a_loss_of_etcd(cluster):
+    cluster.run("volume", "create", "v", "--size", "4M")
+    cluster.run("dev", "down", "--dir", cluster.directory)
+    for path in get_etcd_directories(cluster).values():
+        shutil.rmtree(path)
+    assert cluster.try_command("dev", "up", "--dir", cluster.directory)
+    assert "catena config rebuild" in cluster.run_command("status")
+
+
 @pytest.mark.open_bug
 def test_listing_is_correct_or_fails_while_no_server_can_reveal_the_loss(cluster):
     cluster.run("volume", "create", "v", "--size", "4M")

@@ -9,7 +9,7 @@ the partial replicas were deleted.
 one, so a scan that took over 1 s never produced a reply. Three timeouts failed the grant, and eight failed grants counted
 against the destination.
 
-**Fix.** Until it has replied, a source sends a keepalive every 400 ms, which restarts the timeout and counts against the
+**Attempt (`db781e8`, undone).** Until it has replied, a source sends a keepalive every 400 ms, which restarts the timeout and counts against the
 grant. Keepalives end after a minute, and while the disk's reads hang. A longer timeout was rejected: it would also delay
 the change to another source behind a cut link.
 
@@ -19,9 +19,11 @@ it has no `request_id`. The fix therefore needs both servers of a copy to be upg
 **Result.** One run each on real processes, with ten volumes of 1 MiB, eight readers, and FUSE disks limited to 200 reads a
 second: in 62 s the copy received 1.6 MiB at an uneven rate before the fix, and 3.1 MiB at a constant rate after it.
 
-**Still open.** That run misses the heal deadline. Each copy has one small batch in the disk's queue, beside the guests'
-large reads. A larger batch would exceed the grant's burst, and reading ahead is a redesign of the source.
+**Why it was undone.** The timeout is also what moves a copy off one slow source. An independent tester (a model) limited one
+of two sources to 10 reads a second: the zone healed in 10 s before the attempt, and had not after 107 s with it. One bad disk
+is more common than saturation of both, and the attempt missed the deadline there anyway. Left to try: honor keepalives only
+after every source has timed out.
 
-**Tests.** `SlowSourceTest.CopyWaitsForReadsThatOutlastTheFetchTimeout` had 26 failed grants without the fix.
+**Tests.** `SlowSourceTest.KnownIssueReadsThatOutlastTheFetchTimeoutFailTheCopy` shows the open bug, and
 `CopyLeavesASourceWhoseReadsHang` guards the other side. A test of a source that merely yields to guests passed without the
 fix too, and was dropped.

@@ -42,8 +42,8 @@ void BudgetMonitor::handle_sent_message(const Message& message) {
   const std::uint32_t header_size = payload.take_value<std::uint32_t>().value();
   const auto reply = parse_protobuf<proto::BlockReply>(payload.take_prefix(header_size)).value();
   Source& source = sources_[message.sender];
-  const std::uint64_t grant_id = source.grants_by_request.at(
-      {message.receiver, std::max(reply.request_id(), reply.pending_request_id())});
+  const std::uint64_t grant_id =
+      source.grants_by_request.at({message.receiver, reply.request_id()});
   if (grant_id == 0) {
     require(payload.size() < 2 * kBlockSize, "I6: {} sent {} bytes as the repair of one block",
             message.sender, payload.size());

@@ -114,10 +114,6 @@ void BlockClient::handle_reply(NodeId sender, Buffer body) {
   if (!reply) {
     return;
   }
-  if (const auto pending = requests_.find(reply->pending_request_id());
-      pending != requests_.end() && pending->second.peer == sender) {
-    start_timer(pending->first, pending->second);
-  }
   const auto entry = requests_.find(reply->request_id());
   // After a lost or repeated reply, the next one would skip blocks.
   if (entry == requests_.end() || entry->second.peer != sender ||

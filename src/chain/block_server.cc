@@ -12,9 +12,6 @@ namespace catena {
 namespace {
 
 constexpr Duration kEarlyRequestTimeout = 2s;
-// A destination repeats a request after a second of silence, which discards the scan in progress.
-constexpr Duration kKeepaliveInterval = 400ms;
-constexpr int kMaxKeepaliveCount = 1min / kKeepaliveInterval;  // For one reply.
 // A server's traffic up to this rate congests nothing, so its probes would only cost messages.
 constexpr double kUnprobedBytesPerSecond = 128 * kKiB;
 constexpr double kUnprobedBurstBytes = 2 * kMinGrantBurstBytes;
@@ -173,37 +170,11 @@ void BlockServer::serve(Stream& stream, Request request) {
   stream.request_lifetime.reset();
   stream.send_timer.cancel();
   stream.reply.reset();
-  schedule_keepalive(stream, request.message.request_id(), kMaxKeepaliveCount);
   load_reply(std::move(request), get_reply_limits(grant),
              stream.request_lifetime.guard([this, &stream](Reply reply) {
                stream.reply = std::move(reply);
                send_when_allowed(stream);
              }));
-}
-
-// Keepalives end while reads hang, so that the destination turns to another source.
-void BlockServer::schedule_keepalive(Stream& stream, std::uint64_t request_id,
-                                     int remaining_count) {
-  if (remaining_count == 0) {
-    return;
-  }
-  stream.keepalive_timer.start(kKeepaliveInterval, [this, &stream, request_id, remaining_count] {
-    context_.store.wait_for_hung_reads(
-        stream.request_lifetime.guard([this, &stream, request_id, remaining_count] {
-          send_keepalive(stream, request_id);
-          schedule_keepalive(stream, request_id, remaining_count - 1);
-        }));
-  });
-}
-
-void BlockServer::send_keepalive(Stream& stream, std::uint64_t request_id) {
-  const TimePoint now = context_.loop.get_time();
-  if (now < get_expiry(*stream.grant) && stream.bucket.try_consume(kFixedReplyBytes, now)) {
-    count_probe("chain.block_keepalive_sent");
-    Reply reply{NodeId{stream.grant->destination()}};
-    reply.message.set_pending_request_id(request_id);
-    send(reply);
-  }
 }
 
 // A guest's message waits for at most one reply, so a reply is no larger than the window or the
@@ -340,8 +311,6 @@ void BlockServer::send_when_allowed(Stream& stream) {
     return;
   }
   stream.send_timer.cancel();
-  stream.keepalive_timer.cancel();
-  stream.request_lifetime.reset();
   stream.bucket.consume(cost, now);
   Reply reply = *std::exchange(stream.reply, std::nullopt);
   context_.metrics.sent_recovery_bytes += reply.blocks.data.size();

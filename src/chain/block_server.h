@@ -55,11 +55,7 @@ class BlockServer {
   // One grant, or a request that arrived before its grant. It serves one request at a time.
   struct Stream {
     Stream(EventLoop& loop, TimePoint now)
-        : bucket(0, 0, now),
-          required_bucket(0, 0, now),
-          expiry_timer(loop),
-          send_timer(loop),
-          keepalive_timer(loop) {}
+        : bucket(0, 0, now), required_bucket(0, 0, now), expiry_timer(loop), send_timer(loop) {}
 
     std::optional<proto::Grant> grant;
     std::optional<Request> early_request;
@@ -68,7 +64,6 @@ class BlockServer {
     TokenBucket required_bucket;  // Fills at the rate without its optional part.
     Timer expiry_timer;
     Timer send_timer;
-    Timer keepalive_timer;
     Lifetime request_lifetime;
   };
 
@@ -82,8 +77,6 @@ class BlockServer {
                    Result<ScanResult> result, ReplyCallback callback);
   static void add_continuation(Reply& reply, Request request);
   [[nodiscard]] ReplyLimits get_reply_limits(const proto::Grant& grant) const;
-  void schedule_keepalive(Stream& stream, std::uint64_t request_id, int remaining_count);
-  void send_keepalive(Stream& stream, std::uint64_t request_id);
   void send_when_allowed(Stream& stream);
   void send_waiting_replies();
   void send(const Reply& reply);

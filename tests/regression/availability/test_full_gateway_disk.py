@@ -1,22 +1,52 @@
-"""`status` reports the requests that wait for a gateway's own disk."""
+"""`status` reports the clients that wait for a gateway's own disk."""
 import contextlib
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from harness import IO_TIMEOUT, wait_until
 
 
-def test_status_reports_a_write_that_waits_for_the_gateways_disk(cluster):
+@pytest.fixture
+def filler_path(cluster):
     directory = cluster.directory / "data/gateway-1"
     cluster.stop("gateway-1")
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1M", "tmpfs", directory], check=True)
     cluster.exit_stack.callback(subprocess.run, ["umount", "-l", directory])
     cluster.start("gateway-1")
     cluster.run_command("volume", "create", "v", "--size", "16M")
+    return directory / "filler"
+
+
+def fill_disk(filler_path):
     with contextlib.suppress(OSError):
-        (directory / "filler").write_bytes(bytes(2 << 20))
+        filler_path.write_bytes(bytes(2 << 20))
+
+
+def has_stall(cluster):
+    return any(problem["kind"] == "guest_stall" for problem in cluster.get_status()["problems"])
+
+
+def test_status_reports_a_negotiation_that_waits_for_the_gateways_disk(cluster, filler_path):
+    fill_disk(filler_path)
+    with ThreadPoolExecutor() as executor:
+        start = executor.submit(cluster.start_vm, "v")
+        assert wait_until(lambda: has_stall(cluster), IO_TIMEOUT)
+        filler_path.unlink()
+        assert start.result().try_write("a")
+
+
+def test_status_reports_a_write_that_waits_for_the_gateways_disk(cluster, filler_path):
+    """The chain is down until the disk is full, so the session's generation cannot be saved."""
+    chain = cluster.get_chain("v")
+    cluster.kill(*chain)
     machine = cluster.start_vm("v")
+    fill_disk(filler_path)
+    cluster.start(*chain)
+    assert machine.read_character()
+    assert wait_until(lambda: not has_stall(cluster), IO_TIMEOUT)
     machine.start_write("a")
-    assert wait_until(lambda: any(problem["kind"] == "guest_stall"
-                                  for problem in cluster.get_status()["problems"]), IO_TIMEOUT)
-    (directory / "filler").unlink()
+    assert wait_until(lambda: has_stall(cluster), IO_TIMEOUT)
+    filler_path.unlink()
     assert machine.wait_for_write(IO_TIMEOUT)

@@ -34,3 +34,8 @@ without the fix; it now pauses the gateway until both connections have a backlog
 Four cases of `test_gateway_memory.py` failed on a busy machine, because no connection waited for memory. A wait of 150 ms on any
 volume had split all waiting requests, although stopped clients held the pool. A request is now split only if a volume that holds
 the exhausted pool has had no answer for a second. `test_stall_of_a_volume_without_queued_memory_splits_no_request` shows it without load.
+
+**Open.** Another tester (a model) showed two remainders. The two connections still wait for each other if each has a large read
+between writes (`test_two_connections_read_between_writes_beside_stalled_writes`); splitting the read and deferring the held
+replies is left to try. And holders that are slow but not silent delay a large read again, by 9 s at 50 Mbit/s
+(`test_slow_volumes_do_not_delay_a_large_read`).

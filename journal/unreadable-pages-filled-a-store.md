@@ -10,6 +10,7 @@ anything until the last such page is repaired, which needed that space.
 
 **Fix.** A granted repair that lacks space treats the page as lost, once its source has returned every current block of it intact,
 and only beside two other copies: with one, the tester lost data by destroying the source before the blocks were copied again.
+Those copies must be undamaged: another tester made two servers give up the same pages, and lost data with the third disk.
 The blocks of a dropped page become [space for its repair](repair-used-the-reserve.md) only after the sweep; the first version of that
 rule wrongly assumed that the drop frees them.
 

@@ -23,16 +23,20 @@ class UnreadablePageTest : public RepairTest {
     world_.run_for(30s);
   }
 
-  // Does so for a minute.
-  void fail_page_reads(NodeId server) {
+  void start_page_read_errors(NodeId server) {
     Node& node = cluster_->get_node(server);
     for (const std::uint64_t offset : node.image.list_written_offsets(
              {node.geometry.get_page_offset(), node.geometry.get_data_offset()})) {
       node.disk->get_faults().unreadable_offsets.add({offset, offset + kBlockSize});
     }
     load_range_map(*node.store, kVolume, {0, kBlockCount}, [](const Result<RangeMap>&) {});
+  }
+
+  // Does so for a minute.
+  void fail_page_reads(NodeId server) {
+    start_page_read_errors(server);
     world_.run_for(1min);
-    node.disk->get_faults().unreadable_offsets = {};
+    cluster_->get_node(server).disk->get_faults().unreadable_offsets = {};
     world_.run_for(1min);
   }
 };
@@ -61,6 +65,15 @@ TEST_F(UnreadablePageTest, PagesAreAbandonedOnlyBesideTwoOtherCopies) {
   fail_page_reads(chain[0]);
   EXPECT_TRUE(get_probe_counts().contains("store.page_abandoned"));
   workload_->read_volumes();
+}
+
+TEST_F(UnreadablePageTest, TwoDamagedReplicasAbandonNoPage) {
+  const std::vector<NodeId> chain = get_chain();
+  get_probe_counts().erase("store.page_abandoned");
+  start_page_read_errors(chain[1]);
+  start_page_read_errors(chain[2]);
+  world_.run_for(1min);
+  EXPECT_FALSE(get_probe_counts().contains("store.page_abandoned"));
 }
 
 }  // namespace

@@ -185,7 +185,9 @@ void add_volume_problems(Zone& zone, Problems& problems) {
       problems.push_back(*std::move(problem));
     }
   }
-  if (const std::optional<Advice> delay = zone.scheduler.find_heal_delay()) {
+  // A slow server's own problem names the cause and the action.
+  if (const std::optional<Advice> delay = zone.scheduler.find_heal_delay();
+      delay && std::ranges::count(problems, "server_slow", &Problem::kind) == 0) {
     problems.push_back(make_problem(
         "recovery_slow", Severity::kWarning,
         {fmt::format("{}; for this volume, {}", delay->reason,

@@ -5,7 +5,9 @@ import time
 import nbd
 import pytest
 
+import test_saturated_link
 from harness import HELD_REQUEST_TIMEOUT, require_condition
+from packet_filter import list_hosts
 
 
 def create_volumes(cluster):
@@ -127,8 +129,49 @@ def test_two_connections_write_beside_stalled_writes(start_cluster):
                 handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"A" * length)),
                                   offset + (index << 23))
         cluster.resume("gateway-1")
-        deadline = time.monotonic() + 20
-        while any(handle.aio_in_flight() for handle in handles):
-            assert time.monotonic() < deadline, f"no reply within 20 s in {round_index=}"
-            for handle in handles:
-                handle.poll(1)
+        wait_until_answered(handles, round_index)
+
+
+@pytest.mark.open_bug
+def test_two_connections_read_between_writes_beside_stalled_writes(start_cluster):
+    """No read is split while a reply is held for the write behind the other connection's read."""
+    cluster, volume, _ = stall_admitted_writes(start_cluster)
+    handles = [nbd.NBD(), nbd.NBD()]
+    for handle in handles:
+        handle.connect_uri(cluster.get_nbd_uri(volume))
+        handle.pwrite(bytes(4096), 0)
+    block = nbd.Buffer.from_bytearray(bytearray(b"A" * 4096))
+    for round_index in range(20):
+        cluster.pause("gateway-1")
+        for index, handle in enumerate(handles):
+            handle.aio_pwrite(block, index << 12)
+            handle.aio_pread(nbd.Buffer(4 << 20), (index + 1) << 23)
+            handle.aio_pwrite(block, (index + 2) << 12)
+        cluster.resume("gateway-1")
+        wait_until_answered(handles, round_index)
+
+
+def wait_until_answered(handles, round_index):
+    deadline = time.monotonic() + 20
+    while any(handle.aio_in_flight() for handle in handles):
+        assert time.monotonic() < deadline, f"no reply within 20 s in {round_index=}"
+        for handle in handles:
+            handle.poll(1)
+
+
+# Not strict: if the limited link silences a holder for a second, the read is split and passes.
+@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
+def test_slow_volumes_do_not_delay_a_large_read(start_cluster, monkeypatch):
+    cluster = start_cluster(server_count=6, capacity="256M", settings=["gateway.thread_count=1"])
+    slow_volumes, volume, servers = create_volumes(cluster)
+    machine, *slow_vms = map(cluster.start_vm, [volume, *slow_volumes])
+    for writer in (machine, *slow_vms):
+        writer.write_block("A")
+    monkeypatch.setattr(test_saturated_link, "LINK_BYTES_PER_SECOND", 6_250_000)
+    test_saturated_link.limit_bandwidth(list_hosts(cluster, "gateway-1"),
+                                        list_hosts(cluster, *servers))
+    for slow_vm in slow_vms:
+        slow_vm.send_command("write -P 7 0 32M")
+    time.sleep(2)
+    machine.send_command("read 0 4M")
+    assert machine.wait_for_prompt(2)

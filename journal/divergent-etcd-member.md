@@ -29,3 +29,8 @@ most likely to be paused. A replica must reach a majority of the members' client
 committed entry". `catena status` names it, and the runbook says to empty its directory.
 
 **Test.** `tests/regression/metadata/test_etcd_members_diverge.py`.
+
+**Open.** In one full test run the returning member neither aborted nor rejoined. It logged "failed to publish local member"
+for a minute, and the status named it; no answer was wrong. We suspect that its commit index exceeded the leader's log, which
+the commit for each admin request makes more likely. No fix was tried. `test_members_agree_after_rebuild` reports exactly that
+outcome as an expected failure, after its unchanged check of the answers.

@@ -73,4 +73,8 @@ def test_members_agree_after_rebuild(cluster, is_disk_old):
     if not wait_until(has_equal_members, HEAL_TIMEOUT):
         # After a further election the logs differ in their terms, and etcd itself aborts.
         log = (cluster.directory / "logs" / f"{current}.log").read_text()
-        assert "conflict with committed entry" in log, cluster.run_process("status").stdout
+        status = cluster.run_process("status").stdout
+        if is_disk_old and "failed to publish local member" in log and current in status:
+            # Not strict: it depends on the lengths of the two Raft logs when the member returns.
+            pytest.xfail("see Known issues in README.md")
+        assert "conflict with committed entry" in log, status

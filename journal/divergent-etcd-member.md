@@ -34,3 +34,5 @@ committed entry". `catena status` names it, and the runbook says to empty its di
 for a minute, and the status named it; no answer was wrong. We suspect that its commit index exceeded the leader's log, which
 the commit for each admin request makes more likely. No fix was tried. `test_members_agree_after_rebuild` reports exactly that
 outcome as an expected failure, after its unchanged check of the answers.
+A second reader (a model) found the first form of that condition too wide, and its conditions were added. It also saw why
+the member is not evicted: `is_divergent` returns false if the member's read fails.

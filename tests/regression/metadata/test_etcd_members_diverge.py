@@ -74,7 +74,14 @@ def test_members_agree_after_rebuild(cluster, is_disk_old):
         # After a further election the logs differ in their terms, and etcd itself aborts.
         log = (cluster.directory / "logs" / f"{current}.log").read_text()
         status = cluster.run_process("status").stdout
-        if is_disk_old and "failed to publish local member" in log and current in status:
+        if (is_disk_old and log[-4096:].count("failed to publish local member") > 1
+                and "was replaced" not in log):
+            assert status.count("Problem:") == 1, status
+            assert f'{current} is in the state "unavailable"' in status, status
+            lagging_keys, restored_keys = (
+                run_etcdctl(cluster, node, "get", "--prefix", "--keys-only", "log/")
+                for node in (lagging, restored))
+            assert lagging_keys == restored_keys != ""
             # Not strict: it depends on the lengths of the two Raft logs when the member returns.
             pytest.xfail("see Known issues in README.md")
         assert "conflict with committed entry" in log, status

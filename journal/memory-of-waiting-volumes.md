@@ -35,7 +35,22 @@ Four cases of `test_gateway_memory.py` failed on a busy machine, because no conn
 volume had split all waiting requests, although stopped clients held the pool. A request is now split only if a volume that holds
 the exhausted pool has had no answer for a second. `test_stall_of_a_volume_without_queued_memory_splits_no_request` shows it without load.
 
-**Open.** Another tester (a model) showed two remainders. The two connections still wait for each other if each has a large read
-between writes (`test_two_connections_read_between_writes_beside_stalled_writes`); splitting the read and deferring the held
-replies is left to try. And holders that are slow but not silent delay a large read again, by 9 s at 50 Mbit/s
-(`test_slow_volumes_do_not_delay_a_large_read`).
+## Reads between writes
+
+Another tester (a model) showed that the two connections still waited for each other if each had a large read between writes: each
+held a reply for the write behind the other's read, and so did not split its own.
+
+A read is now split whatever replies are held. Those wait only while the output ends inside the read's reply, which never happens
+with structured replies. If the connection closes at that point they are dropped, since the client would take them for data.
+`test_two_connections_read_between_writes_beside_stalled_writes` compares the data in both reply formats.
+
+## Slow holders
+
+The same tester showed that holders that are slow but not silent delayed a large read by 9 s at 50 Mbit/s. The condition is now
+the age of the holder's oldest request, 2 s, which also covers a request that waits for something other than its chain. Only the
+innermost exhausted pool counts, so that another tenant's slow request splits nothing that stopped clients keep waiting.
+
+**Cost.** Beside a stalled volume the first split comes after 2 s instead of 1 s. While holders release memory at least once a
+second, a large request still takes its turn in the order of arrival.
+
+**Test.** `test_slow_volumes_do_not_delay_a_large_read`.

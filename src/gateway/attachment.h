@@ -69,8 +69,8 @@ class Attachment {
   // waiting in advance, and then runs `callback`.
   virtual bool prepare_transfer(std::uint64_t byte_count, Callback callback) = 0;
 
-  // Returns whether `is_selected` accepts another volume whose chain has stopped answering.
-  [[nodiscard]] virtual bool has_silent_volume(
+  // Returns whether `is_selected` accepts another volume with a request that is 2 s old.
+  [[nodiscard]] virtual bool has_delayed_volume(
       absl::FunctionRef<bool(VolumeId)> is_selected) const = 0;
 
   // Offsets and lengths are in bytes.

@@ -32,7 +32,7 @@ struct GatewayContext {
   Buffer zeroes;  // As long as the largest fragment.
   BacklogPacer backlog_pacer{loop};
   GatewayStatistics statistics;
-  absl::flat_hash_set<const VolumeClient*> stalled_volumes;
+  absl::flat_hash_set<VolumeClient*> volumes;
 };
 
 }  // namespace catena

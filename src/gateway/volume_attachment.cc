@@ -68,8 +68,8 @@ bool VolumeAttachment::prepare_transfer(std::uint64_t byte_count, Callback callb
   return false;
 }
 
-bool VolumeAttachment::has_silent_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
-  return volume_.has_silent_volume(is_selected);
+bool VolumeAttachment::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
+  return volume_.has_delayed_volume(is_selected);
 }
 
 void VolumeAttachment::read(std::uint64_t offset, std::uint64_t length, Completion completion) {

@@ -23,7 +23,7 @@ class VolumeAttachment final : public Attachment {
   void wait_until_recorded(Callback callback) override;
   bool set_cookie_base(std::uint64_t cookie_base) override;
   bool prepare_transfer(std::uint64_t byte_count, Callback callback) override;
-  [[nodiscard]] bool has_silent_volume(
+  [[nodiscard]] bool has_delayed_volume(
       absl::FunctionRef<bool(VolumeId)> is_selected) const override;
   void read(std::uint64_t offset, std::uint64_t length, Completion completion) override;
   void write(std::uint64_t offset, Buffer data, Completion completion) override;

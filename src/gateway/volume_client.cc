@@ -15,6 +15,9 @@ constexpr Duration kStallReportInterval = 300ms;
 constexpr Duration kUnexplainedStallAge = 10s;
 constexpr Duration kRecentAnswerAge = 20ms;
 constexpr Duration kSilentChainAge = 1s;
+constexpr Duration kDelayedRequestAge = 2s;
+// If the config service has not replaced a restored record by then, the chain is asked for its own.
+constexpr Duration kRecordQueryDelay = 500ms;
 constexpr std::uint64_t kPromptTransfersPerSecond = 10;
 
 }  // namespace
@@ -30,6 +33,7 @@ VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
       read_window_(context, record_, *this),
       clients_(context, record_, *this),
       rate_timer_(context.loop) {
+  context_.volumes.insert(this);
   clients_.set_known_session_version(record.session_version());
   set_member_addresses();
   rate_limiter_.set_limits(get_spec(), detach_time_);
@@ -38,7 +42,17 @@ VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
 VolumeClient::~VolumeClient() {
   CATENA_CHECK(attachments_.empty(), "volume={} still has attachment_count={}", get_spec().id(),
                attachments_.size());
-  context_.stalled_volumes.erase(this);
+  set_stalled(false);
+  context_.volumes.erase(this);
+}
+
+void VolumeClient::mark_restored() {
+  is_restored_ = true;
+  record_query_timer_.start(kRecordQueryDelay, [this] {
+    if (is_restored_ && record_.epoch() != 0) {
+      probe_chain(nullptr);
+    }
+  });
 }
 
 TimePoint VolumeClient::get_unused_since() const {
@@ -502,20 +516,16 @@ Duration VolumeClient::get_waiting_time(TimePoint now) {
   return std::max(now - std::max(arrival_time, throttling_end_), is_stalled_ ? stall_age_ : 0ns);
 }
 
-bool VolumeClient::has_silent_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
-  return std::ranges::any_of(context_.stalled_volumes, [&](const VolumeClient* other) {
-    return other != this && other->is_chain_silent() && is_selected(other->get_spec().id());
+bool VolumeClient::has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const {
+  return std::ranges::any_of(context_.volumes, [&](VolumeClient* other) {
+    return other != this && is_selected(other->get_spec().id()) &&
+           other->get_waiting_time(context_.loop.get_time()) >= kDelayedRequestAge;
   });
 }
 
 void VolumeClient::set_stalled(bool is_stalled) {
   if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
-    if (is_stalled) {
-      context_.stalled_volumes.insert(this);
-    } else {
-      context_.stalled_volumes.erase(this);
-    }
-    context_.statistics.stalled_volume_count = context_.stalled_volumes.size();
+    context_.statistics.stalled_volume_count += is_stalled ? 1 : -1;
     has_reported_long_stall_ = false;
   }
 }

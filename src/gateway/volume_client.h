@@ -28,7 +28,7 @@ class VolumeClient final : private RequestWindow::Handler {
     return !is_deleted() && record_.epoch() != 0 && !is_restored_;
   }
   // The record is from the ClientStore, so any other replaces it.
-  void mark_restored() { is_restored_ = true; }
+  void mark_restored();
   ClientTable& get_clients() { return clients_; }
   // Returns since when no client or request has needed this object, or TimePoint::max().
   [[nodiscard]] TimePoint get_unused_since() const;
@@ -60,7 +60,7 @@ class VolumeClient final : private RequestWindow::Handler {
   [[nodiscard]] bool can_transfer_promptly(std::uint64_t byte_count) const;
   // Returns whether requests wait and the chain has answered none for a second.
   [[nodiscard]] bool is_chain_silent() const;
-  [[nodiscard]] bool has_silent_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const;
+  [[nodiscard]] bool has_delayed_volume(absl::FunctionRef<bool(VolumeId)> is_selected) const;
 
  private:
   void set_member_addresses();
@@ -100,6 +100,7 @@ class VolumeClient final : private RequestWindow::Handler {
   ConfigClient& config_;
   proto::Volume record_;
   bool is_restored_ = false;
+  Timer record_query_timer_{context_.loop};
   std::function<void()> busy_callback_;
   bool is_busy_ = false;
 

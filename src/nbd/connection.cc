@@ -619,6 +619,9 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
 }
 
 void Connection::release_write_replies() {
+  if (has_incomplete_reply()) {
+    return;
+  }
   if (held_replies_.size() >= kMaxHeldReplyCount) {
     send_held_replies(held_replies_.size());
   }
@@ -685,7 +688,9 @@ void Connection::disconnect_for_reconnect() {
 void Connection::close_stream() {
   phase_ = Phase::kClosingStream;
   backlog_.reset();
-  send_held_replies(held_replies_.size());
+  if (!has_incomplete_reply()) {
+    send_held_replies(held_replies_.size());
+  }
   attachment_.reset();
   stream_.close_after_flush();
   handler_.start_waiting_connections(volume_.id());

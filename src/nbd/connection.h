@@ -121,6 +121,8 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
 
   // In split_request.cc.
   [[nodiscard]] bool must_split_request() const;
+  // Returns whether the output ends inside a message, so that no other reply may be sent.
+  [[nodiscard]] bool has_incomplete_reply() const;
   // Returns false if it needs more input.
   bool start_request_part();
   void finish_request_part(const IoResult& result, MemoryBudget::Reservation memory);
@@ -176,6 +178,7 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
     std::size_t started_bytes = 0;
     std::size_t part_length = 0;      // Of the part that has memory.
     IoStatus status = IoStatus::kOk;  // Of the first part that failed.
+    bool has_incomplete_reply = false;
   };
   std::optional<SplitRequest> split_request_;  // The progress of pending_request_.
   Timer part_timer_{loop_};

@@ -161,10 +161,9 @@ bool MemoryBudget::Account::is_blocked_by(VolumeId volume) const {
     return false;
   }
   const std::shared_ptr<Usage> holder = entry->second.lock();
-  const std::shared_ptr<Usage>& tenant = usage_->parent->parent;
+  const Usage* exhausted = usage_->find_exhausted_ancestor();
   return holder->get_bytes(Pool::kQueued) > 0 &&
-         (budget_.thread_usage_->is_exhausted() ||
-          (holder->parent == tenant && tenant->is_exhausted()));
+         (exhausted == holder->parent.get() || exhausted == budget_.thread_usage_.get());
 }
 
 bool MemoryBudget::Account::try_grant(bool may_use_queued_pool) {

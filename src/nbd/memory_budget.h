@@ -83,7 +83,7 @@ class MemoryBudget {
     std::optional<Reservation> reserve_without_waiting(std::size_t byte_count);
     // Returns whether the queued pool is exhausted, and has released nothing for a second.
     [[nodiscard]] bool is_queued_pool_stalled() const;
-    // Returns whether `volume` holds memory of a queued pool that is exhausted for this account.
+    // Returns whether `volume` holds memory of this account's innermost exhausted queued pool.
     [[nodiscard]] bool is_blocked_by(VolumeId volume) const;
     [[nodiscard]] std::size_t get_reserved_bytes() const;
     // Returns whether this account holds memory that an account without any is waiting for.

@@ -1,5 +1,5 @@
-// Volumes whose chains have stalled can hold the whole queued pool for good. A Connection then runs
-// a large read or write in parts, one at a time, that fit the other pools.
+// Volumes whose chains are slow or have stalled can hold the whole queued pool. A Connection then
+// runs a large read or write in parts, one at a time, that fit the other pools.
 #include <algorithm>
 
 #include "base/probe.h"
@@ -13,19 +13,21 @@ constexpr std::size_t kMinPartLength = MemoryBudget::kPrivateBytes / 2;
 
 }  // namespace
 
-// No other reply may be sent between the parts of a read.
 bool Connection::must_split_request() const {
   const Request& request = pending_request_.value();
   const std::uint64_t offset = request.offset.get();
   const std::uint64_t length = request.length.get();
   const std::uint64_t volume_size = attachment_->get_spec().size_bytes();
   const auto is_blocking = [this](VolumeId other) { return memory_account_.is_blocked_by(other); };
-  return ((request.command.get() == Command::kRead && held_replies_.empty()) ||
-          request.command.get() == Command::kWrite) &&
+  return (request.command.get() == Command::kRead || request.command.get() == Command::kWrite) &&
          memory_account_.get_reserved_bytes() == 0 && memory_account_.is_queued_pool_stalled() &&
-         attachment_->has_silent_volume(is_blocking) && describe_request_error(request).empty() &&
+         attachment_->has_delayed_volume(is_blocking) && describe_request_error(request).empty() &&
          length != 0 && (offset | length) % kSectorSize == 0 && offset < volume_size &&
          length <= volume_size - offset;
+}
+
+bool Connection::has_incomplete_reply() const {
+  return split_request_ && split_request_->has_incomplete_reply;
 }
 
 bool Connection::start_request_part() {
@@ -85,11 +87,13 @@ void Connection::finish_request_part(const IoResult& result, MemoryBudget::Reser
     finish_request(request, finished.start_time,
                    is_read ? result : IoResult{.status = finished.status}, std::move(memory),
                    sent_bytes);
+    release_write_replies();
   } else {
     if (is_read) {
       const std::size_t queued_bytes = stream_.get_queued_bytes();
       writer_.send_success(request, result, sent_bytes);
       hold_reply_memory(std::move(memory), queued_bytes);
+      split.has_incomplete_reply = !writer_.can_fragment(request);
     }
     --request_count_;
     part_timer_.start(0ns, [this] { handle_memory_granted(); });

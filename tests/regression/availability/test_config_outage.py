@@ -5,7 +5,7 @@ import signal
 import time
 
 import pytest
-from harness import CONFIG_NODES, make_block, require_condition
+from harness import CONFIG_NODES, make_block, parse_qemu_arguments, require_condition
 
 STALL_TIMEOUT = 25
 ETCD_NODES = ["etcd-1", "etcd-2", "etcd-3"]
@@ -65,6 +65,25 @@ def test_gateway_restart_during_config_outage(cluster, restarts_gateway):
         cluster.stop("gateway-1")
         cluster.start("gateway-1")
     assert machine.try_write("b", STALL_TIMEOUT), f"no reply within {STALL_TIMEOUT} s"
+
+
+@pytest.mark.parametrize("is_pinned", [False, True], ids=["plain", "pinned"])
+def test_new_client_after_gateway_restart_during_config_outage(cluster, is_pinned):
+    """The VM's host restarts, so both the gateway and the VM are new processes."""
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    arguments = cluster.get_qemu_arguments("v")
+    if not is_pinned:
+        export = parse_qemu_arguments(arguments)[1]["export"]
+        arguments = [item.replace(export, "v") for item in arguments]
+    old_vm = cluster.start_qemu(arguments)
+    old_vm.write_block("a")
+    cluster.kill(*CONFIG_NODES)
+    cluster.stop("gateway-1")
+    old_vm.kill_process()
+    cluster.start("gateway-1")
+    time.sleep(1)
+    new_vm = cluster.start_qemu(arguments)
+    assert new_vm.try_write("b", STALL_TIMEOUT), new_vm.output
 
 
 @pytest.mark.open_bug

@@ -132,23 +132,27 @@ def test_two_connections_write_beside_stalled_writes(start_cluster):
         wait_until_answered(handles, round_index)
 
 
-@pytest.mark.open_bug
-def test_two_connections_read_between_writes_beside_stalled_writes(start_cluster):
-    """No read is split while a reply is held for the write behind the other connection's read."""
+@pytest.mark.parametrize("is_structured", [True, False], ids=["structured", "simple"])
+def test_two_connections_read_between_writes_beside_stalled_writes(start_cluster, is_structured):
+    """Each connection holds a reply for the write behind the other connection's read."""
     cluster, volume, _ = stall_admitted_writes(start_cluster)
     handles = [nbd.NBD(), nbd.NBD()]
-    for handle in handles:
+    data = os.urandom(4 << 20)
+    for index, handle in enumerate(handles):
+        handle.set_request_structured_replies(is_structured)
         handle.connect_uri(cluster.get_nbd_uri(volume))
-        handle.pwrite(bytes(4096), 0)
+        handle.pwrite(data, (index + 1) << 23)
     block = nbd.Buffer.from_bytearray(bytearray(b"A" * 4096))
     for round_index in range(20):
+        buffers = [nbd.Buffer(len(data)) for _ in handles]
         cluster.pause("gateway-1")
         for index, handle in enumerate(handles):
             handle.aio_pwrite(block, index << 12)
-            handle.aio_pread(nbd.Buffer(4 << 20), (index + 1) << 23)
+            handle.aio_pread(buffers[index], (index + 1) << 23)
             handle.aio_pwrite(block, (index + 2) << 12)
         cluster.resume("gateway-1")
         wait_until_answered(handles, round_index)
+        assert all(buffer.to_bytearray() == data for buffer in buffers)
 
 
 def wait_until_answered(handles, round_index):
@@ -159,8 +163,6 @@ def wait_until_answered(handles, round_index):
             handle.poll(1)
 
 
-# Not strict: if the limited link silences a holder for a second, the read is split and passes.
-@pytest.mark.xfail(raises=AssertionError, reason="see Known issues in README.md")
 def test_slow_volumes_do_not_delay_a_large_read(start_cluster, monkeypatch):
     cluster = start_cluster(server_count=6, capacity="256M", settings=["gateway.thread_count=1"])
     slow_volumes, volume, servers = create_volumes(cluster)

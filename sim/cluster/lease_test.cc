@@ -58,7 +58,7 @@ TEST_F(LeaseTest, RemovedServerAnswersNoReadAfterAPauseOfItsClock) {
   network.unblock_link(tail, kSecondGateway);
   network.unblock_link(kSecondGateway, tail);
   complete_write(kFirstBlock);
-  world_.run_until([&] { return !get_loop(tail).is_paused(); }, kPauseDuration);
+  ASSERT_TRUE(world_.run_until([&] { return !get_loop(tail).is_paused(); }, kPauseDuration));
 
   get_guest(1).read(kFirstBlock);
   world_.run_for(5s);

@@ -54,3 +54,9 @@ innermost exhausted pool counts, so that another tenant's slow request splits no
 second, a large request still takes its turn in the order of arrival.
 
 **Test.** `test_slow_volumes_do_not_delay_a_large_read`.
+
+## Block status
+
+Code review found that a block status request, which reserves up to 512 KiB, was never split. Beside some 20 stalled volumes of one
+tenant the share pool has less than that, so `nbdcopy` of a healthy volume would hang. Under the same condition as a split, the
+reply is now limited to one extent, which the protocol allows. `test_block_status_is_answered_beside_many_stalled_volumes` shows it.

@@ -377,6 +377,7 @@ bool Connection::read_request() {
     }
     pending_request_ = input->take_value<Request>();
   }
+  limit_block_status();
   const Request request = pending_request_.value();
   const Command command = request.command.get();
   if (request.magic.get() != kRequestMagic) {

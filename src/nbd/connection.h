@@ -120,6 +120,11 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   void send_error(const Request& request, ErrorNumber error, std::string_view message);
 
   // In split_request.cc.
+  // Returns whether slow or stalled volumes hold the queued pool, and this connection holds
+  // nothing.
+  [[nodiscard]] bool is_memory_blocked() const;
+  // Limits pending_request_ to one extent, which fits the private pool, while memory is blocked.
+  void limit_block_status();
   [[nodiscard]] bool must_split_request() const;
   // Returns whether the output ends inside a message, so that no other reply may be sent.
   [[nodiscard]] bool has_incomplete_reply() const;

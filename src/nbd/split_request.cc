@@ -13,16 +13,28 @@ constexpr std::size_t kMinPartLength = MemoryBudget::kPrivateBytes / 2;
 
 }  // namespace
 
+bool Connection::is_memory_blocked() const {
+  const auto is_blocking = [this](VolumeId other) { return memory_account_.is_blocked_by(other); };
+  return memory_account_.get_reserved_bytes() == 0 && memory_account_.is_queued_pool_stalled() &&
+         attachment_->has_delayed_volume(is_blocking);
+}
+
+// The protocol lets a reply describe less than the requested range.
+void Connection::limit_block_status() {
+  Request& request = pending_request_.value();
+  if (request.command.get() == Command::kBlockStatus && is_memory_blocked()) {
+    request.flags = static_cast<std::uint16_t>(request.flags.get() | kCommandRequestOne);
+  }
+}
+
 bool Connection::must_split_request() const {
   const Request& request = pending_request_.value();
   const std::uint64_t offset = request.offset.get();
   const std::uint64_t length = request.length.get();
   const std::uint64_t volume_size = attachment_->get_spec().size_bytes();
-  const auto is_blocking = [this](VolumeId other) { return memory_account_.is_blocked_by(other); };
   return (request.command.get() == Command::kRead || request.command.get() == Command::kWrite) &&
-         memory_account_.get_reserved_bytes() == 0 && memory_account_.is_queued_pool_stalled() &&
-         attachment_->has_delayed_volume(is_blocking) && describe_request_error(request).empty() &&
-         length != 0 && (offset | length) % kSectorSize == 0 && offset < volume_size &&
+         is_memory_blocked() && describe_request_error(request).empty() && length != 0 &&
+         (offset | length) % kSectorSize == 0 && offset < volume_size &&
          length <= volume_size - offset;
 }
 

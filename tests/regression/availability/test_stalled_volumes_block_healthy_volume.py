@@ -6,7 +6,7 @@ import nbd
 import pytest
 
 import test_saturated_link
-from harness import HELD_REQUEST_TIMEOUT, require_condition
+from harness import CONFIG_NODES, HELD_REQUEST_TIMEOUT, require_condition
 from packet_filter import list_hosts
 
 
@@ -153,6 +153,33 @@ def test_two_connections_read_between_writes_beside_stalled_writes(start_cluster
         cluster.resume("gateway-1")
         wait_until_answered(handles, round_index)
         assert all(buffer.to_bytearray() == data for buffer in buffers)
+
+
+def test_block_status_is_answered_beside_many_stalled_volumes(start_cluster):
+    """Their reads also exhaust the share pool, which then has no space for a full reply."""
+    cluster = start_cluster(server_count=6, settings=["gateway.thread_count=1"])
+    stalled_volumes, volume, servers = create_volumes(cluster)
+    cluster.run_command("volume", "resize", volume, "--size", "128M")
+    handle = nbd.NBD()
+    handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+    handle.connect_uri(cluster.get_nbd_uri(volume))
+    handle.pwrite(b"A" * 4096, 0)
+    clients = {f"v{index}": cluster.connect_client(f"v{index}") for index in range(40)}
+    for name in stalled_volumes:
+        clients[name].start_write(bytes(32 << 20), 0)
+    time.sleep(2)  # libnbd sends the rest of a payload only while it is polled.
+    cluster.kill(*CONFIG_NODES, *servers)
+    for name, client in clients.items():
+        if name in stalled_volumes:
+            client.wait_for_reply(client.start_write(bytes(512), 0), 2)
+        else:
+            for _ in range(64):
+                client.handle.aio_pread(nbd.Buffer(64 << 10), 0)
+    time.sleep(1)
+    extents = []
+    handle.aio_block_status(128 << 20, 0, lambda _, __, entries, ___: extents.extend(entries))
+    wait_until_answered([handle], 0)
+    assert extents[:2] == [4096, 0]
 
 
 def wait_until_answered(handles, round_index):

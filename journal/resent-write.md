@@ -17,6 +17,9 @@ On a busy machine with tmpfs, a 4 KiB writer beside a reader of 64 x 1 MiB took 
 write the same offsets in step fell from 424 to 41 MiB/s. Four random writers were unchanged.
 Beyond 2,048 held replies they are sent at once.
 
+Sending overlapping writes together and holding only the second reply would be faster, and is enough for a resent copy, which has
+the same data. It would let an abandoned write land after a later one with other data, so it was not built.
+
 **The check of the fix.** An independent tester (a model) lost a connection after a pause of 1.5 s, with an earlier
 timeout of 1 s that ignored the ranges.
 

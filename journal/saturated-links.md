@@ -46,3 +46,5 @@ for as long as it keeps up with the others' work.
 TCP shares a link unequally among connections, by 5 to 9 times here, and only a fair queue would change that. The
 gateway's case of `test_saturated_link.py` therefore still misses its limit. At 25 Mbit/s, one record can take over a second
 on its connection, which counts as silence, so servers can still leave chains.
+No test shows that. Three later runs of 60 s at that rate had a longest write of 24 to 29 s, and a simulated link on which each
+record takes 4 s dropped no member.

@@ -41,5 +41,11 @@ a write does. [cost-of-the-fixes.md](cost-of-the-fixes.md) has the figures. An i
 head's packets under a single reader at depth 1. Its p99 rose from 2 to 90 ms, and the head stayed in the chain. We presume that
 TCP repairs the loss of a lone packet only when the next one follows. A stale read is worse, so the fix stays.
 
+One confirmation instead of all would avoid that wait, but is unsafe: the reader and the member that confirms can both be cut off
+while a third continues with a new server. Spin finds that stale read in `leases.pml` with `ONE_GRANT_SUFFICES`. It needs four
+servers; with three, every new chain contains one of the two, and the first attempt found nothing. The unchanged model has no
+violation with four (6.3 million states, with a deeper search than `check.py` allows).
+`SaturatedLinkTest.KnownIssueEachReadWaitsForTheOtherMembers` asserts the wait.
+
 **Tests.** `test_suspended_host.py` sets the clocks back through a preloaded library; no real host was suspended.
 `LeaseTest.RemovedServerAnswersNoReadAfterAPauseOfItsClock` is the same case in the simulator.

@@ -195,10 +195,15 @@ end:
        FOR_CLIENTS(j) {
          count = servers[READER].epoch != 0 && client_epochs[j] == servers[READER].epoch &&
                  revoked_epochs[j] < servers[READER].epoch;
+#ifdef MISTAKE_ONE_GRANT_SUFFICES
+         count = count && servers[1].epoch == servers[READER].epoch &&
+                 CONTAINS(servers[1].leased_clients, j);
+#else
          FOR_SERVERS(i) {
            count = count && (i == READER || !CONTAINS(servers[READER].members, i) ||
                              (servers[i].leased_clients & USABLE_LEASES(j)) != 0)
          }
+#endif
          assert(!count || servers[READER].version == acknowledged_version)
        }
        skip

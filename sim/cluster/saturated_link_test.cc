@@ -45,6 +45,15 @@ TEST_F(SaturatedLinkTest, WriteGetsCreditThatTakesOverASecond) {
   workload_->wait_until_idle("six hops", 3s);
 }
 
+// The tail has the block, and its link to the gateway has no queue.
+TEST_F(SaturatedLinkTest, KnownIssueEachReadWaitsForTheOtherMembers) {
+  queueing_delay_ = 45ms;
+  for (int read_count = 0; read_count < 3; ++read_count) {
+    expect_read_to_wait(2 * queueing_delay_);
+    workload_->wait_until_idle("read", 10ms);
+  }
+}
+
 TEST_F(SaturatedLinkTest, LongWaitForTheLinksCausesNoChainChange) {
   const Epoch epoch = get_epoch();
   grow_queues(4s);

@@ -15,7 +15,7 @@ space it answers the read with the fetched block and stores nothing.
 | Keep the count in memory | After a restart, a nearly full server would never repair |
 | Keep only other copies out of the freed space | A guest takes it, and the repair then crosses the reserve |
 
-**Cost.** A page that fails its reads is kept until all of its blocks are replaced, so up to 408 blocks of a replica exist twice
+**Cost.** A page that fails its reads is kept until all of its blocks are replaced, so up to 408 blocks of a store exist twice
 meanwhile, as in any overwrite. A block that was copied as lost stays damaged while its server has under 5% free.
 
 **Tests.** `RepairSpaceTest` in `src/store/read_error_test.cc`, and `BlocksThatFreedNoSpaceAreReadButNotRepairedInsideTheReserve`

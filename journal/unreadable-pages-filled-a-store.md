@@ -8,17 +8,28 @@ guests got ENOSPC. Version 0.2.0 passes.
 **Cause.** Since `76c5a71` an unreadable page is kept. Its blocks cannot be told from those of the dropped pages, so no sweep frees
 anything until the last such page is repaired, which needed that space.
 
-**Fix.** A granted repair that lacks space treats the page as lost, once its source has returned every current block of it intact,
-and only beside two other copies: with one, the tester lost data by destroying the source before the blocks were copied again.
-Those copies must be undamaged: another tester made two servers give up the same pages, and lost data with the third disk.
-The blocks of a dropped page become [space for its repair](repair-used-the-reserve.md) only after the sweep; the first version of that
-rule wrongly assumed that the drop frees them.
+**Fix.** The blocks of a dropped page become [space for its repair](repair-used-the-reserve.md) only after the sweep; the first
+version of that rule wrongly assumed that the drop frees them. The repair therefore stops at the reserve. It goes beyond it, by at
+most two pages' blocks, only if that replaces every damaged page of the store, so that the sweep returns the space. When each replica
+had that allowance regardless, a stuck repair kept a small simulated store at 111%. A partly
+repaired page that became readable also took away the space of other pages.
 
-**A failed attempt.** `81ef7eb` gave a page up once a source that covered its writes had supplied one block. An independent tester (a model)
-lost 13 MiB that way, with transient read errors on one server at a time: coverage says that the source has seen the writes, not that it
-can read them. The same tester found that a partly repaired page that became readable took away the space of other pages.
+**Failed attempts.** Four commits let a repair without space give up an unreadable page, so that the sweep could run. All are undone.
 
-**Cost.** On a server at the reserve, a page whose read errors would have ended is copied from another member. A page that no replica
-can supply still blocks the sweep.
+| Commit | Condition | How it lost data |
+|---|---|---|
+| `81ef7eb` | A source that covered the page's writes had supplied one block | Transient read errors on one server at a time: coverage says that the source has seen the writes, not that it can read them |
+| `87ab796` | It had supplied every block | The only source was destroyed before the blocks were copied again. One run in six also left an unreadable block, which was never explained |
+| `704e57c` | And two other copies were reachable | Two servers gave up the same pages, and the third disk was lost |
+| `67e21a8` | And those had no known damage | Damage to the other copies between the decision and the second copy, shown in the simulator |
 
-**Tests.** `RepairSpaceTest` in `src/store/read_error_test.cc`, and `sim/cluster/unreadable_page_test.cc`.
+Independent testers (models) found the first three, and code review the last. Each condition describes other servers at an earlier
+time, while the blocks are freed before their replacements exist. No such condition can be sufficient. A page is now dropped only
+when its checksum is wrong or newer entries on the same disk cover all of it.
+
+**What remains.** If the unreadable pages of a server map more blocks than it has free above the reserve, the rest stays
+unrepaired, and guests read it from the other members. Overwrites of those ranges free nothing until the last such page is replaced.
+Draining the server copies before it deletes, and so is safe.
+
+**Tests.** `RepairSpaceTest` in `src/store/read_error_test.cc`, and `sim/cluster/unreadable_page_test.cc`, whose
+`RepairFreesNoBlockThatItHasNotReplaced` fails at `67e21a8`.

@@ -27,10 +27,6 @@ class ObservedStore final : public Store {
   void evict_disk_cache(Callback callback) override {
     store_->evict_disk_cache(std::move(callback));
   }
-  void abandon_unreadable_pages(VolumeId volume, Interval range,
-                                const IntervalSet& supplied_blocks) override {
-    store_->abandon_unreadable_pages(volume, range, supplied_blocks);
-  }
   void scrub_metadata(VolumeId volume) override { store_->scrub_metadata(volume); }
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;

@@ -39,9 +39,9 @@ class RepairTest : public ScenarioTest {
     }
   }
 
-  RangeMap load_map(NodeId server) {
+  RangeMap load_map(NodeId server, std::uint64_t block_count = kVolumeBlocks) {
     std::optional<RangeMap> map;
-    load_range_map(*cluster_->get_node(server).store, kVolume, {0, kVolumeBlocks},
+    load_range_map(*cluster_->get_node(server).store, kVolume, {0, block_count},
                    [&](Result<RangeMap> result) { map = std::move(result).value(); });
     EXPECT_TRUE(world_.run_until([&] { return map.has_value(); }, 10s));
     return map.value_or(RangeMap());

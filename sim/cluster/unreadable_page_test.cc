@@ -11,9 +11,9 @@ class UnreadablePageTest : public RepairTest {
   static constexpr std::uint64_t kBlockCount = 1940;
 
   // Leaves no page in a cache but the last two.
-  UnreadablePageTest() {
-    start_cluster({.server_count = 3,
-                   .rack_count = 3,
+  explicit UnreadablePageTest(std::uint32_t server_count = 3) {
+    start_cluster({.server_count = server_count,
+                   .rack_count = server_count,
                    .capacity_blocks = 2000,
                    .store = {.map_cache_pages = 2}});
     fill_volume(kBlockCount);
@@ -32,48 +32,75 @@ class UnreadablePageTest : public RepairTest {
     load_range_map(*node.store, kVolume, {0, kBlockCount}, [](const Result<RangeMap>&) {});
   }
 
-  // Does so for a minute.
-  void fail_page_reads(NodeId server) {
-    start_page_read_errors(server);
-    world_.run_for(1min);
+  void end_read_errors(NodeId server) {
     cluster_->get_node(server).disk->get_faults().unreadable_offsets = {};
     world_.run_for(1min);
+  }
+
+  void damage_blocks(NodeId server, std::uint64_t stride) {
+    Node& node = cluster_->get_node(server);
+    for (std::uint64_t block = 0; block < kBlockCount; block += stride) {
+      node.image.flip_bit(node.geometry.get_data_offset() + (block * kBlockSize));
+    }
+  }
+
+  std::uint64_t count_lost_blocks(NodeId server) {
+    std::uint64_t block_count = 0;
+    for (const Extent& extent : load_map(server, kBlockCount).list_lost_extents()) {
+      block_count += extent.block_count;
+    }
+    return block_count;
   }
 };
 
 TEST_F(UnreadablePageTest, PageThatMapsTheOnlyIntactCopyOfABlockIsKept) {
   const std::vector<NodeId> chain = get_chain();
-  for (const NodeId server : {chain[1], chain[2]}) {
-    Node& node = cluster_->get_node(server);
-    for (std::uint64_t block = 0; block < kBlockCount; block += 150) {
-      node.image.flip_bit(node.geometry.get_data_offset() + (block * kBlockSize));
-    }
-  }
-  fail_page_reads(chain[0]);
-  workload_->read_volumes();
-}
-
-TEST_F(UnreadablePageTest, PagesAreAbandonedOnlyBesideTwoOtherCopies) {
-  const std::vector<NodeId> chain = get_chain();
-  get_probe_counts().erase("store.page_abandoned");
-  cluster_->stop_node(chain[2], StopMode::kCrash);
-  fail_page_reads(chain[0]);
-  EXPECT_FALSE(get_probe_counts().contains("store.page_abandoned"));
-
-  cluster_->start_node(chain[2]);
-  wait_until_healthy(*cluster_);
-  fail_page_reads(chain[0]);
-  EXPECT_TRUE(get_probe_counts().contains("store.page_abandoned"));
-  workload_->read_volumes();
-}
-
-TEST_F(UnreadablePageTest, TwoDamagedReplicasAbandonNoPage) {
-  const std::vector<NodeId> chain = get_chain();
-  get_probe_counts().erase("store.page_abandoned");
-  start_page_read_errors(chain[1]);
-  start_page_read_errors(chain[2]);
+  damage_blocks(chain[1], 150);
+  damage_blocks(chain[2], 150);
+  start_page_read_errors(chain[0]);
   world_.run_for(1min);
-  EXPECT_FALSE(get_probe_counts().contains("store.page_abandoned"));
+  end_read_errors(chain[0]);
+  workload_->read_volumes();
+}
+
+TEST_F(UnreadablePageTest, RepairFreesNoBlockThatItHasNotReplaced) {
+  const std::vector<NodeId> chain = get_chain();
+  const std::uint64_t drop_count = get_probe_counts()["store.page_dropped"];
+  start_page_read_errors(chain[0]);
+  // Without free space, the repair can replace at most two pages.
+  std::ignore = world_.run_until(
+      [&] { return get_probe_counts()["store.page_dropped"] > drop_count + 2; }, 1min);
+  damage_blocks(chain[1], 1);
+  damage_blocks(chain[2], 1);
+  end_read_errors(chain[0]);
+  workload_->read_volumes();
+}
+
+// No sweep frees the blocks of a replaced page while another page is unreadable.
+TEST_F(UnreadablePageTest, KnownIssueManyPagesStayUnrepairedAtTheReserve) {
+  const NodeId server = get_chain().front();
+  start_page_read_errors(server);
+  world_.run_for(10min);
+  EXPECT_GT(count_lost_blocks(server), kBlockCount / 2);
+  EXPECT_LE(cluster_->get_node(server).store->get_space_usage().used_blocks, kBlockCount);
+  workload_->read_volumes();
+}
+
+class UnreadablePageDrainTest : public UnreadablePageTest {
+ protected:
+  UnreadablePageDrainTest() : UnreadablePageTest(4) {}
+};
+
+TEST_F(UnreadablePageDrainTest, DrainReplacesAReplicaWhosePagesStayUnrepaired) {
+  const NodeId server = get_chain().front();
+  get_guest().zero({0, 120 * kSectorsPerBlock});  // A new copy must leave 8% free.
+  world_.run_for(10s);
+  start_page_read_errors(server);
+  world_.run_for(1min);
+  ASSERT_GT(count_lost_blocks(server), 0);
+  start_drain(server);
+  EXPECT_TRUE(world_.run_until([&] { return !is_member(server); }, 5min));
+  workload_->read_volumes();
 }
 
 }  // namespace

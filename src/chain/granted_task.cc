@@ -41,7 +41,6 @@ void GrantedTask::renew(const proto::Grant& grant) {
     end(proto::GrantReport::FAILED);
   } else if (state_ == proto::GrantReport::RUNNING) {
     grant_.set_bytes_per_second(grant.bytes_per_second());
-    grant_.set_may_abandon_pages(grant.may_abandon_pages());
     expiry_timer_.start(std::max(remaining, 0ns), [this] {
       count_probe("chain.grant_expired");
       end(proto::GrantReport::FAILED);

@@ -34,9 +34,6 @@ void Scrub::select_remaining_blocks() {
 // The blocks stay damaged, and those of the later ranges may need no space.
 void Scrub::handle_reserve_reached() {
   is_source_exhausted_ = false;
-  if (is_fetched_range_intact_) {
-    refused_blocks_.add(fetched_range_);
-  }
   blocks_to_repair_.remove(fetched_range_);
   repair_next_range();
 }
@@ -135,11 +132,6 @@ void Scrub::repair_range(Interval range, LogIndex first_covered_version) {
     const std::uint64_t block_count = batch.blocks.get_block_count();
     has_unverified_repair_ = true;
     fetched_range_ = {first_block, fetched.next_block};
-    is_fetched_range_intact_ =
-        select_blocks(fetched.batch.extents, ExtentKind::kLost).empty() &&
-        std::ranges::all_of(lost_extents_, [&](const Extent& extent) {
-          return fetched.covered_versions.contains_interval({1, extent.version + 1});
-        });
     install(std::move(batch), [this, block_count, next_version = fetched.next_covered_version] {
       if (next_version != 0) {
         repair_range(fetched_range_, next_version);
@@ -153,9 +145,6 @@ void Scrub::repair_range(Interval range, LogIndex first_covered_version) {
 }
 
 void Scrub::verify_repairs() {
-  if (!refused_blocks_.empty() && get_grant().may_abandon_pages()) {
-    get_context().store.abandon_unreadable_pages(get_log().get_volume(), range_, refused_blocks_);
-  }
   verify_blocks([this](const RangeMap& map) {
     const std::vector<Extent> remaining_extents = map.list_lost_extents();
     const std::uint64_t block_count = std::exchange(fetched_block_count_, 0);

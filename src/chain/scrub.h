@@ -38,8 +38,6 @@ class Scrub final : public GrantedTask {
   std::vector<Extent> lost_extents_;  // In `range_`, before the repairs.
   IntervalSet blocks_to_repair_;
   Interval fetched_range_;  // Of the running install.
-  bool is_fetched_range_intact_ = false;
-  IntervalSet refused_blocks_;  // The source returned them intact, but they did not fit.
   std::uint64_t fetched_block_count_ = 0;
   bool has_unverified_repair_ = false;
 };

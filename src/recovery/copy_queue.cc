@@ -650,13 +650,6 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
     if (const Replica* source =
             volume != nullptr ? volume->find_replica(grant.route.source) : nullptr) {
       allow_lost_blocks(zone_, *volume, *source, message);
-      const auto is_other_intact_copy = [&](const Replica& replica) {
-        return replica.server != grant.route.destination && volume->is_full(replica) &&
-               zone_.is_present(replica) && replica.damage == nullptr;
-      };
-      message.set_may_abandon_pages(!is_backfill(grant.key.kind) &&
-                                    std::ranges::count_if(volume->replicas, is_other_intact_copy) >=
-                                        2);
     }
   }
 }

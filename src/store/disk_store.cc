@@ -317,13 +317,6 @@ void DiskStore::set_damaged_block_count(VolumeId volume, std::uint64_t block_cou
   }
 }
 
-void DiskStore::abandon_unreadable_pages(VolumeId volume, Interval range,
-                                         const IntervalSet& supplied_blocks) {
-  if (const StoredReplica* replica = state_->replicas.find(volume)) {
-    state_->maps.abandon_pages(*replica->map, range, supplied_blocks);
-  }
-}
-
 void DiskStore::scrub_metadata(VolumeId volume) {
   if (const StoredReplica* replica = state_->replicas.find(volume)) {
     scrubber_.scrub_map(replica->map);
@@ -523,9 +516,10 @@ void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
 void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
   InstallPlan plan = plan_install(*task->map, task->batch);
   const StoreGeometry& geometry = state_->superblock.geometry;
-  if (get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
+  if (plan.restored_blocks != 0 &&
+      get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
     plan.allocated_blocks -=
-        std::min(plan.restored_blocks, task->map->repair_space.count_replaceable_blocks());
+        std::min(plan.restored_blocks, state_->maps.count_replaceable_blocks(*task->map));
   }
   const std::optional<Error>& failure = state_->io.get_failure();
   if (Status status = failure ? std::unexpected(*failure) : check_map_exists(*task->map); !status) {

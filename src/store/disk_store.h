@@ -49,8 +49,6 @@ class DiskStore final : public Store {
   void mark_complete(VolumeId volume) override;
   void set_damaged_block_count(VolumeId volume, std::uint64_t block_count) override;
   void evict_disk_cache(Callback callback) override { state_->io.evict_cache(std::move(callback)); }
-  void abandon_unreadable_pages(VolumeId volume, Interval range,
-                                const IntervalSet& supplied_blocks) override;
   void scrub_metadata(VolumeId volume) override;
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;

@@ -26,6 +26,8 @@ constexpr std::uint64_t kExcessPageDivisor = 5;
 // A checkpoint slot has 24 bytes per overlay entry of 20, and a page needs 24.
 constexpr std::uint64_t kOverlayEntriesPerOverflowPage = 8;
 constexpr std::uint64_t kMaxUsedPercentWithOverflow = 90;
+// The most blocks that repairs store twice without free space. A batch may span two pages.
+constexpr std::uint64_t kMaxDuplicateBlocks = 2 * kMaxPageEntries;
 
 void summarize_page(PageSummary& summary) {
   const std::vector<MapEntry>& entries = summary.cached->entries;
@@ -128,6 +130,18 @@ void MapUpdater::update_repair_space(BlockMap& map, void (RepairSpace::*update)(
   reserved_blocks_ += reserved_blocks - previous_blocks;
   has_background_release_ |= reserved_blocks < previous_blocks;
   has_unswept_blocks_ |= map.repair_space.get_unswept_blocks() != 0;
+}
+
+// The sweep frees the old locations only when every damaged page of the store has been replaced, so
+// duplicates are allowed only if they suffice for that.
+std::uint64_t MapUpdater::count_replaceable_blocks(const BlockMap& map) const {
+  std::uint64_t unreplaced_blocks = 0;
+  for (const auto& [id, other] : maps_) {
+    unreplaced_blocks += other->repair_space.count_unreplaced_blocks();
+  }
+  return map.repair_space.count_reserved_blocks() +
+         (unreplaced_blocks <= kMaxDuplicateBlocks ? map.repair_space.count_unreplaced_blocks()
+                                                   : 0);
 }
 
 void MapUpdater::make_progress() {
@@ -552,28 +566,6 @@ void MapUpdater::restore_page(BlockMap& map, Interval range) {
   check_density(map, page);
   if (mapped_.is_sweep_pending() && !mapped_.is_sweeping()) {
     mapped_.request_sweep();
-  }
-}
-
-void MapUpdater::abandon_pages(BlockMap& map, Interval range, const IntervalSet& supplied_blocks) {
-  while (!map.pages.empty() && range.begin < range.end) {
-    const auto page = map.find_page(range.begin);
-    const Interval page_range = map.get_page_range(page);
-    range.begin = page_range.end;
-    if (!page->second.is_unreadable) {
-      continue;
-    }
-    IntervalSet needed_blocks{{page_range.begin, std::min(page_range.end, map.written_end)}};
-    for (const MapEntry& entry : list_overlay_entries(map, page_range)) {
-      needed_blocks.remove(entry.get_range());
-    }
-    needed_blocks.remove_all(supplied_blocks);
-    if (needed_blocks.empty()) {
-      count_probe("store.page_abandoned");
-      page->second.is_unreadable = false;
-      damaged_pages_.push_back({maps_.at(map.id), page_range});
-      io_.request_progress();
-    }
   }
 }
 

@@ -65,8 +65,8 @@ class MapUpdater {
   [[nodiscard]] std::uint64_t count_overflow_pages() const;
   // Declares that the unreadable page with `range` may be loaded again.
   void restore_page(BlockMap& map, Interval range);
-  // See Store::abandon_unreadable_pages.
-  void abandon_pages(BlockMap& map, Interval range, const IntervalSet& supplied_blocks);
+  // Returns how many lost blocks of `map` can be restored without other free space.
+  [[nodiscard]] std::uint64_t count_replaceable_blocks(const BlockMap& map) const;
   // See Store::has_map_space.
   [[nodiscard]] bool has_space(const BlockMap& map);
   // Returns whether background work has lowered the used blocks since the previous call.

@@ -60,6 +60,12 @@ class RepairSpaceTest : public ReadErrorTest {
     }
     return {};
   }
+  void fail_all_pages() {
+    fail_page_reads();
+    for (std::uint64_t block = 0; block < 1000; block += kMaxPageEntries) {
+      ASSERT_TRUE(is_damaged(block));
+    }
+  }
   void add_lost_block(std::uint64_t block) {
     ASSERT_TRUE(install(kVolume, {{{block, 1, 1, ExtentKind::kLost}}}, 0));
     wait_until_idle();
@@ -107,28 +113,35 @@ TEST_F(RepairSpaceTest, SpaceIsReleasedWithTheDamageOrTheReplica) {
   expect_clean(0);
 }
 
-TEST_F(RepairSpaceTest, UnreadablePagesAreReplacedWithoutFreeSpace) {
+TEST_F(RepairSpaceTest, UnreadablePagesAreReplacedWithoutFreeSpaceOnlyIfTheRepairCanFinish) {
   store->set_damaged_block_count(kVolume, 1000);
-  fail_page_reads();
-  for (int round = 0; round < 2; ++round) {
-    for (std::uint64_t block = 0; block < 1000; ++block) {
-      EXPECT_TRUE(repair_without_space({block, block + 1}) || round == 0);
-      ASSERT_LE(store->get_space_usage().used_blocks, 1000 + (2 * kMaxPageEntries));
-    }
-    store->abandon_unreadable_pages(kVolume, {0, 1000}, {{0, 1000}});
-    EXPECT_EQ(get_used_blocks(), 1000);
+  fail_all_pages();
+  for (std::uint64_t block = 0; block < 1000 - (2 * kMaxPageEntries); ++block) {
+    ASSERT_FALSE(repair_without_space({block, block + 1}));
+    ASSERT_TRUE(install_data({block, block + 1}, 1, kAllVersions));
   }
+  EXPECT_TRUE(repair_without_space({1000 - (2 * kMaxPageEntries), 1000}));
+  EXPECT_EQ(get_used_blocks(), 1000);
   end_read_errors();
   expect_clean(1000);
 }
 
-TEST_F(RepairSpaceTest, UnreadablePageIsKeptUnlessAllOfItsBlocksWereSupplied) {
-  fail_page_reads();
-  ASSERT_TRUE(repair_without_space({0, 2 * kMaxPageEntries}));
-  EXPECT_FALSE(repair_without_space({999, 1000}));
-  store->abandon_unreadable_pages(kVolume, {0, 1000}, {{816, 900}, {901, 1000}});
+TEST_F(RepairSpaceTest, UnreadablePageIsKeptIfTheSourceLacksSomeOfItsWrites) {
+  fail_all_pages();
+  EXPECT_FALSE(
+      install(kVolume, {{{999, 1, 20}}, make_test_blocks({999, 1000}, 20), {{20, 21}}, true}, 0));
   end_read_errors();
   EXPECT_EQ(read_version(900), 19);
+}
+
+TEST_F(RepairSpaceTest, UnreadablePageIsKeptIfItsRepairDoesNotFit) {
+  fail_all_pages();
+  for (std::uint64_t block = 0; block < 1000; ++block) {
+    ASSERT_FALSE(repair_without_space({block, block + 1}));
+  }
+  end_read_errors();
+  EXPECT_EQ(read_version(900), 19);
+  expect_clean(1000);
 }
 
 TEST_F(RepairSpaceTest, PartlyRepairedPageThatReturnsLeavesTheSpaceOfADroppedOne) {

@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "base/arithmetic.h"
-#include "store/map_entry.h"
 
 namespace catena {
 
@@ -46,17 +45,12 @@ class RepairSpace {
   [[nodiscard]] std::uint64_t count_reserved_blocks() const {
     return std::min(subtract_saturating(unrepaired_blocks_, page_blocks_), damaged_block_count_);
   }
-  // Returns how many lost blocks can be restored without other free space.
-  [[nodiscard]] std::uint64_t count_replaceable_blocks() const {
-    const std::uint64_t duplicate_blocks = subtract_saturating(page_blocks_, unrepaired_blocks_);
-    return count_reserved_blocks() +
-           subtract_saturating(std::min(page_blocks_, kMaxDuplicateBlocks), duplicate_blocks);
+  // Returns how many blocks await a repair while their old locations are still allocated.
+  [[nodiscard]] std::uint64_t count_unreplaced_blocks() const {
+    return std::min(page_blocks_, unrepaired_blocks_);
   }
 
  private:
-  // An unreadable page frees its blocks only once all are replaced, and a batch may span two pages.
-  static constexpr std::uint64_t kMaxDuplicateBlocks = 2 * kMaxPageEntries;
-
   std::uint64_t page_blocks_ = 0;        // Of the damaged pages whose blocks are still allocated.
   std::uint64_t unswept_blocks_ = 0;     // The part of them whose pages are dropped.
   std::uint64_t unrepaired_blocks_ = 0;  // Of all damaged pages.

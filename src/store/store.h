@@ -218,11 +218,6 @@ class Store {
   // Declares that at most `block_count` blocks of the replica need a repair, which bounds the space
   // that is kept for it. Not durable; it is 0 after the store is opened.
   virtual void set_damaged_block_count(VolumeId volume, std::uint64_t block_count) = 0;
-  // Treats as lost each unreadable map page in `range` whose current blocks are all among
-  // `supplied_blocks`, which another replica must just have returned intact. No sweep frees the
-  // blocks of dropped pages while any page is unreadable.
-  virtual void abandon_unreadable_pages(VolumeId volume, Interval range,
-                                        const IntervalSet& supplied_blocks) = 0;
   // Runs `callback` once the operating system caches none of what was flushed before this call.
   virtual void evict_disk_cache(Callback callback) = 0;
   // Call at each scrub of a replica. It verifies or rewrites, in the background, what a restart

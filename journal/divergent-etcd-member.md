@@ -25,14 +25,6 @@ majority in three polls, once the store is no longer marked as rolled back. Its 
 **Cost.** An election and a load take two more reads. The previous leader's member is asked last, since it is the
 most likely to be paused. A replica must reach a majority of the members' client ports, not only its own.
 
-**What remains.** If the two histories differ in their Raft terms, etcd aborts on that member with "conflict with
-committed entry". `catena status` names it, and the runbook says to empty its directory.
+**Test.** `test_members_agree_after_rebuild` in `tests/regression/metadata/test_etcd_members_diverge.py`.
 
-**Test.** `tests/regression/metadata/test_etcd_members_diverge.py`.
-
-**Open.** In one full test run the returning member neither aborted nor rejoined. It logged "failed to publish local member"
-for a minute, and the status named it; no answer was wrong. We suspect that its commit index exceeded the leader's log, which
-the commit for each admin request makes more likely. No fix was tried. `test_members_agree_after_rebuild` reports exactly that
-outcome as an expected failure, after its unchanged check of the answers.
-A second reader (a model) found the first form of that condition too wide, and its conditions were added. It also saw why
-the member is not evicted: `is_divergent` returns false if the member's read fails.
+If the two histories differ in their Raft terms, the member applies nothing: see [rejecting-etcd-member.md](rejecting-etcd-member.md).

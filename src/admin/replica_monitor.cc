@@ -8,7 +8,6 @@
 
 #include "base/assign_or_return.h"
 #include "base/background_thread.h"
-#include "etcd/member_comparison.h"
 #include "etcd/membership.h"
 #include "etcd/run_etcd.h"
 
@@ -19,6 +18,8 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kRequestTimeout = 1s;
 // One stale answer of a member that was paused must not evict it.
 constexpr int kMinDivergentPollCount = 3;
+// A member that returns gets its entries within a Raft heartbeat of 100 ms.
+constexpr int kMinRejectionPollCount = 5;
 
 std::string poll_etcd_member(EtcdClient& client, const ConfigReplica& replica) {
   client.select_member(replica.etcd_client_address);
@@ -63,17 +64,18 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
   while (!timer.wait_for(lock, stop, kPollInterval, [&] { return stop.stop_requested(); })) {
     lock.unlock();
     std::vector<admin::ClusterStatus::Replica> states;
-    for (auto& [replica, admin_api, etcd, divergent_poll_count] : targets_) {
+    for (Target& target : targets_) {
+      const ConfigReplica& replica = target.replica;
       admin::ClusterStatus::Replica& state = states.emplace_back();
       state.set_id(format_node_id(replica.id));
       state.set_admin_address(replica.admin_address);
       // The refusal of a request without a token shows that the process runs.
       state.set_reachable(
-          admin_api.send(replica.admin_address, {"GET", "/v1/status"}, kRequestTimeout)
+          target.admin_api.send(replica.admin_address, {"GET", "/v1/status"}, kRequestTimeout)
               .has_value());
-      state.set_etcd_state(poll_etcd_member(etcd, replica));
+      state.set_etcd_state(poll_etcd_member(target.etcd, replica));
       if (state.etcd_state() == "voter") {
-        if (Status status = check_replica_not_moved(config_, etcd); !status) {
+        if (Status status = check_replica_not_moved(config_, target.etcd); !status) {
           moved_callback_(std::move(status));
         }
       }
@@ -84,15 +86,32 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
   }
 }
 
+// Returns the members that have rejected the Raft log at one position for several polls.
+std::vector<NodeId> ReplicaMonitor::poll_rejecting_members() {
+  const std::map<NodeId, RaftPosition> positions =
+      list_rejecting_members(targets_.front().etcd, config_);
+  std::vector<NodeId> rejecting;
+  for (Target& target : targets_) {
+    const auto entry = positions.find(target.replica.id);
+    if (entry == positions.end() ||
+        std::exchange(target.rejection_position, entry->second) != entry->second) {
+      target.rejection_poll_count = 0;
+    } else if (++target.rejection_poll_count >= kMinRejectionPollCount) {
+      rejecting.push_back(target.replica.id);
+    }
+  }
+  return rejecting;
+}
+
 void ReplicaMonitor::compare_members(std::vector<admin::ClusterStatus::Replica>& states) {
   EtcdClient& client = targets_.front().etcd;
   // A verdict needs a majority and one more member.
   const auto voter_count =
       std::ranges::count(states, "voter", &admin::ClusterStatus::Replica::etcd_state);
-  const std::vector<NodeId> divergent =
-      std::cmp_greater(voter_count, (states.size() / 2) + 1)
-          ? list_divergent_members(client, config_.config_replicas)
-          : std::vector<NodeId>();
+  std::vector<NodeId> divergent = std::cmp_greater(voter_count, (states.size() / 2) + 1)
+                                      ? list_divergent_members(client, config_.config_replicas)
+                                      : std::vector<NodeId>();
+  std::ranges::copy(poll_rejecting_members(), std::back_inserter(divergent));
   for (std::size_t index = 0; index < targets_.size(); ++index) {
     Target& target = targets_[index];
     if (std::ranges::count(divergent, target.replica.id) == 0) {
@@ -103,9 +122,12 @@ void ReplicaMonitor::compare_members(std::vector<admin::ClusterStatus::Replica>&
     const auto healthy = std::ranges::find_if(targets_, [&](const Target& other) {
       return std::ranges::count(divergent, other.replica.id) == 0;
     });
+    if (healthy == targets_.end()) {
+      return;
+    }
     client.select_member(healthy->replica.etcd_client_address);
     if (++target.divergent_poll_count >= kMinDivergentPollCount &&
-        is_store_in_use(client).value_or(false) && evict_member(client, target.replica)) {
+        is_store_in_use(client).value_or(false) && evict_member(client, config_, target.replica)) {
       spdlog::warn("evicted {}, whose content differs from that of the majority",
                    get_etcd_member_name(target.replica.id));
     }

@@ -9,6 +9,7 @@
 
 #include "config/admin.pb.h"
 #include "etcd/etcd_client.h"
+#include "etcd/member_comparison.h"
 #include "http/client.h"
 #include "settings/node_config.h"
 
@@ -34,12 +35,15 @@ class ReplicaMonitor {
     HttpClient admin_api;
     EtcdClient etcd;
     int divergent_poll_count = 0;  // In a row.
+    RaftPosition rejection_position;
+    int rejection_poll_count = 0;  // In a row, at that position.
   };
 
   ReplicaMonitor(const NodeConfig& config, std::function<void(Status)> moved_callback)
       : config_(config), moved_callback_(std::move(moved_callback)) {}
 
   void run(const std::stop_token& stop);
+  std::vector<NodeId> poll_rejecting_members();
   void compare_members(std::vector<admin::ClusterStatus::Replica>& states);
 
   const NodeConfig& config_;

@@ -44,6 +44,11 @@ std::uint64_t get_integer(const Json& object, const char* name) {
   return absl::SimpleAtoi(get_string(object, name), &value) ? value : 0;
 }
 
+std::uint64_t parse_member_id(const std::string& hexadecimal) {
+  std::uint64_t id = 0;
+  return absl::SimpleHexAtoi(hexadecimal, &id) ? id : 0;
+}
+
 Revision get_revision(const Json& response) {
   return get_integer(get_field(response, "header"), "revision");
 }
@@ -278,6 +283,19 @@ Result<EtcdMemberStatus> EtcdClient::get_member_status() {
   return EtcdMemberStatus{get_integer(get_field(response, "header"), "member_id"),
                           get_integer(response, "leader"), get_field(response, "isLearner") == true,
                           !get_field(response, "errors").empty()};
+}
+
+Result<RaftStatus> EtcdClient::get_raft_status() {
+  CATENA_ASSIGN_OR_RETURN(const HttpResponse response,
+                          http_.send(addresses_.front(), {"GET", "/debug/vars"}, kPeerTimeout));
+  CATENA_ASSIGN_OR_RETURN(const Json variables, parse_response(response.body));
+  const Json& raft = get_field(variables, "raft.status");
+  RaftStatus status{parse_member_id(get_string(raft, "id")), get_integer(raft, "term"), {}};
+  for (const auto& [id, progress] : get_field(raft, "progress").items()) {
+    status.progress[parse_member_id(id)] = {get_integer(progress, "match"),
+                                            get_string(progress, "state") == "StateProbe"};
+  }
+  return status;
 }
 
 Status EtcdClient::move_raft_leader(std::uint64_t member_id) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -45,6 +46,18 @@ struct EtcdMemberStatus {
   std::uint64_t leader_id = 0;  // The Raft leader, or 0 if there is none.
   bool is_learner = false;
   bool has_alarm = false;  // For example because the store exceeds its quota.
+};
+
+// What the Raft leader knows of the log of a member.
+struct RaftProgress {
+  std::uint64_t match_index = 0;  // The member has acknowledged the log up to here in this term.
+  bool is_probed = false;         // The last entries were rejected or could not be sent.
+};
+
+struct RaftStatus {
+  std::uint64_t member_id = 0;
+  std::uint64_t term = 0;
+  std::map<std::uint64_t, RaftProgress> progress;  // By member id. Empty except at the leader.
 };
 
 // Holds if `key` has `value` or, if that is absent, was last changed at `mod_revision`.
@@ -98,6 +111,7 @@ class EtcdClient {
   Status promote_learner(std::uint64_t member_id);
   Status remove_member(std::uint64_t member_id);
   Result<EtcdMemberStatus> get_member_status();
+  Result<RaftStatus> get_raft_status();
   // Must be sent to the Raft leader.
   Status move_raft_leader(std::uint64_t member_id);
 

@@ -6,6 +6,7 @@
 #include "base/assign_or_return.h"
 #include "config/metadata_state.h"
 #include "etcd/leader_key.h"
+#include "etcd/membership.h"
 #include "etcd/store_layout.h"
 
 namespace catena {
@@ -21,6 +22,16 @@ constexpr Duration kContentTimeout = 5s;
 Result<EtcdRange> read_leader_key(EtcdClient& client, const ConfigReplica& replica) {
   client.select_member(replica.etcd_client_address);
   return client.read_range(kLeaderKey, "", 0, 1, kComparisonTimeout);
+}
+
+std::optional<EtcdRange> read_confirmed_leader_key(EtcdClient& client, const ConfigReplica& source,
+                                                   std::span<const ConfigReplica> replicas) {
+  const Result<EtcdRange> range = read_leader_key(client, source);
+  if (!range || !confirm_by_majority(client, replicas, range->get_first_value(), range->revision,
+                                     kComparisonTimeout)) {
+    return std::nullopt;
+  }
+  return *range;
 }
 
 // A linearizable read that follows that of `confirmed` has at least its revision.
@@ -68,9 +79,8 @@ std::vector<NodeId> list_divergent_members(EtcdClient& client,
                                            std::span<const ConfigReplica> replicas) {
   std::vector<NodeId> divergent;
   for (const ConfigReplica& source : replicas) {
-    const Result<EtcdRange> range = read_leader_key(client, source);
-    if (!range || !confirm_by_majority(client, replicas, range->get_first_value(), range->revision,
-                                       kComparisonTimeout)) {
+    const std::optional<EtcdRange> range = read_confirmed_leader_key(client, source, replicas);
+    if (!range) {
       continue;
     }
     for (const ConfigReplica& replica : replicas) {
@@ -81,6 +91,40 @@ std::vector<NodeId> list_divergent_members(EtcdClient& client,
     break;
   }
   return divergent;
+}
+
+std::map<NodeId, RaftPosition> list_rejecting_members(EtcdClient& client,
+                                                      const NodeConfig& config) {
+  const ConfigReplica& own_replica = config.get_own_replica();
+  client.select_member(own_replica.etcd_client_address);
+  RaftStatus status = client.get_raft_status().value_or(RaftStatus());
+  const std::uint64_t last_index = status.progress[status.member_id].match_index;
+  // A member with a hung disk is not probed, and one that has never answered has no match index.
+  std::erase_if(status.progress, [last_index](const auto& entry) {
+    const RaftProgress& progress = entry.second;
+    return progress.match_index == 0 || progress.match_index == last_index ||
+           (progress.match_index < last_index && !progress.is_probed);
+  });
+  if (status.progress.empty()) {
+    return {};
+  }
+  const auto members = client.list_members().value_or(std::vector<EtcdMember>());
+  std::map<NodeId, RaftPosition> rejecting;
+  std::vector<ConfigReplica> replicas = config.config_replicas;
+  for (const ConfigReplica& replica : replicas) {
+    const auto member = std::ranges::find(members, get_peer_url(replica), &EtcdMember::peer_url);
+    if (member != members.end() && status.progress.contains(member->id) &&
+        client.list_members_of_peer(replica.etcd_peer_address)) {
+      rejecting[replica.id] = {status.term, status.progress[member->id].match_index};
+    }
+  }
+  // They would use up the timeout.
+  std::ranges::stable_partition(
+      replicas, [&](const ConfigReplica& replica) { return !rejecting.contains(replica.id); });
+  if (!rejecting.empty() && !read_confirmed_leader_key(client, own_replica, replicas)) {
+    return {};
+  }
+  return rejecting;
 }
 
 Result<bool> is_store_in_use(EtcdClient& client) {

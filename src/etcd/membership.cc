@@ -130,6 +130,29 @@ Status check_move_intended(const NodeConfig& config, bool needs_answer) {
   return {};
 }
 
+// Removes `member` unless the other voters would then have no quorum. etcd's own check is off.
+Status remove_member(EtcdClient& client, std::span<const ConfigReplica> replicas,
+                     const Members& members, const EtcdMember& member) {
+  const auto is_other_voter = [&](const EtcdMember& other) {
+    return other.id != member.id && !other.is_learner;
+  };
+  const std::ptrdiff_t voter_count = std::ranges::count_if(members, is_other_voter);
+  std::ptrdiff_t working_count = 0;
+  for (const ConfigReplica& replica : replicas) {
+    const EtcdMember* other = find_member(members, replica);
+    if (other == nullptr || !is_other_voter(*other)) {
+      continue;
+    }
+    client.select_member(replica.etcd_client_address);
+    if (client.read_range(kLeaderKey, "", 0, 1, 1s) && ++working_count > voter_count / 2) {
+      return client.remove_member(member.id);
+    }
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "cannot remove etcd member {}: only {} of the {} other voters work",
+                    member.name, working_count, voter_count);
+}
+
 // Takes the next step towards membership in the running cluster, and fails until none is left.
 Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
   // A linearizable read makes the member that answers the following calls current.
@@ -146,8 +169,8 @@ Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
     CATENA_RETURN_IF_ERROR(check_move_intended(config, /*needs_answer=*/true));
   }
   if (self->has_started || self->peer_url != peer_url) {
-    spdlog::warn("removing etcd member {}, whose data is gone", self->name);
-    CATENA_RETURN_IF_ERROR(client.remove_member(self->id));
+    CATENA_RETURN_IF_ERROR(remove_member(client, config.config_replicas, members, *self));
+    spdlog::warn("removed etcd member {}, whose data is gone", self->name);
     return make_error(ErrorCode::kUnavailable, "removed the member {}", self->name);
   }
   JoinPlan plan{get_member_name(*self, config.id), {}, false};
@@ -265,10 +288,11 @@ Result<bool> prepare_member_restart(const NodeConfig& config, const std::string&
   return true;
 }
 
-Status evict_member(EtcdClient& client, const ConfigReplica& replica) {
+Status evict_member(EtcdClient& client, const NodeConfig& config, const ConfigReplica& replica) {
   CATENA_ASSIGN_OR_RETURN(const Members members, client.list_members());
   const EtcdMember* member = find_member(members, replica);
-  return member == nullptr ? Status() : client.remove_member(member->id);
+  return member == nullptr ? Status()
+                           : remove_member(client, config.config_replicas, members, *member);
 }
 
 void promote_learners(EtcdClient& client) {

@@ -30,7 +30,7 @@ Result<JoinPlan> wait_until_joinable(const NodeConfig& config);
 Result<bool> prepare_member_restart(const NodeConfig& config, const std::string& name);
 
 // Removes the member of `replica` from the cluster. It exits, and joins anew when it is started.
-Status evict_member(EtcdClient& client, const ConfigReplica& replica);
+Status evict_member(EtcdClient& client, const NodeConfig& config, const ConfigReplica& replica);
 
 // Promotes each learner that has caught up to a voter.
 void promote_learners(EtcdClient& client);

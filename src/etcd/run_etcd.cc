@@ -101,6 +101,8 @@ Result<std::vector<std::string>> make_arguments(const NodeConfig& config, const 
       "--listen-peer-urls=https://" + peer.to_string(),
       "--initial-advertise-peer-urls=" + get_peer_url(replica),
       "--pre-vote",
+      // It would refuse a learner while any voter is down. membership.cc checks removals.
+      "--strict-reconfig-check=false",
       "--heartbeat-interval=100",
       "--election-timeout=500",
       fmt::format("--max-request-bytes={}", 2 * kMaxCommitBytes),

@@ -4,28 +4,67 @@ from pathlib import Path
 
 import pytest
 
+import http.client
 import json
 import shutil
+import ssl
 import subprocess
-from harness import CONFIG_NODES, HEAL_TIMEOUT, wait_until
+from harness import CONFIG_NODES, HEAL_TIMEOUT, require_condition, wait_until
 from metadata_support import (ETCD_NODES, get_etcd_directories, list_names_at_replica,
-                              rebuild_metadata_store, save_metadata_store, wait_for_status)
+                              list_volume_names, rebuild_metadata_store, require_status,
+                              save_metadata_store, wait_for_status)
+
+
+def get_member_access(cluster, node):
+    """Returns the client address of the member, and the directory of a client's certificate."""
+    node_file = Path(cluster.get_node("config-1")["config_file"])
+    replica = tomllib.loads(node_file.read_text())["config_replicas"][ETCD_NODES.index(node)]
+    return replica["etcd_client_address"], node_file.parent
+
+
+def append_raft_entries(cluster, node, entry_count):
+    """Deletes an absent key, which takes a Raft index and no revision."""
+    address, directory = get_member_access(cluster, node)
+    context = ssl.create_default_context(cafile=directory / "ca.pem")
+    context.load_cert_chain(directory / "certificate.pem", directory / "private-key.pem")
+    connection = http.client.HTTPSConnection(address, context=context, timeout=30)
+    for _ in range(entry_count):
+        connection.request("POST", "/v3/kv/deleterange", '{"key": "YWJzZW50"}')
+        connection.getresponse().read()
+    connection.close()
 
 
 def run_etcdctl(cluster, node, *arguments):
-    node_file = Path(cluster.get_node("config-1")["config_file"])
-    replica = tomllib.loads(node_file.read_text())["config_replicas"][ETCD_NODES.index(node)]
-    directory = node_file.parent
+    address, directory = get_member_access(cluster, node)
     return subprocess.run(
-        [shutil.which("etcdctl"), f"--endpoints=https://{replica['etcd_client_address']}",
+        [shutil.which("etcdctl"), f"--endpoints=https://{address}",
          f"--cacert={directory}/ca.pem", f"--cert={directory}/certificate.pem",
          f"--key={directory}/private-key.pem", *arguments],
         env={"ETCDCTL_API": "3"}, capture_output=True, text=True, timeout=30).stdout
 
 
+def get_member_status(cluster, node):
+    """Returns None if the member does not answer."""
+    output = run_etcdctl(cluster, node, "endpoint", "status", "-w", "json")
+    return (json.loads(output or "null") or [{}])[0].get("Status")
+
+
 def is_raft_leader(cluster, node):
-    status = json.loads(run_etcdctl(cluster, node, "endpoint", "status", "-w", "json"))[0]["Status"]
+    status = get_member_status(cluster, node)
     return status["leader"] == status["header"]["member_id"]
+
+
+def restore_member(cluster, node):
+    path = get_etcd_directories(cluster)[node]
+    shutil.rmtree(path)
+    shutil.copytree(cluster.directory / f"saved-{node}", path)
+
+
+def has_equal_members(cluster):
+    cluster.run_process("dev", "start", "--dir", cluster.directory)  # As systemd does.
+    keys = {run_etcdctl(cluster, node, "get", "--prefix", "--keys-only", "log/")
+            for node in ETCD_NODES}
+    return len(keys) == 1 and keys != {""}
 
 
 @pytest.mark.parametrize("is_disk_old", [True, False], ids=["old_disk", "control"])
@@ -41,9 +80,7 @@ def test_members_agree_after_rebuild(cluster, is_disk_old):
     cluster.run_command("volume", "create", "b", "--size", "4M")
     cluster.kill(current, restored)
     if is_disk_old:
-        path = get_etcd_directories(cluster)[restored]
-        shutil.rmtree(path)
-        shutil.copytree(cluster.directory / f"saved-{restored}", path)
+        restore_member(cluster, restored)
     cluster.start(lagging, restored)
     if wait_for_status(cluster, lambda status: status["config"]["rolled_back"], 10):
         rebuild_metadata_store(cluster)
@@ -64,24 +101,42 @@ def test_members_agree_after_rebuild(cluster, is_disk_old):
     wait_until(collect_answer, HEAL_TIMEOUT)
     assert answers - {None} == {("b", "c")}
 
-    def has_equal_members():
-        cluster.run_process("dev", "start", "--dir", cluster.directory)  # As systemd does.
-        keys = {run_etcdctl(cluster, node, "get", "--prefix", "--keys-only", "log/")
-                for node in ETCD_NODES}
-        return len(keys) == 1 and keys != {""}
+    assert wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT), \
+        cluster.run_process("status").stdout
 
-    if not wait_until(has_equal_members, HEAL_TIMEOUT):
-        # After a further election the logs differ in their terms, and etcd itself aborts.
-        log = (cluster.directory / "logs" / f"{current}.log").read_text()
-        status = cluster.run_process("status").stdout
-        if (is_disk_old and log[-4096:].count("failed to publish local member") > 1
-                and "was replaced" not in log):
-            assert status.count("Problem:") == 1, status
-            assert f'{current} is in the state "unavailable"' in status, status
-            lagging_keys, restored_keys = (
-                run_etcdctl(cluster, node, "get", "--prefix", "--keys-only", "log/")
-                for node in (lagging, restored))
-            assert lagging_keys == restored_keys != ""
-            # Not strict: it depends on the lengths of the two Raft logs when the member returns.
-            pytest.xfail("see Known issues in README.md")
-        assert "conflict with committed entry" in log, status
+
+@pytest.mark.parametrize("lost_entry_count", [20, 1000])
+def test_member_that_rejects_the_raft_log_is_replaced(cluster, lost_entry_count):
+    """The third member has committed entries at whose indexes the others have a later Raft term,
+    or no entry yet. It accepts no further entry, and never serves."""
+    cluster.run_command("volume", "create", "a", "--size", "4M")
+    save_metadata_store(cluster)
+    lagging, current, restored = sorted(ETCD_NODES,
+                                        key=lambda node: not is_raft_leader(cluster, node))
+    cluster.kill(lagging)
+    cluster.run_command("volume", "create", "b", "--size", "4M")
+    cluster.kill(*CONFIG_NODES[:3])
+    append_raft_entries(cluster, current, lost_entry_count)
+    last_term = get_member_status(cluster, current)["raftTerm"]
+    cluster.kill(current, restored)
+    restore_member(cluster, restored)
+    cluster.start(lagging, restored)
+
+    def raise_raft_term():
+        statuses = {node: get_member_status(cluster, node) for node in (lagging, restored)}
+        for node, status in statuses.items():
+            if status and status["header"]["member_id"] != status.get("leader"):
+                run_etcdctl(cluster, restored if node == lagging else lagging, "move-leader",
+                            f"{status['header']['member_id']:x}")
+        return all(status and status["raftTerm"] > last_term for status in statuses.values())
+
+    require_condition(wait_until(raise_raft_term, HEAL_TIMEOUT), "the Raft term did not rise")
+    cluster.start(*CONFIG_NODES[:3])
+    require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
+    rebuild_metadata_store(cluster)
+    cluster.start(current)
+
+    assert wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT), \
+        cluster.run_process("status").stdout
+    assert list(Path(get_etcd_directories(cluster)[current]).glob("replaced-*/member/snap/db"))
+    assert list_volume_names(cluster) == ["a", "b"]

@@ -8,7 +8,7 @@
 
 **Fix.** The gateway closes a lost reader's session in the chain while an older, unfenced client is connected. If that
 client is fenced, it opens its session again with generation 0, which the head selects, until a newer one returns. A lost
-writer may only be idle, so this waits until it has had one `volume attach`. A revocation releases the sessions of the
+client may only be idle, so this waits until it has had one `volume attach`. A revocation releases the sessions of the
 connections that it closes.
 
 **What failed.** The first fix closed the lost session in every case. An independent tester (a model) then deleted a
@@ -16,6 +16,11 @@ running machine's volume without `--force`, and found that a hidden writer count
 gateway heard of it could overtake the head, so that the first command selected the fenced client. So it did
 after a command that had named another gateway, which no longer counts.
 
+**A regression of this fix.** A lost client that had not written was at first passed over at once. An independent tester (a model)
+showed that an idle new machine looks the same after a gateway restart, so the command unfenced an older one. That exception is
+removed. The cost is a second command after a lost backup, if the machine is fenced.
+
 **What remains.** A lost client keeps its volume attached until another one writes, because it may still be running.
 
-**Test.** `test_attach_passes_over_a_lost_client` in `tests/regression/fencing/test_cookie_base.py`.
+**Test.** `test_attach_passes_over_a_lost_client`, `test_second_attach_passes_over_a_lost_reader` and
+`test_attach_selects_newest_vm_that_has_neither_written_nor_reconnected` in `tests/regression/fencing/test_cookie_base.py`.

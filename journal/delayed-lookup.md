@@ -14,8 +14,19 @@ than its client.
 then fenced a client that connected after the command. For an attachment that waited for a new epoch, the gateway's knowledge
 counts again (`AttachInAnOutageOfTheChainDoesNotFenceALaterClient`).
 
-**What remains.** A head that has restarted or taken over in between has no such time, and ranks the client by its lookup.
-Fencing it instead would hit every VM that waits for the config service after a power loss.
+**A head that had restarted or taken over** has no such time, and still ranked the client by its lookup. The gateway now states
+only what existed before the client connected. The leader records the time of each fence and attachment, and the answer to a lookup
+has the sender's time and the age of the session table's version. Anything else counts from its arrival at the gateway.
 
-**Test.** `LateSessionTest.NewerWriterFencesAClientWhoseLookupHasWaited` and `AttachFencesAClientWhoseLookupHasWaited`.
-`ClientWhoseLookupHasWaitedStillWinsIfTheHeadRestarts` asserts the remaining case.
+| Option | Outcome |
+|---|---|
+| A lookup that has waited states nothing | Rejected: every VM that waits for the config service after a power loss would get EPERM |
+| Only the leader's monotonic clock | Rejected: the same, because a new leader has no times |
+| The gateway compares the recorded time with its own wall clock | Rejected: every hypervisor's clock would matter |
+| The answering config replica compares it with its own | Chosen |
+
+**Cost.** If the leader has changed too, the order rests on two config hosts' clocks, and can be wrong for clients that start within
+their difference. Events that 0.2.0 recorded count as old. After a power loss, a VM whose lookup has waited starts fenced if another
+gateway has a session that never wrote.
+
+**Test.** The tests of `sim/cluster/late_session_test.cc` with `LookupHasWaited` in their names.

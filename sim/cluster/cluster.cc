@@ -196,6 +196,7 @@ void Cluster::start_config_replica(Node& node) {
                         .settings = make_settings(options_),
                         .lease_duration = options_.lease_duration,
                         .limits = options_.limits};
+  options.get_unix_time = [this] { return has_wall_clock ? to_seconds(world_.get_time()) : 0; };
   std::erase(options.peers, node.id);
   node.metadata = metadata_cluster_.connect(node.id, node.process->get_loop());
   node.config = std::make_unique<ConfigService>(

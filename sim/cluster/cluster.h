@@ -109,6 +109,8 @@ class Cluster {
   // Set once every copy of a map page may be damaged. Its range beyond the guests' blocks stays
   // lost.
   bool allows_lost_ranges = false;
+  // Until it is set, the config replicas' Unix time is 0, so that volume ids count from 1.
+  bool has_wall_clock = false;
 
  private:
   void add_nodes(Role role, std::uint32_t count, std::uint64_t capacity_blocks = 0);

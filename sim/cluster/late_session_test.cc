@@ -13,6 +13,7 @@ class LateSessionTest : public ScenarioTest {
     start_cluster({});
     workload_->create_volume(kVolumeBlocks, {}, {});
     workload_->wait_until_idle("volume creation");
+    cluster_->has_wall_clock = true;
     look_up_volume(kFirstGateway);
     look_up_volume(kSecondGateway);
   }
@@ -66,6 +67,12 @@ class LateSessionTest : public ScenarioTest {
   void restart_servers() {
     stop_servers();
     start_servers();
+  }
+
+  void restart_config_service_and_servers() {
+    stop_config_service();
+    start_config_service();
+    restart_servers();
   }
 
   void heal_network() {
@@ -135,15 +142,62 @@ TEST_F(LateSessionTest, NewerWriterFencesAClientWhoseLookupHasWaited) {
   EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
 }
 
-// A known issue: the restarted head can only rank the client by its lookup.
-TEST_F(LateSessionTest, ClientWhoseLookupHasWaitedStillWinsIfTheHeadRestarts) {
+TEST_F(LateSessionTest, NewerWriterFencesAClientWhoseLookupHasWaitedIfTheHeadRestarts) {
   const TimePoint accept_time = get_first_gateway_time();
   world_.run_for(1s);
   const auto new_client = connect_client(kSecondGateway, "new");
   ASSERT_EQ(write_block(*new_client), IoStatus::kOk);
   restart_servers();
   look_up_volume(kFirstGateway);
-  EXPECT_EQ(write_block(*connect_client(kFirstGateway, "old", accept_time)), IoStatus::kOk);
+  EXPECT_EQ(write_block(*connect_client(kFirstGateway, "old", accept_time)), IoStatus::kFenced);
+  EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+}
+
+TEST_F(LateSessionTest, NewerWriterFencesAClientWhoseLookupHasWaitedThroughAPowerLoss) {
+  const TimePoint accept_time = get_first_gateway_time();
+  world_.run_for(1s);
+  const auto new_client = connect_client(kSecondGateway, "new");
+  ASSERT_EQ(write_block(*new_client), IoStatus::kOk);
+  world_.run_for(1s);
+  restart_config_service_and_servers();
+  world_.run_for(5s);
+  look_up_volume(kFirstGateway);
+  EXPECT_EQ(write_block(*connect_client(kFirstGateway, "old", accept_time)), IoStatus::kFenced);
+  EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+}
+
+TEST_F(LateSessionTest, ClientWhoseLookupHasWaitedDoesNotOutrankANewerOneThatHasNotWritten) {
+  const TimePoint accept_time = get_first_gateway_time();
+  world_.run_for(1s);
+  const auto new_client = connect_client(kSecondGateway, "new");
+  restart_servers();
+  look_up_volume(kFirstGateway);
+  const auto old_client = connect_client(kFirstGateway, "old", accept_time);
+  EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+  EXPECT_EQ(write_block(*old_client), IoStatus::kFenced);
+}
+
+TEST_F(LateSessionTest, AttachFencesAClientWhoseLookupHasWaitedIfTheHeadRestarts) {
+  const TimePoint accept_time = get_first_gateway_time();
+  world_.run_for(1s);
+  attach_gateway(kSecondGateway);
+  restart_servers();
+  look_up_volume(kFirstGateway);
+  EXPECT_EQ(write_block(*connect_client(kFirstGateway, "old", accept_time)), IoStatus::kFenced);
+}
+
+TEST_F(LateSessionTest, NewestClientWritesIfItsLookupHasWaitedThroughAPowerLoss) {
+  cluster_->get_network().isolate(kFirstGateway);
+  attach_gateway(kSecondGateway);
+  const auto old_client = connect_client(kSecondGateway, "old");
+  ASSERT_EQ(write_block(*old_client), IoStatus::kOk);
+  world_.run_for(1s);
+  const TimePoint accept_time = get_first_gateway_time();
+  restart_config_service_and_servers();
+  heal_network();
+  look_up_volume(kFirstGateway);
+  EXPECT_EQ(write_block(*connect_client(kFirstGateway, "new", accept_time)), IoStatus::kOk);
+  EXPECT_EQ(write_block(*old_client), IoStatus::kFenced);
 }
 
 TEST_F(LateSessionTest, AttachFencesAClientWhoseLookupHasWaited) {
@@ -167,9 +221,7 @@ TEST_F(LateSessionTest, NewestClientWritesIfItsHeadRestartsInItsPartition) {
 TEST_F(LateSessionTest, NewestClientIsStillFencedIfHeadAndLeaderRestartInItsPartition) {
   const auto old_client = start_unseen_writer();
   const auto new_client = connect_client(kFirstGateway, "new");
-  stop_config_service();
-  start_config_service();
-  restart_servers();
+  restart_config_service_and_servers();
   heal_network();
   EXPECT_EQ(write_block(*new_client), IoStatus::kFenced);
 

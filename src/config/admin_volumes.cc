@@ -283,6 +283,7 @@ Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, cons
   proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
   spec.set_attached_gateway(std::to_underlying(gateway));
   spec.set_attachment_sequence(spec.attachment_sequence() + 1);
+  spec.set_attachment_time(zone.options.get_unix_time());
   zone.write_volume_for_members(*volume);
   const auto is_attached = [&zone, &detector, sequence = spec.attachment_sequence(),
                             start_time =

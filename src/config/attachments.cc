@@ -39,6 +39,7 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
     count_probe("config.fence_recorded");
     proto::Fence& fence = *record.mutable_spec()->mutable_fence();
     fence.set_generation(status.fence_generation());
+    fence.set_record_time(zone.options.get_unix_time());
     fence.set_attachment_sequence(status.attachment_sequence());
     fence.set_writer_gateway(status.writer_gateway());
     fence.set_writer_client(status.writer_client());

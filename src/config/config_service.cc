@@ -365,8 +365,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       const bool is_leadership_unconfirmed =
           !entry.body.lookup_names().empty() && !(leader_ && leader_->renew_authority());
       const std::size_t record_count = gateways_.answer_request(
-          entry.sender, entry.body, is_leadership_unconfirmed, [this](VolumeId volume) {
-            return leader_ ? leader_->find_session_version(volume) : std::nullopt;
+          entry.sender, entry.body, is_leadership_unconfirmed, [this](proto::Volume& answer) {
+            answer.set_answer_time(options_.get_unix_time());
+            if (leader_) {
+              leader_->add_session_version(answer);
+            }
           });
       if (leader_) {
         leader_->handle_subscriptions(entry.body);

@@ -14,9 +14,9 @@ constexpr std::size_t kMaxListingScanCount = 4096;
 
 }  // namespace
 
-std::size_t GatewayDirectory::answer_request(
-    NodeId gateway, const proto::GatewayRequest& request, bool is_leadership_unconfirmed,
-    absl::FunctionRef<std::optional<std::uint32_t>(VolumeId)> find_session_version) {
+std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::GatewayRequest& request,
+                                             bool is_leadership_unconfirmed,
+                                             LookupAnnotator annotate_answer) {
   Gateway& entry = gateways_[gateway];
   if (entry.subscription_id == 0) {
     entry.subscription_id = loop_.get_random() | 1U;
@@ -35,7 +35,7 @@ std::size_t GatewayDirectory::answer_request(
         state_.find_volume(named->second)->volume().epoch() == 0) {
       update.message.add_unknown_names(name);
     } else {
-      add_volume(gateway, named->second, 0, update, find_session_version(named->second));
+      add_volume(gateway, named->second, 0, update, annotate_answer);
     }
   }
   const std::size_t listed_count =
@@ -213,7 +213,7 @@ void GatewayDirectory::unsubscribe(NodeId gateway, VolumeId volume) {
 }
 
 void GatewayDirectory::add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision,
-                                  Update& update, std::optional<std::uint32_t> session_version) {
+                                  Update& update, std::optional<LookupAnnotator> annotate_answer) {
   if (update.volume_count >= kMaxVolumesPerUpdate) {
     Update part{.volume_bytes = std::exchange(update.volume_bytes, {})};
     update.volume_count = 0;
@@ -224,9 +224,9 @@ void GatewayDirectory::add_volume(NodeId gateway, VolumeId volume, std::uint64_t
     ++update.volume_count;
   };
   if (const proto::VolumeRecord* record = state_.find_volume(volume)) {
-    if (session_version) {
+    if (annotate_answer) {
       proto::Volume answer = record->volume();
-      answer.set_session_version(*session_version);
+      (*annotate_answer)(answer);
       append_volume(answer);
     } else if (record->volume().revision() > known_revision) {
       append_volume(record->volume());

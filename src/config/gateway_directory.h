@@ -23,10 +23,12 @@ class GatewayDirectory {
   GatewayDirectory(EventLoop& loop, Transport& transport, const MetadataState& state)
       : loop_(loop), transport_(transport), state_(state) {}
 
+  // Adds the fields that only the answer to a lookup has.
+  using LookupAnnotator = absl::FunctionRef<void(proto::Volume&)>;
+
   // Returns the number of records that it read.
-  std::size_t answer_request(
-      NodeId gateway, const proto::GatewayRequest& request, bool is_leadership_unconfirmed,
-      absl::FunctionRef<std::optional<std::uint32_t>(VolumeId)> find_session_version);
+  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request,
+                             bool is_leadership_unconfirmed, LookupAnnotator annotate_answer);
   void reject_request(NodeId gateway, std::uint64_t request_id, Duration retry_after);
   void remove_gateway(NodeId gateway);
 
@@ -81,7 +83,7 @@ class GatewayDirectory {
   void unsubscribe(NodeId gateway, VolumeId volume);
   void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request, Update& update);
   void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision, Update& update,
-                  std::optional<std::uint32_t> session_version = std::nullopt);
+                  std::optional<LookupAnnotator> annotate_answer = std::nullopt);
   std::size_t add_listing(const proto::GatewayRequest::Listing& listing,
                           proto::GatewayUpdate& update) const;
   void add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const;

@@ -37,6 +37,7 @@ void advance_fence_recovery(Zone& zone, VolumeState& volume) {
       generation > spec.fence().generation()) {
     count_probe("config.gateway_fence_recorded");
     spec.mutable_fence()->set_generation(generation);
+    spec.mutable_fence()->set_record_time(zone.options.get_unix_time());
     spec.mutable_fence()->clear_writer_gateway();
     spec.mutable_fence()->clear_writer_client();
     spec.mutable_fence()->clear_attached_gateway();

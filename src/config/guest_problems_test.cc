@@ -52,8 +52,7 @@ TEST_F(GuestProblemsTest, GatewayIsUnknownUntilEachShardHasReported) {
   committed_.apply_changes({{make_gateway_key(gateway), record.SerializeAsString()}});
   proto::GatewayRequest request;
   request.set_shard_count(2);
-  gateways_.answer_request(gateway, request, false,
-                           [](VolumeId) { return std::optional<std::uint32_t>(); });
+  gateways_.answer_request(gateway, request, false, [](proto::Volume&) {});
   accounting_.handle_report(gateway, {});
   EXPECT_THAT(list_guest_problems(zone_), has_kind("gateway_unknown"));
   accounting_.handle_report(make_node_id(Role::kGateway, 1, 1), {});

@@ -52,9 +52,12 @@ class Leader {
   // Follows GatewayDirectory::answer_request.
   void handle_subscriptions(const proto::GatewayRequest& request);
   bool renew_authority() { return zone_.committer.renew_authority(); }
-  std::optional<std::uint32_t> find_session_version(VolumeId id) {
-    const VolumeState* volume = zone_.find_volume(id);
-    return volume == nullptr ? std::nullopt : volume->session_version;
+  void add_session_version(proto::Volume& answer) {
+    if (const VolumeState* volume = zone_.find_volume(answer.spec().id());
+        volume != nullptr && volume->session_version) {
+      answer.set_session_version(*volume->session_version);
+      answer.set_session_version_age_ns((zone_.get_time() - volume->session_version_time).count());
+    }
   }
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
   // Returns whether the heartbeats of `server` have timed out.

@@ -136,13 +136,31 @@ TimePoint ClientTable::get_connect_time(const ClientIdentity& identity) const {
              : std::min(now, TimePoint(Duration(identity.accept_time_ns())));
 }
 
+void ClientTable::observe_record(const proto::Volume& record) {
+  const TimePoint now = context_.loop.get_time();
+  // Only config replicas' clocks are compared. An event without a time is from an earlier version.
+  const auto get_event_time = [&](double unix_time) {
+    return unix_time == 0 ? TimePoint::min()
+                          : now - from_seconds(std::max(record.answer_time() - unix_time, 0.0));
+  };
+  const proto::VolumeSpec& spec = record.spec();
+  session_versions_.add_value(spec.fence().generation(),
+                              get_event_time(spec.fence().record_time()));
+  session_versions_.add_value(record.session_version(),
+                              now - Duration(record.session_version_age_ns()));
+  attachment_sequences_.add_value(spec.attachment_sequence(),
+                                  get_event_time(spec.attachment_time()));
+}
+
+// A lookup that has waited also tells of clients that have started since `identity` connected.
 void ClientTable::set_known_history(ClientRecord& record, const ClientIdentity& identity) const {
   if (identity.has_waited()) {
     return;  // The gateway may have heard of newer clients since.
   }
-  record.set_known_session_version(
-      std::max({known_session_version_, last_generation_, volume_.spec().fence().generation()}));
-  record.set_known_attachment_sequence(volume_.spec().attachment_sequence());
+  const TimePoint connect_time = get_connect_time(identity);
+  record.set_known_session_version(std::max(
+      static_cast<std::uint32_t>(session_versions_.get_value(connect_time)), last_generation_));
+  record.set_known_attachment_sequence(attachment_sequences_.get_value(connect_time));
 }
 
 // Returns whether a later client has got its session first, so that `identity` would outrank it.
@@ -361,8 +379,8 @@ SessionGoal ClientTable::get_goal(const ClientSession& session) const {
                                                                              : SessionGoal::kClosed;
 }
 
-// A lost client may be dead for good, and `volume attach` would always select it. A lost writer may
-// also be idle, so it gets one such command.
+// A lost client may be dead for good, and `volume attach` would always select it. It may also be
+// idle, so it gets one such command.
 bool ClientTable::is_preferred(const ClientSession& session) const {
   if (session.connection_count == 0) {
     return false;
@@ -373,7 +391,7 @@ bool ClientTable::is_preferred(const ClientSession& session) const {
         get_age_order(other) <= get_age_order(session)) {
       continue;
     }
-    if (!is_lost_reader(other) && (!is_lost(other) || !other.has_missed_attachment)) {
+    if (!is_lost(other) || !other.has_missed_attachment) {
       return false;
     }
     has_newer_session = true;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "gateway/client_session.h"
+#include "gateway/counter_history.h"
 
 namespace catena {
 
@@ -34,8 +35,8 @@ class ClientTable {
   // Returns the volume as `identity` must see it when it connects.
   [[nodiscard]] proto::VolumeSpec describe_volume(const proto::ClientIdentity& identity) const;
 
-  // `version` is that of the chain's session table, as the config leader has last reported it.
-  void set_known_session_version(std::uint32_t version) { known_session_version_ = version; }
+  // Notes by when the sessions and the attachment in `record`, which has just arrived, existed.
+  void observe_record(const proto::Volume& record);
   void restore_session(const proto::ClientRecord& record);
   ClientSession& add_connection(const proto::ClientIdentity& identity);
   // Returns the session that the anonymous connection of `session` uses from now on. See
@@ -96,7 +97,8 @@ class ClientTable {
   std::list<ClientSession> sessions_;
   // Programs that are older than this gateway process, and have ended their sessions in it.
   std::set<std::string> closed_programs_;
-  std::uint32_t known_session_version_ = 0;
+  CounterHistory session_versions_;  // Of the chain's session table.
+  CounterHistory attachment_sequences_;
   std::uint32_t last_generation_ = 0;  // The highest of the sessions that this table has opened.
   Timer removal_timer_;
 };

@@ -34,7 +34,7 @@ VolumeClient::VolumeClient(GatewayContext& context, ConfigClient& config,
       clients_(context, record_, *this),
       rate_timer_(context.loop) {
   context_.volumes.insert(this);
-  clients_.set_known_session_version(record.session_version());
+  clients_.observe_record(record);
   set_member_addresses();
   rate_limiter_.set_limits(get_spec(), detach_time_);
 }
@@ -85,9 +85,7 @@ void VolumeClient::update_record(const proto::Volume& record) {
     handle_deletion();
     return;
   }
-  if (record.has_session_version()) {
-    clients_.set_known_session_version(record.session_version());
-  }
+  clients_.observe_record(record);
   const bool was_restored = record.epoch() >= record_.epoch() && std::exchange(is_restored_, false);
   if (!was_restored && std::pair(record.epoch(), record.revision()) <=
                            std::pair(record_.epoch(), record_.revision())) {

@@ -180,7 +180,6 @@ def test_vm_writes_after_one_of_version_0_2_0_was_killed(start_cluster):
     assert cluster.start_qemu(arguments).try_write("D")
 
 
-@pytest.mark.open_bug
 def test_attach_selects_newest_vm_that_has_neither_written_nor_reconnected(cluster, arguments):
     old_vm = cluster.start_vm("v")
     old_vm.write_block("A")
@@ -194,3 +193,18 @@ def test_attach_selects_newest_vm_that_has_neither_written_nor_reconnected(clust
     time.sleep(2)
     cluster.run_command("volume", "attach", "v", "gateway-1")
     assert (old_vm.try_write("X"), live_vm.try_write("C")) == (False, True)
+
+
+def test_second_attach_passes_over_a_lost_reader(cluster, arguments):
+    old_vm = cluster.start_vm("v")
+    old_vm.write_block("A")
+    cluster.start_vm("v", "gateway-2").write_block("B")
+    reader = cluster.start_qemu(arguments)
+    require_condition(reader.read_character(), "the reader cannot read")
+    restart_gateway(cluster)
+    reader.kill_process()
+    require_condition(old_vm.read_character(), "the VM cannot read")
+    for _ in range(2):
+        time.sleep(2)
+        cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert old_vm.try_write("C")

@@ -17,8 +17,13 @@ gateway has sent the leader all its subscriptions. After any rollback, the leade
 | Delay their writes | Chosen: no answer is wrong |
 
 **Cost.** The first write after such a command waits about a second. While a gateway is down, it waits for that gateway,
-`volume attach` or `gateway remove`, and `catena status` says so. A rollback without an operator does not wait, because a power
-loss with one lost host must end by itself. A gateway of 0.2.0 reports no writer.
+`volume attach` or `gateway remove`, and `catena status` says so. A gateway of 0.2.0 reports no writer.
 
-**Test.** `test_earlier_client_waits_for_missing_gateway` in `tests/regression/fencing/test_writer_after_rollback.py`, and the
+**Without an operator.** At first only those commands waited. Code review showed, and a test confirmed, the same overwrite when two
+members return on copies of their disks and the third is blank. Every change whose witnesses do not prove its log now waits. That
+includes a restart of two members beside a blank or removed third, where usually nothing is lost: the clients that have outlived it
+wait for every gateway. Machines that start afterwards do not wait. A rebuild beside a running member does not either, because it
+would stall the whole zone for one gateway.
+
+**Test.** `test_earlier_client_waits_for_missing_gateway` and `..._without_a_confirm` in `tests/regression/fencing/test_writer_after_rollback.py`, and the
 case `gateway_down` of `test_rollback_removes_fence.py`.

@@ -52,6 +52,8 @@ class ChangeCoordinator {
   bool reconcile(LogIndex known_commit_index = 0);
   // Returns whether the log rests on the operator's confirmation.
   [[nodiscard]] bool is_confirmation_used() const { return is_confirmation_used_; }
+  // Returns whether the witnesses show that the log has every acknowledged write.
+  [[nodiscard]] bool is_log_proven() const { return is_log_proven_; }
   // Starts it with a log that the operator has accepted.
   void impose_log(const Reconciliation& log, LogIndex last_valid_index, NodeId salvaged_server);
   // Both are decided once, at the start of the prepare phase.
@@ -73,6 +75,7 @@ class ChangeCoordinator {
   Epoch epoch_;
   bool is_rebuilt_;
   bool is_confirmation_used_ = false;
+  bool is_log_proven_ = false;
   std::vector<Participant> participants_;
   std::size_t member_count_ = 0;
   std::optional<Reconciliation> log_;

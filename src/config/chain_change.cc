@@ -226,10 +226,11 @@ void evict_link_end(Zone& zone, FailureDetector& detector, VolumeState& volume,
 void commit_activation(Zone& zone, VolumeState& volume) {
   const std::optional<proto::Rollback> rollback = volume.change->coordinator.get_rollback();
   const std::optional<proto::DataLoss> data_loss = volume.change->data_loss;
+  const bool may_lack_writes = data_loss || !volume.change->coordinator.is_log_proven();
   volume.is_sealed = false;
   finish_change(zone, volume, volume.change->coordinator.make_decision());
   if (rollback) {
-    record_rollback(volume, *rollback, data_loss);
+    record_rollback(volume, *rollback, may_lack_writes, data_loss);
     advance_fence_recovery(zone, volume);
   }
   zone.write_volume_for_members(volume);

@@ -134,7 +134,7 @@ void adopt_decision(Zone& zone, VolumeState& volume) {
     rollback.set_epoch(decision->epoch());
     rollback.set_previous_epoch(decision->previous_epoch());
     rollback.set_last_index(decision->base_index());
-    record_rollback(volume, rollback, std::nullopt);
+    record_rollback(volume, rollback, /*may_lack_writes=*/false, std::nullopt);
     zone.write_volume_for_members(volume);
     return;
   }

@@ -15,7 +15,7 @@ constexpr Duration kReportCheckInterval = 200ms;
 
 }  // namespace
 
-void start_fence_recovery(VolumeState& volume, bool is_loss_accepted) {
+void start_fence_recovery(VolumeState& volume, bool may_lack_writes) {
   proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
   const std::uint32_t version =
       std::max({spec.rollback_session_version(), spec.fence().generation(),
@@ -23,7 +23,7 @@ void start_fence_recovery(VolumeState& volume, bool is_loss_accepted) {
   spec.set_rollback_session_version(
       version + std::min(kMaxVersionStep, (UINT32_MAX - version) / kRemainingRangeDivisor));
   volume.session_version_time = volume.activation_time;  // Discarded sessions may be that recent.
-  spec.set_may_lack_fence(spec.may_lack_fence() || is_loss_accepted);
+  spec.set_may_lack_fence(spec.may_lack_fence() || may_lack_writes);
 }
 
 void advance_fence_recovery(Zone& zone, VolumeState& volume) {

@@ -7,9 +7,9 @@
 // A rollback can discard a fence that no member has reported. The writer's gateway still knows it.
 namespace catena::config {
 
-// Follows a rollback, and the caller writes the record. If `is_loss_accepted`, the clients from
+// Follows a rollback, and the caller writes the record. If it `may_lack_writes`, the clients from
 // before it cannot write until every gateway has reported.
-void start_fence_recovery(VolumeState& volume, bool is_loss_accepted);
+void start_fence_recovery(VolumeState& volume, bool may_lack_writes);
 // Records the fences that the gateways have reported, and ends that wait.
 void advance_fence_recovery(Zone& zone, VolumeState& volume);
 // Returns the gateways for which the writes of the volume's earlier clients wait.

@@ -183,7 +183,7 @@ proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, N
   return loss;
 }
 
-void record_rollback(VolumeState& volume, const proto::Rollback& rollback,
+void record_rollback(VolumeState& volume, const proto::Rollback& rollback, bool may_lack_writes,
                      const std::optional<proto::DataLoss>& data_loss) {
   count_probe("config.rollback_recorded");
   proto::Volume& record = *volume.record.mutable_volume();
@@ -193,7 +193,7 @@ void record_rollback(VolumeState& volume, const proto::Rollback& rollback,
     retained.set_base_index(std::min(retained.base_index(), rollback.last_index()));
   }
   volume.record.clear_is_rebuilt();
-  start_fence_recovery(volume, data_loss.has_value());
+  start_fence_recovery(volume, may_lack_writes);
   if (data_loss) {
     set_data_loss(record, *data_loss);
   }

@@ -21,7 +21,7 @@ std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone, const V
 proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, NodeId server);
 
 // Adds the rollback of the change that has just finished to the record. The caller writes it.
-void record_rollback(VolumeState& volume, const proto::Rollback& rollback,
+void record_rollback(VolumeState& volume, const proto::Rollback& rollback, bool may_lack_writes,
                      const std::optional<proto::DataLoss>& data_loss);
 
 // Updates the record if the `status` of `server` shows a rollback or a loss that the record lacks.

@@ -187,6 +187,36 @@ def test_earlier_client_waits_for_missing_gateway(start_cluster, resolution):
     assert try_write(old_client, "Y")
 
 
+def test_earlier_client_waits_for_missing_gateway_without_a_confirm(start_cluster):
+    """Two members return on copies of their disks and the third is blank, so no operator acts."""
+    cluster = start_cluster(server_count=5)
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    old_client = cluster.connect_client("v")
+    old_client.write_blocks("O", 0, 1)
+    live_vm = cluster.start_vm("v", "gateway-2")
+    require_condition(wait_until(
+        lambda: len(cluster.run_json("volume", "show", "v")["attached_gateways"]) == 2, 30),
+        "the live VM is not attached")
+    time.sleep(1.5)
+    *copied_servers, blank_server = chain = cluster.get_chain("v")
+    cluster.kill(*CONFIG_NODES)
+    for server in copied_servers:
+        copy_store(cluster.get_store_path(server), cluster.directory / f"{server}-store")
+    live_vm.write_block("N")
+    time.sleep(1)
+    cluster.kill("gateway-2", *chain)
+    for server in copied_servers:
+        copy_store(cluster.directory / f"{server}-store", cluster.get_store_path(server))
+    cluster.get_store_path(blank_server).unlink()
+    cluster.start(*chain, *CONFIG_NODES)
+    require_condition(old_client.read_data(0), "the volume did not resume")
+    assert not try_write(old_client, "X")
+    cluster.start("gateway-2")
+    with pytest.raises(nbd.Error, match="EPERM"):
+        old_client.write_blocks("X", 0, 1)
+    assert live_vm.try_write("M")
+
+
 @pytest.mark.parametrize("has_attach", [True, False], ids=["trigger", "control"])
 def test_vm_started_after_image_writes(start_cluster, has_attach):
     """The image has no session of the only VM, which `volume attach` has named."""

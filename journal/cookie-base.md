@@ -58,9 +58,7 @@ of A after C has quit, which has the bytes of a migration back to that host.
 machine if the volume was written elsewhere, and for a migration within one host after a reconnect. A reconnect writes
 the `clients` file once more. No QEMU above 7.2 was available, so libnbd with the same options and cookies stands in.
 
-**Open.** `volume attach` passes over a remote client that has not written and is not connected, because a dead backup would
-otherwise stay the newest for ever. An independent tester (a model) showed that an idle, unwritten machine looks the same after a
-gateway restart (`test_attach_selects_newest_vm_that_has_neither_written_nor_reconnected`).
+[start-id.md](start-id.md) closes the three open cases for arguments that are printed for each start.
 
 **Tests.** In `tests/regression/fencing`: `test_cookie_base.py`, `test_tls_proxy_unfences_client.py`,
 `test_indistinguishable_clients.py`, and `test_clients_without_cookie_base.py`, whose expected failures are the open cases.

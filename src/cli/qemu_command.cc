@@ -1,6 +1,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <memory>
+#include <random>
 
 #include "base/assign_or_return.h"
 #include "cli/commands.h"
@@ -40,10 +41,10 @@ Json make_tls_object(const std::string& id, const QemuOptions& options) {
 }
 
 std::vector<std::string> make_qemu_arguments(const admin::VolumeInfo& volume,
+                                             const std::string& export_name,
                                              const NbdServer& server, const QemuOptions& options) {
   const std::string node_name = fmt::format("catena{}", volume.id());
-  Json block_device = make_nbd_options(server, format_export_name(volume.name(), volume.id()),
-                                       kReconnectDelaySeconds);
+  Json block_device = make_nbd_options(server, export_name, kReconnectDelaySeconds);
   block_device.update({{"node-name", node_name}, {"discard", "unmap"}});
   if (volume.read_only()) {
     block_device["read-only"] = true;
@@ -65,8 +66,8 @@ std::vector<std::string> make_qemu_arguments(const admin::VolumeInfo& volume,
   return arguments;
 }
 
-void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server,
-                        const QemuOptions& options) {
+void print_disk_element(const admin::VolumeInfo& volume, const std::string& export_name,
+                        const NbdServer& server, const QemuOptions& options) {
   const bool has_tls = !options.tls_directory.empty();
   if (has_tls) {
     fmt::print(
@@ -91,8 +92,8 @@ void print_disk_element(const admin::VolumeInfo& volume, const NbdServer& server
   <target dev='vda' bus='virtio'/>{}
 </disk>
 )",
-             escape_xml(format_export_name(volume.name(), volume.id())), has_tls ? tls : "", host,
-             kReconnectDelaySeconds, volume.read_only() ? "\n  <readonly/>" : "");
+             escape_xml(export_name), has_tls ? tls : "", host, kReconnectDelaySeconds,
+             volume.read_only() ? "\n  <readonly/>" : "");
 }
 
 void print_commandline_element(std::vector<std::string> arguments) {
@@ -123,16 +124,28 @@ Result<NbdServer> find_server(const ClusterConfig& cluster, const QemuOptions& o
                           : NbdServer::from_address(gateway.nbd_tls_address);
 }
 
+std::uint64_t generate_start_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+}
+
 Status print_attachment(const ClusterConfig& cluster, const QemuOptions& options) {
   CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
-  CATENA_ASSIGN_OR_RETURN(const admin::VolumeInfo volume, get_volume(client, options.volume));
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, show_volume(client, options.volume));
+  const admin::VolumeInfo& volume = response.volume();
   CATENA_ASSIGN_OR_RETURN(const NbdServer server, find_server(cluster, options));
-  const std::vector<std::string> arguments = make_qemu_arguments(volume, server, options);
+  // The gateway knows a local client by its process.
+  const bool has_start_id =
+      !options.tls_directory.empty() && !options.is_local && response.accepts_start_ids();
+  const std::string export_name =
+      format_export_name(volume.name(), volume.id(), has_start_id ? generate_start_id() : 0);
+  const std::vector<std::string> arguments =
+      make_qemu_arguments(volume, export_name, server, options);
   if (options.is_json) {
     fmt::print("{}\n", Json(arguments).dump());
   } else if (options.is_libvirt) {
     if (options.psk_identity.empty()) {  // A <disk> element cannot name a pre-shared key.
-      print_disk_element(volume, server, options);
+      print_disk_element(volume, export_name, server, options);
       fmt::print("<!-- Use only one of these two elements. -->\n");
     }
     print_commandline_element(arguments);

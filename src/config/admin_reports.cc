@@ -354,6 +354,7 @@ AdminResult show_volume(Zone& zone, const admin::VolumeName& request) {
                           find_volume_id(zone.committed.get_volume_names(), request.name()));
   admin::Response response;
   *response.mutable_volume() = report_volume(zone, id);
+  response.set_accepts_start_ids(!zone.gateways.has_outdated_gateway());
   return response;
 }
 

@@ -168,6 +168,12 @@ std::uint32_t GatewayDirectory::count_shards(NodeId gateway) const {
   return shard_count;
 }
 
+bool GatewayDirectory::has_outdated_gateway() const {
+  return std::ranges::any_of(gateways_, [](const auto& entry) {
+    return entry.second.subscription_id != 0 && entry.second.shard_count == 0;
+  });
+}
+
 std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) const {
   std::vector<NodeId> unreported;
   for (const auto& [id, record] : state_.get_gateways()) {

@@ -45,6 +45,8 @@ class GatewayDirectory {
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
   // Returns at least 1. For version 0.2.0 it knows only the shards that have sent a request.
   [[nodiscard]] std::uint32_t count_shards(NodeId gateway) const;
+  // Returns whether a gateway of version 0.2.0 is connected.
+  [[nodiscard]] bool has_outdated_gateway() const;
   // Returns the gateways that have an NBD client of `volume`, without their shards.
   [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
   // The same for a client that has lost its connection and may return.

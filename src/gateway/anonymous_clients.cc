@@ -2,6 +2,7 @@
 // connection, which gets the lowest rank of the clients that it may belong to. It starts without a
 // cookie base, and moves to another session if its first request shows that of an earlier client.
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 #include "gateway/client_table.h"
@@ -36,8 +37,9 @@ bool is_predecessor(const ClientSession& session) {
           session.record.identity().cookie_base() != 0);
 }
 
-ClientIdentity replace_cookie_base(ClientIdentity identity, std::uint64_t cookie_base) {
-  identity.set_cookie_base(cookie_base);
+ClientIdentity make_list_identity(ClientIdentity identity) {
+  identity.set_cookie_base(kRetiredListCookieBase);
+  identity.clear_start_id();
   return identity;
 }
 
@@ -64,6 +66,7 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
     end_redundant_session(session);
   }
   limit_absent_addresses(identity);
+  limit_absent_start_ids(identity);
   if (const auto absent = select_sessions(identity, is_absent); !absent.empty()) {
     return resume_session(merge_absent_sessions(identity, absent), identity);
   }
@@ -71,13 +74,19 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
   auto released = select_sessions(identity, is_released);
   std::ranges::stable_partition(
       released, [](const ClientSession* session) { return session->record.keeps_generation(); });
-  if (!released.empty() &&
-      (predecessors.empty() || (released.front()->record.keeps_generation() &&
-                                get_rank(released.front()) <= get_rank(predecessors.front())))) {
+  if (!released.empty() && released.front()->record.keeps_generation() &&
+      (predecessors.empty() || get_rank(released.front()) <= get_rank(predecessors.front()))) {
     return resume_session(*released.front(), identity);
   }
   if (predecessors.empty()) {
-    ClientSession& session = add_session(identity);
+    const ClientSession* moved = find_moved_client(identity);
+    if (moved == nullptr && !released.empty()) {
+      return resume_session(*released.front(), identity);
+    }
+    const bool is_retired = has_retired_start_id(identity);
+    ClientSession& session = moved == nullptr || is_retired
+                                 ? add_session(identity, 0, is_retired)
+                                 : add_successor(identity, moved->record);
     session.anonymous_connection.is_first_owner = true;
     return session;
   }
@@ -89,6 +98,26 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
     return add_session(identity, predecessor.generation(), true);
   }
   // Or a connected one that has lost its connection without the gateway's knowledge.
+  return add_successor(identity, predecessor);
+}
+
+// Returns the session at another address that stands for the clients with these arguments.
+const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identity) const {
+  const ClientSession* moved = nullptr;
+  for (const ClientSession& session : sessions_) {
+    const ClientRecord& record = session.record;
+    if (record.may_change_address() && has_same_arguments(session, identity) &&
+        record.identity().cookie_base() == 0 && (is_absent(session) || is_predecessor(session)) &&
+        (moved == nullptr || record.written_generation() >= moved->record.written_generation())) {
+      moved = &session;
+    }
+  }
+  return moved;
+}
+
+// The new session is the newest, unless `predecessor` is fenced.
+ClientSession& ClientTable::add_successor(const ClientIdentity& identity,
+                                          const ClientRecord& predecessor) {
   ClientSession& session = add_session(identity, predecessor.generation(), predecessor.is_fenced());
   session.write_window.request_renewal(Renewal::kIfUnfenced, get_connect_time(identity),
                                        predecessor.id());
@@ -199,6 +228,7 @@ void ClientTable::handle_anonymous_write(ClientSession& session) {
 // The writer now stands for every client of its identity that another session only waited for.
 void ClientTable::confirm_anonymous_session(ClientSession& session) {
   session.is_unconfirmed = session.has_inherited_generation = false;
+  reinstate_start_id(session.record.identity());
   for (ClientSession& other : sessions_) {
     if (&other == &session || !may_belong_to(other, session.record.identity()) ||
         !(other.is_unconfirmed || other.has_inherited_generation ||
@@ -209,6 +239,18 @@ void ClientTable::confirm_anonymous_session(ClientSession& session) {
     other.is_unconfirmed = other.has_inherited_generation = other.may_have_other_owner = false;
     if (other.connection_count == 0) {
       discard_session(other);
+    }
+  }
+}
+
+// Otherwise a killed client would fence every later start and migration with its arguments.
+void ClientTable::supersede_other_addresses(ClientSession& writer) {
+  for (ClientSession& session : sessions_) {
+    const bool is_writer = &session == &writer;
+    if (session.record.may_change_address() != is_writer &&
+        has_same_arguments(session, writer.record.identity())) {
+      session.record.set_may_change_address(is_writer);
+      context_.client_store.save_record(session.record, [] {});  // No request waits for it.
     }
   }
 }
@@ -286,12 +328,64 @@ void ClientTable::limit_absent_addresses(const ClientIdentity& identity) {
   const auto is_counted = [&](const ClientSession& session) {
     return is_session_of(session, identity) && session.connection_count == 0 &&
            session.record.identity().cookie_base() == 0 &&
+           session.record.identity().start_id() == identity.start_id() &&
            session.record.identity().implementation() == identity.implementation();
   };
   if (std::cmp_greater(std::ranges::count_if(sessions_, is_counted), kMaxAbsentAddressCount)) {
     ClientSession& oldest = *std::ranges::find_if(sessions_, is_counted);
     oldest.record.set_matches_any_address(true);
     save_session(oldest);
+  }
+}
+
+// The start ids of `identity`, of the last writer and of the connected clients keep their sessions.
+void ClientTable::limit_absent_start_ids(const ClientIdentity& identity) {
+  std::set<std::uint64_t> kept_ids{0, identity.start_id()};
+  std::vector<ClientSession*> sessions;
+  for (ClientSession& session : sessions_) {
+    if (is_session_of(session, identity) && session.record.identity().cookie_base() == 0) {
+      sessions.push_back(&session);
+    }
+  }
+  if (sessions.size() <= kMaxAbsentSessionCount) {
+    return;
+  }
+  const ClientSession* last_writer = std::ranges::max(
+      sessions, {},
+      [](const ClientSession* session) { return session->record.written_generation(); });
+  for (const ClientSession* session : sessions) {
+    if (session == last_writer || session->connection_count > 0) {
+      kept_ids.insert(session->record.identity().start_id());
+    }
+  }
+  const std::size_t max_kept_count = kept_ids.size() + kMaxAbsentSessionCount;
+  for (ClientSession* session : std::views::reverse(sessions)) {
+    const std::uint64_t start_id = session->record.identity().start_id();
+    if (kept_ids.size() < max_kept_count) {
+      kept_ids.insert(start_id);
+    } else if (!kept_ids.contains(start_id)) {
+      retire_cookie_base(identity, start_id);
+      discard_session(*session);
+    }
+  }
+}
+
+bool ClientTable::has_retired_start_id(const ClientIdentity& identity) const {
+  return identity.start_id() != 0 && list_cookie_bases(identity).contains(identity.start_id());
+}
+
+// Unlike a cookie base, a start id can return with a later start of the machine.
+void ClientTable::reinstate_start_id(const ClientIdentity& identity) {
+  for (ClientSession& list : sessions_) {
+    if (!is_session_of(list, identity)) {
+      continue;
+    }
+    auto& values = *list.record.mutable_retired_cookie_bases();
+    const auto end = std::remove(values.begin(), values.end(), identity.start_id());
+    if (end != values.end()) {
+      values.erase(end, values.end());
+      save_session(list);
+    }
   }
 }
 
@@ -315,12 +409,16 @@ void ClientTable::retire_users(ClientSession& session, std::uint64_t kept_cookie
 }
 
 void ClientTable::retire_cookie_base(const ClientIdentity& identity, std::uint64_t cookie_base) {
-  const ClientIdentity list_identity = replace_cookie_base(identity, kRetiredListCookieBase);
+  const ClientIdentity list_identity = make_list_identity(identity);
   const auto lists = select_sessions(list_identity, is_released);
   ClientSession& list = lists.empty() ? add_session(list_identity, 0, true) : *lists.front();
   list.record.add_retired_cookie_bases(cookie_base);
-  if (list.record.retired_cookie_bases_size() > kMaxRetiredCookieBaseCount) {
-    // It becomes the fenced session of a client that any connection may belong to.
+  const bool is_full = list.record.retired_cookie_bases_size() > kMaxRetiredCookieBaseCount;
+  if (is_full && identity.start_id() != 0) {
+    list.record.mutable_retired_cookie_bases()->erase(list.record.retired_cookie_bases().begin());
+  } else if (is_full) {
+    // It becomes the fenced session of a client that any connection without a start id may belong
+    // to.
     list.record.clear_retired_cookie_bases();
     list.record.mutable_identity()->clear_cookie_base();
   }

@@ -27,17 +27,22 @@ bool is_session_of(const ClientSession& session, const ClientIdentity& identity)
   return owner.program() == identity.program() || owner.process() == identity.process();
 }
 
+bool has_same_arguments(const ClientSession& session, const ClientIdentity& identity) {
+  const ClientIdentity& owner = session.record.identity();
+  return is_session_of(session, identity) && owner.start_id() == identity.start_id() &&
+         (owner.implementation() == identity.implementation() ||
+          owner.implementation() == ClientIdentity::UNKNOWN ||
+          identity.implementation() == ClientIdentity::UNKNOWN);
+}
+
 bool may_belong_to(const ClientSession& session, const ClientIdentity& identity) {
   const ClientIdentity& owner = session.record.identity();
   if (std::ranges::count(session.record.user_cookie_bases(), identity.cookie_base()) != 0) {
     return is_session_of(session, identity);
   }
-  return is_session_of(session, identity) && owner.cookie_base() == identity.cookie_base() &&
+  return has_same_arguments(session, identity) && owner.cookie_base() == identity.cookie_base() &&
          (!is_anonymous(identity) || identity.cookie_base() != 0 ||
-          session.record.matches_any_address() || owner.program() == identity.program()) &&
-         (owner.implementation() == identity.implementation() ||
-          owner.implementation() == ClientIdentity::UNKNOWN ||
-          identity.implementation() == ClientIdentity::UNKNOWN);
+          session.record.matches_any_address() || owner.program() == identity.program());
 }
 
 std::uint32_t get_age_order(const ClientSession& session) {

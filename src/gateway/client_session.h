@@ -65,7 +65,9 @@ inline bool is_released(const ClientSession& session) {
 
 // Compares anonymous clients only by their credential or user.
 bool is_session_of(const ClientSession& session, const proto::ClientIdentity& identity);
-// Also compares their implementations, and their cookie bases or else their addresses.
+// Also compares their start ids and implementations.
+bool has_same_arguments(const ClientSession& session, const proto::ClientIdentity& identity);
+// Also compares their cookie bases or else their addresses.
 bool may_belong_to(const ClientSession& session, const proto::ClientIdentity& identity);
 // Is highest for the newest session. One without a generation is about to get the highest.
 std::uint32_t get_age_order(const ClientSession& session);

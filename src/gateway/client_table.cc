@@ -199,6 +199,7 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
   record.set_generation(generation);
   record.set_is_fenced(is_fenced || is_overtaken(identity));
   record.set_has_written(false);
+  record.set_may_change_address(!identity.credential().empty());
   set_known_history(record, identity);
   ClientSession& session = sessions_.emplace_back(context_, volume_, handler_, std::move(record));
   session.write_window.mark_new(get_connect_time(identity));
@@ -258,8 +259,13 @@ void ClientTable::handle_write_succeeded(ClientSession& session) {
     session.record.set_written_generation(session.write_window.get_generation());
     context_.client_store.save_record(session.record, [] {});  // No request waits for it.
   }
-  if (!std::exchange(session.has_succeeded, true) && is_anonymous(session.record.identity())) {
+  const bool is_first_success = !std::exchange(session.has_succeeded, true);
+  if (is_first_success && is_anonymous(session.record.identity())) {
     confirm_anonymous_session(session);
+  }
+  if (!session.record.identity().credential().empty() &&
+      (is_first_success || !session.record.may_change_address())) {
+    supersede_other_addresses(session);
   }
 }
 

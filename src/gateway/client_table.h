@@ -75,11 +75,15 @@ class ClientTable {
 
   // In anonymous_clients.cc.
   ClientSession& connect_anonymous_client(const proto::ClientIdentity& identity);
+  [[nodiscard]] const ClientSession* find_moved_client(const proto::ClientIdentity& identity) const;
+  ClientSession& add_successor(const proto::ClientIdentity& identity,
+                               const proto::ClientRecord& predecessor);
   ClientSession& merge_absent_sessions(const proto::ClientIdentity& identity,
                                        const std::vector<ClientSession*>& absent);
   void resume_anonymous_session(ClientSession& session, const proto::ClientIdentity& identity);
   void handle_anonymous_write(ClientSession& session);
   void confirm_anonymous_session(ClientSession& session);
+  void supersede_other_addresses(ClientSession& writer);
   // Returns whether the record is still needed.
   bool release_anonymous_session(ClientSession& session, Departure departure);
   // Ends a session whose clients another record stands for, or none needs to.
@@ -87,6 +91,9 @@ class ClientTable {
   void end_redundant_session(ClientSession& session);
   void limit_absent_sessions(const proto::ClientIdentity& identity);
   void limit_absent_addresses(const proto::ClientIdentity& identity);
+  void limit_absent_start_ids(const proto::ClientIdentity& identity);
+  [[nodiscard]] bool has_retired_start_id(const proto::ClientIdentity& identity) const;
+  void reinstate_start_id(const proto::ClientIdentity& identity);
   void remove_user(ClientSession& session, std::uint64_t cookie_base);
   void retire_users(ClientSession& session, std::uint64_t kept_cookie_base);
   void retire_cookie_base(const proto::ClientIdentity& identity, std::uint64_t cookie_base);

@@ -315,6 +315,7 @@ void Negotiation::look_up_export(ExportRequest request) {
   set_waiting(true);
   const ExportName name = parse_export_name(request.name);
   state_.identity.set_pinned_volume_id(name.volume_id);
+  state_.identity.set_start_id(state_.identity.credential().empty() ? 0 : name.start_id);
   context_.directory.find_volume(
       name.volume_name, state_.identity,
       lifetime_.guard([this, request = std::move(request)](Result<proto::VolumeSpec> volume) {

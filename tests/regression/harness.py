@@ -185,6 +185,7 @@ class Cluster(local_cluster.Cluster):
         super().__init__(directory)
         self.exit_stack = exit_stack
         self.binary = CATENA_BINARY
+        self.has_start_ids = True  # If False, get_qemu_arguments returns those of version 0.2.0.
 
     def run_process(self, *arguments, **options):
         return local_cluster.run_program(self.binary, *arguments, check=False, env=self.environment,
@@ -233,7 +234,9 @@ class Cluster(local_cluster.Cluster):
         return reports[0] if reports else None
 
     def get_qemu_arguments(self, volume, gateway="gateway-1", *options):
-        return self.run_json("volume", "qemu-args", volume, "--gateway", gateway, *options)
+        arguments = self.run_json("volume", "qemu-args", volume, "--gateway", gateway, *options)
+        return arguments if self.has_start_ids else [
+            re.sub(r'("export":"[^":]+:\d+):\w+', r"\1", argument) for argument in arguments]
 
     def connect_client(self, volume, gateway="gateway-1"):
         client = NbdClient(self.get_qemu_arguments(volume, gateway))

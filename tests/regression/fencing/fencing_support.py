@@ -30,8 +30,12 @@ class PausedQemu:
         self.call_monitor("human-monitor-command", {"command-line": command})
 
 
-def create_tls_volume(cluster):
-    """Returns the `qemu-args` options of the credentials "host" and "backup"."""
+def create_tls_volume(cluster, has_start_ids=False):
+    """Returns the `qemu-args` options of the credentials "host" and "backup".
+
+    Without start ids, all clients of a credential have the same arguments: the harder case.
+    """
+    cluster.has_start_ids = has_start_ids
     cluster.run_command("tenant", "create", "acme")
     options = {}
     for identity in ("host", "backup"):
@@ -44,9 +48,10 @@ def create_tls_volume(cluster):
     return options
 
 
-def connect_tls_client(cluster, options, negotiates_like_qemu=False):
+def connect_tls_client(cluster, options, negotiates_like_qemu=False, arguments=None):
     """Returns a libnbd handle. Its cookies count from 1, as those of newer QEMU versions do."""
-    blockdev = parse_qemu_arguments(cluster.get_qemu_arguments("v", "gateway-1", *options))[1]
+    arguments = arguments or cluster.get_qemu_arguments("v", "gateway-1", *options)
+    blockdev = parse_qemu_arguments(arguments)[1]
     handle = nbd.NBD()
     handle.set_export_name(blockdev["export"])
     handle.set_tls(nbd.TLS_REQUIRE)

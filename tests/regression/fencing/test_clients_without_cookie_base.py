@@ -1,6 +1,6 @@
 """Remote TLS clients whose cookies are counters. libnbd stands in for QEMU 8.1 and later.
 
-A new handle is a reconnect or a new client: both send the same bytes.
+Without start ids, a new handle is a reconnect or a new client: both send the same bytes.
 """
 import time
 
@@ -134,13 +134,47 @@ def test_records_of_changing_addresses_are_bounded(cluster, credentials, negotia
     assert not try_write(connect_tls_client(cluster, credentials["host"], negotiates_like_qemu))
 
 
-@pytest.mark.open_bug
 def test_qemu_stays_fenced_at_another_address(cluster, connect_qemu):
-    """These are the bytes of a migration to another host with the same credential."""
     write_sector(connect_qemu())
     cluster.start_vm("v", "gateway-2").write_block("N")
     set_source_address(cluster, "127.250.0.2")
     assert not try_write(connect_qemu(reads_sector_0=True))
+
+
+def test_connected_qemu_passes_its_fence_to_another_address(cluster, connect_qemu):
+    """The gateway has not noticed that the first connection is lost."""
+    handles = [write_sector(connect_qemu())]
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    set_source_address(cluster, "127.250.0.2")
+    handles.append(connect_qemu())
+    assert not try_write(handles[-1])
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert try_write(handles[-1])
+
+
+def test_killed_qemu_fences_no_restart_or_migration_on_other_hosts(cluster, connect_qemu):
+    write_sector(connect_qemu(reads_sector_0=True))
+    set_source_address(cluster, "127.250.0.2")
+    source = write_sector(connect_qemu(reads_sector_0=True))
+    for index in (3, 4, 2):
+        set_source_address(cluster, f"127.250.0.{index}")
+        target = connect_qemu(reads_sector_0=True)
+        assert [try_write(handle) for handle in (source, target, source)] == [True, True, False]
+        source.shutdown()
+        source = target
+    source.shutdown()
+    assert try_write(connect_qemu(reads_sector_0=True))
+
+
+@pytest.mark.open_bug
+def test_qemu_stays_fenced_at_another_address_beside_its_successor(cluster, connect_qemu):
+    """These are the bytes of a VM that is killed, restarted on a second host, and migrated."""
+    write_sector(connect_qemu(reads_sector_0=True))
+    set_source_address(cluster, "127.250.0.2")
+    handles = [write_sector(connect_qemu(reads_sector_0=True))]
+    set_source_address(cluster, "127.250.0.3")
+    handles.append(connect_qemu(reads_sector_0=True))
+    assert not try_write(handles[-1])
 
 
 @pytest.mark.open_bug

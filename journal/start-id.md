@@ -1,0 +1,38 @@
+# An older remote TLS client without a cookie base overwrote the current writer
+
+**Found by** independent testers of attachments and of the clients (models), on real processes.
+
+**How it showed.** A client whose cookies are counters, such as QEMU 8.1 or later, wrote again after it was replaced: when it
+returned from another address, after its successor had quit, or before its successor after a second gateway restart.
+
+**Cause.** Credential and address were its whole identity. [cookie-base.md](cookie-base.md) shows that each case has the bytes
+of a history in which the client must write.
+
+**Fix.** Two rules.
+
+1. `volume qemu-args` appends a random start id to the export name of a remote TLS client, which repeats it at every reconnect.
+   Connections with different start ids never share a session. All processes with one start id are one machine and the targets of
+   its migrations, of which only one runs, so the ambiguity between them is harmless.
+2. A connection from an address without a session inherits the fence of the last writer with the same credential and start id, or
+   of such a client that has connected since. This also holds without a start id.
+
+Arguments that are used for several starts, as in a libvirt definition, keep the earlier rules plus the second.
+
+| Option | Outcome |
+|---|---|
+| The start id replaces the address | Rejected: with reused arguments, the machine that replaces a lost one takes its session, and the lost one returns as a migration target. That is safe today. |
+| Inherit the lowest rank of all addresses | Rejected: one killed client would fence every later migration with its arguments. |
+| Have the client repeat something that the gateway told it | Not possible: the options of a reconnect come from QEMU's arguments alone. |
+| An encoding that 0.2.0 ignores | None exists: it accepts only digits after the name. The leader therefore tells the command whether such a gateway is connected. |
+| Treat a start id like an address | Rejected: after 64 killed machines every new one would start fenced. Old start ids shrink to eight bytes, like cookie bases. |
+
+**Cost.** The output of `qemu-args` differs between two runs for remote TLS. A gateway of 0.2.0 refuses such a name, so a machine
+cannot reconnect after a downgrade. Without a start id, a killed client now fences the next one of its credential at any address, if
+another client has written in between.
+
+**Open.** With reused arguments the three cases remain, except a return from another address after a writer with other arguments.
+One race remains for all: a client that returns from another address gets a new generation, and so outranks a successor that has
+connected and not yet written. It has the bytes of a later start with the same arguments on another host.
+
+**Tests.** `test_start_ids.py` and `test_clients_without_cookie_base.py` in `tests/regression/fencing`, whose expected failures
+are the open cases.

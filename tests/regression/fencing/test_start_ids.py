@@ -1,0 +1,121 @@
+"""The start id of `volume qemu-args` tells remote TLS clients whose cookies are counters apart."""
+import re
+
+import pytest
+
+from fencing_support import (connect_tls_client, create_tls_volume, restart_gateway,
+                             set_source_address)
+from harness import (CATENA_BINARY, CATENA_PREVIOUS_BINARY, parse_qemu_arguments,
+                     require_condition, wait_until)
+from test_clients_without_cookie_base import try_write, write_sector
+
+
+@pytest.fixture
+def prepare_vm(cluster):
+    """Its result connects with the arguments of one `volume qemu-args`, as QEMU 8.1 does."""
+    options = create_tls_volume(cluster, has_start_ids=True)["host"]
+
+    def make_connector():
+        arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
+
+        def connect_handle():
+            handle = connect_tls_client(cluster, options, True, arguments)
+            handle.pread(512, 0)
+            return handle
+
+        return connect_handle
+
+    return make_connector
+
+
+def test_each_vm_keeps_its_rank_through_gateway_restarts(cluster, prepare_vm):
+    connectors = [prepare_vm(), prepare_vm()]
+    handles = []
+    for connect in connectors:
+        handles.append(write_sector(connect()))
+        restart_gateway(cluster)
+    handles = [connect() for connect in connectors]
+    assert [try_write(handle) for handle in handles] == [False, True]
+
+
+def test_vm_stays_fenced_after_its_successor_has_quit(cluster, prepare_vm):
+    connect_older_vm = prepare_vm()
+    write_sector(connect_older_vm())  # Dropping a handle closes it without NBD_CMD_DISC.
+    write_sector(prepare_vm()()).shutdown()
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    assert not try_write(connect_older_vm())
+
+
+def test_vm_stays_fenced_at_another_address_beside_its_successor(cluster, prepare_vm):
+    connect_older_vm = prepare_vm()
+    write_sector(connect_older_vm())
+    set_source_address(cluster, "127.250.0.2")
+    live_vm = write_sector(prepare_vm()())
+    set_source_address(cluster, "127.250.0.3")
+    assert (try_write(connect_older_vm()), try_write(live_vm)) == (False, True)
+
+
+def test_vm_starts_and_migrates_after_its_predecessor_was_killed(cluster, prepare_vm):
+    write_sector(prepare_vm()())
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    connect = prepare_vm()
+    source = write_sector(connect())
+    restart_gateway(cluster)
+    source = write_sector(connect())
+    for index in (2, 3, 2):
+        set_source_address(cluster, f"127.250.0.{index}")
+        target = connect()
+        assert [try_write(handle) for handle in (source, target, source)] == [True, True, False]
+        source.shutdown()
+        source = target
+
+
+def test_fence_outlasts_many_killed_successors(cluster, prepare_vm):
+    connect_older_vm = prepare_vm()
+    write_sector(connect_older_vm())
+    for _ in range(80):
+        assert try_write(prepare_vm()())
+    restart_gateway(cluster)
+    assert (cluster.directory / "data/gateway-1/clients").stat().st_size < 4096
+    handle = connect_older_vm()
+    assert not try_write(handle)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    write_sector(handle).shutdown()
+    assert try_write(connect_older_vm())  # A new start with the old arguments.
+
+
+def test_idle_writer_outlasts_many_killed_readers(prepare_vm):
+    connect_writer = prepare_vm()
+    write_sector(connect_writer())
+    for _ in range(20):
+        prepare_vm()()
+    assert try_write(connect_writer())
+
+
+@pytest.mark.open_bug
+def test_vm_that_returns_at_another_address_stays_older_than_a_starting_one(cluster, prepare_vm):
+    """These are the bytes of a VM that is killed, and started last with the same arguments."""
+    connect_older_vm = prepare_vm()
+    write_sector(connect_older_vm())
+    live_vm = prepare_vm()()
+    set_source_address(cluster, "127.250.0.2")
+    older_vm = connect_older_vm()
+    assert (try_write(live_vm), try_write(older_vm)) == (True, False)
+
+
+def test_arguments_have_a_start_id_only_once_the_gateways_accept_it(start_cluster):
+    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
+    options = create_tls_volume(cluster, has_start_ids=True)["host"]
+    cluster.binary = CATENA_BINARY
+
+    def has_start_id():
+        arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
+        return re.fullmatch(r"v:\d+:[0-9a-f]{16}", parse_qemu_arguments(arguments)[1]["export"])
+
+    for nodes in (["config-1", "config-2", "config-3"], ["gateway-1", "gateway-2"]):
+        assert not has_start_id()
+        cluster.stop(*nodes)
+        cluster.start(*nodes)
+        require_condition(cluster.wait_for_health(), f"not healthy after the restart of {nodes}")
+        assert cluster.start_vm("v", "gateway-1", *options).try_write("A")
+    assert wait_until(has_start_id, 30)

@@ -10,8 +10,9 @@ anything until the last such page is repaired, which needed that space.
 
 **Fix.** The blocks of a dropped page become [space for its repair](repair-used-the-reserve.md) only after the sweep; the first
 version of that rule wrongly assumed that the drop frees them. The repair therefore stops at the reserve. It goes beyond it, by at
-most two pages' blocks, only if that replaces every damaged page of the store, so that the sweep returns the space. When each replica
-had that allowance regardless, a stuck repair kept a small simulated store at 111%. A partly
+most two pages' blocks, and only while all damaged pages of the store map no more than that. When each replica had that
+allowance, an independent tester of the core (a model) saw a repair take a server from 90% to 102%, and guests got ENOSPC. Counting
+only the unreplaced blocks (`51053b7`) was not a bound, because the sweep finds the pages one at a time. A partly
 repaired page that became readable also took away the space of other pages.
 
 **Failed attempts.** Four commits let a repair without space give up an unreadable page, so that the sweep could run. All are undone.

@@ -135,13 +135,12 @@ void MapUpdater::update_repair_space(BlockMap& map, void (RepairSpace::*update)(
 // The sweep frees the old locations only when every damaged page of the store has been replaced, so
 // duplicates are allowed only if they suffice for that.
 std::uint64_t MapUpdater::count_replaceable_blocks(const BlockMap& map) const {
-  std::uint64_t unreplaced_blocks = 0;
+  std::uint64_t page_blocks = 0;
   for (const auto& [id, other] : maps_) {
-    unreplaced_blocks += other->repair_space.count_unreplaced_blocks();
+    page_blocks += other->repair_space.get_page_blocks();
   }
   return map.repair_space.count_reserved_blocks() +
-         (unreplaced_blocks <= kMaxDuplicateBlocks ? map.repair_space.count_unreplaced_blocks()
-                                                   : 0);
+         (page_blocks <= kMaxDuplicateBlocks ? map.repair_space.count_unreplaced_blocks() : 0);
 }
 
 void MapUpdater::make_progress() {

@@ -113,14 +113,20 @@ TEST_F(RepairSpaceTest, SpaceIsReleasedWithTheDamageOrTheReplica) {
   expect_clean(0);
 }
 
-TEST_F(RepairSpaceTest, UnreadablePagesAreReplacedWithoutFreeSpaceOnlyIfTheRepairCanFinish) {
+// The sweep finds the next unreadable page only when the previous one has been replaced.
+TEST_F(RepairSpaceTest, RepairsWithoutFreeSpaceDuplicateAtMostTwoPages) {
   store->set_damaged_block_count(kVolume, 1000);
-  fail_all_pages();
-  for (std::uint64_t block = 0; block < 1000 - (2 * kMaxPageEntries); ++block) {
-    ASSERT_FALSE(repair_without_space({block, block + 1}));
+  fail_page_reads();
+  for (std::uint64_t block = 0; block < 1000; ++block) {
+    if (!repair_without_space({block, block + 1})) {
+      break;
+    }
+    ASSERT_LE(get_used_blocks(), 1000 + (2 * kMaxPageEntries));
+  }
+  EXPECT_GT(get_used_blocks(), 1000);
+  for (std::uint64_t block = 0; block < 1000; ++block) {
     ASSERT_TRUE(install_data({block, block + 1}, 1, kAllVersions));
   }
-  EXPECT_TRUE(repair_without_space({1000 - (2 * kMaxPageEntries), 1000}));
   EXPECT_EQ(get_used_blocks(), 1000);
   end_read_errors();
   expect_clean(1000);

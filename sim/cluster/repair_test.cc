@@ -50,6 +50,25 @@ TEST_F(RepairTest, DrainsDuringReadErrorsKeepTheUnreadableReplicas) {
   check_healing();
 }
 
+TEST_F(RepairTest, RemovalOfTheLastCopyNeedsForceIfItsStoreHasFailed) {
+  const std::vector<NodeId> chain = start_with_volume();
+  const auto try_removal = [&](NodeId server, bool is_forced) {
+    const std::string text =
+        fmt::format("remove_server {{ server: '{}' force: {} }}", server, is_forced);
+    return execute_admin_request(*cluster_, parse_admin_request(text)).has_value();
+  };
+  stop_servers();
+  cluster_->get_node(chain[0]).may_be_damaged = true;
+  cluster_->get_node(chain[0]).disk_faults.read_error_probability = 1;
+  cluster_->start_node(chain[0]);
+  world_.run_for(10s);
+  ASSERT_EQ(get_cluster_status(*cluster_).servers().disk_failed(), 1);
+  ASSERT_TRUE(try_removal(chain[1], false));
+  ASSERT_TRUE(try_removal(chain[2], true));
+  EXPECT_FALSE(try_removal(chain[0], false));
+  EXPECT_TRUE(try_removal(chain[0], true));
+}
+
 TEST_F(RepairTest, HeadWhoseReadsHangLeavesTheChain) {
   const NodeId head = start_with_volume().front();
   world_.run_for(2s);  // The store then reads the old block from its disk.

@@ -110,9 +110,11 @@ AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request)
   if (const std::vector<VolumeId> ids = list_last_copies(zone, *server);
       !ids.empty() && !request.force()) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "{} holds the last full copy of volume {}{}, so removing it gives up data; "
+                      "{} {} of volume {}{}, so removing it gives up data; "
                       "start it with its disk, or use --force if that disk is lost",
                       server->id,
+                      server->heartbeat.is_disk_failed() ? "may hold the only copy of writes"
+                                                         : "holds the last full copy",
                       quote_text(zone.get_volume(ids.front()).record.volume().spec().name()),
                       ids.size() > 1 ? fmt::format(" and {} more", ids.size() - 1) : "");
   }

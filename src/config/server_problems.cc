@@ -214,11 +214,18 @@ std::vector<VolumeId> list_last_copies(Zone& zone, const ServerState& server) {
   std::vector<VolumeId> ids;
   for (const VolumeId id : server.volumes) {
     const proto::Volume& volume = zone.get_volume(id).record.volume();
-    std::vector<Holder> copies = list_holders(volume);
-    std::erase_if(copies, [&](const Holder& holder) {
-      return !holder.is_full_member || is_disk_lost(zone.get_server(holder.server), holder.disk_id);
-    });
-    if (!volume.is_deleted() && copies.size() == 1 && copies.front().server == server.id) {
+    const std::vector<Holder> holders = list_holders(volume);
+    // A store that has failed reports no coverage, and may open at the next start.
+    const auto is_own_copy = [&](const Holder& holder) {
+      return holder.server == server.id && !is_disk_gone(server, holder.disk_id) &&
+             (holder.is_full_member || server.heartbeat.is_disk_failed());
+    };
+    const auto is_other_copy = [&](const Holder& holder) {
+      return holder.server != server.id && holder.is_full_member &&
+             !is_disk_lost(zone.get_server(holder.server), holder.disk_id);
+    };
+    if (!volume.is_deleted() && std::ranges::any_of(holders, is_own_copy) &&
+        std::ranges::none_of(holders, is_other_copy)) {
       ids.push_back(id);
     }
   }

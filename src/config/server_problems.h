@@ -24,7 +24,8 @@ struct MissingReplicas {
 
 MissingReplicas find_missing_replicas(Zone& zone, const VolumeState& volume);
 
-// Returns the volumes of which `server` has the only full replica on a disk that still exists.
+// Returns the volumes without a full replica on another working disk of which `server` has a full
+// replica, or any replica on its failed disk.
 std::vector<VolumeId> list_last_copies(Zone& zone, const ServerState& server);
 
 }  // namespace catena::config

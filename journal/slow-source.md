@@ -21,9 +21,16 @@ second: in 62 s the copy received 1.6 MiB at an uneven rate before the fix, and 
 
 **Why it was undone.** The timeout is also what moves a copy off one slow source. An independent tester (a model) limited one
 of two sources to 10 reads a second: the zone healed in 10 s before the attempt, and had not after 107 s with it. One bad disk
-is more common than saturation of both, and the attempt missed the deadline there anyway. Left to try: honor keepalives only
-after every source has timed out.
+is more common than saturation of both, and the attempt missed the deadline there anyway.
 
-**Tests.** `SlowSourceTest.KnownIssueReadsThatOutlastTheFetchTimeoutFailTheCopy` shows the open bug, and
-`CopyLeavesASourceWhoseReadsHang` guards the other side. A test of a source that merely yields to guests passed without the
+**Fix.** Once a copy has failed as often as it has sources, without progress in between, its grant says so. For 30 s the
+destination then makes one attempt of 5 s for each reply, instead of three of 1 s. After that the short timeout returns, so a copy
+that chose the slower source by chance tries the others again. No keepalive is needed, and the source may be of 0.2.0.
+
+**Cost.** A copy that cannot work at all takes 2 s longer for each of its later grants before its destination is replaced.
+
+**What remains.** A scan of over 5 s still fails, and such disks miss the heal deadline, which assumes that the budget binds.
+
+**Tests.** `CopyFinishesIfTheReadsOfEverySourceOutlastTheFetchTimeout` in `sim/cluster/slow_source_test.cc`.
+`CopyLeavesOneSlowSourceForAHealthyOne` and `CopyLeavesASourceWhoseReadsHang` guard the other side. A test of a source that merely yields to guests passed without the
 fix too, and was dropped.

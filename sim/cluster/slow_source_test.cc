@@ -1,6 +1,5 @@
 // Copies from sources whose disks are slow or hang.
 
-#include "base/probe.h"
 #include "sim/cluster/scenario_fixture.h"
 
 namespace catena::sim {
@@ -36,12 +35,29 @@ class SlowSourceTest : public ScenarioTest {
   }
 };
 
-TEST_F(SlowSourceTest, KnownIssueReadsThatOutlastTheFetchTimeoutFailTheCopy) {
-  const std::uint64_t failure_count = get_probe_counts()["recovery.grant_failed"];
+TEST_F(SlowSourceTest, CopyFinishesIfTheReadsOfEverySourceOutlastTheFetchTimeout) {
   start_copy_from_slow_disks();
   // A source that yields to guests sends one block at a time.
-  write_for(1min + (kVolumeBlocks * kDiskLatency));
-  EXPECT_GT(get_probe_counts()["recovery.grant_failed"], failure_count);
+  write_for(1min + (2 * kVolumeBlocks * kDiskLatency));
+  EXPECT_EQ(get_cluster_status(*cluster_).volumes().by_copy_count(3), 1);
+}
+
+TEST_F(SlowSourceTest, CopyLeavesOneSlowSourceForAHealthyOne) {
+  constexpr std::uint64_t kBlockCount = 2048;
+  start_cluster({.server_count = 3, .capacity_blocks = 2 * kBlockCount});
+  fill_volume(kBlockCount);
+  world_.run_for(5s);
+  replace_disk(get_chain().back());
+  wait_for_message([&](const Message& message) {
+    const bool is_request = message.type == MessageType::kBlockRequest;
+    if (is_request) {
+      cluster_->get_node(message.receiver).disk->get_faults() = {.min_latency = kDiskLatency,
+                                                                 .max_latency = kDiskLatency};
+    }
+    return is_request;
+  });
+  world_.run_for(10s);
+  EXPECT_EQ(get_cluster_status(*cluster_).recovery().copied_bytes(), kBlockCount * kBlockSize);
 }
 
 TEST_F(SlowSourceTest, StatusReportsTheSlowCopyBeforeTheDeadline) {

@@ -9,6 +9,10 @@ namespace {
 
 constexpr int kMaxFetchAttemptCount = 3;
 constexpr Duration kMinFetchTimeout = 1s;
+// A repeated request discards the source's scan, so a slow source gets one long attempt instead.
+// The short timeout returns after kSlowSourceDuration, so that the other sources are tried again.
+constexpr Duration kSlowFetchTimeout = 5s;
+constexpr Duration kSlowSourceDuration = 30s;
 
 }  // namespace
 
@@ -18,6 +22,7 @@ GrantedTask::GrantedTask(ChainContext& context, ReplicaLog& log, proto::Grant gr
       log_(log),
       grant_(std::move(grant)),
       on_end_(std::move(on_end)),
+      start_time_(context.loop.get_time()),
       reservation_(context.ledger),
       expiry_timer_(context.loop) {}
 
@@ -64,10 +69,12 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
                         int attempt_count) {
   query.volume = log_.get_volume();
   query.grant_id = grant_.id();
+  const bool is_source_slow =
+      grant_.has_no_better_source() && context_.loop.get_time() < start_time_ + kSlowSourceDuration;
   const Duration timeout =
-      kMinFetchTimeout +
+      (is_source_slow ? kSlowFetchTimeout : kMinFetchTimeout) +
       from_seconds(2.0 * kBlockSize / static_cast<double>(grant_.bytes_per_second()));
-  auto handle_result = [this, query, attempt_count,
+  auto handle_result = [this, query, attempt_count, is_source_slow,
                         callback = std::move(callback)](Result<FetchedBlocks> fetched) mutable {
     if (fetched) {
       context_.metrics.received_recovery_bytes += fetched->batch.blocks.data.size();
@@ -76,7 +83,7 @@ void GrantedTask::fetch(BlockQuery query, std::move_only_function<void(FetchedBl
         attempt_count = 1;
       }
       callback(std::move(*fetched));
-    } else if (fetched.error().code == ErrorCode::kTimeout &&
+    } else if (fetched.error().code == ErrorCode::kTimeout && !is_source_slow &&
                attempt_count < kMaxFetchAttemptCount) {
       fetch(std::move(query), std::move(callback), attempt_count + 1);
     } else {

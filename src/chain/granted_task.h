@@ -54,6 +54,7 @@ class GrantedTask {
   ReplicaLog& log_;
   proto::Grant grant_;
   Callback on_end_;
+  TimePoint start_time_;
   State state_ = proto::GrantReport::RUNNING;
   std::uint64_t copied_bytes_ = 0;
   RecoveryReservation reservation_;

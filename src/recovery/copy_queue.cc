@@ -650,6 +650,8 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
     if (const Replica* source =
             volume != nullptr ? volume->find_replica(grant.route.source) : nullptr) {
       allow_lost_blocks(zone_, *volume, *source, message);
+      message.set_has_no_better_source(copies_.at(grant.key).failure_count >=
+                                       std::max<std::size_t>(volume->copy_count, 1));
     }
   }
 }

@@ -16,7 +16,9 @@ It now asks all, and refuses in both cases rather than discard what they hold.
 
 **Not fixed.** A block whose last write is lost still reads as older data or as zeroes, and not as EIO. The offsets existed
 only on the lost replicas. Every block that was not written after the last lost record may be affected, and after the loss of
-the last writes every block may be, so returning EIO would leave nothing to salvage.
+the last writes every block may be, so returning EIO would leave nothing to salvage. A later review looked for other
+sources of the offsets. A gateway forgets a write when it is acknowledged. A replica that returns with discarded writes comes after
+the guest has read the older data, and is reported instead.
 
 **Tests.** `test_salvage_bound.py` and `test_salvage_report.py` in `tests/regression/replication`, and
 `RollbackTest.SalvageWaitsForAHolderWhoseDiskHasFailed`.

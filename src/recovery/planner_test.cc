@@ -150,6 +150,12 @@ TEST_F(PlannerTest, MembersThatJoinTheSameDamageDifferentlyStopAskingEachOther) 
   EXPECT_TRUE(grants[0].accepts_lost_blocks());
 }
 
+// One block and its header need over 4 KiB, and every server may send one in the same second.
+TEST_F(PlannerTest, KnownIssueTransfersWithoutAGrantCanExceedTheSmallestZoneBudget) {
+  scheduler_.set_settings({.zone_bandwidth = 32 * kKiB});
+  EXPECT_GT(5 * scheduler_.get_ungranted_bandwidth(), 32 * kKiB);
+}
+
 TEST_F(PlannerTest, NewCopyAvoidsAnUnrecordedReplicaAtTheGapLimitOnAReplacedDisk) {
   scheduler_.set_settings({.limits = {.max_gap_count = 1}});
   add_member(1);

@@ -301,6 +301,22 @@ TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
   EXPECT_EQ(read_block(2, 0)->error(), ReplyStatus::kDamaged);
 }
 
+// Like a leader of version 0.2.0, the scripted one assigns no bandwidth to such repairs.
+TEST_F(StorageServerTest, KnownIssueRepairsWithoutAnAssignedBandwidthTakeASecondEach) {
+  const std::string fills = "abcde";
+  for (std::size_t block = 0; block < fills.size(); ++block) {
+    write_blocks(block, 1, fills[block]);
+  }
+  for (const char fill : fills) {
+    corrupt_block(2, fill);
+  }
+  const Duration start_time = get_world().get_time();
+  for (std::size_t block = 0; block < fills.size(); ++block) {
+    expect_block(2, block, make_block(fills[block]));
+  }
+  EXPECT_GT(get_world().get_time() - start_time, 3s);
+}
+
 TEST_F(StorageServerTest, BackfillCopiesLostBlocksOnlyIfItsGrantAcceptsThem) {
   write_blocks(0, 1, 'a');
   write_blocks(1, 1, 'b');

@@ -10,4 +10,10 @@
 
 The first version also exempted a volume with one copy, which does get another. A tester found that.
 
-**Tests.** `test_maintenance_misses_no_deadline`.
+The second version counted the exempt volumes once, with the estimate. Another tester of the tools (a model) showed that a
+volume with one copy at that time never became exempt: after it had its second copy, `status` said "too slow, at 0 B/s" and then
+"MISSED". The estimate now lists the volumes, and they are counted every second. The measured rate leaves them out too.
+
+Not changed: right after a budget is raised, `recovery_slow` can rest on the old rate until the next sample, at most 10 s later.
+
+**Tests.** `test_maintenance_misses_no_deadline`, `VolumesThatRegainTwoCopiesAndAwaitMaintenanceHaveNoDeadline`.

@@ -27,9 +27,9 @@ bool HealDeadline::has_work() const {
 }
 
 std::optional<TimePoint> HealDeadline::get_deadline() const {
-  const bool has_source =
-      zone_.get_unsettled_volumes().size() >
-      blocked_volumes_.size() + zone_.get_volumes_without_copy().size() + maintenance_volume_count_;
+  const bool has_source = zone_.get_unsettled_volumes().size() >
+                          blocked_volumes_.size() + zone_.get_volumes_without_copy().size() +
+                              postponed_work_.volume_count;
   return has_source && !zone_.settings.is_paused ? deadline_ : std::nullopt;
 }
 
@@ -46,6 +46,18 @@ void HealDeadline::reset() {
   deadline_.reset();
   estimate_.reset();
   outdated_time_.reset();
+}
+
+void HealDeadline::count_postponed_work() {
+  postponed_work_ = {};
+  for (const VolumeId id : maintenance_volumes_) {
+    const Volume* volume = zone_.find_volume(id);
+    if (volume != nullptr && volume->is_unsettled && volume->copy_count >= kMinMemberCount &&
+        !blocked_volumes_.contains(id)) {
+      ++postponed_work_.volume_count;
+      postponed_work_.byte_count += volume->uncopied_bytes;
+    }
+  }
 }
 
 void HealDeadline::update() {
@@ -87,7 +99,8 @@ void HealDeadline::update() {
         estimate_->largest_copy_bytes / static_cast<double>(get_smallest_budget(zone_.settings));
     const double change_seconds =
         static_cast<double>(estimate_->change_count) / ChangeWindow::get_required_rate(zone_);
-    maintenance_volume_count_ = estimate_->maintenance_volume_count;
+    maintenance_volumes_ = std::move(estimate_->maintenance_volumes);
+    count_postponed_work();
     transfer_seconds_ = get_budget_seconds(*estimate_) + largest_copy_seconds;
     hold_down_end_ = estimate_->hold_down_end;
     deadline_ = hold_down_end_ + kFixedAllowance +
@@ -137,9 +150,8 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
           std::max(estimate.hold_down_end, hold_down_.get_replacement_time(server));
     }
   }
-  if (maintenance_count > 0 && volume.copy_count >= kMinMemberCount &&
-      !blocked_volumes_.contains(volume.id)) {
-    ++estimate.maintenance_volume_count;
+  if (maintenance_count > 0) {
+    estimate.maintenance_volumes.push_back(volume.id);
   }
   for (const Replica& replica : volume.replicas) {
     if (!replica.is_member() && zone_.is_present(replica) &&

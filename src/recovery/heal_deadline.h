@@ -15,6 +15,12 @@ namespace catena::recovery {
 // Volumes that need a copy for which no server has space, with the bytes of that copy.
 using BlockedVolumes = absl::btree_map<VolumeId, std::uint64_t>;
 
+// Volumes with two copies that wait for a server in maintenance. They have no deadline.
+struct PostponedWork {
+  std::size_t volume_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
 // Publishes 30 s + the remaining hold-down + 1.25 x the transfer time at the binding budget. The
 // estimate is made once per change of servers or settings, over several calls to `update`.
 class HealDeadline {
@@ -25,6 +31,9 @@ class HealDeadline {
 
   void update();
   void reset();
+  // Call periodically: a volume can regain its second copy after the estimate.
+  void count_postponed_work();
+  [[nodiscard]] const PostponedWork& get_postponed_work() const { return postponed_work_; }
   [[nodiscard]] std::optional<TimePoint> get_deadline() const;
   // Returns the end of the last hold-down that the deadline includes.
   [[nodiscard]] TimePoint get_hold_down_end() const { return hold_down_end_; }
@@ -41,7 +50,7 @@ class HealDeadline {
     double largest_copy_bytes = 0;
     double reclaimable_bytes = 0;
     std::uint64_t change_count = 0;
-    std::size_t maintenance_volume_count = 0;  // They wait for the operator, and have no deadline.
+    std::vector<VolumeId> maintenance_volumes;
     TimePoint hold_down_end;
   };
 
@@ -57,8 +66,9 @@ class HealDeadline {
 
   std::optional<TimePoint> deadline_;
   TimePoint hold_down_end_;
-  double transfer_seconds_ = 0;  // Of the estimate behind deadline_.
-  std::size_t maintenance_volume_count_ = 0;
+  double transfer_seconds_ = 0;                // Of the estimate behind deadline_.
+  std::vector<VolumeId> maintenance_volumes_;  // They await a server in maintenance.
+  PostponedWork postponed_work_;
   std::optional<Estimate> estimate_;
   bool is_outdated_ = false;
   std::uint64_t topology_version_ = 0;

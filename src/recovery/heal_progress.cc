@@ -33,14 +33,17 @@ std::map<ServerIndex, std::vector<VolumeId>> group_waiting_volumes(const Zone& z
 }  // namespace
 
 HealProgress::Work HealProgress::get_remaining_work(const RecoveryStatus& status) const {
-  return {static_cast<double>(
-              subtract_saturating(zone_.get_unsettled_volumes().size(),
-                                  status.blocked_volume_count + status.sourceless_volume_count)),
-          static_cast<double>(subtract_saturating(status.remaining_bytes, status.blocked_bytes))};
+  const PostponedWork& postponed = deadline_.get_postponed_work();
+  return {
+      static_cast<double>(subtract_saturating(
+          zone_.get_unsettled_volumes().size(),
+          status.blocked_volume_count + status.sourceless_volume_count + postponed.volume_count)),
+      static_cast<double>(subtract_saturating(status.remaining_bytes,
+                                              status.blocked_bytes + postponed.byte_count))};
 }
 
-void HealProgress::update(const RecoveryStatus& status, TimePoint hold_down_end) {
-  if (!status.heal_deadline || zone_.now < hold_down_end) {
+void HealProgress::update(const RecoveryStatus& status) {
+  if (!status.heal_deadline || zone_.now < deadline_.get_hold_down_end()) {
     sample_time_.reset();
     work_per_second_.reset();
     return;

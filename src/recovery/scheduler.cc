@@ -66,7 +66,8 @@ class RecoveryScheduler::Implementation {
     if (zone.now >= next_maintenance_time_) {
       next_maintenance_time_ = zone.now + kMaintenanceInterval;
       run_maintenance();
-      heal_progress.update(get_heal_status(), deadline.get_hold_down_end());
+      deadline.count_postponed_work();
+      heal_progress.update(get_heal_status());
     }
     fire_timers();
     RecoveryDecisions decisions;
@@ -112,7 +113,7 @@ class RecoveryScheduler::Implementation {
   recovery::CopyQueue copies;
   recovery::ChangeQueue changes{zone, placement, hold_down, copies};
   recovery::HealDeadline deadline{zone, hold_down, copies, changes.get_blocked_volumes()};
-  recovery::HealProgress heal_progress{zone};
+  recovery::HealProgress heal_progress{zone, deadline};
   absl::btree_set<VolumeId> damaged_volumes;
   VolumeId scrub_cursor = 0;
   double scrub_credit = 0;

@@ -42,5 +42,17 @@ TEST(HealProgressTest, HoldDownsAndRecoveryAtTheBudgetAreNotReported) {
             FlowOptions().volume_count);
 }
 
+TEST(HealProgressTest, VolumesThatRegainTwoCopiesAndAwaitMaintenanceHaveNoDeadline) {
+  FlowSimulation simulation({.usage = 0.5});
+  const auto members = simulation.list_members(1);
+  simulation.change_server(members[0], [](ServerView& view) { view.is_in_maintenance = true; });
+  simulation.stop_servers(std::vector{members[0], members[1]});
+  EXPECT_FALSE(wait_for_delay(simulation, 30min));
+  const RecoveryStatus status = simulation.get_scheduler().get_status();
+  EXPECT_EQ(status.volume_counts_by_copies[1], 0);
+  EXPECT_GT(status.volume_counts_by_copies[2], 0);
+  EXPECT_FALSE(status.heal_deadline);
+}
+
 }  // namespace
 }  // namespace catena::recovery

@@ -29,3 +29,15 @@ tests:
           - {labels: '{alertname="CatenaNoConfigLeader"}', value: 1}
           - {labels: '{alertname="CatenaServerDown"}', value: 1}
           - {labels: '{alertname="CatenaVolumesUnavailable"}', value: 1}
+
+  - name: the problems that remain after a rebuild raise its alert
+    interval: 1m
+    input_series:
+      - {series: catena_config_rolled_back, values: 0x2}
+      - {series: 'catena_problems{kind="config_rolled_back"}', values: 1 stale}
+      - {series: 'catena_problems{kind="credentials_suspended"}', values: _ 1 stale}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="CatenaConfigRolledBack"}[5m])
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="CatenaConfigRolledBack", alertstate="firing", severity="critical"}', value: 2}

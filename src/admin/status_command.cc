@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "admin/command_support.h"
+#include "admin/status_summary.h"
 #include "base/assign_or_return.h"
 #include "base/units.h"
 
@@ -101,7 +102,7 @@ Status check_health(const ClusterStatus& status, const WaitOptions& options) {
   const auto is_ignored = [&](const std::string& id) {
     return std::ranges::count(options.ignored_nodes, id) != 0;
   };
-  if (status.config().rolled_back() || status.volumes().healthy() != status.volumes().total()) {
+  if (needs_rebuild(status) || status.volumes().healthy() != status.volumes().total()) {
     return make_error(kCode, "{} of {} healthy; data is {}", status.volumes().healthy(),
                       format_count(status.volumes().total(), "volume"), status.summary().data());
   }

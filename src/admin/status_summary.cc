@@ -25,7 +25,7 @@ std::uint64_t count_volumes_with(const ClusterStatus::Volumes& volumes, int copy
 
 std::string describe_safety(const ClusterStatus& status) {
   const ClusterStatus::Volumes& volumes = status.volumes();
-  if (status.config().rolled_back()) {
+  if (needs_rebuild(status)) {
     return "UNKNOWN: the metadata store is behind the storage servers";
   }
   std::vector<std::string> dangers;
@@ -182,6 +182,11 @@ std::pair<std::string_view, std::string> find_worst_finding(const ClusterStatus&
 }
 
 }  // namespace
+
+bool needs_rebuild(const ClusterStatus& status) {
+  return status.config().rolled_back() ||
+         std::ranges::count(status.problems(), "config_rolled_back", &admin::Problem::kind) != 0;
+}
 
 void summarize_status(ClusterStatus& status) {
   auto& problems = *status.mutable_problems();

@@ -4,6 +4,9 @@ import time
 import pytest
 
 from harness import require_condition, wait_until
+from metadata_support import (fill_volume, force_rebuild, get_status, has_problem,
+                              replace_metadata_store, require_server_count, require_status,
+                              save_metadata_store)
 
 
 @pytest.mark.parametrize("identity", ["vm2", "vm1"], ids=["mistyped_identity", "control"])
@@ -32,6 +35,23 @@ def test_maintenance_misses_no_deadline(start_cluster, state):
     cluster.stop("storage-1")
     assert not wait_until(lambda: "MISSED" in cluster.run_command("status"), 40, 1), (
         cluster.run_command("status"))
+
+
+def test_volume_that_a_rebuild_has_missed_is_not_reported_as_safe(start_cluster):
+    cluster = start_cluster(7)
+    save_metadata_store(cluster)
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    fill_volume(cluster, "v", "A")
+    chain = cluster.get_chain("v")
+    cluster.kill(*chain)
+    replace_metadata_store(cluster, is_restored=True)
+    require_server_count(cluster, 4)
+    force_rebuild(cluster)
+    cluster.start(*chain)
+    require_status(cluster, lambda status: has_problem(status, "config_rolled_back"),
+                   "status names the missed volume")
+    assert not cluster.try_command("status", "--wait", "--timeout", "10s")
+    assert get_status(cluster)["summary"]["data"].startswith("UNKNOWN")
 
 
 @pytest.mark.parametrize("case", ["drained", "control_replaced"])

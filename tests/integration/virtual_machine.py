@@ -36,8 +36,9 @@ class VirtualMachine:
         self.directory = directory
         build_initramfs(directory / "initramfs")
         with open(directory / "qemu.log", "w") as log:
+            # QEMU 7.2 with TCG corrupts migrating guests whose RAM is a multiple of 256 KiB.
             self.process = subprocess.Popen(
-                ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults",
+                ["qemu-system-x86_64", "-accel", "tcg", "-m", "262152k", "-nodefaults",
                  "-display", "none", "-no-reboot", "-kernel", str(get_kernel()),
                  "-initrd", str(directory / "initramfs"),
                  "-append", "console=ttyS0 loglevel=1 panic=-1 no_timer_check",

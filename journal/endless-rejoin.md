@@ -10,6 +10,17 @@ penalty stopped short of a drain.
 
 **Fix.** A failed join evicts a server without that confirmation if its penalty exceeds that of one eviction.
 
-**Cost.** Such a server is also held down for a join that fails by chance.
-
 **Test.** `HealingCheckTest` with `kPartialPartition`, in `sim/campaign/healing_check_test.cc`.
+
+## The fix evicted a server for one failed join
+
+**Found by** code review, and shown in the simulator.
+
+**How it showed.** A server that had restarted three times was evicted, and its penalty raised towards a drain, when one join timed out.
+
+**Cause.** The penalty stood for earlier failed joins, but restarts and slowness raise it too.
+
+**Fix.** The server must also have been the suspect of another failed join, over three failure timeouts earlier, with no gap of three
+minutes since. The joins of many volumes that fail in one brief fault therefore count once.
+
+**Test.** `ScenarioTest.FirstFailedJoinDoesNotEvictAServerThatHasRestarted`.

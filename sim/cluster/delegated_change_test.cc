@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
 #include "wire/chain.pb.h"
@@ -84,6 +85,25 @@ TEST_F(ScenarioTest, OldMembersResumeWithoutConfigServiceWhenTheJoiningServerFai
   start_config_service();
   start_servers();
   check_healing();
+}
+
+// The restarts give the server a penalty above that of one eviction.
+TEST_F(ScenarioTest, FirstFailedJoinDoesNotEvictAServerThatHasRestarted) {
+  const std::vector<NodeId> chain = start_with_volume();
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    world_.run_for(1s);
+    cluster_->stop_node(chain[2], StopMode::kCrash);
+    complete_write(kFirstBlock);
+    cluster_->start_node(chain[2]);
+  }
+  const std::uint64_t eviction_count = get_probe_counts()["config.server_evicted"];
+  const std::uint64_t failure_count = get_probe_counts()["config.prepare_failed"];
+  cluster_->get_network().partition(chain[0], chain[2]);
+  ASSERT_TRUE(world_.run_until(
+      [&] { return get_probe_counts()["config.prepare_failed"] > failure_count; }, 60s));
+  cluster_->get_network().heal();
+  check_healing();
+  EXPECT_EQ(get_probe_counts()["config.server_evicted"], eviction_count);
 }
 
 TEST_F(ScenarioTest, MemberThatLeftWithoutTheLeadersKnowledgeIsNoWitness) {

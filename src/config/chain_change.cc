@@ -24,6 +24,7 @@ constexpr int kUnresponsiveFactor = 3;
 constexpr int kAbandonFactor = 20;
 
 constexpr Duration kWitnessRetryDelay = 2s;
+constexpr Duration kJoinFailureMemory = 180s;
 
 // Returns `server` if a report of its current process for `epoch` is expected.
 Participant* find_reporter(VolumeState& volume, const ServerState& server, Epoch epoch) {
@@ -211,8 +212,13 @@ void evict_link_end(Zone& zone, FailureDetector& detector, VolumeState& volume,
                      server.record.mode() == proto::ServerRecord::DRAINING);
   };
   ServerState& faulty = get_rank(source) > get_rank(joining) ? source : joining;
+  const TimePoint now = zone.get_time();
+  if (now - std::exchange(faulty.last_join_failure_time, now) > kJoinFailureMemory) {
+    faulty.first_join_failure_time = now;
+  }
   // Retries that have backed off are too far apart to confirm the failure of a link.
   const bool is_repeated =
+      now - faulty.first_join_failure_time > kUnresponsiveFactor * zone.failure_timeout &&
       faulty.penalty > kEvictionPenalty && is_commandable(joining) && is_commandable(source);
   if (is_repeated ||
       std::ranges::count(detector.list_unlinked_servers(joining.id), source.id) != 0) {

@@ -77,6 +77,10 @@ struct ServerState {
   TimePoint excuse_time = kDistantPast;  // When its work last explained its lag.
   TimePoint heartbeat_request_time = kDistantPast;
 
+  // Of the latest series of failed joins in which it was the suspected end of the link.
+  TimePoint first_join_failure_time = kDistantPast;
+  TimePoint last_join_failure_time = kDistantPast;
+
   // See penalty.h.
   double penalty = 0;
   bool is_held_down = false;

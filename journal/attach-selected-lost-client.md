@@ -20,7 +20,10 @@ after a command that had named another gateway, which no longer counts.
 showed that an idle new machine looks the same after a gateway restart, so the command unfenced an older one. That exception is
 removed. The cost is a second command after a lost backup, if the machine is fenced.
 
-**What remains.** A lost client keeps its volume attached until another one writes, because it may still be running.
+An independent tester of the clients (a model) then made two earlier commands count as that one. One preceded another client's
+write, which now cancels it. The other had reached neither the gateway nor its file before a restart, so a restored session now counts
+only the commands after the first record that the new process receives.
 
-**Test.** `test_attach_passes_over_a_lost_client`, `test_second_attach_passes_over_a_lost_reader` and
-`test_attach_selects_newest_vm_that_has_neither_written_nor_reconnected` in `tests/regression/fencing/test_cookie_base.py`.
+**What remains.** A gateway restart between the two commands needs a third. A lost client keeps its volume attached until another one writes, because it may still be running.
+
+**Test.** The tests with `attach` in their names in `tests/regression/fencing/test_cookie_base.py`.

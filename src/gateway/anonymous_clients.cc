@@ -30,11 +30,20 @@ bool is_absent(const ClientSession& session) {
                               : session.connection_count == 0;
 }
 
-// Returns whether the session's connection passes its fence on to a further one.
+bool has_user(const ClientSession& session) { return !session.record.user_cookie_bases().empty(); }
+
+// Returns whether the session passes its fence on to a connection that does not resume it.
 bool is_predecessor(const ClientSession& session) {
-  return session.connection_count > 0 &&
-         (session.record.has_written() || session.may_have_other_owner ||
-          session.record.identity().cookie_base() != 0);
+  return has_user(session) || (session.connection_count > 0 &&
+                               (session.record.has_written() || session.may_have_other_owner ||
+                                session.record.identity().cookie_base() != 0));
+}
+
+// Returns whether no client with a cookie base can be one that has had the session.
+bool has_only_counter_cookies(const ClientSession* session) {
+  return session->connection_count == 0
+             ? session->record.has_only_counter_cookies()
+             : session->anonymous_connection.has_only_counter_predecessors;
 }
 
 ClientIdentity make_list_identity(ClientIdentity identity) {
@@ -67,11 +76,18 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
   }
   limit_absent_addresses(identity);
   limit_absent_start_ids(identity);
-  if (const auto absent = select_sessions(identity, is_absent); !absent.empty()) {
+  const auto select_resumable_sessions = [&](bool (*predicate)(const ClientSession&)) {
+    auto selected = select_sessions(identity, predicate);
+    std::erase_if(selected, [&](const ClientSession* session) {
+      return identity.cookie_base() == 0 && has_user(*session);
+    });
+    return selected;
+  };
+  if (const auto absent = select_resumable_sessions(is_absent); !absent.empty()) {
     return resume_session(merge_absent_sessions(identity, absent), identity);
   }
   const auto predecessors = select_sessions(identity, is_predecessor);
-  auto released = select_sessions(identity, is_released);
+  auto released = select_resumable_sessions(is_released);
   std::ranges::stable_partition(
       released, [](const ClientSession* session) { return session->record.keeps_generation(); });
   if (!released.empty() && released.front()->record.keeps_generation() &&
@@ -83,22 +99,31 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
     if (moved == nullptr && !released.empty()) {
       return resume_session(*released.front(), identity);
     }
-    const bool is_retired = has_retired_start_id(identity);
-    ClientSession& session = moved == nullptr || is_retired
-                                 ? add_session(identity, 0, is_retired)
-                                 : add_successor(identity, moved->record);
-    session.anonymous_connection.is_first_owner = true;
+    if (const bool is_retired = has_retired_start_id(identity); is_retired || moved == nullptr) {
+      ClientSession& session = add_session(identity, 0, is_retired);
+      session.anonymous_connection = {.is_first_owner = true,
+                                      .has_only_counter_predecessors = !is_retired};
+      return session;
+    }
+    ClientSession& session = add_successor(identity, *moved);
+    const bool has_counter_cookies = has_only_counter_cookies(moved);
+    session.anonymous_connection = {.is_first_owner = !has_counter_cookies,
+                                    .has_only_counter_predecessors = has_counter_cookies};
     return session;
   }
-  // This may be the client whose place a connected writer has taken.
-  const ClientRecord& predecessor = predecessors.front()->record;
-  if (std::ranges::any_of(predecessors, [](const ClientSession* writer) {
-        return writer->may_have_other_owner && writer->anonymous_connection.has_written;
-      })) {
-    return add_session(identity, predecessor.generation(), true);
-  }
-  // Or a connected one that has lost its connection without the gateway's knowledge.
-  return add_successor(identity, predecessor);
+  // This may be the client whose place a connected writer has taken, or else a predecessor that has
+  // lost its connection without the gateway's knowledge.
+  const bool is_replaced = std::ranges::any_of(predecessors, [](const ClientSession* writer) {
+    return writer->connection_count > 0 && writer->may_have_other_owner &&
+           writer->anonymous_connection.has_written;
+  });
+  const ClientSession& predecessor = *predecessors.front();
+  ClientSession& session = is_replaced
+                               ? add_session(identity, predecessor.record.generation(), true)
+                               : add_successor(identity, predecessor);
+  session.anonymous_connection.has_only_counter_predecessors =
+      std::ranges::all_of(predecessors, has_only_counter_cookies);
+  return session;
 }
 
 // Returns the session at another address that stands for the clients with these arguments.
@@ -107,7 +132,8 @@ const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identi
   for (const ClientSession& session : sessions_) {
     const ClientRecord& record = session.record;
     if (record.may_change_address() && has_same_arguments(session, identity) &&
-        record.identity().cookie_base() == 0 && (is_absent(session) || is_predecessor(session)) &&
+        record.identity().cookie_base() == 0 && identity.cookie_base() == 0 &&
+        (is_absent(session) || is_predecessor(session)) &&
         (moved == nullptr || record.written_generation() >= moved->record.written_generation())) {
       moved = &session;
     }
@@ -117,10 +143,11 @@ const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identi
 
 // The new session is the newest, unless `predecessor` is fenced.
 ClientSession& ClientTable::add_successor(const ClientIdentity& identity,
-                                          const ClientRecord& predecessor) {
-  ClientSession& session = add_session(identity, predecessor.generation(), predecessor.is_fenced());
+                                          const ClientSession& predecessor) {
+  const ClientRecord& record = predecessor.record;
+  ClientSession& session = add_session(identity, record.generation(), record.is_fenced());
   session.write_window.request_renewal(Renewal::kIfUnfenced, get_connect_time(identity),
-                                       predecessor.id());
+                                       record.id());
   return session;
 }
 
@@ -135,6 +162,8 @@ ClientSession& ClientTable::merge_absent_sessions(const ClientIdentity& identity
     lowest = &add_session(identity, lowest->record.generation(), true);
     lowest->is_interrupted = true;
   }
+  lowest->record.set_has_only_counter_cookies(
+      std::ranges::all_of(absent, has_only_counter_cookies));
   for (ClientSession* other : absent) {
     if (other != lowest) {
       count_probe("gateway.ambiguous_session_ended");
@@ -152,7 +181,10 @@ ClientSession& ClientTable::merge_absent_sessions(const ClientIdentity& identity
 void ClientTable::resume_anonymous_session(ClientSession& session, const ClientIdentity& identity) {
   ClientRecord& record = session.record;
   const bool is_first_owner = is_released(session) && !record.keeps_generation();
-  session.anonymous_connection = {.is_first_owner = is_first_owner};
+  session.anonymous_connection = {
+      .is_first_owner = is_first_owner,
+      .has_only_counter_predecessors = is_first_owner || record.has_only_counter_cookies()};
+  record.clear_has_only_counter_cookies();  // Until this connection has shown its cookies.
   session.may_have_other_owner = !is_first_owner && record.identity().cookie_base() == 0;
   record.mutable_identity()->set_credential(identity.credential());
   if (!is_released(session)) {
@@ -167,6 +199,9 @@ void ClientTable::resume_anonymous_session(ClientSession& session, const ClientI
 
 ClientSession& ClientTable::set_cookie_base(ClientSession& session, std::uint64_t cookie_base) {
   AnonymousConnection& connection = session.anonymous_connection;
+  if (cookie_base == 0) {
+    remove_user(session, connection.identity.cookie_base());
+  }
   connection.identity.set_cookie_base(cookie_base);
   const ClientIdentity identity = connection.identity;
   if (cookie_base != 0 && may_belong_to(session, identity)) {
@@ -179,23 +214,37 @@ ClientSession& ClientTable::set_cookie_base(ClientSession& session, std::uint64_
     }
     return add_connection(identity);
   }
+  if (cookie_base != 0 && !connection.is_first_owner && connection.has_only_counter_predecessors) {
+    remove_connection(session, Departure::kDisconnected);
+    limit_absent_sessions(identity);
+    return add_connection(identity);
+  }
+  connection.has_only_counter_predecessors = false;
   if (connection.is_first_owner || cookie_base == 0) {
     session.record.mutable_identity()->set_cookie_base(cookie_base);
-    limit_absent_sessions(identity);
   } else {
-    if (std::cmp_greater(session.record.user_cookie_bases_size(), kMaxAbsentSessionCount)) {
-      retire_users(session, session.record.user_cookie_bases(0));  // The last writer is the first.
-    }
     session.record.add_user_cookie_bases(cookie_base);
+    session.record.set_has_unranked_user(session.may_have_other_owner);
   }
+  limit_absent_sessions(identity);
   save_session(session);
   return session;
 }
 
+// For a connection that has sent a request, or has ended and cannot return with an outdated view.
+void ClientTable::record_counter_cookies(ClientSession& session) {
+  if (session.anonymous_connection.has_only_counter_predecessors &&
+      !session.record.has_only_counter_cookies() && session.record.identity().cookie_base() == 0) {
+    session.record.set_has_only_counter_cookies(true);
+    context_.client_store.save_record(session.record, [] {});  // No request waits for it.
+  }
+}
+
 void ClientTable::handle_read_submitted(ClientSession& session, Interval range) {
   AnonymousConnection& connection = session.anonymous_connection;
-  if (!std::exchange(connection.has_read, true)) {
+  if (!std::exchange(connection.has_read, true) && is_anonymous(session.record.identity())) {
     connection.has_read_partition_table = range.begin == 0 && range.end == kSectorSize;
+    record_counter_cookies(session);
   }
 }
 
@@ -205,6 +254,7 @@ void ClientTable::handle_anonymous_write(ClientSession& session) {
   if (std::exchange(connection.has_written, true)) {
     return;
   }
+  record_counter_cookies(session);
   ClientRecord& record = session.record;
   const std::string previous = record.SerializeAsString();
   record.set_has_written(true);
@@ -213,10 +263,12 @@ void ClientTable::handle_anonymous_write(ClientSession& session) {
     retire_users(session, cookie_base);
     // This client may be newer than those of higher rank, so whichever writes first fences the
     // rest.
-    if (connection.has_read_partition_table ||
-        std::ranges::any_of(sessions_, [&](const ClientSession& other) {
-          return may_belong_to(other, record.identity()) && get_rank(&other) > get_rank(&session);
-        })) {
+    const auto outranks_session = [&](const ClientSession& other) {
+      return may_belong_to(other, record.identity()) && get_rank(&other) > get_rank(&session);
+    };
+    if (cookie_base != 0 ? record.has_unranked_user()
+                         : connection.has_read_partition_table ||
+                               std::ranges::any_of(sessions_, outranks_session)) {
       renew_session(session, connection.identity, Renewal::kIfUnfenced);
     }
   }
@@ -229,18 +281,38 @@ void ClientTable::handle_anonymous_write(ClientSession& session) {
 void ClientTable::confirm_anonymous_session(ClientSession& session) {
   session.is_unconfirmed = session.has_inherited_generation = false;
   reinstate_start_id(session.record.identity());
+  if (session.record.has_unranked_user()) {
+    session.record.clear_has_unranked_user();
+    context_.client_store.save_record(session.record, [] {});  // No request waits for it.
+  }
   for (ClientSession& other : sessions_) {
     if (&other == &session || !may_belong_to(other, session.record.identity()) ||
-        !(other.is_unconfirmed || other.has_inherited_generation ||
+        !(has_user(other) || other.is_unconfirmed || other.has_inherited_generation ||
           (is_released(other) && other.record.keeps_generation()))) {
       continue;
     }
     session.may_have_other_owner = true;
     other.is_unconfirmed = other.has_inherited_generation = other.may_have_other_owner = false;
-    if (other.connection_count == 0) {
+    if (!has_only_counter_cookies(&other)) {
+      session.anonymous_connection.has_only_counter_predecessors = false;
+      session.record.clear_has_only_counter_cookies();
+      save_session(session);
+    }
+    if (has_user(other)) {
+      make_exclusive(other);
+    } else if (other.connection_count == 0) {
       discard_session(other);
     }
   }
+}
+
+// Leaves the session to its user.
+void ClientTable::make_exclusive(ClientSession& session) {
+  const std::uint64_t cookie_base = session.record.user_cookie_bases(0);
+  retire_users(session, cookie_base);
+  session.record.clear_user_cookie_bases();
+  session.record.mutable_identity()->set_cookie_base(cookie_base);
+  save_session(session);
 }
 
 // Otherwise a killed client would fence every later start and migration with its arguments.
@@ -306,7 +378,7 @@ void ClientTable::limit_absent_sessions(const ClientIdentity& identity) {
   std::vector<ClientSession*> absent;
   for (ClientSession& session : sessions_) {
     if (is_session_of(session, identity) && is_absent(session) &&
-        session.record.identity().cookie_base() > kRetiredListCookieBase) {
+        (session.record.identity().cookie_base() > kRetiredListCookieBase || has_user(session))) {
       absent.push_back(&session);
     }
   }
@@ -318,7 +390,9 @@ void ClientTable::limit_absent_sessions(const ClientIdentity& identity) {
   }));
   absent.resize(absent.size() + 1 - kMaxAbsentSessionCount);
   for (ClientSession* session : absent) {
-    retire_cookie_base(identity, session->record.identity().cookie_base());
+    if (!has_user(*session)) {  // The end of a session retires its user.
+      retire_cookie_base(identity, session->record.identity().cookie_base());
+    }
     discard_session(*session);
   }
 }
@@ -393,6 +467,7 @@ void ClientTable::remove_user(ClientSession& session, std::uint64_t cookie_base)
   auto& users = *session.record.mutable_user_cookie_bases();
   if (const auto user = std::ranges::find(users, cookie_base); user != users.end()) {
     users.erase(user);
+    session.record.clear_has_unranked_user();
     save_session(session);
   }
 }

@@ -9,6 +9,8 @@ namespace catena {
 struct AnonymousConnection {
   proto::ClientIdentity identity;
   bool is_first_owner = false;  // Its session stands for no earlier client.
+  // No earlier client that it may be has an unknown cookie base.
+  bool has_only_counter_predecessors = true;
   bool has_read = false;
   bool has_written = false;
   bool has_read_partition_table = false;  // As its first request, as a starting QEMU does.

@@ -17,6 +17,7 @@ constexpr Duration kProcessCheckInterval = 250ms;
 constexpr Duration kMaxConcurrentStartGap = 1s;
 // More than the ids that the sessions of one identity occupy, at 128 connections to a volume.
 constexpr std::uint32_t kAlternativeIdCount = 512;
+constexpr std::uint64_t kUnknownSequence = UINT64_MAX;
 
 // Returns whether the client has no connection, and the gateway may never see its exit.
 bool is_lost(const ClientSession& session) {
@@ -93,7 +94,8 @@ void ClientTable::restore_session(const ClientRecord& record) {
   });
   ClientSession& session = *sessions_.emplace(successor, context_, volume_, handler_, record);
   session.is_interrupted = session.was_interrupted = record.state() == ClientRecord::ATTACHED;
-  session.departure_attachment_sequence = volume_.spec().attachment_sequence();
+  // The saved spec may lack an attachment from when the client was connected.
+  session.departure_attachment_sequence = kUnknownSequence;
   if (!session.record.has_has_written()) {
     session.record.set_has_written(session.is_interrupted && is_anonymous(record.identity()));
   }
@@ -150,6 +152,11 @@ void ClientTable::observe_record(const proto::Volume& record) {
                               now - Duration(record.session_version_age_ns()));
   attachment_sequences_.add_value(spec.attachment_sequence(),
                                   get_event_time(spec.attachment_time()));
+  for (ClientSession& session : sessions_) {
+    if (session.departure_attachment_sequence == kUnknownSequence) {
+      session.departure_attachment_sequence = spec.attachment_sequence();
+    }
+  }
 }
 
 // A lookup that has waited also tells of clients that have started since `identity` connected.
@@ -274,6 +281,9 @@ void ClientTable::remove_connection(ClientSession& session, Departure departure)
   session.was_interrupted |= departure != Departure::kDisconnected;
   if (departure == Departure::kDisconnected) {
     remove_user(session, session.anonymous_connection.identity.cookie_base());
+  }
+  if (departure != Departure::kInterrupted && is_anonymous(session.record.identity())) {
+    record_counter_cookies(session);
   }
   if (--session.connection_count > 0) {
     return;
@@ -405,6 +415,16 @@ bool ClientTable::is_preferred(const ClientSession& session) const {
   return has_newer_session && is_known_fenced(session);
 }
 
+// Returns whether the last fence has another writer than a lost client of this gateway.
+bool ClientTable::has_other_writer() const {
+  const proto::Fence& fence = volume_.spec().fence();
+  return fence.writer_client() != 0 &&
+         (NodeId{fence.writer_gateway()} != strip_shard(context_.node) ||
+          std::ranges::none_of(sessions_, [&](const ClientSession& session) {
+            return session.record.id() == fence.writer_client() && is_lost(session);
+          }));
+}
+
 // The head relies on the sessions of one gateway being opened in the order of their clients.
 void ClientTable::update_sessions() {
   std::uint32_t newest_generation = 0;
@@ -413,6 +433,7 @@ void ClientTable::update_sessions() {
     session.has_missed_attachment =
         is_lost(session) &&
         NodeId{volume_.spec().attached_gateway()} == strip_shard(context_.node) &&
+        !has_other_writer() &&
         (session.has_missed_attachment ||
          (volume_.spec().fence().attachment_sequence() == volume_.spec().attachment_sequence() &&
           volume_.spec().attachment_sequence() > session.departure_attachment_sequence));

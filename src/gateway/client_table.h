@@ -43,7 +43,7 @@ class ClientTable {
   // Attachment::set_cookie_base.
   ClientSession& set_cookie_base(ClientSession& session, std::uint64_t cookie_base);
   void remove_connection(ClientSession& session, Departure departure);
-  static void handle_read_submitted(ClientSession& session, Interval range);
+  void handle_read_submitted(ClientSession& session, Interval range);
   void handle_write_submitted(ClientSession& session);
   void handle_write_succeeded(ClientSession& session);
   // Opens and closes the sessions in the chain, as their states require.
@@ -65,6 +65,7 @@ class ClientTable {
   [[nodiscard]] SessionGoal get_goal(const ClientSession& session) const;
   [[nodiscard]] bool is_known_fenced(const ClientSession& session) const;
   [[nodiscard]] bool is_preferred(const ClientSession& session) const;
+  [[nodiscard]] bool has_other_writer() const;
   void update_record(ClientSession& session);
   void end_session(ClientSession& session, Departure departure);
   void set_state(ClientSession& session, proto::ClientRecord::State state);
@@ -77,10 +78,11 @@ class ClientTable {
   ClientSession& connect_anonymous_client(const proto::ClientIdentity& identity);
   [[nodiscard]] const ClientSession* find_moved_client(const proto::ClientIdentity& identity) const;
   ClientSession& add_successor(const proto::ClientIdentity& identity,
-                               const proto::ClientRecord& predecessor);
+                               const ClientSession& predecessor);
   ClientSession& merge_absent_sessions(const proto::ClientIdentity& identity,
                                        const std::vector<ClientSession*>& absent);
   void resume_anonymous_session(ClientSession& session, const proto::ClientIdentity& identity);
+  void record_counter_cookies(ClientSession& session);
   void handle_anonymous_write(ClientSession& session);
   void confirm_anonymous_session(ClientSession& session);
   void supersede_other_addresses(ClientSession& writer);
@@ -90,6 +92,7 @@ class ClientTable {
   void discard_session(ClientSession& session);
   void end_redundant_session(ClientSession& session);
   void limit_absent_sessions(const proto::ClientIdentity& identity);
+  void make_exclusive(ClientSession& session);
   void limit_absent_addresses(const proto::ClientIdentity& identity);
   void limit_absent_start_ids(const proto::ClientIdentity& identity);
   [[nodiscard]] bool has_retired_start_id(const proto::ClientIdentity& identity) const;

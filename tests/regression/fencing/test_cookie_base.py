@@ -208,3 +208,27 @@ def test_second_attach_passes_over_a_lost_reader(cluster, arguments):
         time.sleep(2)
         cluster.run_command("volume", "attach", "v", "gateway-1")
     assert old_vm.try_write("C")
+
+
+def test_attach_selects_idle_writer_again_after_another_client_has_written(cluster, arguments):
+    fenced_vm, idle_vm = (start_writer(cluster, arguments, character) for character in "AB")
+    restart_gateway(cluster)
+    require_condition(fenced_vm.read_character(), "the fenced VM cannot read")
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    time.sleep(2)
+    cluster.start_vm("v", "gateway-2").write_block("C")
+    time.sleep(2)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert (fenced_vm.try_write("X"), idle_vm.try_write("D")) == (False, True)
+
+
+def test_attach_selects_idle_writer_after_one_that_its_gateway_missed(cluster, arguments):
+    fenced_vm, idle_vm = (start_writer(cluster, arguments, character) for character in "AB")
+    cluster.pause("gateway-1")
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    cluster.kill("gateway-1")
+    cluster.start("gateway-1")
+    require_condition(fenced_vm.read_character(), "the fenced VM cannot read")
+    time.sleep(2)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert (fenced_vm.try_write("X"), idle_vm.try_write("C")) == (False, True)

@@ -31,13 +31,21 @@ void Guest::start_process() {
   identity_.set_process(random.draw_chance(0.75) ? identity_.program() : "");
   identity_.set_pinned_volume_id(random.draw_chance(0.5) ? volume_.id : 0);
   clients_.push_back(client_);
+  has_missed_attach_ = false;
+  leave_session();
   for (int index = 0; index < pending_attach_count_; ++index) {
     volume_.checker.start_session_change(client_);
   }
 }
 
+void Guest::leave_session() {
+  has_open_session_ = false;
+  has_missed_attach_ |= pending_attach_count_ > 0;
+}
+
 void Guest::start_attach() {
   ++pending_attach_count_;
+  has_missed_attach_ |= !has_open_session_;
   for (const ClientNumber client : clients_) {
     volume_.checker.start_session_change(client);
   }
@@ -101,6 +109,7 @@ void Guest::reopen() {
   run_on_gateway(0ns, [this] {
     if (attachment_ && !std::exchange(is_closing_, true)) {
       is_bound_ = false;
+      leave_session();
       spdlog::info("guest: {} closes {}", gateway_.id, volume_.checker.get_name());
       volume_.checker.start_session_change(client_);
       attachment_->close([this] {
@@ -121,11 +130,14 @@ void Guest::reconnect(Disconnect disconnect_kind) {
     if (is_closed && attachment_) {
       attachment_->mark_socket_closed();
     }
+    spdlog::info("guest: {} {} client={} disconnects with kind={} is_anonymous={} is_pinned={}",
+                 gateway_.id, volume_.checker.get_name(), client_,
+                 std::to_underlying(disconnect_kind), identity_.process().empty(),
+                 identity_.pinned_volume_id() != 0);
     disconnect();
     is_bound_ = is_bound_ && disconnect_kind != Disconnect::kProcessKilled;
-    volume_.has_lost_session |= is_closed;
-    if (volume_.has_lost_session && volume_.was_attached_by_operator) {
-      volume_.expected_errors.insert(IoStatus::kFenced);
+    if (is_closed) {
+      leave_session();
     }
     if (disconnect_kind == Disconnect::kProcessKilled) {
       count_probe("sim.guest_killed");
@@ -210,6 +222,10 @@ Attachment::Completion Guest::make_write_completion(Tick write, Interval sectors
                 write, sectors.begin, sectors.end);
   return [this, write, sectors](const IoResult& result) {
     volume_.checker.finish_write(write, sectors, result.status);
+    if (result.status == IoStatus::kOk && !is_closing_) {
+      has_open_session_ = true;
+      has_missed_attach_ = false;
+    }
     finish_operation(write, sectors, result.status);
   };
 }
@@ -218,6 +234,7 @@ void Guest::finish_operation(Tick tick, Interval sectors, IoStatus status) {
   spdlog::trace("guest: {} {} finished={} status={}", gateway_.id, volume_.checker.get_name(), tick,
                 std::to_underlying(status));
   require(status == IoStatus::kOk || volume_.expected_errors.contains(status) ||
+              (status == IoStatus::kFenced && has_missed_attach_) ||
               (status == IoStatus::kDamaged && volume_.checker.may_meet_lost_block(tick, sectors)),
           "availability: operation={} of {} on {} failed with status={}", tick,
           volume_.checker.get_name(), gateway_.id, std::to_underlying(status));

@@ -29,10 +29,6 @@ struct GuestVolume {
   VolumeId id = 0;
   ClientNumber client_count = 0;
   bool is_deletion_pending = false;
-  // `volume attach` cannot choose a session that its client has left, so together these two may
-  // fence even a volume's only guest.
-  bool was_attached_by_operator = false;
-  bool has_lost_session = false;
 };
 
 // How a guest's connection ends.
@@ -77,6 +73,7 @@ class Guest {
  private:
   void run_on_gateway(Duration delay, Callback callback);
   void start_process();
+  void leave_session();
   void handle_lookup(const Result<proto::VolumeSpec>& spec);
   void submit_queued_operations();
   Interval draw_sectors();
@@ -94,6 +91,11 @@ class Guest {
   proto::ClientIdentity identity_;
   // It has used its volume and has not left it, so its export name must keep leading there.
   bool is_bound_ = false;
+  // A write has succeeded since the process started or last closed its connection.
+  bool has_open_session_ = false;
+  // `volume attach` has run before that write, and cannot choose a session that is not open in the
+  // chain. Nothing else may cause EPERM for a volume's only guest.
+  bool has_missed_attach_ = false;
   std::unique_ptr<Attachment> attachment_;
   bool is_closing_ = false;
   bool is_deleted_ = false;

@@ -74,10 +74,6 @@ void Workload::attach_volume(Guest& guest) {
   if (volume.expected_errors.contains(IoStatus::kDeleted)) {
     return;
   }
-  volume.was_attached_by_operator = true;
-  if (volume.has_lost_session) {
-    volume.expected_errors.insert(IoStatus::kFenced);
-  }
   std::vector<Guest*> candidates;
   for (Guest& other : guests_) {
     if (&other.get_volume() == &volume && other.get_gateway() == guest.get_gateway()) {

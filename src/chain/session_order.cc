@@ -56,23 +56,21 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
                           : arrival_time - Duration(details.connection_age_ns)};
   const SessionClaim claim = get_session_claim(request);
   RecordTag tag = sessions_.make_session_tag(request);
-  // The client of a restored fence does not know a generation that `volume attach` gave it.
-  if (const proto::Fence& fence = spec.fence();
-      NodeId{fence.writer_gateway()} == client.gateway && fence.writer_client() == claim.client &&
-      fence.generation() == counters.writer_generation &&
-      find_generation(fence.generation()) == nullptr && claim.generation != 0 &&
-      claim.generation < fence.generation() && claim.renewal == Renewal::kNever &&
+  // A client does not know the generation that `volume attach` gave it if its session has since
+  // been rolled back, or closed with a reply that was lost.
+  if (is_absent_writer(client.gateway, claim.client, spec) && claim.generation != 0 &&
+      claim.generation < counters.writer_generation && claim.renewal == Renewal::kNever &&
       details.is_fenced == 0) {
-    tag.watermark = fence.generation();
+    tag.watermark = counters.writer_generation;
+    return {tag};
+  }
+  // The attachment found no session, because this one was evicted, closed or still in transit.
+  if (find_attached_client(client.gateway) == 0 && details.is_newest != 0) {
+    tag.watermark = counters.version + 1;
+    set_origin(counters.version + 1, client);
     return {tag};
   }
   if (is_attached_without_client(client.gateway, spec)) {
-    // Its session may have been evicted. A restored fence looks the same, but has no origin.
-    if (details.is_newest != 0 && history_.origins.contains(counters.version)) {
-      tag.watermark = counters.version + 1;
-      history_.origins[counters.version + 1] = client;
-      return {tag};
-    }
     details.may_be_new = 1;
   }
   if (const Session* forgotten = find_forgotten_session(client.gateway, claim, details)) {
@@ -99,7 +97,7 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
   }
   // They move above this one, and keep their tokens.
   std::ranges::sort(newer_sessions, {}, &Session::generation);
-  history_.origins[generation] = client;
+  set_origin(generation, client);
   for (const Session& session : newer_sessions) {
     count_probe("chain.session_reordered");
     history_.origins[++generation] = history_.origins.at(session.generation);
@@ -119,7 +117,8 @@ std::vector<RecordTag> SessionOrder::make_attach_tags(const proto::VolumeSpec& s
   const NodeId gateway{spec.attached_gateway()};
   const RecordTag tag = sessions_.make_attach_tag(gateway, spec.attachment_sequence());
   // Only the attachment supersedes other clients, and not the generation that it assigns.
-  history_.origins[sessions_.get_counters().version + 1] = {gateway, TimePoint::min()};
+  set_origin(sessions_.get_counters().version + 1, {gateway, TimePoint::min()});
+  history_.attached_client = tag.client;
   // The operator has chosen the client that a session of format 1 had fenced, so that session has
   // no further client to wait for.
   const Session* shared = sessions_.find_client(gateway, 0);
@@ -128,6 +127,31 @@ std::vector<RecordTag> SessionOrder::make_attach_tags(const proto::VolumeSpec& s
     return {tag, {.session_token = shared->token, .operation = Operation::kCloseSession}};
   }
   return {tag};
+}
+
+void SessionOrder::set_origin(std::uint32_t generation, const Origin& client) {
+  history_.origins[generation] = client;
+  history_.attached_client.reset();
+}
+
+// Returns History::attached_client if the attachment named `gateway` and is the present fence. A
+// restored fence has no origin.
+std::optional<std::uint32_t> SessionOrder::find_attached_client(NodeId gateway) const {
+  const auto origin = history_.origins.find(sessions_.get_counters().writer_generation);
+  return origin != history_.origins.end() && origin->second.gateway == gateway
+             ? history_.attached_client
+             : std::nullopt;
+}
+
+// Returns whether the writer's generation has no session, and was given to this client.
+bool SessionOrder::is_absent_writer(NodeId gateway, std::uint32_t client,
+                                    const proto::VolumeSpec& spec) const {
+  const std::uint32_t generation = sessions_.get_counters().writer_generation;
+  const proto::Fence& fence = spec.fence();
+  return find_generation(generation) == nullptr &&
+         ((client != 0 && find_attached_client(gateway) == client) ||
+          (NodeId{fence.writer_gateway()} == gateway && fence.writer_client() == client &&
+           fence.generation() == generation));
 }
 
 // `event_time` is absent for an event from before the History. What a gateway knows counts only

@@ -33,6 +33,8 @@ class SessionOrder {
     TimePoint start_time;
     std::map<std::uint32_t, Origin> origins;  // By generation; of the sessions and the last writer.
     std::optional<TimePoint> attachment_time;
+    // Whom the last attachment chose, or 0 for nobody. Absent once a later generation is assigned.
+    std::optional<std::uint32_t> attached_client;
     bool is_attachment_delayed = false;  // The command preceded the epoch that applied it.
     // From the last Prepare: the table has had this version since that time or earlier.
     std::optional<std::uint32_t> leader_version;
@@ -69,6 +71,10 @@ class SessionOrder {
     Duration round_trip_limit;
   };
 
+  void set_origin(std::uint32_t generation, const Origin& client);
+  [[nodiscard]] std::optional<std::uint32_t> find_attached_client(NodeId gateway) const;
+  [[nodiscard]] bool is_absent_writer(NodeId gateway, std::uint32_t client,
+                                      const proto::VolumeSpec& spec) const;
   [[nodiscard]] bool is_newer(std::optional<TimePoint> event_time, bool is_known_to_client,
                               const Origin& client) const;
   [[nodiscard]] bool is_newer_generation(std::uint32_t generation, const Origin& client,

@@ -55,6 +55,28 @@ TEST_F(RepairTest, MemberOnAnOldDiskAtTheGapLimitCatchesUpDuringTheChange) {
   workload_->wait_until_idle("write");
 }
 
+TEST_F(RepairTest, ReplicaOfAnAbandonedChangeAtTheGapLimitJoinsIfItNeedsNoFurtherGap) {
+  const std::vector<NodeId> chain = start_with_volume({.limits = {.max_gap_count = 1}});
+  cluster_->stop_node(chain[1], StopMode::kCrash);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  get_guest().write(get_sectors(1));
+  NodeId spare = NodeId::kNone;
+  wait_for_message([&](const Message& message) {
+    spare = message.sender;
+    return message.type == MessageType::kLogRequest;
+  });
+  for (const NodeId node : cluster_->list_nodes(Role::kConfig)) {
+    cluster_->get_network().block_link(spare, node);
+  }
+  world_.run_for(100ms);  // It prepares the epoch, but the leader does not learn that.
+  cluster_->stop_node(spare, StopMode::kPowerLoss);
+  world_.run_for(10s);
+  ASSERT_EQ(get_chain(), chain);
+  cluster_->get_network().heal();
+  cluster_->start_node(spare);
+  workload_->wait_until_idle("write");
+}
+
 class MergeLimitTest : public RepairTest {
  protected:
   // Each temporary member has a write that only the head has too. The head is then stopped.

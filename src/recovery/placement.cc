@@ -136,8 +136,15 @@ bool Placement::is_admissible(const Server& server, const PlacementRequest& requ
   if (replica == nullptr) {
     return server.has_replica_slot();
   }
+  // A copy joins a working chain, whose log grows.
+  const bool needs_new_gap =
+      request.is_backfilled ||
+      std::ranges::any_of(request.volume->replicas, [&](const Replica& other) {
+        return other.is_member() && zone_.is_present(other) &&
+               other.last_index > replica->last_index;
+      });
   // The gaps of a destroyed replica are those of an unrecorded one on the server's new disk.
-  return !zone_.is_at_gap_limit(*request.volume, *replica) &&
+  return !(needs_new_gap && zone_.is_at_gap_limit(*request.volume, *replica)) &&
          (zone_.is_destroyed(*replica) ||
           (zone_.now >= replica->exclusion_end &&
            (replica->is_temporary || replica->role == ReplicaRole::kUnrecorded)));

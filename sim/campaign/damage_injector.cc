@@ -13,12 +13,16 @@
 namespace catena::sim {
 namespace {
 
-constexpr Duration kSettlingDelay = 2s;  // Until every commit is durable and confirmed.
-
 using BlocksByVolume = std::map<VolumeId, IntervalSet>;
 
 bool is_deleted(Guest& guest) {
   return guest.get_volume().expected_errors.contains(IoStatus::kDeleted);
+}
+
+void add_blocks(IntervalSet& blocks, const IntervalSet& other) {
+  for (const Interval interval : other.get_intervals()) {
+    blocks.add(interval);
+  }
 }
 
 // Returns the unreadable blocks of each full replica on `snapshot`.
@@ -64,7 +68,7 @@ IntervalSet decode_ranges(const google::protobuf::RepeatedPtrField<admin::ByteRa
 }
 
 // Returns an error unless every member of the volume has, and reports, the same unreadable blocks.
-Status check_volume(Cluster& cluster, const GuestVolume& volume,
+Status check_volume(Cluster& cluster, const GuestVolume& volume, const IntervalSet& allowed_blocks,
                     const std::map<NodeId, BlocksByVolume>& disks) {
   const VolumeChecker& checker = volume.checker;
   const admin::VolumeInfo info =
@@ -80,11 +84,11 @@ Status check_volume(Cluster& cluster, const GuestVolume& volume,
     const BlocksByVolume& disk = disks.at(NodeId{member.server()});
     const IntervalSet blocks =
         disk.contains(info.id()) ? disk.at(info.id()).intersect(all_blocks) : all_blocks;
-    if (blocks != reported_blocks || blocks.intersect(checker.get_lost_blocks()) != blocks) {
+    if (blocks != reported_blocks || blocks.intersect(allowed_blocks) != blocks) {
       return make_error(ErrorCode::kCorruption,
                         "{} on {} has {} unreadable blocks; {} are reported and {} allowed",
                         checker.get_name(), NodeId{member.server()}, blocks.count_values(),
-                        reported_blocks.count_values(), checker.get_lost_blocks().count_values());
+                        reported_blocks.count_values(), allowed_blocks.count_values());
     }
   }
   get_probe_counts()["sim.lost_blocks_reported"] += reported_blocks.count_values();
@@ -101,32 +105,43 @@ std::map<NodeId, BlocksByVolume> read_disks(Cluster& cluster) {
   return disks;
 }
 
-// Returns the blocks that no full replica has, or only one that a finished move may delete before
-// any damage is found: a former member, or one of four members.
-IntervalSet find_lost_blocks(Cluster& cluster, VolumeId volume,
-                             std::map<NodeId, BlocksByVolume> disks) {
-  std::erase_if(disks, [&](const auto& entry) { return !entry.second.contains(volume); });
-  const auto* record = cluster.get_metadata().find_volume(volume);
-  std::vector<NodeId> surplus_servers{NodeId::kNone};
+// Returns the blocks that no full replica has, apart from that on `excluded_server`.
+IntervalSet find_lost_blocks(VolumeId volume, const std::map<NodeId, BlocksByVolume>& disks,
+                             NodeId excluded_server = NodeId::kNone) {
+  IntervalSet blocks{{0, kMaxVolumeBlockCount}};
   for (const auto& [server, disk] : disks) {
-    if (record != nullptr &&
-        (std::ranges::count(record->volume().members(), std::to_underlying(server),
-                            &proto::Member::server) == 0 ||
-         std::min<std::size_t>(disks.size(), record->volume().members_size()) > kCopyCount)) {
-      surplus_servers.push_back(server);
+    if (server != excluded_server && disk.contains(volume)) {
+      blocks = blocks.intersect(disk.at(volume));
     }
   }
-  IntervalSet lost_blocks;
-  for (const NodeId deleted_server : surplus_servers) {
-    IntervalSet blocks{{0, kMaxVolumeBlockCount}};
-    for (const auto& [server, disk] : disks) {
-      blocks = server == deleted_server ? blocks : blocks.intersect(disk.at(volume));
-    }
-    for (const Interval interval : blocks.get_intervals()) {
-      lost_blocks.add(interval);
+  return blocks;
+}
+
+std::map<NodeId, IntervalSet> find_surplus_blocks(const proto::Volume& record,
+                                                  const std::map<NodeId, BlocksByVolume>& disks) {
+  const VolumeId volume = record.spec().id();
+  std::map<NodeId, IntervalSet> surplus_blocks;
+  for (const auto& [server, disk] : disks) {
+    if (std::ranges::count(record.members(), std::to_underlying(server), &proto::Member::server) ==
+            0 ||
+        std::cmp_greater(record.members_size(), kCopyCount)) {
+      surplus_blocks[server] = find_lost_blocks(volume, disks, server);
+      surplus_blocks[server].remove_all(find_lost_blocks(volume, disks));
     }
   }
-  return lost_blocks;
+  return surplus_blocks;
+}
+
+// Returns the blocks that must have been repaired by now, unless they were overwritten.
+IntervalSet find_protected_blocks(const DamageMonitor& monitor, VolumeId volume,
+                                  const SurplusBlocks& surplus_blocks) {
+  IntervalSet protected_blocks;
+  if (const auto entry = surplus_blocks.find(volume); entry != surplus_blocks.end()) {
+    for (const auto& [server, blocks] : entry->second) {
+      add_blocks(protected_blocks, monitor.select_protected_blocks(volume, server, blocks));
+    }
+  }
+  return protected_blocks;
 }
 
 }  // namespace
@@ -139,11 +154,11 @@ void damage_area(Random& random, Node& node, Interval offsets, double share) {
   }
 }
 
-void damage_servers(Cluster& cluster, Workload& workload) {
+SurplusBlocks damage_servers(Cluster& cluster, Workload& workload) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
   const std::vector<NodeId> servers = cluster.list_nodes(Role::kStorage);
-  world.run_for(kSettlingDelay);
+  cluster.get_monitor().damage_monitor.emplace();
   const double block_share = random.draw_choice({0.0, 0.05, 0.3, 0.7});
   const double page_share = random.draw_choice({0.0, 0.2, 0.6, 1.0});
   cluster.allows_lost_ranges |= page_share > 0;
@@ -159,23 +174,43 @@ void damage_servers(Cluster& cluster, Workload& workload) {
     cluster.erase_disk(random.draw_element(servers));
   }
   const std::map<NodeId, BlocksByVolume> disks = read_disks(cluster);
+  SurplusBlocks surplus_blocks;
+  std::set<NodeId> ordered_servers;
   for (Guest& guest : workload.get_guests()) {
     VolumeChecker& checker = guest.get_volume().checker;
     const VolumeId volume = guest.get_volume().id;
     const IntervalSet all_blocks{{0, checker.get_sector_count() * kSectorSize / kBlockSize}};
-    checker.set_lost_blocks(find_lost_blocks(cluster, volume, disks).intersect(all_blocks));
+    IntervalSet blocks = find_lost_blocks(volume, disks);
+    if (const proto::VolumeRecord* record = cluster.get_metadata().find_volume(volume)) {
+      surplus_blocks[volume] = find_surplus_blocks(record->volume(), disks);
+      for (const auto& [server, surplus] : surplus_blocks[volume]) {
+        add_blocks(blocks, surplus);
+      }
+      for (const proto::DeleteOrder& order : record->volume().delete_orders()) {
+        ordered_servers.insert(NodeId{order.server()});
+      }
+    }
+    checker.set_lost_blocks(blocks.intersect(all_blocks));
   }
   for (const NodeId id : servers) {
-    cluster.start_node(id);
+    if (!ordered_servers.contains(id) || random.draw_chance(0.3)) {
+      cluster.start_node(id);
+    }
   }
+  return surplus_blocks;
 }
 
-void check_reported_damage(Cluster& cluster, Workload& workload) {
+void check_reported_damage(Cluster& cluster, Workload& workload,
+                           const SurplusBlocks& surplus_blocks) {
   scrub_until(cluster, [&]() -> Status {
     const std::map<NodeId, BlocksByVolume> disks = read_disks(cluster);
     for (Guest& guest : workload.get_guests()) {
       if (!is_deleted(guest)) {
-        CATENA_RETURN_IF_ERROR(check_volume(cluster, guest.get_volume(), disks));
+        const GuestVolume& volume = guest.get_volume();
+        IntervalSet allowed_blocks = volume.checker.get_lost_blocks();
+        allowed_blocks.remove_all(find_protected_blocks(
+            cluster.get_monitor().damage_monitor.value(), volume.id, surplus_blocks));
+        CATENA_RETURN_IF_ERROR(check_volume(cluster, volume, allowed_blocks, disks));
       }
     }
     return {};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "sim/cluster/workload.h"
 
 namespace catena::sim {
@@ -7,13 +9,20 @@ namespace catena::sim {
 // Flips a bit in `share` of the written blocks in `offsets`.
 void damage_area(Random& random, Node& node, Interval offsets, double share);
 
-// Stops the servers of an idle, healthy cluster, damages data blocks and map pages on any number of
-// them, may erase one disk, and starts them again. It then allows EIO for exactly the blocks that
-// no disk has intact, which it finds by reading snapshots of the disks.
-void damage_servers(Cluster& cluster, Workload& workload);
+// By volume and server: the blocks that are intact only on a replica that a move may delete, which
+// is a former member or one of four members.
+using SurplusBlocks = std::map<VolumeId, std::map<NodeId, IntervalSet>>;
 
-// Scrubs until only those blocks are damaged, and checks that the config service reports them.
-void check_reported_damage(Cluster& cluster, Workload& workload);
+// Stops the servers of an idle cluster, damages data blocks and map pages on any number of them,
+// may erase one disk, and starts them again, except some that have a delete order. It then allows
+// EIO for the returned blocks and those that no disk has intact, which it finds in snapshots of the
+// disks.
+SurplusBlocks damage_servers(Cluster& cluster, Workload& workload);
+
+// Scrubs until only those blocks are damaged, and checks that the config service reports them. One
+// of `surplus_blocks` may be lost only by a delete order that preceded the report of its damage.
+void check_reported_damage(Cluster& cluster, Workload& workload,
+                           const SurplusBlocks& surplus_blocks);
 
 // Writes or trims the blocks for which EIO is allowed.
 void overwrite_lost_blocks(Cluster& cluster, Workload& workload);

@@ -17,6 +17,10 @@ namespace {
 // the process also pauses until they have expired, as it does when its host is suspended.
 constexpr Duration kConfigJumpPause = 5s;
 constexpr Duration kConfirmationInterval = 3s;
+// A slow server lags by at least 1/25 of the failure timeout, and is this much slower than its
+// peers.
+constexpr Duration kMinLagTolerance = 40ms;
+constexpr int kRoundTripFactor = 4;
 
 }  // namespace
 
@@ -120,7 +124,9 @@ std::set<NodeId> FaultInjector::inject_lasting_overload() {
   NetworkOptions& network = cluster_.get_network().get_options();
   network.maximum_latency = random_.draw_choice<Duration>({1ms, 20ms, 100ms});
   network.maximum_handshake_delay = random_.draw_choice<Duration>({0ms, 100ms, 400ms});
-  return outliers;
+  const bool is_lag_measurable = scheduling_delay > kMinLagTolerance &&
+                                 scheduling_delay > kRoundTripFactor * network.maximum_latency;
+  return is_lag_measurable ? outliers : std::set<NodeId>();
 }
 
 void FaultInjector::start_background_changes() {
@@ -134,6 +140,18 @@ void FaultInjector::start_background_changes() {
   world_.run_for(cluster_.get_options().lease_duration);
   workload_.read_volumes();
   cluster_.start_node(server);
+}
+
+void FaultInjector::drain_until_delete_order() {
+  users_.drain_server(draw_node(Role::kStorage));
+  const auto has_order = [this] {
+    return std::ranges::any_of(cluster_.get_metadata().get_volumes(), [](const auto& entry) {
+      return !entry.second.volume().delete_orders().empty();
+    });
+  };
+  if (world_.run_until(has_order, 5s)) {
+    count_probe("sim.delete_order_interrupted");
+  }
 }
 
 void FaultInjector::inject_lasting_config_outage() {

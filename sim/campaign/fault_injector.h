@@ -28,10 +28,12 @@ class FaultInjector {
   // Stops, pauses or partitions one server until the call of stop.
   void inject_lasting_fault();
   // Slows hosts, disks, links and connection set-up until the call of stop.
-  // Returns the nodes that it has made slower than the others.
+  // Returns the nodes that it has made slow enough, beside the others, for a verdict.
   std::set<NodeId> inject_lasting_overload();
   // Drains a server or has one rejoin its chains, all of which keep working.
   void start_background_changes();
+  // Drains a server, and returns once a delete order is committed or after some seconds.
+  void drain_until_delete_order();
   // Stops the config service, or only its store, until the call of stop. That happens after a
   // random number of the messages of chain changes, or after a few seconds without them.
   void inject_lasting_config_outage();

@@ -21,6 +21,7 @@ namespace {
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
 constexpr Duration kFailoverTimeout = 20s;
+constexpr Duration kSettlingDelay = 2s;  // Until every commit is durable and confirmed.
 
 ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_options) {
   ClusterOptions options{.is_tracing = seed_options.is_tracing};
@@ -61,6 +62,22 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
                       .max_merge_member_count = random.draw_choice({2UL, 3UL, kMaxMemberCount})};
   }
   return options;
+}
+
+// Returns whether `next` has fewer members or full members than `previous`, up to kCopyCount. One
+// of `outliers` may leave if two full members remain.
+bool has_lost_member(const proto::Volume& previous, const proto::Volume& next,
+                     const std::set<NodeId>& outliers) {
+  const auto count_members = [&](const proto::Volume& record, bool needs_full) {
+    const auto is_counted = [&](const proto::Member& member) {
+      return (member.is_full() || !needs_full) &&
+             (!outliers.contains(NodeId{member.server()}) ||
+              std::ranges::count(next.members(), member.server(), &proto::Member::server) != 0);
+    };
+    return std::min<std::size_t>(std::ranges::count_if(record.members(), is_counted), kCopyCount);
+  };
+  return count_members(next, false) < count_members(previous, false) ||
+         count_members(next, true) < std::max<std::size_t>(count_members(previous, true), 2);
 }
 
 class SeedRun {
@@ -183,30 +200,29 @@ class SeedRun {
   }
 
   // Invariant I9: no chain loses a member while hosts, disks and links are merely slow, except
-  // one that is slower than the others.
+  // one that is slower than the others. That includes a member that is catching up.
   void check_overload() {
     count_probe("sim.overload_checked");
     wait_until_healthy(cluster_);
+    if (random_.draw_chance(0.5)) {
+      count_probe("sim.overload_during_recovery");
+      workload_.read_volumes();
+      injector_.start_background_changes();
+      world_.run_for(random_.draw_duration(0s, 2s));
+    }
     const std::set<NodeId> outliers = injector_.inject_lasting_overload();
-    const auto is_degraded = [&](const auto& entry) {
-      const proto::Volume& volume = entry.second.volume();
-      const auto is_outlier = [&](const auto& replica) {
-        return outliers.contains(NodeId{replica.server()});
-      };
-      const bool has_outlier =
-          std::ranges::any_of(volume.retained(), is_outlier) ||
-          std::ranges::any_of(volume.members(), [&](const proto::Member& member) {
-            return !member.is_full() && is_outlier(member);
-          });
-      return std::ranges::count_if(volume.members(), &proto::Member::is_full) <
-             (has_outlier ? 2 : 3);
-    };
-    const auto has_degraded_volume = [&] {
-      return std::ranges::any_of(cluster_.get_metadata().get_volumes(), is_degraded);
+    std::map<VolumeId, proto::Volume> previous_records;
+    const auto has_wrong_eviction = [&] {
+      return std::ranges::any_of(cluster_.get_metadata().get_volumes(), [&](const auto& entry) {
+        const proto::Volume& record = entry.second.volume();
+        proto::Volume& previous = previous_records[entry.first];
+        return previous.revision() != record.revision() &&
+               has_lost_member(std::exchange(previous, record), record, outliers);
+      });
     };
     for (int round = 0; round < 30; ++round) {
       queue_burst();
-      require(!world_.run_until(has_degraded_volume, random_.draw_duration(0s, 1s)),
+      require(!world_.run_until(has_wrong_eviction, random_.draw_duration(0s, 1s)),
               "I9: a chain lost a member under overload");
     }
     injector_.stop();
@@ -242,14 +258,18 @@ class SeedRun {
       workload_.wait_until_idle("liveness before damage");
     }
     wait_until_healthy(cluster_);
-    damage_servers(cluster_, workload_);
+    world_.run_for(kSettlingDelay);
+    if (random_.draw_chance(0.3)) {
+      injector_.drain_until_delete_order();
+    }
+    const SurplusBlocks surplus_blocks = damage_servers(cluster_, workload_);
     run_faults(false);
     wait_for_guests("liveness with damaged blocks");
     wait_until_healthy(cluster_);
-    check_reported_damage(cluster_, workload_);
+    check_reported_damage(cluster_, workload_, surplus_blocks);
     workload_.read_volumes();
     overwrite_lost_blocks(cluster_, workload_);  // The later phases allow no EIO.
-    check_reported_damage(cluster_, workload_);
+    check_reported_damage(cluster_, workload_, surplus_blocks);
   }
 
   void run_faults(bool may_destroy_data = true) {

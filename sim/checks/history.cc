@@ -72,12 +72,11 @@ Status History::check_value(Tick read, std::uint64_t sector, Tick value) {
   const Tick now = take_tick();
   Groups& groups = sectors_[sector];
   Group* match = nullptr;
+  int match_count = 0;
   for (Group& group : groups) {
-    if (group.value == value && can_explain(groups, group, read, now)) {
-      if (match != nullptr) {
-        return {};
-      }
+    if (match_count < 2 && group.value == value && can_explain(groups, group, read, now)) {
       match = &group;
+      ++match_count;
     }
   }
   if (match == nullptr) {
@@ -88,6 +87,15 @@ Status History::check_value(Tick read, std::uint64_t sector, Tick value) {
     }
     return make_error(ErrorCode::kCorruption, "read={} of sector={} returned value={}; writes:{}",
                       read, sector, value, candidates);
+  }
+  if (match_count > 1) {
+    // Whichever zeroing write it has seen, that one follows the data that preceded the read.
+    for (Group& group : groups) {
+      if (group.value != value && group.earliest_end < read) {
+        group.overwrite_end = std::min(group.overwrite_end, now);
+      }
+    }
+    return {};
   }
   match->latest_start = std::max(match->latest_start, read);
   match->earliest_end = std::min(match->earliest_end, now);

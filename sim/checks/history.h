@@ -22,7 +22,8 @@ using Tick = std::uint32_t;
 // A write and the reads that return its value form a group. One group must precede another if any
 // of its operations ended before one of the other's started, and the history of a sector is
 // linearizable exactly if no two groups must precede each other. Zeroing writes share one value,
-// so a read of zeroes constrains the later history only if a single write can explain it.
+// so a read of zeroes that several of them can explain joins no group. It still ends the data that
+// preceded it, but the checker may take one such write for two.
 class History {
  public:
   static constexpr Tick kZeroValue = 0;

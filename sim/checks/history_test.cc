@@ -68,5 +68,19 @@ TEST_F(HistoryTest, RejectsWriteThatIsAppliedTwice) {
   EXPECT_TRUE(accepts_read(History::kZeroValue));
 }
 
+TEST_F(HistoryTest, RejectsOldValueAfterOneOfSeveralZeroingWritesWasObserved) {
+  const Tick first = complete_write();
+  history_.start_write(kSector, true);
+  history_.start_write(kSector, true);
+  const Tick pending = history_.start_write(kSector, false);
+  const Tick slow_read = history_.start_read();
+  EXPECT_TRUE(accepts_read(History::kZeroValue));
+  EXPECT_FALSE(accepts_read(first));
+  EXPECT_TRUE(history_.check_value(slow_read, 0, first).has_value());
+  EXPECT_TRUE(accepts_read(pending));
+  EXPECT_TRUE(accepts_read(History::kZeroValue));
+  EXPECT_FALSE(accepts_read(pending));
+}
+
 }  // namespace
 }  // namespace catena::sim

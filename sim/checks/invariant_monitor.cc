@@ -28,6 +28,9 @@ bool is_guest_write(Operation operation) {
 void InvariantMonitor::handle_process_start(NodeId server) { prepared_epochs_.erase(server); }
 
 void InvariantMonitor::handle_sent_message(const Message& message) {
+  if (damage_monitor) {
+    damage_monitor->handle_sent_message(message);
+  }
   switch (message.type) {
     case MessageType::kWriteRequest:
       record_write_request(get_header<WriteRequest>(message));
@@ -69,7 +72,9 @@ void InvariantMonitor::handle_sent_message(const Message& message) {
       break;
     case MessageType::kRegistration:
     case MessageType::kServerReports:
-      record_reports(message);
+      visit_replica_statuses(message, [&](const proto::ReplicaStatus& status) {
+        record_status(message.sender, status);
+      });
       break;
     default:
       break;
@@ -77,6 +82,9 @@ void InvariantMonitor::handle_sent_message(const Message& message) {
 }
 
 void InvariantMonitor::handle_delivered_message(const Message& message) {
+  if (damage_monitor) {
+    damage_monitor->handle_delivered_message(message);
+  }
   if (message.type == MessageType::kServerCommands) {
     const auto commands = parse_body<proto::ServerCommands>(message);
     for (const proto::Prepare& prepare : commands.prepares()) {
@@ -193,28 +201,6 @@ void InvariantMonitor::check_prepared(NodeId server, VolumeId volume, Epoch epoc
   require(prepared_epochs_[server].contains({volume, epoch}),
           "I4: {} serves volume={} epoch={}, which this process did not prepare", server, volume,
           epoch);
-}
-
-void InvariantMonitor::record_reports(const Message& message) {
-  if (message.type == MessageType::kRegistration) {
-    const auto registration = parse_body<proto::Registration>(message);
-    for (const proto::ReplicaStatus& status : registration.replicas()) {
-      record_status(message.sender, status);
-    }
-    return;
-  }
-  const auto reports = parse_body<proto::ServerReports>(message);
-  const auto record_statuses = [&](const auto& list) {
-    for (const auto& report : list) {
-      record_status(message.sender, report.status());
-    }
-  };
-  record_statuses(reports.seals());
-  record_statuses(reports.prepares());
-  record_statuses(reports.grants());
-  for (const proto::ReplicaStatus& status : reports.statuses()) {
-    record_status(message.sender, status);
-  }
 }
 
 void InvariantMonitor::record_status(NodeId server, const proto::ReplicaStatus& status) {

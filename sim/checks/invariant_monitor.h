@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -11,6 +12,7 @@
 
 #include "chain/record.h"
 #include "config/metadata_state.h"
+#include "sim/checks/damage_monitor.h"
 #include "sim/runtime/network.h"
 #include "wire/chain.pb.h"
 
@@ -50,6 +52,9 @@ class InvariantMonitor {
   [[nodiscard]] std::uint64_t count_live_blocks(VolumeId volume) const;
   // Returns the block count of the largest write that waits in the volume's last epoch, or 0.
   [[nodiscard]] std::uint64_t find_largest_waiting_write(VolumeId volume) const;
+
+  // Gets the messages from the time at which it is set.
+  std::optional<DamageMonitor> damage_monitor;
 
  private:
   using ServerSet = std::uint64_t;                             // One bit for each server number.
@@ -94,7 +99,6 @@ class InvariantMonitor {
   void check_prepared(NodeId server, VolumeId volume, Epoch epoch);
   void check_delete_orders(const proto::Volume& volume);
   void record_status(NodeId server, const proto::ReplicaStatus& status);
-  void record_reports(const Message& message);
   void record_change_request(NodeId head, const proto::ChangeRequest& request);
   void record_full_epoch(NodeId server, VolumeId volume, Epoch epoch);
   void check_committed_epoch(const proto::Volume& volume);

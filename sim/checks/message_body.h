@@ -1,7 +1,11 @@
 #pragma once
 
+#include <algorithm>
+
 #include "sim/runtime/network.h"
 #include "wire/codec.h"
+#include "wire/message_type.h"
+#include "wire/server.pb.h"
 
 namespace catena::sim {
 
@@ -14,6 +18,21 @@ Header get_header(const Message& message) {
 template <typename Body>
 Body parse_body(const Message& message) {
   return parse_protobuf<Body>(message.body).value();
+}
+
+// Calls `visitor` for each ReplicaStatus that `message` takes to the config service.
+template <typename Visitor>
+void visit_replica_statuses(const Message& message, const Visitor& visitor) {
+  if (message.type == MessageType::kRegistration) {
+    const auto registration = parse_body<proto::Registration>(message);
+    std::ranges::for_each(registration.replicas(), visitor);
+  } else if (message.type == MessageType::kServerReports) {
+    const auto reports = parse_body<proto::ServerReports>(message);
+    std::ranges::for_each(reports.seals(), visitor, &proto::SealReport::status);
+    std::ranges::for_each(reports.prepares(), visitor, &proto::PrepareReport::status);
+    std::ranges::for_each(reports.grants(), visitor, &proto::GrantReport::status);
+    std::ranges::for_each(reports.statuses(), visitor);
+  }
 }
 
 }  // namespace catena::sim

@@ -1,0 +1,45 @@
+#include "sim/checks/damage_monitor.h"
+
+#include "sim/checks/message_body.h"
+
+namespace catena::sim {
+
+void DamageMonitor::handle_sent_message(const Message& message) {
+  if (message.type == MessageType::kRegistration) {
+    incarnations_[message.sender] = parse_body<proto::Registration>(message).incarnation();
+  }
+  if (message.type != MessageType::kServerCommands) {
+    return;
+  }
+  const auto commands = parse_body<proto::ServerCommands>(message);
+  if (commands.incarnation() != incarnations_[message.receiver]) {
+    return;  // No process obeys them.
+  }
+  for (const proto::DeleteOrder& order : commands.delete_orders()) {
+    IntervalSet blocks;
+    for (const auto& [server, reported] : reported_blocks_[{order.volume_id(), message.sender}]) {
+      for (const Interval interval : reported.get_intervals()) {
+        if (server != message.receiver) {
+          blocks.add(interval);
+        }
+      }
+    }
+    protected_blocks_[{order.volume_id(), message.receiver}] =
+        select_protected_blocks(order.volume_id(), message.receiver, blocks);
+  }
+}
+
+void DamageMonitor::handle_delivered_message(const Message& message) {
+  visit_replica_statuses(message, [&](const proto::ReplicaStatus& status) {
+    reported_blocks_[{status.volume_id(), message.receiver}][message.sender] =
+        decode_intervals(status.damage().blocks());
+  });
+}
+
+IntervalSet DamageMonitor::select_protected_blocks(VolumeId volume, NodeId server,
+                                                   const IntervalSet& blocks) const {
+  const auto entry = protected_blocks_.find({volume, server});
+  return entry == protected_blocks_.end() ? blocks : blocks.intersect(entry->second);
+}
+
+}  // namespace catena::sim

@@ -92,3 +92,21 @@ Independent readers (models) compared each changed check with its predecessor. T
 Seed 3124106 at `8c4f6a2` exceeded the campaign's 300 s on a busy machine, and passes after 132 s of processor time. The
 checker's history grows with each fenced write. Without the simulator's excuse for EPERM after a lost session and an attach,
 2 of 30,000 seeds got EPERM. They were not diagnosed, so the excuse stays.
+
+## Checks that were restored after `39707b4`
+
+| Check | Now |
+|---|---|
+| The excuse for EPERM | It covers one process, from an attach until its next successful write. Removing it found [two bugs](attach-fenced-its-client.md). |
+| The damage oracle | A block that only a surplus replica had may be lost only if a delete order reached that server's process from a leader that had no report of the block. 30% of the damage phases now interrupt a drain at its delete order, and the mutation `delete_order_ignores_damage` is caught by seed 173. Until the end of the faults, a read of such a block may still fail. |
+| I9 | A loaded host is excused only if its delay is over 40 ms and four times that of the links. In 4,000 runs of the phase alone, all 122 evictions were of such hosts. Half of the phases run during a drain or a rejoin, and a member that is catching up may not leave either. |
+| Reads of zeroes | A read that several zeroing writes could explain constrained nothing, so older data could follow it. It now ends that data. The checker can still take one zeroing write for two, which the check of the logs finds. |
+| The audit | `ok` fails beside a request of 3 s, unless a gateway or the config service is faulty. A write of an untouched volume fails at 100 ms or 8 times the usual p99. `make test` still judges no timing, because it cannot have an idle machine. |
+| `test_gap_limit.py` | It requires the refusal at exactly the 65th gap, and three copies with the same content afterwards. |
+| The last wait of `test_rollbacks.py` | Only `gateway_unknown` may be listed before it. |
+| Fixes without a test | `FileTest` sees the flush of parent directories, and `EmptyOutdatedReplicaOfAMissedVolumeIsNoLeftover` the purge of a missed volume. Each fails with its fix undone. `can_start_change` had a test already, and `may_have_outdated_record` was already cleared. |
+| `lag_without_comparison` | 20,000 seeds missed it, because the leader compares the lags again. The mutation now removes both comparisons, and `DelayThatAllPeersShareIsNoLag` covers the observer's alone. |
+
+Two first versions of the damage oracle were wrong. One counted orders that were addressed to a dead process, which excused every loss:
+4,000 seeds then missed the mutation. The other took a chain of four for one without a surplus while its new member was partial, and
+failed seed 8614, where damage that nobody had found hit blocks that were already copied.

@@ -99,6 +99,30 @@ TEST_F(RebuildTest, VolumeThatMovedToServersUnknownToTheStoreSurvivesAForcedRebu
   adopt_missed_volume();
 }
 
+TEST_F(RebuildTest, EmptyOutdatedReplicaOfAMissedVolumeIsNoLeftover) {
+  start_cluster({.server_count = 3, .rack_count = 6});
+  cluster_->stop_node(kFirstGateway, StopMode::kCrash);  // Even a session would be a record.
+  workload_->create_volume(kVolumeBlocks, {kFirstGateway}, {});
+  world_.run_for(5s);
+  const std::vector<NodeId> chain = get_chain();
+  stop_nodes({chain[0]});
+  cluster_->start_node(kFirstGateway);
+  workload_->wait_until_idle("connection");
+  complete_write(kFirstBlock);
+  world_.run_for(10s);
+  stop_nodes(chain);
+  cluster_->add_servers(3, cluster_->get_options().capacity_blocks);
+  world_.run_for(5s);
+  fill_volume(1, {kSecondGateway});  // The rebuild finds an id above that of the missed volume.
+  restore_store({});
+  ASSERT_EQ(rebuild_store(true), "");
+
+  cluster_->start_node(chain[0]);
+  world_.run_for(30s);
+  EXPECT_THAT(list_problems(), HasSubstr("catena config rebuild"));
+  adopt_missed_volume();
+}
+
 TEST_F(RebuildTest, GatewayWithAnOutdatedChainDoesNotProveADeletion) {
   const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
   cluster_->get_network().isolate(kFirstGateway);

@@ -68,5 +68,14 @@ TEST_F(PeerMonitorTest, ToleratedDelayStaysToleratedWhenTheToleranceFalls) {
   EXPECT_LT(reported_lag_, 20ms);
 }
 
+TEST_F(PeerMonitorTest, DelayThatAllPeersShareIsNoLag) {
+  for (int round = 0; round < 20; ++round) {
+    answer_probe(kReference, 80ms);
+    answer_probe(kSuspect, 80ms);
+  }
+  monitor_.send_report();
+  EXPECT_EQ(reported_lag_, 0ms);
+}
+
 }  // namespace
 }  // namespace catena

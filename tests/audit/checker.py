@@ -21,6 +21,10 @@ PROCESS_COUNT = 3
 # Message headers, checksums and chain changes share the connections with the copied blocks.
 NETWORK_BUDGET_LIMIT = 1.02
 LATENCY_RATIO_LIMIT = 1.2
+# What a crash or a hang may cost even the volumes of the failed server: that time, or that multiple
+# of the p99 without a fault.
+FAILOVER_SECONDS = 0.1
+FAILOVER_P99_FACTOR = 8
 
 
 class Verdict(NamedTuple):
@@ -66,6 +70,18 @@ def judge_untouched_latency(latencies: dict[str, list[float]]) -> Verdict:
                    is_applicable=max(control_ratio, 1 / control_ratio) <= LATENCY_RATIO_LIMIT)
 
 
+def judge_longest_untouched_write(latencies: dict[str, list[float]]) -> Verdict:
+    """Judge the writes during a server's fault, unless those before it already exceed the limit."""
+    check = "3: untouched volumes wait for no failover"
+    if not {"baseline", "untouched"} <= latencies.keys():
+        return Verdict(check, [], "needs fail_one_server", is_applicable=False)
+    limit = max(FAILOVER_SECONDS, FAILOVER_P99_FACTOR * compute_p99(latencies["baseline"]))
+    return Verdict(check, [f"a write took {seconds * 1000:.0f} ms"
+                           for seconds in latencies["untouched"] if seconds > limit],
+                   f"limit {limit * 1000:.0f} ms", is_timing=True,
+                   is_applicable=max(latencies["baseline"]) <= limit)
+
+
 def judge_histories(results: dict[str, VolumeResult]) -> Iterator[Verdict]:
     def collect_violations(field: str) -> list[str]:
         return [f"{name}: {violation}" for name, result in results.items()
@@ -86,6 +102,7 @@ def judge_histories(results: dict[str, VolumeResult]) -> Iterator[Verdict]:
     latencies = collect_latencies(results)
     yield Verdict("3: untouched volumes do not stall", collect_violations("untouched_stalls"),
                   describe_latencies(latencies), is_timing=True)
+    yield judge_longest_untouched_write(latencies)
     yield judge_untouched_latency(latencies)
 
 

@@ -14,7 +14,8 @@ UNTOUCHED_LATENCY_LIMIT_SECONDS = 1.0
 # A gateway listens some time after the command that starts it has returned.
 RESTART_SECONDS = 10.0
 # The status reports a stall after 2 s and a silent gateway after 5 s, each within a second.
-STALL_REPORT_SECONDS = 6.0
+STALL_REPORT_SECONDS = 3.0
+SILENT_GATEWAY_REPORT_SECONDS = 6.0
 # A client reconnects, or TCP retransmits, this long after the cluster works again.
 STALL_END_SECONDS = 1.0
 
@@ -100,17 +101,27 @@ def measure_untouched(history: list[Operation],
     return stalls, latencies
 
 
+def get_report_time(request: Operation, events: list[Event]) -> float:
+    """Return the time from which the status must show that `request` waits."""
+    may_lack_report = any(
+        node.startswith(("gateway", "config", "etcd")) for event in events
+        if event.overlaps(request.start_time, request.end_time)
+        for node in event.details.get("nodes", []))
+    return request.start_time + (SILENT_GATEWAY_REPORT_SECONDS if may_lack_report
+                                 else STALL_REPORT_SECONDS)
+
+
 def find_hidden_stalls(requests: list[Operation], statuses: list[Any],
                        events: list[Event]) -> Iterator[str]:
     """Yield each status with the level "ok" during which one of `requests` was overdue."""
-    requests = [request for request in requests if not any(
+    deadlines = [(request, get_report_time(request, events)) for request in requests if not any(
         event.name == "paused clients" and event.overlaps(request.start_time, request.end_time)
         for event in events)]
     for sample in statuses:
         if (sample["status"] or {}).get("summary", {}).get("level") == "ok":
             yield from [f"the status at {sample['start_time']:.3f} is ok despite {request}"
-                        for request in requests
-                        if request.start_time + STALL_REPORT_SECONDS < sample["start_time"]
+                        for request, report_time in deadlines
+                        if report_time < sample["start_time"]
                         and sample["end_time"] + STALL_END_SECONDS < request.end_time][:1]
 
 

@@ -262,8 +262,20 @@ def test_untouched_latency_is_judged_by_phase_on_a_steady_machine(control, onset
     assert (verdict.is_applicable, verdict.violations) == expected
 
 
+@pytest.mark.parametrize("usual, longest_baseline, longest, expected", [
+    (0.001, 0.05, 0.09, (True, 0)), (0.001, 0.05, 0.11, (True, 1)), (0.02, 0.05, 0.15, (True, 0)),
+    (0.001, 0.2, 0.15, (False, 1))])
+def test_untouched_write_may_not_wait_for_a_failover(usual, longest_baseline, longest, expected):
+    verdict = checker.judge_longest_untouched_write(
+        {"baseline": [usual] * 1000 + [longest_baseline], "untouched": [usual, longest]})
+    assert (verdict.is_applicable, len(verdict.violations)) == expected
+
+
 @pytest.mark.parametrize("level, sample_time, events, expected_count", [
-    ("ok", 7, [], 1), ("ok", 5, [], 0), ("ok", 21, [], 0), ("critical", 7, [], 0),
+    ("ok", 3.1, [], 1), ("ok", 2.9, [], 0), ("ok", 21, [], 0), ("critical", 7, [], 0),
+    ("ok", 5.9, [Event("pause", 0, 19, {"nodes": ["gateway-1"]})], 0),
+    ("ok", 6.1, [Event("pause", 0, 19, {"nodes": ["gateway-1"]})], 1),
+    ("ok", 3.1, [Event("pause", 0, 19, {"nodes": ["storage-1"]})], 1),
     ("ok", 7, [Event("paused clients", 0, 19, {})], 0)])
 def test_ok_status_may_not_hide_a_stall(level, sample_time, events, expected_count):
     sample = {"start_time": sample_time, "end_time": sample_time,

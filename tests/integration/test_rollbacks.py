@@ -202,6 +202,8 @@ def test_credential_that_the_store_has_forgotten_opens_nothing(cluster, work_dir
     assert can_read(reissued, "other")
     cluster.run("credential", "revoke", "revoked")
     cluster.run("credential", "revoke", "suspended")
+    # Only a gateway's first report to the new leader may take longer.
+    assert {problem["kind"] for problem in cluster.get_status()["problems"]} <= {"gateway_unknown"}
     wait_until(lambda: cluster.get_status()["problems"] == [], "the status lists no problem")
 
 

@@ -46,6 +46,8 @@ def test_writes_survive_one_server_loss_after_many_rejoins(start_cluster, restar
             break
         if block_count % 6 == 0:
             restart_config_replicas(cluster)
+    # A replica that rejoins with a further gap has forgotten a write.
+    assert block_count == min(2 * restart_count, 2 * MAX_GAP_COUNT + 1)
 
     cluster.kill(full_server)
     cluster.get_store_path(full_server).unlink()
@@ -64,3 +66,5 @@ def test_writes_survive_one_server_loss_after_many_rejoins(start_cluster, restar
         raise AssertionError(f"no read reply within {IO_TIMEOUT} s; "
                              f"after salvage lost_blocks={lost_blocks}\n{report}")
     assert content == b"".join(map(make_content, range(block_count)))
+    assert cluster.wait_for_health(), cluster.explain_volume(VOLUME)
+    assert client.read_data(0, block_count) == content

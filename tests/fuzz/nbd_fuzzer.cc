@@ -45,7 +45,7 @@ class NullAttachment final : public Attachment {
   void close(Callback callback) override { loop_.defer(lifetime_.guard(std::move(callback))); }
   bool set_cookie_base(std::uint64_t /*cookie_base*/) override { return true; }
   void wait_until_recorded(Callback callback) override { callback(); }
-  [[nodiscard]] bool has_silent_volume(
+  [[nodiscard]] bool has_delayed_volume(
       absl::FunctionRef<bool(VolumeId)> /*is_selected*/) const override {
     return true;
   }

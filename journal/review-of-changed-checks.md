@@ -99,7 +99,7 @@ checker's history grows with each fenced write. Without the simulator's excuse f
 |---|---|
 | The excuse for EPERM | It covers one process, from an attach until its next successful write. Removing it found [two bugs](attach-fenced-its-client.md). |
 | The damage oracle | A block that only a surplus replica had may be lost only if a delete order reached that server's process from a leader that had no report of the block. 30% of the damage phases now interrupt a drain at its delete order, and the mutation `delete_order_ignores_damage` is caught by seed 173. Until the end of the faults, a read of such a block may still fail. |
-| I9 | A loaded host is excused only if its delay is over 40 ms and four times that of the links. In 4,000 runs of the phase alone, all 122 evictions were of such hosts. Half of the phases run during a drain or a rejoin, and a member that is catching up may not leave either. |
+| I9 | A loaded host is excused only if its delay is over four times that of the links. In 4,000 runs of the phase alone, all 122 evictions were of such hosts. A first version also required 40 ms, the least tolerance; that was wrong, because lag accumulates: a lone host with 5 ms beside links of 1 ms reached it in one later run. Half of the phases run during a drain or a rejoin, and a member that is catching up may not leave either. |
 | Reads of zeroes | A read that several zeroing writes could explain constrained nothing, so older data could follow it. It now ends that data. The checker can still take one zeroing write for two, which the check of the logs finds. |
 | The audit | `ok` fails beside a request of 3 s, unless a gateway or the config service is faulty. A write of an untouched volume fails at 100 ms or 8 times the usual p99. `make test` still judges no timing, because it cannot have an idle machine. |
 | `test_gap_limit.py` | It requires the refusal at exactly the 65th gap, and three copies with the same content afterwards. |

@@ -87,7 +87,13 @@ void add_top_command(CLI::App& program) {
   command.set_action([=](const CommandContext& context, admin::Request& request) -> Status {
     const bool is_repeated = once->empty() && !context.is_json && isatty(STDOUT_FILENO) == 1;
     for (;; std::this_thread::sleep_for(1s)) {
-      CATENA_ASSIGN_OR_RETURN(const admin::Response response, context.client.call(request));
+      CATENA_ASSIGN_OR_RETURN(const admin::Response response, is_repeated
+                                                                  ? context.client.call(request)
+                                                                  : context.client.read(request));
+      if (const auto& staleness = context.client.get_staleness();
+          staleness && !staleness->is_from_leader && !context.is_json) {
+        return {};  // Only a leader knows the load.
+      }
       fmt::print("{}", is_repeated ? kClearScreen : "");
       context.is_json ? print_json(convert_selected_field(response))
                       : print_top(*top, response.top_list());

@@ -91,8 +91,11 @@ AdminResult answer_from_committed_state(const ReplicaContext& replica,
       return list_committed_tenants(replica.committed);
     case admin::Request::kListUsage:
       return list_usage(replica);
-    case admin::Request::kListTop:
-      return make_error(ErrorCode::kUnavailable, "only the config leader knows the load");
+    case admin::Request::kListTop: {
+      admin::Response response;
+      response.mutable_top_list();  // Only a leader knows the load.
+      return response;
+    }
     case admin::Request::kGetWritePosition:
       return make_error(ErrorCode::kUnavailable, "only the config leader can ask the chain");
     case admin::Request::kGetSettings:

@@ -128,6 +128,8 @@ def test_followers_answer_reads_without_etcd_and_with_a_silent_leader(cluster):
     assert [member["server"] for member in volume["chain"]] == chain
     assert [server["state"] for server in read_json("server", "list")] == ["unknown"] * 4
     assert read_json("tenant", "list")[0]["provisioned_bytes"] == 1 << 30
+    assert run_stale(cluster, "top").stdout == ""
+    assert read_json("top")["entries"] == []
     assert "does not exist, but" in run_stale(cluster, "volume", "show", "other").stderr
     assert api.send("GET", "/v1/volumes/disk", address=follower).status in (307, 503)
 

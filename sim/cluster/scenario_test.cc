@@ -240,5 +240,16 @@ TEST_F(ScenarioTest, RecordLostOnAClosedConnectionIsResentWithoutATimeout) {
   }
 }
 
+TEST_F(ScenarioTest, StoppingMemberLeavesAtOnceAfterABriefStall) {
+  const std::vector<NodeId> chain = start_with_volume();
+  world_.run_for(5s);
+  cluster_->get_node(chain.back()).process->get_loop().pause(200ms);
+  complete_write(kFirstBlock);
+  ASSERT_EQ(get_chain(), chain);
+  Node& head = cluster_->get_node(chain.front());
+  head.process->get_loop().defer([&head] { head.server->request_stop([] {}); });
+  EXPECT_TRUE(world_.run_until([&] { return get_chain().size() == 2; }, 500ms));
+}
+
 }  // namespace
 }  // namespace catena::sim

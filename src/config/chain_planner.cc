@@ -226,6 +226,12 @@ ChainPlan plan_intact_chain(const Zone& zone, const FailureDetector& detector,
   return {};
 }
 
+// A volume without a client keeps its chain, so that a restart of its server copies nothing.
+bool needs_handover(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+  return drop_stopping_members(zone, volume, survivors) &&
+         !zone.gateways.get_attached_gateways(volume.id).empty();
+}
+
 ChainPlan plan_stalled_chain(const Zone& zone, const FailureDetector& detector,
                              const VolumeState& volume, ChainSurvey survey) {
   if (const TimePoint deadline = get_return_deadline(zone, survey); zone.get_time() < deadline) {
@@ -248,6 +254,11 @@ ChainPlan plan_stalled_chain(const Zone& zone, const FailureDetector& detector,
       kStatusDelayFactor * zone.failure_timeout) {
     plan.status_requests = survey.survivors;
   }
+  // A stall report outlasts the stall.
+  if (!plan.members && survey.unreachable.empty() &&
+      needs_handover(zone, volume, survey.survivors)) {
+    plan.members = keep_members(volume, survey.survivors);
+  }
   return plan;
 }
 
@@ -265,12 +276,6 @@ ChainPlan plan_first_chain(const Zone& zone, const VolumeState& volume) {
   ChainPlan plan = make_plan(zone.scheduler.place_volume());
   plan.is_new_placement = plan.members.has_value();
   return plan;
-}
-
-// A volume without a client keeps its chain, so that a restart of its server copies nothing.
-bool needs_handover(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
-  return drop_stopping_members(zone, volume, survivors) &&
-         !zone.gateways.get_attached_gateways(volume.id).empty();
 }
 
 }  // namespace

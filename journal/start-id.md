@@ -30,7 +30,21 @@ Arguments that are used for several starts, as in a libvirt definition, keep the
 cannot reconnect after a downgrade. Without a start id, a killed client now fences the next one of its credential at any address, if
 another client has written in between.
 
-**Open.** With reused arguments the three cases remain, except a return from another address after a writer with other arguments.
+**The check of the fix.** An independent tester of the change (a model) used QEMU 10.
+
+| How it showed | Fix |
+|---|---|
+| A machine that had only read overwrote its successor, if the gateway had not seen its connection end. | With a start id, a connected reader passes on its fence too. |
+| A source's write made the gateway forget that its newer target might change its address. | Only the sessions that the write fences are forgotten. |
+| After `volume attach`, a migration target got EPERM, and killed readers retired the running writer. | The gateway never learns the generation that the command assigns, so it now takes the writer from the recorded fence. |
+| A boot on another host got EPERM after an attach that had found no client. | It inherits the generation of that attachment. |
+| An interrupted `nbdcopy` fenced QEMU 7.2 on every host. | See [shared-session.md](shared-session.md). |
+
+Two finds stay. A gateway of 0.2.0 that is down while `qemu-args` runs refuses the name until it is upgraded: omitting the start id
+whenever a gateway is unknown would silently lose the protection. And an attach of another gateway fences a later boot with the same
+arguments, which has the bytes of the client that the command must stop.
+
+**Open.** A session from an earlier version passes its fence to another address only once it has written under this one. With reused arguments the three cases remain, except a return from another address after a writer with other arguments.
 One race remains for all: a client that returns from another address gets a new generation, and so outranks a successor that has
 connected and not yet written. It has the bytes of a later start with the same arguments on another host.
 

@@ -105,7 +105,7 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
                                       .has_only_counter_predecessors = !is_retired};
       return session;
     }
-    ClientSession& session = add_successor(identity, *moved);
+    ClientSession& session = add_moved_client(identity, *moved);
     const bool has_counter_cookies = has_only_counter_cookies(moved);
     session.anonymous_connection = {.is_first_owner = !has_counter_cookies,
                                     .has_only_counter_predecessors = has_counter_cookies};
@@ -126,15 +126,26 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
   return session;
 }
 
-// Returns the session at another address that stands for the clients with these arguments.
+// Is highest for the last writer. Only the fence shows that `volume attach` has selected a session.
+std::uint32_t ClientTable::get_write_order(const ClientSession& session) const {
+  return is_fence_writer(session)
+             ? std::max(volume_.spec().fence().generation(), session.record.written_generation())
+             : session.record.written_generation();
+}
+
+// Returns the session, usually at another address, that stands for the clients with these
+// arguments. Without a start id, a connected reader is more likely another program than a half-open
+// connection.
 const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identity) const {
   const ClientSession* moved = nullptr;
   for (const ClientSession& session : sessions_) {
     const ClientRecord& record = session.record;
-    if (record.may_change_address() && has_same_arguments(session, identity) &&
-        record.identity().cookie_base() == 0 && identity.cookie_base() == 0 &&
-        (is_absent(session) || is_predecessor(session)) &&
-        (moved == nullptr || record.written_generation() >= moved->record.written_generation())) {
+    if ((record.may_change_address() || is_fence_writer(session)) &&
+        has_same_arguments(session, identity) && record.identity().cookie_base() == 0 &&
+        identity.cookie_base() == 0 &&
+        (is_absent(session) || is_predecessor(session) ||
+         (identity.start_id() != 0 && !is_released(session))) &&
+        (moved == nullptr || get_write_order(session) >= get_write_order(*moved))) {
       moved = &session;
     }
   }
@@ -148,6 +159,19 @@ ClientSession& ClientTable::add_successor(const ClientIdentity& identity,
   ClientSession& session = add_session(identity, record.generation(), record.is_fenced());
   session.write_window.request_renewal(Renewal::kIfUnfenced, get_connect_time(identity),
                                        record.id());
+  return session;
+}
+
+// If `volume attach` has found no client on this gateway, this one is fenced only by a later write.
+ClientSession& ClientTable::add_moved_client(const ClientIdentity& identity,
+                                             const ClientSession& predecessor) {
+  const proto::Fence& fence = volume_.spec().fence();
+  if (NodeId{fence.attached_gateway()} != strip_shard(context_.node) ||
+      fence.generation() < get_age_order(predecessor)) {
+    return add_successor(identity, predecessor);
+  }
+  ClientSession& session = add_session(identity, fence.generation());
+  session.write_window.request_renewal(Renewal::kIfUnfenced, get_connect_time(identity));
   return session;
 }
 
@@ -320,7 +344,8 @@ void ClientTable::supersede_other_addresses(ClientSession& writer) {
   for (ClientSession& session : sessions_) {
     const bool is_writer = &session == &writer;
     if (session.record.may_change_address() != is_writer &&
-        has_same_arguments(session, writer.record.identity())) {
+        has_same_arguments(session, writer.record.identity()) &&
+        (get_age_order(session) <= get_age_order(writer) || is_known_fenced(session))) {
       session.record.set_may_change_address(is_writer);
       context_.client_store.save_record(session.record, [] {});  // No request waits for it.
     }
@@ -385,9 +410,8 @@ void ClientTable::limit_absent_sessions(const ClientIdentity& identity) {
   if (absent.size() <= kMaxAbsentSessionCount) {
     return;
   }
-  absent.erase(std::ranges::max_element(absent, {}, [](const ClientSession* session) {
-    return session->record.written_generation();
-  }));
+  absent.erase(std::ranges::max_element(
+      absent, {}, [this](const ClientSession* session) { return get_write_order(*session); }));
   absent.resize(absent.size() + 1 - kMaxAbsentSessionCount);
   for (ClientSession* session : absent) {
     if (!has_user(*session)) {  // The end of a session retires its user.
@@ -425,8 +449,7 @@ void ClientTable::limit_absent_start_ids(const ClientIdentity& identity) {
     return;
   }
   const ClientSession* last_writer = std::ranges::max(
-      sessions, {},
-      [](const ClientSession* session) { return session->record.written_generation(); });
+      sessions, {}, [this](const ClientSession* session) { return get_write_order(*session); });
   for (const ClientSession* session : sessions) {
     if (session == last_writer || session->connection_count > 0) {
       kept_ids.insert(session->record.identity().start_id());

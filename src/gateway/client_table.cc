@@ -415,14 +415,18 @@ bool ClientTable::is_preferred(const ClientSession& session) const {
   return has_newer_session && is_known_fenced(session);
 }
 
+bool ClientTable::is_fence_writer(const ClientSession& session) const {
+  const proto::Fence& fence = volume_.spec().fence();
+  return NodeId{fence.writer_gateway()} == strip_shard(context_.node) &&
+         fence.writer_client() == session.record.id();
+}
+
 // Returns whether the last fence has another writer than a lost client of this gateway.
 bool ClientTable::has_other_writer() const {
-  const proto::Fence& fence = volume_.spec().fence();
-  return fence.writer_client() != 0 &&
-         (NodeId{fence.writer_gateway()} != strip_shard(context_.node) ||
-          std::ranges::none_of(sessions_, [&](const ClientSession& session) {
-            return session.record.id() == fence.writer_client() && is_lost(session);
-          }));
+  return volume_.spec().fence().writer_client() != 0 &&
+         std::ranges::none_of(sessions_, [&](const ClientSession& session) {
+           return is_fence_writer(session) && is_lost(session);
+         });
 }
 
 // The head relies on the sessions of one gateway being opened in the order of their clients.

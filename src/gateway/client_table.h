@@ -65,6 +65,7 @@ class ClientTable {
   [[nodiscard]] SessionGoal get_goal(const ClientSession& session) const;
   [[nodiscard]] bool is_known_fenced(const ClientSession& session) const;
   [[nodiscard]] bool is_preferred(const ClientSession& session) const;
+  [[nodiscard]] bool is_fence_writer(const ClientSession& session) const;
   [[nodiscard]] bool has_other_writer() const;
   void update_record(ClientSession& session);
   void end_session(ClientSession& session, Departure departure);
@@ -76,9 +77,12 @@ class ClientTable {
 
   // In anonymous_clients.cc.
   ClientSession& connect_anonymous_client(const proto::ClientIdentity& identity);
+  [[nodiscard]] std::uint32_t get_write_order(const ClientSession& session) const;
   [[nodiscard]] const ClientSession* find_moved_client(const proto::ClientIdentity& identity) const;
   ClientSession& add_successor(const proto::ClientIdentity& identity,
                                const ClientSession& predecessor);
+  ClientSession& add_moved_client(const proto::ClientIdentity& identity,
+                                  const ClientSession& predecessor);
   ClientSession& merge_absent_sessions(const proto::ClientIdentity& identity,
                                        const std::vector<ClientSession*>& absent);
   void resume_anonymous_session(ClientSession& session, const proto::ClientIdentity& identity);

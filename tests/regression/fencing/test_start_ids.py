@@ -1,5 +1,6 @@
 """The start id of `volume qemu-args` tells remote TLS clients whose cookies are counters apart."""
 import re
+import time
 
 import pytest
 
@@ -88,6 +89,75 @@ def test_idle_writer_outlasts_many_killed_readers(prepare_vm):
     connect_writer = prepare_vm()
     write_sector(connect_writer())
     for _ in range(20):
+        prepare_vm()()
+    assert try_write(connect_writer())
+
+
+@pytest.mark.parametrize("address", ["127.250.0.1", "127.250.0.2"])
+def test_reading_vm_stays_fenced_if_its_connection_is_half_open(cluster, prepare_vm, address):
+    connect_older_vm = prepare_vm()
+    set_source_address(cluster, "127.250.0.1")
+    handles = [connect_older_vm()]
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    set_source_address(cluster, address)
+    handles.append(connect_older_vm())
+    assert not try_write(handles[-1])
+
+
+def test_migration_target_that_has_not_written_stays_fenced_at_another_address(cluster, prepare_vm):
+    connect = prepare_vm()
+    source = connect()
+    set_source_address(cluster, "127.250.0.2")
+    handles = [connect()]
+    write_sector(source).shutdown()
+    handles.clear()
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    set_source_address(cluster, "127.250.0.3")
+    assert not try_write(connect())
+
+
+@pytest.mark.parametrize("has_writer", [False, True])
+def test_vm_boots_on_another_host_after_attach(cluster, prepare_vm, has_writer):
+    connect = prepare_vm()
+    write_sector(connect())
+    require_condition(
+        wait_until(lambda: not cluster.run_json("volume", "show", "v")["attached_gateways"], 30),
+        "volume v is still attached")
+    time.sleep(1)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    time.sleep(1)
+    other_vm = cluster.start_vm("v", "gateway-2")
+    require_condition(other_vm.try_write("N") if has_writer else other_vm.read_character(),
+                      f"output={other_vm.output!r}")
+    set_source_address(cluster, "127.250.0.2")
+    assert try_write(connect()) != has_writer
+
+
+def attach_older_vm(cluster):
+    time.sleep(1)  # The gateway closes the session of the killed VM.
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    time.sleep(1)
+
+
+def test_vm_that_attach_has_selected_migrates(cluster, prepare_vm):
+    connect = prepare_vm()
+    source = write_sector(connect())
+    set_source_address(cluster, "127.250.0.2")
+    write_sector(connect())
+    attach_older_vm(cluster)
+    set_source_address(cluster, "127.250.0.3")
+    target = connect()
+    assert [try_write(handle) for handle in (source, target, source)] == [True, True, False]
+
+
+def test_writer_that_attach_has_selected_outlasts_many_killed_readers(cluster, prepare_vm):
+    connect_writer = prepare_vm()
+    handles = [write_sector(connect_writer())]
+    write_sector(prepare_vm()())
+    attach_older_vm(cluster)
+    write_sector(handles[0])
+    restart_gateway(cluster)
+    for _ in range(12):
         prepare_vm()()
     assert try_write(connect_writer())
 

@@ -8,8 +8,7 @@
 
 **Fix.** The gateway closes a lost reader's session in the chain while an older, unfenced client is connected. If that
 client is fenced, it opens its session again with generation 0, which the head selects, until a newer one returns. A lost
-client may only be idle, so this waits until it has had one `volume attach`. A revocation releases the sessions of the
-connections that it closes.
+client may only be idle, so this waits until it has had one `volume attach`.
 
 **What failed.** The first fix closed the lost session in every case. An independent tester (a model) then deleted a
 running machine's volume without `--force`, and found that a hidden writer counted as a reader. Acting on the command as soon as the

@@ -14,7 +14,13 @@ use the pinned name.
 cluster and so is older than every `clients` file. A file that is older than the rebuild and than every volume now counts as
 complete. That misses a loss of the file before all of the zone's present volumes were created.
 
-**What remains.** An anonymous client has no known age, and refusing it would end the plain names of all later volumes. A name that
+**A file that is known to be lost.** The gateway now keeps a marker beside the file, which tells a deleted one, the remedy for a damaged
+one, from that of a new gateway. After such a loss the rule applies however old the file is, and to anonymous clients too. On that
+gateway they then need the pinned name for every volume that was first named after a rebuild. The file `owner` could not serve as the
+marker, because `dev up` creates it before the gateway's first start.
+
+**What remains.** A gateway that has lost its whole data directory looks like a new one. Refusing anonymous clients there would end
+their plain names on every gateway that was ever added to a rebuilt zone. A name that
 0.1.0 has reused left no trace, and its old client sends the same as a rightful one.
 
 **Test.** `tests/regression/fencing/test_name_reuse_after_rebuild.py`.

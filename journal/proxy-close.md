@@ -14,4 +14,7 @@ next connection of that identity keeps the fence while the volume is in use.
 **What remains.** A client whose connection closes before it is fenced returns as the newest. It looks exactly like a
 migration to a host whose earlier client was killed, which must work. [cookie-base.md](cookie-base.md) closes this.
 
+**Open.** A client whose connection is closed in order before its first request is forgotten, and returns as the newest. It has read
+nothing, and a real machine reads sector 0 as it starts. Remembering it made every failed start fence the next one with its arguments.
+
 **Test.** `tests/regression/fencing/test_tls_proxy_unfences_client.py`.

@@ -48,5 +48,9 @@ arguments, which has the bytes of the client that the command must stop.
 One race remains for all: a client that returns from another address gets a new generation, and so outranks a successor that has
 connected and not yet written. It has the bytes of a later start with the same arguments on another host.
 
+The simulator also showed that a reconnect which first reads sector 0 counts as a new start at its first write, and so fences a newer
+client that had not written before that write was sent. Without that rule, a new start with the same arguments would keep an old rank, and
+an older client could overwrite it at any later time.
+
 **Tests.** `test_start_ids.py` and `test_clients_without_cookie_base.py` in `tests/regression/fencing`, whose expected failures
 are the open cases.

@@ -210,8 +210,9 @@ const Session* SessionOrder::find_forgotten_session(NodeId gateway, const Sessio
   }
   const Session* oldest = nullptr;
   for (const Session& session : sessions_.get_sessions()) {
-    if (session.gateway == gateway && session.client != 0 &&
-        session.client - claim.client <= details.alternative_id_count &&
+    if ((session.gateway == gateway ||
+         (details.has_start_id != 0 && sessions_.is_fenced(session))) &&
+        session.client != 0 && session.client - claim.client <= details.alternative_id_count &&
         (oldest == nullptr || session.generation < oldest->generation)) {
       oldest = &session;
     }

@@ -19,6 +19,8 @@ class ClientStore {
   virtual std::vector<proto::ClientRecord> load_records() = 0;
   // Returns the Unix time in seconds since which no record has been lost.
   [[nodiscard]] virtual double get_start_time() const = 0;
+  // Returns whether records from before that time are known to have been lost.
+  [[nodiscard]] virtual bool has_lost_records() const = 0;
   // Replaces the record with the same volume and id. `callback` runs once that is durable, in the
   // order of the calls.
   virtual void save_record(const proto::ClientRecord& record, Callback callback) = 0;

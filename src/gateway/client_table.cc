@@ -191,7 +191,8 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
     record.mutable_identity()->clear_may_predate_gateway();
   }
   // The id follows from the identity, so the chain recognizes a client whose record was lost.
-  record.set_id(compute_crc32c(to_bytes(identity.program())));
+  const std::string start_id = identity.start_id() == 0 ? "" : std::to_string(identity.start_id());
+  record.set_id(compute_crc32c(to_bytes(identity.program() + start_id)));
   while (record.id() == 0 || std::ranges::any_of(sessions_, [&](const ClientSession& session) {
            return session.record.id() == record.id();
          })) {

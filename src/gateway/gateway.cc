@@ -26,16 +26,18 @@ Buffer allocate_zeroes() {
 }
 
 // Refuses a plain name to a client that may have used an earlier volume of that name. It applies
-// if the gateway has no record of that, in a ClientStore that is complete since `store_time`.
+// if the gateway has no record of that, in `store`.
 Status check_name_history(const proto::VolumeSpec& spec, const proto::ClientIdentity& identity,
-                          double store_time) {
+                          const ClientStore& store) {
+  const double store_time = store.get_start_time();
   const proto::NameHistory& history = spec.name_history();
   const bool has_credential = !identity.tenant().empty();
   const bool may_be_unrecorded =
       identity.start_time() < history.reuse_time() &&
       std::max(identity.start_time(), history.first_use_time()) < store_time;
   const bool may_be_forgotten =
-      identity.start_time() != 0 && history.zone_start_time() < store_time &&
+      (store.has_lost_records() ||
+       (identity.start_time() != 0 && history.zone_start_time() < store_time)) &&
       identity.start_time() < std::min(history.rebuild_time(), store_time);
   if (may_be_unrecorded || may_be_forgotten || (history.has_other_tenant() && !has_credential)) {
     count_probe("gateway.reused_name_refused");
@@ -144,8 +146,7 @@ Result<proto::VolumeSpec> Gateway::resolve_name(const std::string& name,
     if (client == nullptr) {
       return make_error(ErrorCode::kNotFound, "volume is deleted");
     }
-    CATENA_RETURN_IF_ERROR(
-        check_name_history(client->get_spec(), identity, context_.client_store.get_start_time()));
+    CATENA_RETURN_IF_ERROR(check_name_history(client->get_spec(), identity, context_.client_store));
   }
   return client->get_clients().describe_volume(identity);
 }

@@ -17,6 +17,7 @@ class MemoryClientStore final : public ClientStore {
     return {values.begin(), values.end()};
   }
   [[nodiscard]] double get_start_time() const override { return 0; }
+  [[nodiscard]] bool has_lost_records() const override { return false; }
   void save_record(const proto::ClientRecord& record, Callback callback) override {
     loop->start_timer(latency, [this, record, callback = std::move(callback)]() mutable {
       records[{record.volume().id(), record.id()}] = record;

@@ -87,8 +87,9 @@ ClaimDetails WriteWindow::make_claim_details() const {
           .keeps_fence = static_cast<std::uint8_t>(keeps_fence_),
           .may_be_new = static_cast<std::uint8_t>(record_.identity().start_time() == 0),
           .is_newest = static_cast<std::uint8_t>(is_newest_),
-          .alternative_id_count =
-              claim_.may_adopt != 0 && !was_opened_ ? record_.alternative_id_count() : 0};
+          .alternative_id_count = static_cast<std::uint16_t>(
+              claim_.may_adopt != 0 && !was_opened_ ? record_.alternative_id_count() : 0),
+          .has_start_id = static_cast<std::uint16_t>(record_.identity().start_id() != 0)};
 }
 
 void WriteWindow::open_session() {

@@ -47,6 +47,10 @@ class ClientFile::Store final : public ClientStore {
     return file_.initial_records_.start_time();
   }
 
+  [[nodiscard]] bool has_lost_records() const override {
+    return file_.initial_records_.has_lost_records();
+  }
+
   void save_record(const proto::ClientRecord& record, Callback callback) override {
     Callback completion = [&loop = loop_, callback = std::move(callback)]() mutable {
       loop.post(std::move(callback));
@@ -106,9 +110,20 @@ Result<std::unique_ptr<ClientFile>> ClientFile::open(const std::filesystem::path
                       "'{}' is damaged: delete it to start without the gateway's record of clients",
                       path.string());
   }
+  // It tells a deleted file from that of a new gateway.
+  const std::filesystem::path marker_path = path.string() + ".created";
+  std::error_code error;
+  const bool has_marker = exists(marker_path, error);
   if (records.start_time() == 0) {
+    records.set_has_lost_records(has_marker);
     records.set_start_time(to_seconds(std::chrono::system_clock::now().time_since_epoch()));
     CATENA_RETURN_IF_ERROR(write_file_durably(path, records.SerializeAsString(), kSecretFileMode));
+  }
+  // A gateway whose disk is full must still start.
+  if (const Status status =
+          has_marker ? Status() : write_file_durably(marker_path, "", kSecretFileMode);
+      !status) {
+    spdlog::warn("a loss of the record of clients would go unnoticed: {}", status.error().message);
   }
   CATENA_ASSIGN_OR_RETURN(auto loop, UringLoop::create());
   return std::make_unique<ClientFile>(path, std::move(records), std::move(loop));
@@ -146,6 +161,7 @@ void ClientFile::write_records() {
   }
   proto::ClientRecords header;
   header.set_start_time(initial_records_.start_time());
+  header.set_has_lost_records(initial_records_.has_lost_records());
   std::string content = header.SerializeAsString();
   for (const auto& [key, bytes] : encoded_records_) {
     content += bytes;

@@ -146,12 +146,6 @@ void Connection::start() {
   }
 }
 
-void Connection::mark_revoked() {
-  if (attachment_ != nullptr && state_.identity.process().empty()) {
-    attachment_->mark_socket_closed();
-  }
-}
-
 bool Connection::is_disconnecting() const {
   if (phase_ != Phase::kServing) {
     return phase_ != Phase::kClosingStream;

@@ -40,9 +40,6 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
   // Ends the negotiation of a client that another connection has recorded.
   void release_output() { stream_.release_output(); }
 
-  // The client cannot return, so a remote one, whose exit is invisible, releases the volume.
-  void mark_revoked();
-
   [[nodiscard]] bool was_attached() const { return was_attached_; }
   [[nodiscard]] bool has_started() const { return has_started_; }
   // A remote client that has lost this connection must resume its session, so `successor` waits

@@ -80,7 +80,6 @@ void Server::set_credentials(const proto::GatewayUpdate::Credentials& credential
   }
   for (Connection* connection : revoked) {
     count_probe("nbd.connection_revoked");
-    connection->mark_revoked();
     remove_connection(connection);
   }
 }

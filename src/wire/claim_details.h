@@ -27,7 +27,10 @@ struct ClaimDetails {
   std::uint8_t is_newest = 0;  // Among the volume's clients on its gateway.
   // If the gateway has lost the client's record, its session has one of this many ids after
   // SessionClaim::client.
-  std::uint32_t alternative_id_count = 0;
+  std::uint16_t alternative_id_count = 0;
+  // Those ids follow from a start id, so they mean the same client on a gateway that had this one's
+  // address.
+  std::uint16_t has_start_id = 0;
 };
 static_assert(sizeof(ClaimDetails) == 32);
 

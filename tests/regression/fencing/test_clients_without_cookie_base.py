@@ -184,3 +184,14 @@ def test_qemu_stays_fenced_after_its_successor_has_quit(cluster, connect_qemu):
     write_sector(connect_qemu(reads_sector_0=True)).shutdown()
     cluster.start_vm("v", "gateway-2").write_block("N")
     assert not try_write(connect_qemu(reads_sector_0=True))
+
+
+@pytest.mark.open_bug
+def test_reconnect_that_first_reads_sector_0_fences_no_newer_vm(cluster, connect_qemu):
+    """These are the bytes of a VM that is killed, and started last with the same arguments."""
+    write_sector(connect_qemu())
+    newer_vm = cluster.start_vm("v", "gateway-2")
+    newer_vm.read_character()
+    time.sleep(1)
+    write_sector(connect_qemu(reads_sector_0=True))
+    assert newer_vm.try_write("N")

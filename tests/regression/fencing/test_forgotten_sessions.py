@@ -79,3 +79,12 @@ def test_evicted_vm_keeps_volume_attached_until_it_reconnects(cluster):
     time.sleep(3)
     assert not cluster.try_command("volume", "delete", "v")
     assert machine.try_write("A")
+
+
+@pytest.mark.open_bug
+def test_attach_resumes_evicted_vm_if_a_reader_connects_before_its_write(cluster):
+    machine = start_evicted_vm(cluster)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    cluster.start_vm("v", "gateway-2").read_character()
+    time.sleep(1)
+    assert machine.try_write("A")

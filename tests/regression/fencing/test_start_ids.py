@@ -1,4 +1,5 @@
 """The start id of `volume qemu-args` tells remote TLS clients whose cookies are counters apart."""
+import json
 import re
 import time
 
@@ -171,6 +172,24 @@ def test_vm_that_returns_at_another_address_stays_older_than_a_starting_one(clus
     set_source_address(cluster, "127.250.0.2")
     older_vm = connect_older_vm()
     assert (try_write(live_vm), try_write(older_vm)) == (True, False)
+
+
+@pytest.mark.parametrize("arguments", ["start_id", "version_0_2_0"])
+@pytest.mark.open_bug("version_0_2_0")
+def test_vm_stays_fenced_on_a_gateway_that_replaces_its_own(cluster, arguments):
+    """gateway-2 stands for a new gateway at the address of gateway-1."""
+    options = create_tls_volume(cluster, has_start_ids=arguments == "start_id")["host"]
+    old_arguments = [cluster.get_qemu_arguments("v", "gateway-1", *options) for _ in range(2)]
+    handles = [write_sector(connect_tls_client(cluster, options, True, item))
+               for item in old_arguments]
+    cluster.kill("gateway-1")
+    new_arguments = cluster.get_qemu_arguments("v", "gateway-2", *options)
+    server = parse_qemu_arguments(new_arguments)[1]["server"]
+    for index, item in enumerate(old_arguments):
+        blockdev = {**parse_qemu_arguments(item)[1], "server": server}
+        handles[index] = connect_tls_client(cluster, options, True,
+                                            ["-blockdev", json.dumps(blockdev)])
+        assert try_write(handles[index]) == (index == 1)
 
 
 def test_arguments_have_a_start_id_only_once_the_gateways_accept_it(start_cluster):

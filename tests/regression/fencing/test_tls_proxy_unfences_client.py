@@ -107,3 +107,13 @@ def test_reconnect_keeps_its_rank_if_proxy_closes_only_the_client_side(cluster):
     require_condition(target.read_character() == "A", "the target cannot read")
     proxy.sockets[0].shutdown(socket.SHUT_RDWR)
     assert [machine.try_write("B") for machine in (source, target, source)] == [True, True, False]
+
+
+@pytest.mark.open_bug
+def test_client_is_fenced_if_proxy_closes_before_its_first_request(cluster):
+    """These are the bytes of a start that fails, and of a later one with the same arguments."""
+    old_vm, proxy = start_vm_behind_proxy(cluster)
+    proxy.close_connections()
+    time.sleep(1)
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    assert not old_vm.try_write("X")

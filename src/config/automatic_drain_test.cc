@@ -136,6 +136,20 @@ TEST(AutomaticDrainTest, WrongVerdictsStopAtTwoRacksUntilAnOperatorConfirmsOne) 
   EXPECT_EQ(zone.get_draining_count(), 3);
 }
 
+TEST(AutomaticDrainTest, SlowServersThatAreNotDrainedAreReplacedLikeUnreachableOnes) {
+  SlowZone zone({.server_count = 8, .rack_count = 8}, 48);
+  zone.execute_request("set_setting { key: 'recovery.automatic_drain' value: 'false' }");
+  zone.execute_request("set_setting { key: 'recovery.replace_delay' value: '1m' }");
+  const std::vector<NodeId> slow_servers{get_server(0), get_server(1)};
+  EXPECT_GT(zone.run_load(50s, slow_servers), 100);
+  EXPECT_EQ(zone.get_status().recovery().new_copies_started(), 0);
+  EXPECT_GT(zone.get_status().volumes().by_copy_count(2), 0);
+  zone.run_load(50s, slow_servers);
+  EXPECT_EQ(zone.run_load(10s, slow_servers), 0);
+  EXPECT_EQ(zone.get_draining_count(), 0);
+  EXPECT_EQ(zone.get_status().volumes().by_copy_count(3), 48);
+}
+
 TEST(AutomaticDrainTest, OnlyServerOfOneOfThreeRacksIsNotDrained) {
   SlowZone zone({.server_count = 5, .rack_count = 3});
   zone.run_load(60s, {get_server(2)});

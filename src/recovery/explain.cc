@@ -20,15 +20,17 @@ std::string explain_backfill(const Zone& zone, const CopyQueue& copies, const Vo
 }
 
 std::string explain_hold_down(const HoldDown& hold_down, const Server& server, TimePoint now) {
-  if (server.view.is_reachable) {
-    return fmt::format("{} is held down after repeated failures and rejoins afterwards",
-                       server.view.id);
-  }
   if (server.view.is_in_maintenance) {
     return fmt::format("{} is in maintenance and is not replaced", server.view.id);
   }
   const Duration delay = std::chrono::ceil<std::chrono::seconds>(
       std::max<Duration>(hold_down.get_replacement_time(server) - now, 0s));
+  if (server.view.is_reachable) {
+    return fmt::format(
+        "{} is held down after repeated failures or slowness, and is replaced in {} unless it "
+        "rejoins",
+        server.view.id, format_duration(delay));
+  }
   return fmt::format(
       "{0} is unreachable and is replaced in {1}{2}; if it will not return, run `catena server "
       "remove {0}`",

@@ -145,7 +145,7 @@ void HealDeadline::add_volume(const Volume& volume, Estimate& estimate) const {
     const Server& server = zone_.get_server(replica->server);
     if (server.view.is_in_maintenance && !server.view.is_reachable) {
       ++maintenance_count;
-    } else if (missing_count > 0 && server.outage_start_time) {
+    } else if (missing_count > 0 && (server.outage_start_time || server.held_down_time)) {
       estimate.hold_down_end =
           std::max(estimate.hold_down_end, hold_down_.get_replacement_time(server));
     }

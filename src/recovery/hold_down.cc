@@ -44,7 +44,8 @@ bool HoldDown::detect_correlation() const {
 
 TimePoint HoldDown::get_replacement_time(const Server& server) const {
   const RecoverySettings& settings = zone_.settings;
-  const TimePoint start_time = server.outage_start_time.value_or(zone_.now);
+  const TimePoint start_time =
+      server.outage_start_time.value_or(server.held_down_time.value_or(zone_.now));
   const TimePoint correlated_time = start_time + settings.correlated_replace_delay;
   if (is_correlated_) {
     return correlated_time;
@@ -79,10 +80,15 @@ void HoldDown::update() {
     const bool is_overdue_for_single_copy =
         server.outage_start_time &&
         zone_.now >= *server.outage_start_time + zone_.settings.single_copy_delay;
+    const bool is_overdue_while_held_down =
+        server.held_down_time && !server.view.is_in_maintenance &&
+        (server.is_overdue_while_held_down || zone_.now >= get_replacement_time(server));
     if (is_overdue != server.is_overdue ||
+        is_overdue_while_held_down != server.is_overdue_while_held_down ||
         is_overdue_for_single_copy != server.is_overdue_for_single_copy) {
       server.is_overdue = is_overdue;
       server.is_overdue_for_single_copy = is_overdue_for_single_copy;
+      server.is_overdue_while_held_down = is_overdue_while_held_down;
       refresh_count += server.volumes.size();
       zone_.refresh_volumes_of(server);
     }

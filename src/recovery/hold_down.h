@@ -7,12 +7,12 @@
 
 namespace catena::recovery {
 
-// Decides when an unreachable server is replaced, and whether the fault is correlated.
+// Decides when an unreachable or held-down server is replaced, and whether the fault is correlated.
 class HoldDown {
  public:
   explicit HoldDown(Zone& zone) : zone_(zone) {}
 
-  // Updates Server::is_overdue and Server::is_overdue_for_single_copy. Visits every server.
+  // Updates the `is_overdue` flags of Server. Visits every server.
   void update();
 
   [[nodiscard]] bool is_correlated() const { return is_correlated_; }
@@ -20,7 +20,7 @@ class HoldDown {
     return last_correlated_time_.transform([this](TimePoint time) { return zone_.now - time; });
   }
   void set_correlation_age(Duration age) { last_correlated_time_ = zone_.now - age; }
-  // Returns when the replicas of an unreachable server are replaced if nothing changes.
+  // Returns when the replicas of `server` are replaced if nothing changes.
   [[nodiscard]] TimePoint get_replacement_time(const Server& server) const;
 
   // During a correlated fault, new copies may use half of the headroom that the zone had.

@@ -117,7 +117,8 @@ ReplicaList find_awaited_replicas(const Zone& zone, const Volume& volume) {
       return false;
     }
     return !server.is_overdue &&
-           (!server.view.is_reachable || (is_retained && server.view.is_held_down));
+           (!server.view.is_reachable ||
+            (is_retained && server.view.is_held_down && !server.is_overdue_while_held_down));
   });
 }
 

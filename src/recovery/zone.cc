@@ -135,6 +135,9 @@ void Zone::update_server(const ServerView& view) {
     server.is_overdue = false;
     server.is_overdue_for_single_copy = false;
   }
+  server.held_down_time = view.is_reachable && view.is_held_down
+                              ? std::optional(server.held_down_time.value_or(now))
+                              : std::nullopt;
   capacity_bytes_ += get_usable_capacity(view) - get_usable_capacity(server.view);
   if (!is_state_changed && server.view.capacity_bytes == view.capacity_bytes) {
     server.view = view;

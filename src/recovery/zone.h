@@ -46,6 +46,8 @@ struct Server {
   Duration last_outage_duration{};
   bool is_overdue = false;  // Its outage has outlasted its hold-down.
   bool is_overdue_for_single_copy = false;
+  std::optional<TimePoint> held_down_time;  // Since when it is both reachable and held down.
+  bool is_overdue_while_held_down = false;  // That has lasted as long as an overdue outage.
 
   std::uint64_t inbound_bytes = 0;  // What its partial and joining members have yet to allocate.
   GrowthRate growth;                // Of its full members.

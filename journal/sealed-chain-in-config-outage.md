@@ -25,7 +25,7 @@ not activated within 1 s runs it as a standby `ChangeRunner`, with the leader's 
 | Hazard | Why it does not arise |
 |---|---|
 | The store and the members are on different branches | Both decide the same epoch, so it does not matter whether the leader's commit succeeded. A standby runner never returns to the old members |
-| They disagree on the order, in which full members come first | Only the last member may be partial |
+| They disagree on the order | The head is full, and no other member moves |
 | They disagree on the log | Both wait for every new member, and take the longest log among those, since the runner is a witness that has not restarted. The base indexes may differ. Both are committed indexes, and a replica repeats a fetch with its first one, because a late reply names none |
 | A leaving member commits records that the new epoch has replaced | A runner gives up if it was activated before it had all seal reports, so its base index includes no new write |
 | The members decide two successors | A runner starts only on a member that serves the old epoch, and a decision needs all of them sealed |

@@ -83,6 +83,7 @@ FAST_BOUNDS: list[AnyBounds] = [
     SessionRollbackBounds(),
     STANDBY_BOUNDS,
     Bounds(max_epoch=2, max_restarts=1, max_standby_changes=1),
+    Bounds(server_count=4, initial_members=0b11, max_epoch=2, max_standby_changes=1),
     LeaseBounds(max_restarts=1),
     ROLLBACK_BOUNDS,
     SKIPPED_EPOCH_BOUNDS,

@@ -100,6 +100,24 @@ TEST_F(StandbyChangeTest, ChainServesIfOnlyTheJoiningServerMissesTheActivation) 
   check_progress_and_healing();
 }
 
+// The parameter is the number of 100 us intervals from the first seal to the outage.
+class TwoCopiesOutageTest : public StandbyChangeTest, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(EachStep, TwoCopiesOutageTest, ::testing::Range(0, 30, 3));
+
+TEST_P(TwoCopiesOutageTest, ChangeWithAPartialMemberAndAJoiningServerEnds) {
+  start_cluster({.server_count = 5, .rack_count = 5, .server_bandwidth = kSlowBandwidth});
+  fill_volume(4 * kVolumeBlocks);
+  const std::vector<NodeId> chain = get_chain();
+  start_drain(chain[1]);
+  wait_for_copy(1);
+  drain_unheard_member(chain[2]);
+  wait_for_seal();
+  world_.run_for(GetParam() * 100us);
+  stop_config_service();
+  cluster_->get_network().heal();
+  check_progress_and_healing();
+}
+
 // An open bug: the old members cannot know whether the leader has committed the new chain.
 TEST_F(StandbyChangeTest, ExpectedFailureChainWaitsIfTheJoiningServerFailsToo) {
   const std::vector<NodeId> chain = start_with_volume();

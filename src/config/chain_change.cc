@@ -87,21 +87,16 @@ void handle_progress(Zone& zone, VolumeState& volume) {
 }
 
 // Returns whether the old chain may still work, and its members would reach the leader's decision.
-// Full members come first in a chain, so only the last one may become full during the change.
+// A full head makes the order independent of which other members become full during the change.
 bool can_members_finish(const Zone& zone, const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
-  const PlannedChain& members = volume.change->members;
+  const proto::Member* head = find_member(record, volume.change->members.front().server);
   const auto may_be_active = [&](const proto::Member& member) {
     const MemberState state = get_member_state(zone, volume, member);
     return state != MemberState::kInactive && state != MemberState::kLost;
   };
-  const auto is_full = [&](const PlannedMember& planned) {
-    const proto::Member* member = find_member(record, planned.server);
-    return member != nullptr && member->is_full();
-  };
   return record.epoch() != 0 && !volume.record.is_rebuilt() && !volume.change->is_salvage &&
-         std::ranges::all_of(record.members(), may_be_active) &&
-         std::all_of(members.begin(), members.end() - 1, is_full);
+         std::ranges::all_of(record.members(), may_be_active) && head != nullptr && head->is_full();
 }
 
 void send_phase_commands(Zone& zone, VolumeState& volume) {

@@ -36,9 +36,8 @@ void add_decided_member(proto::ChainDecision& decision, proto::Member member, bo
   member.set_is_temporary(member.is_temporary() && !is_full);
   auto& members = *decision.mutable_members();
   members.Add(std::move(member));
-  for (int index = members.size() - 1; is_full && index > 0 && !members[index - 1].is_full();
-       --index) {
-    members.SwapElements(index - 1, index);
+  if (is_full && !members[0].is_full()) {
+    std::rotate(members.pointer_begin(), members.pointer_end() - 1, members.pointer_end());
   }
 }
 

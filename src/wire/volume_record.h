@@ -13,7 +13,9 @@ inline constexpr Epoch kDeletedVolumeEpoch = std::numeric_limits<Epoch>::max();
 // Makes `decision` the last active epoch of `volume`, and retains the members that it drops.
 void apply_decision(proto::Volume& volume, proto::ChainDecision decision);
 
-// Appends `member` to `decision` as a full or a partial member. Full members come first.
+// Appends `member` to `decision` as a full or a partial member. The first full one becomes the
+// head. No other moves, so that coordinators who see a backfill end at different times agree on the
+// order.
 void add_decided_member(proto::ChainDecision& decision, proto::Member member, bool is_full);
 
 }  // namespace catena

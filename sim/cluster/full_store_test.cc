@@ -104,6 +104,44 @@ TEST_F(FullStoreTest, RejoinedMemberFreesTrimmedBlocksWithoutAGrant) {
   check_healing();
 }
 
+// The stalled volumes' uncommitted blocks occupy the space that a full store withholds for
+// overwrites.
+TEST_F(FullStoreTest, StalledVolumesBlockNoOverwriteOfAHealthyChain) {
+  constexpr std::size_t kFullVolumeCount = 36;
+  constexpr Interval kSectors{0, kMaxTransferBlockCount * kSectorsPerBlock};
+  start_cluster({.capacity_blocks = ((kFullVolumeCount * 3 / 4) + 1) * kMaxTransferBlockCount});
+  for (std::size_t index = 0; index < kFullVolumeCount; ++index) {
+    workload_->create_volume(kMaxTransferBlockCount, {kFirstGateway}, {});
+    workload_->wait_until_idle("volume creation");
+  }
+  for (Guest& guest : workload_->get_guests()) {
+    guest.write(kSectors);
+    workload_->wait_until_idle("prefill");
+  }
+  world_.run_for(30s);
+  const NodeId server = get_chain().back();
+  stop_config_service();
+  cluster_->get_node(server).disk->get_faults() = {.min_latency = 1h, .max_latency = 1h};
+  Guest* healthy_guest = nullptr;
+  for (std::size_t index = 0; index < kFullVolumeCount; ++index) {
+    const auto& members = cluster_->get_metadata().find_volume(index + 1)->volume().members();
+    if (std::ranges::count(members, std::to_underlying(server), &proto::Member::server) != 0) {
+      get_guest(index).write(kSectors);
+    } else {
+      healthy_guest = &get_guest(index);
+    }
+  }
+  world_.run_for(30s);
+  ASSERT_NE(healthy_guest, nullptr);
+  healthy_guest->write(kSectors);
+  ASSERT_TRUE(world_.run_until([&] { return healthy_guest->is_idle(); }, 3s));
+  EXPECT_EQ(healthy_guest->get_last_status(), IoStatus::kOk);
+  healthy_guest->write(kSectors);
+  EXPECT_TRUE(world_.run_until([&] { return healthy_guest->is_idle(); }, 500ms));
+  healthy_guest->read(kSectors);
+  EXPECT_TRUE(world_.run_until([&] { return healthy_guest->is_idle(); }, 500ms));
+}
+
 // The parameter tells whether the volume that frees the space is deleted, or else trimmed.
 class ReleasedSpaceTest : public ScenarioTest, public ::testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, ReleasedSpaceTest, ::testing::Bool());

@@ -27,38 +27,5 @@ TEST_F(KnownIssuesTest, UndetectedDamageOnBothSourcesMissesTheHealDeadline) {
   wait_until_healthy(*cluster_);
 }
 
-// Their uncommitted blocks occupy the space that a full store withholds for overwrites.
-TEST_F(KnownIssuesTest, StalledVolumesBlockTheOverwritesOfAHealthyChainOnFullServers) {
-  constexpr std::size_t kVolumeCount = 36;
-  constexpr Interval kSectors{0, kMaxTransferBlockCount * kSectorsPerBlock};
-  start_cluster({.capacity_blocks = ((kVolumeCount * 3 / 4) + 1) * kMaxTransferBlockCount});
-  for (std::size_t index = 0; index < kVolumeCount; ++index) {
-    workload_->create_volume(kMaxTransferBlockCount, {kFirstGateway}, {});
-    workload_->wait_until_idle("volume creation");
-  }
-  for (Guest& guest : workload_->get_guests()) {
-    guest.write(kSectors);
-    workload_->wait_until_idle("prefill");
-  }
-  world_.run_for(30s);
-  const NodeId server = get_chain().back();
-  stop_config_service();
-  cluster_->get_node(server).disk->get_faults() = {.min_latency = 1h, .max_latency = 1h};
-  Guest* healthy_guest = nullptr;
-  for (std::size_t index = 0; index < kVolumeCount; ++index) {
-    const auto& members = cluster_->get_metadata().find_volume(index + 1)->volume().members();
-    if (std::ranges::count(members, std::to_underlying(server), &proto::Member::server) != 0) {
-      get_guest(index).write(kSectors);
-    } else {
-      healthy_guest = &get_guest(index);
-    }
-  }
-  world_.run_for(30s);
-  ASSERT_NE(healthy_guest, nullptr);
-  healthy_guest->write(kSectors);
-  world_.run_for(30s);
-  EXPECT_FALSE(healthy_guest->is_idle());
-}
-
 }  // namespace
 }  // namespace catena::sim

@@ -148,6 +148,7 @@ bool ChainMember::handle_tick(TimePoint now) {
                           context_.min_retry_interval) &&
       idle_credit_.get_stall_duration(now) >= kIdleCreditTimeout) {
     replicator_.release_credit();
+    sequencer_->handle_credit_timeout();
     idle_credit_ = {};
   }
   if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_progress(), now,

@@ -184,13 +184,25 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
   }
   if (!replicator_.has_credit(blocks.get_block_count())) {
     replicator_.request_credit(blocks.get_block_count(), queued_blocks_);
-    return false;
+    if (!should_split(queued.request)) {
+      return false;
+    }
+    reject(queued, ReplyStatus::kMustSplit);
+    return true;
   }
+  is_credit_overdue_ &= blocks.get_block_count() <= 1;
   append({.first_block = range.begin,
           .block_count = range.end - range.begin,
           .blocks = std::move(blocks)},
          make_tag(queued.request));
   return true;
+}
+
+// A temporary member is replaced instead, and part of a write would only use up its space.
+bool Sequencer::should_split(const WriteRequest& request) const {
+  return is_credit_overdue_ && request.session_version == kSplittableWrite &&
+         log_.get_records().empty() && !replicator_.is_credit_request_pending() &&
+         std::ranges::none_of(log_.get_activation().members(), &proto::Member::is_temporary);
 }
 
 void Sequencer::answer_duplicate(const QueuedRequest& queued) {

@@ -23,6 +23,8 @@ class Sequencer {
   // Admits queued requests until one has to wait.
   void admit_requests();
   [[nodiscard]] bool has_queued_requests() const { return !queue_.empty(); }
+  // Called when credit is released after a second without a commit.
+  void handle_credit_timeout() { is_credit_overdue_ = has_queued_requests(); }
 
  private:
   struct QueuedRequest {
@@ -50,6 +52,8 @@ class Sequencer {
   bool try_complete(QueuedRequest& queued);
   bool try_append_write(QueuedRequest& queued);
 
+  // Requires that `request` lacks credit, and that the members have been asked for it.
+  [[nodiscard]] bool should_split(const WriteRequest& request) const;
   void answer_duplicate(const QueuedRequest& queued);
   [[nodiscard]] std::optional<ReplyStatus> find_session_error(const WriteRequest& request) const;
   // Returns whether a rollback may have discarded the fence of `generation`.
@@ -73,6 +77,7 @@ class Sequencer {
   std::deque<QueuedRequest> queue_;
   std::uint64_t queued_blocks_ = 0;
   std::uint64_t dequeued_count_ = 0;
+  bool is_credit_overdue_ = false;  // Until a write of several blocks is admitted again.
   std::map<std::uint64_t, CachedBlock> cached_blocks_;
   std::uint64_t load_count_ = 0;
   // Recent final errors by request number and token. A delayed copy of a failed request must not

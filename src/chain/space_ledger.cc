@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/arithmetic.h"
+#include "base/probe.h"
 #include "wire/grant.h"
 
 namespace catena {
@@ -24,6 +25,8 @@ std::uint64_t get_limit_blocks(const SpaceUsage& usage, SpaceLimit limit) {
       return usage.capacity_blocks + (usage.withheld_blocks / 2);
     case SpaceLimit::kOverwrite:
       return usage.capacity_blocks + (usage.withheld_blocks * 3 / 4);
+    case SpaceLimit::kFirstBlock:
+      return usage.capacity_blocks + (usage.withheld_blocks * 7 / 8);
     case SpaceLimit::kPhysical:
       break;
   }
@@ -119,10 +122,24 @@ void SpaceCredit::consume(std::uint64_t block_count) {
   consumed_ += block_count;
 }
 
+bool SpaceCredit::has_space_for_first_block(SpaceLimit limit) const {
+  if (limit == SpaceLimit::kOverwrite) {
+    return ledger_.get_available_blocks(SpaceLimit::kFirstBlock) != 0;
+  }
+  // Each write to a partial member of a full store may allocate.
+  return limit == SpaceLimit::kAllocation && ledger_.may_allocate() &&
+         ledger_.get_available_blocks(SpaceLimit::kOverwrite) != 0;
+}
+
 bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t minimum,
                          std::uint64_t uncommitted_blocks, SpaceLimit limit) {
-  const std::uint64_t available =
+  std::uint64_t available =
       subtract_saturating(ledger_.get_available_blocks(limit), ledger_.count_awaited_blocks(*this));
+  if (minimum == 1 && available + unused_ + uncommitted_blocks == 0 &&
+      has_space_for_first_block(limit)) {
+    count_probe("chain.first_block_granted");
+    available = 1;
+  }
   if (unused_ + available < minimum) {
     // A temporary member is replaced instead of waiting.
     const SpaceUsage usage = ledger_.store_.get_space_usage();

@@ -13,6 +13,7 @@ enum class SpaceLimit : std::uint8_t {
   kRecovery,    // Up to the reserve of 5% of the capacity.
   kAllocation,  // The capacity and half of the withheld blocks.
   kOverwrite,   // The capacity and three quarters of the withheld blocks.
+  kFirstBlock,  // The capacity and seven eighths of the withheld blocks; see SpaceCredit::refill.
   kPhysical,    // Everything; for reconciliation and for replacing blocks.
 };
 
@@ -81,6 +82,8 @@ class SpaceCredit {
   // standing amount without demand. Returns false if `limit` prevented that. Grants nothing if the
   // unused credit could not reach `minimum`, which leaves the space to others that can use it.
   // While others wait for credit, it grants only `minimum`, and serves them in order.
+  // A write of one block may exceed a tenant's `limit` by one level if its volume has neither
+  // credit nor uncommitted blocks, so that stalled volumes do not block the others.
   bool refill(std::uint64_t demand, std::uint64_t minimum, std::uint64_t uncommitted_blocks,
               SpaceLimit limit);
 
@@ -89,6 +92,8 @@ class SpaceCredit {
   [[nodiscard]] std::uint64_t get_limit() const { return consumed_ + unused_; }
 
  private:
+  [[nodiscard]] bool has_space_for_first_block(SpaceLimit limit) const;
+
   SpaceLedger& ledger_;
   std::uint64_t standing_;
   std::uint64_t consumed_ = 0;

@@ -108,6 +108,11 @@ void RequestWindow::rotate_route(TimePoint now) {
 
 void RequestWindow::transmit_entry(EntryMap::value_type& item, TimePoint now) {
   auto& [number, entry] = item;
+  if (number > get_max_sendable_number()) {
+    entry.state = State::kQueued;
+    has_unsendable_entries_ = true;
+    return;
+  }
   if (now < backlog_end_time_ && !has_turn_) {
     entry.state = State::kQueued;
     request_turn(now);
@@ -341,6 +346,9 @@ void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
   if (has_refused_entries_ && !refusal_timer_.is_running()) {
     transmit_all(State::kRefused);
   }
+  if (std::exchange(has_unsendable_entries_, false)) {
+    transmit_all(State::kQueued);
+  }
   if (entry.fragment) {
     const std::uint64_t byte_count = entry.fragment->get_transfer_size();
     transfer_bytes_ -= byte_count;
@@ -354,8 +362,19 @@ void RequestWindow::finish_entry(EntryMap::iterator position, IoStatus status,
   }
 }
 
+Fragment RequestWindow::extract_fragment(EntryMap::iterator position) {
+  Fragment fragment = std::exchange(position->second.fragment, std::nullopt).value();
+  transfer_bytes_ -= fragment.get_transfer_size();
+  if (is_large_transfer(fragment.get_transfer_size())) {
+    congestion_window_.remove_transfer(fragment.get_transfer_size());
+  }
+  finish_entry(position, IoStatus::kOk);
+  return fragment;
+}
+
 void RequestWindow::fail_all(IoStatus status) {
   has_refused_entries_ = false;
+  has_unsendable_entries_ = false;
   while (!is_empty()) {
     finish_entry(entries_.begin(), status);
   }

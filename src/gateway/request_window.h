@@ -70,6 +70,8 @@ class RequestWindow {
   virtual std::optional<Route> get_route(const Entry& entry, int route_index) = 0;
   [[nodiscard]] virtual int get_route_count() const = 0;
   virtual void send_entry(std::uint64_t number, const Entry& entry) = 0;
+  // An entry with a higher number is queued until earlier ones have finished.
+  [[nodiscard]] virtual std::uint64_t get_max_sendable_number() const { return UINT64_MAX; }
 
   [[nodiscard]] bool has_byte_capacity(const GuestRequest& request) const;
   void add_entry(std::uint64_t number, std::optional<Fragment> fragment, TimePoint now);
@@ -79,6 +81,8 @@ class RequestWindow {
   // Removes an entry that has its final reply, and passes its fragment to the handler.
   void finish_entry(EntryMap::iterator position, IoStatus status,
                     Contention contention = Contention::kNone);
+  // Removes an entry that has its final reply, and returns its fragment, which is still unfinished.
+  Fragment extract_fragment(EntryMap::iterator position);
 
   GatewayContext& context_;
   const proto::Volume& volume_;
@@ -121,6 +125,7 @@ class RequestWindow {
   Backoff refusal_backoff_;
   Timer refusal_timer_;
 
+  bool has_unsendable_entries_ = false;  // See get_max_sendable_number.
   Backoff queue_backoff_;
   Timer queue_timer_;
 

@@ -62,6 +62,32 @@ TEST_F(RequestWindowTest, WriteWaitsForAnOverlappingOneOfAnotherConnection) {
   EXPECT_EQ(take_write().offset, 0);
 }
 
+TEST_F(RequestWindowTest, SplitWriteStaysWithinTheWindowAndHoldsLaterWrites) {
+  constexpr std::size_t kPieceCount = 32;
+  write_large_range();
+  write_blocks(*attachment_, kRequestWindow - 1);
+  const auto writes = take_writes();
+  ASSERT_THAT(writes, SizeIs(kRequestWindow));
+  reply_to(writes[0], ReplyStatus::kMustSplit);
+  reply_to(writes[0], ReplyStatus::kMustSplit);
+  std::vector<SentWrite> pieces{take_write()};
+  write_blocks(*attachment_, 1);
+  for (const SentWrite& write : std::span(writes).subspan(1)) {
+    reply_to(write);
+  }
+  std::ranges::copy(take_writes(), std::back_inserter(pieces));
+  ASSERT_THAT(pieces, SizeIs(kPieceCount));
+  for (std::size_t index = 0; index < kPieceCount; ++index) {
+    EXPECT_THAT(get_statuses(), SizeIs(kRequestWindow - 1));
+    EXPECT_THAT(take_writes(), IsEmpty());
+    EXPECT_EQ(pieces[index].offset, index * kBlockSize);
+    EXPECT_EQ(pieces[index].length, kBlockSize);
+    reply_to(pieces[index], index == 1 ? ReplyStatus::kNoSpace : ReplyStatus::kOk);
+  }
+  EXPECT_EQ(get_statuses().back(), IoStatus::kNoSpace);
+  EXPECT_THAT(take_writes(), SizeIs(1));
+}
+
 TEST_F(RequestWindowTest, LateAnswerRestoresThePreferredRoute) {
   write_blocks(*attachment_, 2);
   const auto slow_writes = take_writes();

@@ -190,7 +190,7 @@ void WriteWindow::send_entry(std::uint64_t number, const Entry& entry) {
     return;
   }
   if (entry.fragment && fragment.request->kind == RequestKind::kWrite) {
-    request.session_version = kAllocatingWrite;
+    request.session_version = request.length > kBlockSize ? kSplittableWrite : kAllocatingWrite;
   }
   context_.transport.send(entry.route.server, Lane::kData, MessageType::kWriteRequest,
                           get_object_bytes(request), fragment.payload.checksums,
@@ -221,6 +221,10 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     open_session();
     return;
   }
+  if (reply.status == ReplyStatus::kMustSplit) {
+    split_write(position);
+    return;
+  }
   const std::optional<IoStatus> status = get_final_status(reply);
   if (!status) {
     refuse_entry(entry, std::chrono::milliseconds(reply.retry_after_ms));
@@ -238,6 +242,23 @@ void WriteWindow::handle_reply(const WriteReply& reply) {
     is_fenced_ = false;  // After `volume attach`.
   }
   finish_entry(position, *status, reply.contention);
+}
+
+void WriteWindow::split_write(EntryMap::iterator position) {
+  count_probe("gateway.write_split");
+  const Fragment whole = extract_fragment(position);
+  const std::uint64_t block_count = whole.payload.get_block_count();
+  whole.request->fragment_count += block_count - 1;
+  for (std::uint64_t index = 0; index < block_count; ++index) {
+    Fragment piece = whole;
+    piece.range.begin += index * kBlockSize;
+    piece.range.end = piece.range.begin + kBlockSize;
+    piece.payload = {whole.payload.checksums.slice(index * kChecksumSize, kChecksumSize),
+                     whole.payload.data.slice(index * kBlockSize, kBlockSize)};
+    add_entry(++last_number_, std::move(piece), context_.loop.get_time());
+  }
+  // Whatever waited for the whole write must wait for its pieces.
+  drain_current_writes();
 }
 
 void WriteWindow::handle_session_reply(EntryMap::iterator position, const WriteReply& reply) {

@@ -52,10 +52,14 @@ class WriteWindow final : public RequestWindow {
   std::optional<Route> get_route(const Entry& entry, int route_index) override;
   [[nodiscard]] int get_route_count() const override { return volume_.members_size() + 1; }
   void send_entry(std::uint64_t number, const Entry& entry) override;
+  [[nodiscard]] std::uint64_t get_max_sendable_number() const override {
+    return get_watermark() + kRequestWindow;
+  }
 
   [[nodiscard]] std::uint64_t get_watermark() const;
   [[nodiscard]] Operation get_operation(const Entry& entry) const;
   [[nodiscard]] ClaimDetails make_claim_details() const;
+  void split_write(EntryMap::iterator position);
   void open_session();
   void choose_token();
   void handle_session_reply(EntryMap::iterator position, const WriteReply& reply);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "storage/testing/scripted_chain.h"
 #include "wire/codec.h"
 #include "wire/grant.h"
@@ -94,6 +96,26 @@ TEST_F(StorageServerTest, OnlyTheCreditOfTemporaryMembersCountsAgainstTheReserve
   EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), available_blocks - 10);
   temporary_credit.start_round();
   EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), available_blocks);
+}
+
+TEST_F(StorageServerTest, KnownIssueEnoughStalledVolumesTakeEveryFirstBlock) {
+  const sim::SimulatedLoop loop(get_world());
+  SpaceLedger ledger(loop, get_store(3));
+  std::list<SpaceCredit> credits;
+  while (ledger.get_available_blocks(SpaceLimit::kOverwrite) != 0) {
+    credits.emplace_back(ledger).refill(kMaxTransferBlockCount, 0, 0, SpaceLimit::kOverwrite);
+  }
+  const auto request_block = [&](std::uint64_t uncommitted_blocks) {
+    SpaceCredit& credit = credits.emplace_back(ledger);
+    credit.refill(kMaxTransferBlockCount, 1, uncommitted_blocks, SpaceLimit::kOverwrite);
+    return credit.get_limit();
+  };
+  EXPECT_EQ(request_block(1), 0);
+  const std::uint64_t volume_count = get_store(3).get_space_usage().withheld_blocks / 8;
+  for (std::uint64_t index = 0; index < volume_count; ++index) {
+    ASSERT_EQ(request_block(0), 1);
+  }
+  EXPECT_EQ(request_block(0), 0);
 }
 
 TEST_F(StorageServerTest, RemovedServerAnswersNoRead) {

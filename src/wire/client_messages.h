@@ -70,6 +70,9 @@ enum class ReplyStatus : std::uint32_t {
   kDamaged = 6,
   // The request is malformed or its checksums do not match.
   kInvalid = 7,
+  // Write with kSplittableWrite: a member lacks the space for all of it at once. Final; send each
+  // block as a new request.
+  kMustSplit = 8,
 };
 
 // May be sent to any member, which relays it to the head. Resending is safe: a request is applied
@@ -95,6 +98,8 @@ static_assert(sizeof(WriteRequest) == 72);
 // The `session_version` of a kWrite that allocates its block even if all of it is zero. Without
 // this value, a sub-block write of zeroes may be part of a trim, and leaves a hole unallocated.
 inline constexpr std::uint32_t kAllocatingWrite = 0xFFFF'FFFF;
+// The `session_version` of a kWrite of several blocks whose sender understands kMustSplit.
+inline constexpr std::uint32_t kSplittableWrite = 0xFFFF'FFFE;
 
 inline SessionClaim get_session_claim(const WriteRequest& request) {
   return std::bit_cast<SessionClaim>(std::array{request.offset, request.length});

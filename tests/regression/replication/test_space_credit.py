@@ -74,3 +74,42 @@ def test_no_volume_starves_beside_other_writers(start_cluster, block_count, inte
             else:
                 assert now - write_time < 15
         time.sleep(interval)
+
+
+def test_stalled_volumes_block_no_overwrite_of_a_healthy_chain(start_cluster):
+    """Three servers are full. The fourth hangs in a config outage, while its volumes write."""
+    cluster = start_cluster(server_count=4, settings=["max_poll_duration=0"])
+    cluster.run_command("volume", "create", "v", "--size", "1G", "--count", 48)
+    cluster.run_command("recovery", "pause")
+    names = [f"v{index}" for index in range(48)]
+    stalled_names = [name for name in names if "storage-4" in cluster.get_chain(name)]
+    stalled_clients = [cluster.connect_client(name) for name in stalled_names]
+    healthy_client = cluster.connect_client(min(set(names) - set(stalled_names)))
+    for client in stalled_clients:
+        client.write_data(CONTENT, 0)
+    with pytest.raises(nbd.Error):  # ENOSPC
+        for index in range(2 * CAPACITY_WRITES):
+            healthy_client.write_data(CONTENT, index * WRITE_BLOCKS)
+    paused_pids = [cluster.get_node(node)["pid"]
+                   for node in ("config-1", "config-2", "config-3", "storage-4")]
+    cookies = {client: client.start_write(CONTENT, 0) for client in stalled_clients}
+
+    def run_load(seconds):
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            for client, cookie in cookies.items():
+                client.handle.poll(0)
+                if client.handle.aio_command_completed(cookie):
+                    cookies[client] = client.start_write(CONTENT, 0)
+
+    run_load(1)
+    content = make_block("b") * WRITE_BLOCKS
+    try:
+        for pid in paused_pids:
+            os.kill(pid, signal.SIGSTOP)
+        run_load(3)
+        assert healthy_client.wait_for_reply(healthy_client.start_write(content, 0), IO_TIMEOUT)
+        assert healthy_client.read_data(0, WRITE_BLOCKS) == content
+    finally:
+        for pid in paused_pids:
+            os.kill(pid, signal.SIGCONT)

@@ -158,6 +158,24 @@ TEST_F(RebuildTest, FormerMemberDoesNotContinueAVolumeWhileServersAreMissing) {
   adopt_missed_volume();
 }
 
+TEST_F(RebuildTest, ConfirmationOfAVolumeThatMayHaveMovedIsReportedAsDataLoss) {
+  const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
+  const MetadataBatch backup = save_store();
+  cluster_->get_network().isolate(old_chain[0]);
+  ASSERT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", old_chain[0])));
+  stop_nodes(move_volume({old_chain[1], old_chain[2]}));
+  cluster_->roll_back_metadata(backup);
+  cluster_->get_monitor().allow_outdated_record(1);
+  cluster_->get_monitor().discard_history(1);
+  cluster_->get_network().heal();
+  world_.run_for(5s);
+  ASSERT_EQ(rebuild_store(true), "");
+
+  ASSERT_TRUE(
+      execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", old_chain[0])));
+  EXPECT_TRUE(cluster_->get_metadata().find_volume(1)->volume().has_data_loss());
+}
+
 TEST_F(RebuildTest, SalvageWaitsForRetainedReplicasOnMissingServers) {
   const std::vector<NodeId> chain = start_with_volume(kSixServers);
   ASSERT_TRUE(execute_request("pause_recovery {}"));

@@ -234,7 +234,13 @@ TEST_F(RollbackTest, OnlyFullReplicaStaysValidThroughAnyNumberOfRollbacks) {
     world_.run_for(70s);  // Every hold-down ends.
     const auto response =
         execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", witness));
-    ASSERT_TRUE(response) << response.error().message;
+    // The volume does not resume without its only full replica.
+    if (witness == chain[0]) {
+      ASSERT_TRUE(response) << response.error().message;
+    } else {
+      ASSERT_FALSE(response);
+      ASSERT_TRUE(response.error().message.contains("is confirmed, but"));
+    }
     ASSERT_TRUE(world_.run_until([&] { return get_record().epoch() > epoch; }, 20s));
   };
   confirm_after_restart(chain[0]);
@@ -253,6 +259,29 @@ TEST_F(RollbackTest, OnlyFullReplicaStaysValidThroughAnyNumberOfRollbacks) {
   start_servers();
   ASSERT_TRUE(execute_request("resume_recovery {}"));
   check_healing();
+}
+
+// The first change after the confirmation fails, and no guest asks for another.
+TEST_F(RollbackTest, ConfirmationResumesAnIdleVolumeAfterAFailedChange) {
+  const std::vector<NodeId> chain = start_with_volume();
+  stop_servers();
+  cluster_->start_node(chain[0]);
+  world_.run_for(70s);
+  std::optional<Result<admin::Response>> response;
+  submit_admin_request(
+      *cluster_,
+      parse_admin_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", chain[0])),
+      [&](Result<admin::Response> result) { response = std::move(result); });
+  world_.run_for(2s);  // No server can be the second member.
+  for (const NodeId server : cluster_->list_nodes(Role::kStorage)) {
+    if (std::ranges::count(chain, server) == 0) {
+      cluster_->start_node(server);
+    }
+  }
+
+  ASSERT_TRUE(world_.run_until([&] { return response.has_value(); }, 20s));
+  ASSERT_TRUE(*response) << response->error().message;
+  EXPECT_TRUE(get_record().has_data_loss());
 }
 
 TEST_F(RollbackTest, RepairTakesNoDiscardedWriteFromARetainedReplica) {

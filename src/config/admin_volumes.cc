@@ -298,6 +298,38 @@ Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, cons
   return wait_for_volume(zone, volume->id, is_attached);
 }
 
+// Returns an operation that ends once a new epoch serves the whole volume after the confirmation of
+// `server`. Unless `is_confirmation_stored`, only that epoch makes it outlast this leader.
+AdminOperation wait_until_resumed(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+                                  NodeId server, bool is_confirmation_stored) {
+  return [&zone, &detector, server, is_confirmation_stored, id = volume.id,
+          epoch = volume.record.volume().epoch(),
+          start_time = zone.get_time()]() -> std::optional<AdminResult> {
+    const VolumeState* current = zone.find_volume(id);
+    if (current == nullptr || current->record.volume().is_deleted()) {
+      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+    }
+    const bool has_changed = current->record.volume().epoch() != epoch;
+    if (has_changed && count_copies(zone, *current) != 0) {
+      return make_empty_response();
+    }
+    if (zone.get_time() - start_time < kProgressTimeout) {
+      // An idle volume has nobody else who asks for a change, or repeats one that has failed.
+      if (!has_changed) {
+        request_working_chain(zone, detector, *current, start_time);
+      }
+      return std::nullopt;
+    }
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{1} is confirmed{2}, but volume {0} has not resumed after {3}; see `catena "
+        "volume explain {0}`",
+        current->record.volume().spec().name(), server,
+        has_changed || is_confirmation_stored ? "" : " until the config leader changes",
+        format_duration(kProgressTimeout));
+  };
+}
+
 }  // namespace
 
 void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
@@ -462,7 +494,7 @@ Result<AdminOperation> confirm_witness(Zone& zone, FailureDetector& detector,
   CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
   if (server == find_unverified_replica(*volume)) {
     confirm_unverified_replica(zone, *volume, server);
-    return []() -> std::optional<AdminResult> { return make_empty_response(); };
+    return wait_until_resumed(zone, detector, *volume, server, /*is_confirmation_stored=*/true);
   }
   const proto::Member* member = find_member(volume->record.volume(), server);
   const MemberState state =
@@ -475,22 +507,7 @@ Result<AdminOperation> confirm_witness(Zone& zone, FailureDetector& detector,
   }
   volume->confirmed_witness = server;
   volume->retry_time = kDistantPast;
-  request_working_chain(zone, detector, *volume, zone.get_time());
-  // Only the next epoch makes the confirmation outlast this leader.
-  return [&zone, id = volume->id, epoch = volume->record.volume().epoch(),
-          deadline = zone.get_time() + kProgressTimeout]() -> std::optional<AdminResult> {
-    const VolumeState* current = zone.find_volume(id);
-    if (current == nullptr || current->record.volume().epoch() != epoch) {
-      return make_empty_response();
-    }
-    if (zone.get_time() < deadline) {
-      return std::nullopt;
-    }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {0} has not resumed after {1}; the confirmation lasts until the "
-                      "config leader changes; see `catena volume explain {0}`",
-                      current->record.volume().spec().name(), format_duration(kProgressTimeout));
-  };
+  return wait_until_resumed(zone, detector, *volume, server, /*is_confirmation_stored=*/false);
 }
 
 }  // namespace catena::config

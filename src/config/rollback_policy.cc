@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "config/chain_planner.h"
 #include "config/gateway_fences.h"
+#include "config/rebuild_blocker.h"
 #include "wire/rollback.h"
 
 namespace catena::config {
@@ -109,6 +110,12 @@ void set_data_loss(proto::Volume& record, const proto::DataLoss& loss) {
   spdlog::warn("volume {}: {}", record.spec().name(), describe_data_loss(loss));
 }
 
+proto::DataLoss make_confirmed_loss(const Zone& zone, NodeId server) {
+  proto::DataLoss loss = make_data_loss(zone, proto::DataLoss::CONFIRM, server);
+  loss.set_may_lack_last_writes(true);
+  return loss;
+}
+
 }  // namespace
 
 LogIndex get_known_commit_index(const VolumeState& volume) {
@@ -164,15 +171,16 @@ std::optional<Blocker> predict_missing_witness(const Zone& zone, const VolumeSta
 
 std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone,
                                                        const VolumeState& volume) {
-  if (!volume.change->coordinator.is_confirmation_used()) {
+  const auto participants = volume.change->coordinator.get_participants();
+  const auto witness = std::ranges::find_if(participants, &Participant::is_confirmed);
+  // The servers that a rebuild has missed may hold a later chain.
+  const bool may_have_moved = witness != participants.end() && volume.record.is_rebuilt() &&
+                              !list_missed_servers(zone).empty();
+  if (!volume.change->coordinator.is_confirmation_used() && !may_have_moved) {
     return std::nullopt;
   }
   count_probe("config.confirmation_used");
-  const auto witness = std::ranges::find_if(volume.change->coordinator.get_participants(),
-                                            &Participant::is_confirmed);
-  proto::DataLoss loss = make_data_loss(zone, proto::DataLoss::CONFIRM, witness->server);
-  loss.set_may_lack_last_writes(true);
-  return loss;
+  return make_confirmed_loss(zone, witness->server);
 }
 
 proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, NodeId server) {
@@ -244,6 +252,7 @@ void confirm_unverified_replica(Zone& zone, VolumeState& volume, NodeId server) 
       rollback.clear_is_assumed();
     }
   }
+  set_data_loss(*volume.record.mutable_volume(), make_confirmed_loss(zone, server));
   zone.write_volume_for_members(volume);
 }
 

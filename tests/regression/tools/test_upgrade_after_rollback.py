@@ -70,8 +70,9 @@ def run_advised_confirmation(cluster, is_member):
             and cluster.try_command(*command))
 
 
-def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):
-    """The confirmed member loses its disk before it has been copied."""
+def upgrade_without_full_member(start_cluster):
+    """The confirmed member loses its disk before it has been copied. Returns the cluster, the
+    contents and the epoch."""
     cluster = start_cluster(server_count=4, binary=CATENA_OLD_BINARY)
     cluster.run_command("recovery", "pause")
     head, expected_characters = discard_writes(cluster)
@@ -84,6 +85,26 @@ def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):
     cluster.binary = CATENA_BINARY
     cluster.up()
     cluster.run_command("recovery", "resume")
+    return cluster, expected_characters, old_epoch
+
+
+def test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes(start_cluster):
+    """The partial member has restarted and is not confirmed."""
+    cluster = upgrade_without_full_member(start_cluster)[0]
+
+    def get_advised_command():
+        return cluster.run_json("volume", "explain", "v")["command"].split()[1:]
+
+    require_condition(wait_until(lambda: get_advised_command()[:2] == ["volume", "confirm"],
+                                 HEAL_TIMEOUT), cluster.explain_volume("v"))
+    command = get_advised_command()
+    require_condition(command[3] not in cluster.get_chain("v"), f"a member is advised: {command}")
+    assert not cluster.try_command(*command) or read_characters(cluster) is not None
+    assert "Data loss" in cluster.run_command("volume", "show", "v")
+
+
+def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):
+    cluster, expected_characters, old_epoch = upgrade_without_full_member(start_cluster)
 
     # Only a waiting request makes the leader ask for a confirmation of the partial member.
     client = cluster.connect_client("v")

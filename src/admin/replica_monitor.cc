@@ -63,6 +63,7 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (!timer.wait_for(lock, stop, kPollInterval, [&] { return stop.stop_requested(); })) {
     lock.unlock();
+    watchdog_.check_progress(targets_.front().etcd);
     std::vector<admin::ClusterStatus::Replica> states;
     for (Target& target : targets_) {
       const ConfigReplica& replica = target.replica;

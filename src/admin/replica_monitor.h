@@ -10,13 +10,14 @@
 #include "config/admin.pb.h"
 #include "etcd/etcd_client.h"
 #include "etcd/member_comparison.h"
+#include "etcd/raft_watchdog.h"
 #include "http/client.h"
 #include "settings/node_config.h"
 
 namespace catena {
 
 // Polls every config replica and etcd member on its own thread. It promotes an etcd learner to a
-// voter once it has caught up, and evicts a divergent member.
+// voter once it has caught up, evicts a divergent member, and deposes a stalled Raft leader.
 class ReplicaMonitor {
  public:
   // Calls `moved_callback` on that thread if this replica's id has moved to another host. `config`
@@ -49,6 +50,7 @@ class ReplicaMonitor {
   const NodeConfig& config_;
   const std::function<void(Status)> moved_callback_;
   std::vector<Target> targets_;
+  RaftWatchdog watchdog_{config_};
   mutable std::mutex mutex_;
   std::vector<admin::ClusterStatus::Replica> states_;  // Guarded by `mutex_`.
   std::jthread thread_;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <google/protobuf/unknown_field_set.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -17,6 +18,7 @@ using Json = nlohmann::json;
 constexpr Duration kMembershipTimeout = 2s;
 constexpr Duration kPeerTimeout = 1s;
 constexpr unsigned kHttpOk = 200;
+constexpr unsigned kHttpNoContent = 204;
 
 // The gateway omits a field that has its default value, so a missing field is not an error.
 const Json& get_field(const Json& object, const char* name) {
@@ -127,6 +129,19 @@ Result<std::vector<EtcdEntry>> parse_watch_line(const std::string& line, Revisio
     events.push_back(parse_entry(get_field(event, "kv")));
   }
   return events;
+}
+
+// Returns the Raft message with which a leader ends a handover: MsgTimeoutNow.
+std::string encode_campaign_order(const RaftStatus& status) {
+  constexpr std::uint64_t kTimeoutNowType = 14;
+  google::protobuf::UnknownFieldSet fields;
+  // The fields 1 to 4 are the type, the recipient, the sender and the term.
+  for (const auto value : {kTimeoutNowType, status.member_id, status.leader_id, status.term}) {
+    fields.AddVarint(fields.field_count() + 1, value);
+  }
+  std::string message;
+  fields.SerializeToString(&message);
+  return message;
 }
 
 Status discard_value(const Result<std::string>& result) {
@@ -290,12 +305,41 @@ Result<RaftStatus> EtcdClient::get_raft_status() {
                           http_.send(addresses_.front(), {"GET", "/debug/vars"}, kPeerTimeout));
   CATENA_ASSIGN_OR_RETURN(const Json variables, parse_response(response.body));
   const Json& raft = get_field(variables, "raft.status");
-  RaftStatus status{parse_member_id(get_string(raft, "id")), get_integer(raft, "term"), {}};
+  RaftStatus status{parse_member_id(get_string(raft, "id")),
+                    parse_member_id(get_string(raft, "lead")),
+                    get_integer(raft, "term"),
+                    get_integer(raft, "commit"),
+                    {}};
   for (const auto& [id, progress] : get_field(raft, "progress").items()) {
     status.progress[parse_member_id(id)] = {get_integer(progress, "match"),
                                             get_string(progress, "state") == "StateProbe"};
   }
   return status;
+}
+
+Status EtcdClient::append_empty_entry(Duration timeout) {
+  const Json request{{"key", absl::Base64Escape("absent")}};
+  return discard_value(post("/v3/kv/deleterange", request.dump(), timeout));
+}
+
+// The client API has no such request, so this uses the protocol between the members.
+Status EtcdClient::start_raft_election(const std::string& peer_address, const RaftStatus& status) {
+  CATENA_ASSIGN_OR_RETURN(const Json member,
+                          parse_response(post("/v3/maintenance/status", "{}", kPeerTimeout)));
+  const HttpRequest request{
+      "POST",
+      "/raft",
+      {{"x-etcd-cluster-id",
+        fmt::format("{:x}", get_integer(get_field(member, "header"), "cluster_id"))},
+       {"x-server-version", get_string(member, "version")}},
+      encode_campaign_order(status)};
+  CATENA_ASSIGN_OR_RETURN(const HttpResponse response,
+                          http_.send(peer_address, request, kPeerTimeout));
+  if (response.status != kHttpNoContent) {
+    return make_error(ErrorCode::kUnavailable, "etcd: {} answered /raft with status {}: {:.200}",
+                      peer_address, response.status, response.body);
+  }
+  return {};
 }
 
 Status EtcdClient::move_raft_leader(std::uint64_t member_id) {

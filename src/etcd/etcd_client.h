@@ -56,7 +56,9 @@ struct RaftProgress {
 
 struct RaftStatus {
   std::uint64_t member_id = 0;
+  std::uint64_t leader_id = 0;  // 0 if there is none.
   std::uint64_t term = 0;
+  std::uint64_t commit_index = 0;
   std::map<std::uint64_t, RaftProgress> progress;  // By member id. Empty except at the leader.
 };
 
@@ -112,6 +114,11 @@ class EtcdClient {
   Status remove_member(std::uint64_t member_id);
   Result<EtcdMemberStatus> get_member_status();
   Result<RaftStatus> get_raft_status();
+  // Commits a Raft entry that takes no revision.
+  Status append_empty_entry(Duration timeout);
+  // Makes the selected member, which has `peer_address` and `status`, campaign although it has a
+  // leader. The others vote as in any election. It has no effect once the term has ended.
+  Status start_raft_election(const std::string& peer_address, const RaftStatus& status);
   // Must be sent to the Raft leader.
   Status move_raft_leader(std::uint64_t member_id);
 

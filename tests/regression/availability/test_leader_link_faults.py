@@ -79,10 +79,6 @@ def test_server_crash_while_leader_cannot_reach_survivors(start_cluster, is_lead
         f"no reply within {STALL_TIMEOUT} s:\n{cluster.explain_volume('v')}")
 
 
-# Not strict, because an election that etcd holds for another reason ends the fault.
-ETCD_LEADER_FAULT = pytest.mark.xfail(raises=AssertionError, strict=False)
-
-
 def move_config_leader(cluster, shares_host_with_etcd_leader):
     for _ in range(20):
         leader = list_followers(cluster)[0]
@@ -98,8 +94,7 @@ def move_config_leader(cluster, shares_host_with_etcd_leader):
     require_condition(False, "the config leader did not move")
 
 
-@pytest.mark.parametrize("shares_host_with_etcd_leader",
-                         [False, pytest.param(True, marks=ETCD_LEADER_FAULT)])
+@pytest.mark.parametrize("shares_host_with_etcd_leader", [False, True])
 def test_server_crash_while_leader_loses_large_packets(start_cluster,
                                                        shares_host_with_etcd_leader):
     """The leader hears every heartbeat, but its commands for many volumes need full packets."""
@@ -121,9 +116,7 @@ def test_server_crash_while_leader_loses_large_packets(start_cluster,
             f"no reply within {STALL_TIMEOUT} s")
 
 
-@pytest.mark.parametrize("is_leader", [
-    pytest.param(False, id="control_follower"),
-    pytest.param(True, id="leader", marks=ETCD_LEADER_FAULT)])
+@pytest.mark.parametrize("is_leader", [False, True], ids=["control_follower", "leader"])
 def test_change_while_etcd_member_loses_large_packets(cluster, is_leader):
     drop_large_packets(cluster, next(
         node for node in CONFIG_NODES

@@ -9,6 +9,7 @@ import json
 import shutil
 import ssl
 import subprocess
+import time
 from harness import CONFIG_NODES, HEAL_TIMEOUT, require_condition, wait_until
 from metadata_support import (ETCD_NODES, get_etcd_directories, list_names_at_replica,
                               list_volume_names, rebuild_metadata_store, require_status,
@@ -52,6 +53,18 @@ def get_member_status(cluster, node):
 def is_raft_leader(cluster, node):
     status = get_member_status(cluster, node)
     return status["leader"] == status["header"]["member_id"]
+
+
+def raise_raft_term(cluster, nodes, expected_term):
+    """Passes the Raft leadership between the two `nodes`."""
+    def pass_leadership():
+        statuses = [get_member_status(cluster, node) for node in nodes]
+        for other, status in zip(reversed(nodes), statuses):
+            if status and status["header"]["member_id"] != status.get("leader"):
+                run_etcdctl(cluster, other, "move-leader", f"{status['header']['member_id']:x}")
+        return all(status and status["raftTerm"] >= expected_term for status in statuses)
+
+    require_condition(wait_until(pass_leadership, HEAL_TIMEOUT), "the Raft term did not rise")
 
 
 def restore_member(cluster, node):
@@ -121,16 +134,7 @@ def test_member_that_rejects_the_raft_log_is_replaced(cluster, lost_entry_count)
     cluster.kill(current, restored)
     restore_member(cluster, restored)
     cluster.start(lagging, restored)
-
-    def raise_raft_term():
-        statuses = {node: get_member_status(cluster, node) for node in (lagging, restored)}
-        for node, status in statuses.items():
-            if status and status["header"]["member_id"] != status.get("leader"):
-                run_etcdctl(cluster, restored if node == lagging else lagging, "move-leader",
-                            f"{status['header']['member_id']:x}")
-        return all(status and status["raftTerm"] > last_term for status in statuses.values())
-
-    require_condition(wait_until(raise_raft_term, HEAL_TIMEOUT), "the Raft term did not rise")
+    raise_raft_term(cluster, (lagging, restored), last_term + 1)
     cluster.start(*CONFIG_NODES[:3])
     require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
     rebuild_metadata_store(cluster)
@@ -140,3 +144,30 @@ def test_member_that_rejects_the_raft_log_is_replaced(cluster, lost_entry_count)
         cluster.run_process("status").stdout
     assert list(Path(get_etcd_directories(cluster)[current]).glob("replaced-*/member/snap/db"))
     assert list_volume_names(cluster) == ["a", "b"]
+
+
+def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
+    """Its log counts as the latest, so it can be elected, but the others reject its entries."""
+    save_metadata_store(cluster)
+    lagging, current, restored = sorted(ETCD_NODES,
+                                        key=lambda node: not is_raft_leader(cluster, node))
+    cluster.kill(lagging)
+    cluster.run_command("volume", "create", "b", "--size", "4M")
+    append_raft_entries(cluster, current, 1000)
+    first_term = get_member_status(cluster, current)["raftTerm"]
+    raise_raft_term(cluster, (current, restored), first_term + 5)
+    cluster.kill(*CONFIG_NODES)
+    restore_member(cluster, restored)
+    cluster.start(lagging, restored, *CONFIG_NODES[:3])
+    require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
+    rebuild_metadata_store(cluster)
+    # Without a running leader, its log wins the next election.
+    cluster.kill(lagging, restored)
+    cluster.start(current, lagging)
+    time.sleep(3)
+    cluster.start(restored)
+
+    assert wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT), \
+        cluster.run_process("status").stdout
+    cluster.run_command("volume", "create", "c", "--size", "4M")
+    assert list_volume_names(cluster) == ["b", "c"]

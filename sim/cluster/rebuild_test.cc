@@ -11,6 +11,7 @@ namespace catena::sim {
 namespace {
 
 using ::testing::HasSubstr;
+using ::testing::Not;
 
 constexpr ClusterOptions kSixServers{.server_count = 6, .rack_count = 6};
 
@@ -174,6 +175,77 @@ TEST_F(RebuildTest, ConfirmationOfAVolumeThatMayHaveMovedIsReportedAsDataLoss) {
   ASSERT_TRUE(
       execute_request(fmt::format("confirm_witness {{ name: 'v1' server: '{}' }}", old_chain[0])));
   EXPECT_TRUE(cluster_->get_metadata().find_volume(1)->volume().has_data_loss());
+}
+
+class MissedSpecTest : public RebuildTest {
+ protected:
+  // Restores the store as it was before `requests`, and rebuilds it without `chain`.
+  void lose_requests(const std::vector<NodeId>& chain, const std::vector<std::string>& requests) {
+    world_.run_for(2s);
+    const MetadataBatch backup = save_store();
+    for (const std::string& request : requests) {
+      ASSERT_TRUE(execute_request(request)) << request;
+    }
+    world_.run_for(2s);
+    stop_config_service();
+    stop_nodes(chain);
+    restore_store(backup);
+    start_config_service();
+    world_.run_for(5s);
+    ASSERT_EQ(rebuild_store(true), "");
+  }
+
+  const proto::VolumeSpec& get_spec(VolumeId id) {
+    return cluster_->get_metadata().find_volume(id)->volume().spec();
+  }
+};
+
+TEST_F(MissedSpecTest, ReturningServersRestoreWhatTheOperatorHasNotChangedSince) {
+  lose_requests(start_with_volume(kSixServers),
+                {"update_volume { name: 'v1' size_bytes: 1048576 iops_limit: 1000 }",
+                 "update_volume { name: 'v1' read_only: true bandwidth_limit: 100000000 }"});
+  ASSERT_TRUE(execute_request("update_volume { name: 'v1' iops_limit: 2000 }"));
+  start_servers();
+  world_.run_for(10s);
+
+  EXPECT_EQ(get_spec(1).size_bytes(), kMiB);
+  EXPECT_TRUE(get_spec(1).is_read_only());
+  EXPECT_EQ(get_spec(1).bandwidth_limit(), 100'000'000);
+  EXPECT_EQ(get_spec(1).iops_limit(), 2000);
+  EXPECT_EQ(execute_request("list_tenants {}")->tenant_list().tenants(0).provisioned_bytes(), kMiB);
+}
+
+TEST_F(MissedSpecTest, CompletedImportOutlastsARepeatedImport) {
+  start_cluster(kSixServers);
+  const auto start_import = [this](int request_id) {
+    return execute_request(fmt::format(
+        "create_volume {{ name: 'v1' size_bytes: 4096 incomplete: true request_id: {} }}",
+        request_id));
+  };
+  const std::string name = start_import(1)->created().incomplete_name();
+  lose_requests(get_chain(), {fmt::format("complete_volume {{ name: '{}' }}", name)});
+  EXPECT_THAT(list_problems(), Not(HasSubstr("volume delete")));
+  ASSERT_TRUE(start_import(2));
+  start_servers();
+  world_.run_for(10s);
+
+  ASSERT_TRUE(has_volume("v1"));
+  EXPECT_EQ(get_spec(1).name(), "v1");
+}
+
+TEST_F(MissedSpecTest, AttachmentAfterTheRebuildSupersedesALostOne) {
+  const auto make_attachment = [](NodeId gateway) {
+    return fmt::format("attach_volume {{ name: 'v1' gateway: '{}' }}", gateway);
+  };
+  const std::vector<NodeId> chain = start_with_volume({.server_count = 6, .gateway_count = 2});
+  const std::vector<NodeId> gateways = cluster_->list_nodes(Role::kGateway);
+  lose_requests(chain, {make_attachment(gateways[0]), make_attachment(gateways[0])});
+  ASSERT_FALSE(execute_request(make_attachment(gateways[1])));  // It waits for the chain.
+  start_servers();
+  world_.run_for(10s);
+
+  EXPECT_EQ(NodeId{get_spec(1).attached_gateway()}, gateways[1]);
+  EXPECT_GT(get_spec(1).attachment_sequence(), 2);
 }
 
 TEST_F(RebuildTest, SalvageWaitsForRetainedReplicasOnMissingServers) {
@@ -344,6 +416,20 @@ TEST_F(RebuildTest, DeletionIsRememberedIfAServerHasJustFailed) {
   stop_nodes({server});
   cluster_->get_network().heal();
   cluster_->start_node(server);
+  world_.run_for(5s);
+
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_FALSE(has_volume("v1"));
+}
+
+TEST_F(RebuildTest, VolumeThatWasDeletedWhileAllItsServersWereDownStaysDeleted) {
+  stop_nodes(start_with_volume(kSixServers));
+  world_.run_for(3s);
+  workload_->delete_volume(get_guest().get_volume());
+  world_.run_for(3s);
+  stop_servers();
+  restore_store({});
+  start_servers();
   world_.run_for(5s);
 
   ASSERT_EQ(rebuild_store(), "");

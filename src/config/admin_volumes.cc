@@ -282,7 +282,10 @@ Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, cons
   }
   proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
   spec.set_attached_gateway(std::to_underlying(gateway));
-  spec.set_attachment_sequence(spec.attachment_sequence() + 1);
+  // Servers that a rebuild has missed may know higher sequences, but none above its revision.
+  spec.set_attachment_sequence(
+      std::max(spec.attachment_sequence() + 1,
+               volume->record.has_adopted_spec() ? zone.committer.allocate_revision() : 0));
   spec.set_attachment_time(zone.options.get_unix_time());
   zone.write_volume_for_members(*volume);
   const auto is_attached = [&zone, &detector, sequence = spec.attachment_sequence(),

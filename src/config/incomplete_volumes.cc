@@ -5,6 +5,7 @@
 #include "base/assign_or_return.h"
 #include "config/admin_reports.h"
 #include "config/attachments.h"
+#include "config/rebuild_blocker.h"
 #include "config/volume_controller.h"
 
 namespace catena::config {
@@ -35,7 +36,8 @@ Status prepare_incomplete_volume(Zone& zone, const std::string& final_name,
   for (auto named = zone.volume_names.lower_bound(prefix);
        named != zone.volume_names.end() && named->first.starts_with(prefix); ++named) {
     if (named->first != make_incomplete_name(final_name, request_id) &&
-        zone.gateways.get_attached_gateways(named->second).empty()) {
+        zone.gateways.get_attached_gateways(named->second).empty() &&
+        !may_be_complete(zone, zone.get_volume(named->second))) {
       abandoned_ids.push_back(named->second);
     }
   }
@@ -43,6 +45,19 @@ Status prepare_incomplete_volume(Zone& zone, const std::string& final_name,
     delete_volume(zone, zone.get_volume(id));
   }
   return {};
+}
+
+bool may_be_complete(const Zone& zone, const VolumeState& volume) {
+  return volume.record.has_adopted_spec() && !list_missed_servers(zone).empty();
+}
+
+void set_final_name(Zone& zone, VolumeState& volume, const std::string& final_name) {
+  proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
+  zone.incomplete_volumes.erase(volume.id);
+  zone.volume_names.erase(spec.name());
+  zone.volume_names[final_name] = volume.id;
+  spec.set_name(final_name);
+  take_name_history(zone, spec);
 }
 
 AdminResult complete_volume(Zone& zone, const admin::VolumeName& request) {
@@ -59,12 +74,7 @@ AdminResult complete_volume(Zone& zone, const admin::VolumeName& request) {
                         "the members of the deleted volume {} have not confirmed its deletion",
                         quote_text(final_name));
     }
-    zone.incomplete_volumes.erase((*volume)->id);
-    zone.volume_names.erase(request.name());
-    zone.volume_names[final_name] = (*volume)->id;
-    proto::VolumeSpec& spec = *(*volume)->record.mutable_volume()->mutable_spec();
-    spec.set_name(final_name);
-    take_name_history(zone, spec);
+    set_final_name(zone, **volume, final_name);
     zone.write_volume_for_members(**volume);
   }
   admin::Response response;

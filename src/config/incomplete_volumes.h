@@ -19,6 +19,10 @@ bool is_incomplete_name(std::string_view name);
 // other than `request_id` created for it.
 Status prepare_incomplete_volume(Zone& zone, const std::string& final_name,
                                  std::uint64_t request_id);
+// Returns whether a server that a rebuild has missed may know that `volume` was completed.
+bool may_be_complete(const Zone& zone, const VolumeState& volume);
+// Renames the incomplete `volume` to `final_name`, which must be free. The caller writes it.
+void set_final_name(Zone& zone, VolumeState& volume, const std::string& final_name);
 // Gives the incomplete volume its final name.
 AdminResult complete_volume(Zone& zone, const admin::VolumeName& request);
 

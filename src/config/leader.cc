@@ -9,6 +9,7 @@
 #include "config/chain_planner.h"
 #include "config/dropped_replicas.h"
 #include "config/inventory.h"
+#include "config/missed_specs.h"
 #include "config/volume_controller.h"
 #include "config/volume_prefetch.h"
 
@@ -46,6 +47,10 @@ Leader::Leader(const ReplicaContext& context, Host& host)
 void Leader::handle_peer_status(const proto::PeerStatus& status) {
   handle_gateway_stalls(status.stalled_volumes());
   highest_peer_revision_ = std::max(highest_peer_revision_, status.highest_revision());
+  // An empty store has no server to wait for, so its term may start before a peer reports.
+  if (status.highest_revision() > zone_.committer.get_cluster().revision()) {
+    enter_rolled_back_phase();
+  }
   if (zone_.phase == LeaderPhase::kActive && !status.has_seen_commit()) {
     zone_.committer.write_cluster();  // The replica answers no gateway until it sees a commit.
   }
@@ -114,6 +119,15 @@ proto::RegistrationReply Leader::handle_registration(NodeId sender,
   }
   if (rebuild_) {
     rebuild_->handle_registration(sender, registration);
+  }
+  // Once it is registered, it gets the rebuilt records, which replace its activations.
+  if (server.record.is_missed_by_rebuild() && registration.disk_id() != 0 &&
+      zone_.phase != LeaderPhase::kRolledBack) {
+    if (!registration.is_for_rebuild()) {
+      send_activation_request(zone_, server);
+      return reply;
+    }
+    merge_missed_specs(zone_, registration);
   }
   if (!server.is_registered || server.is_inventory_stale) {
     apply_registration(zone_, server, registration);

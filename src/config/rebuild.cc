@@ -8,6 +8,8 @@
 
 #include "base/probe.h"
 #include "config/admin_tenants.h"
+#include "config/missed_specs.h"
+#include "config/rebuild_blocker.h"
 #include "config/volume_controller.h"
 #include "config/volume_ids.h"
 #include "wire/codec.h"
@@ -40,10 +42,18 @@ void adopt_if_newer(const proto::Volume& activation, proto::Volume& volume) {
 
 }  // namespace
 
+void send_activation_request(Zone& zone, const ServerState& server) {
+  proto::ServerCommands commands;
+  commands.set_incarnation(server.heartbeat.incarnation());
+  commands.set_request_activations(true);
+  send_protobuf(zone.transport, server.id, Lane::kBulk, MessageType::kServerCommands, commands);
+}
+
 Rebuild::Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revision)
     : zone_(zone),
       is_forced_(is_forced),
       is_store_current_(zone.phase == LeaderPhase::kActive),
+      has_earlier_missed_servers_(!list_missed_servers(zone).empty()),
       start_time_(zone.get_time()),
       highest_term_(zone.term),
       highest_revision_(std::max(highest_known_revision, zone.committer.get_cluster().revision())) {
@@ -103,8 +113,11 @@ std::optional<AdminResult> Rebuild::collect_reports() {
   const std::vector<NodeId> missing = list_missing_servers();
   if (now - start_time_ < (missing.empty() ? kMinCollectionTime : kCollectionTimeout)) {
     request_activations();
-  } else if (missing.empty() || is_forced_) {
+  } else if (is_forced_ || (missing.empty() && !reported_servers_.empty())) {
     return make_empty_response();
+  } else if (missing.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no server has reported; start them, or use --force to rebuild without them");
   } else {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} servers have not reported ({}); start them, or use --force to rebuild "
@@ -117,10 +130,7 @@ std::optional<AdminResult> Rebuild::collect_reports() {
 void Rebuild::request_activations() {
   for (const auto& [id, server] : zone_.servers) {
     if (server.liveness == Liveness::kReachable && !reported_servers_.contains(id)) {
-      proto::ServerCommands commands;
-      commands.set_incarnation(server.heartbeat.incarnation());
-      commands.set_request_activations(true);
-      send_protobuf(zone_.transport, id, Lane::kBulk, MessageType::kServerCommands, commands);
+      send_activation_request(zone_, server);
     }
   }
 }
@@ -305,6 +315,7 @@ void Rebuild::write_volumes() {
     }
   }
   std::set<std::string> names;
+  const bool has_missing_servers = !list_missing_servers().empty();
   for (auto& [id, record] : records) {
     proto::Volume& volume = *record.mutable_volume();
     if (!volume.is_deleted() && deleted_volumes_.contains(id)) {
@@ -319,6 +330,12 @@ void Rebuild::write_volumes() {
     }
     if (!volume.is_deleted()) {
       restore_volume(record, names);
+    }
+    // The revision that an earlier rebuild has given the record says nothing about its spec.
+    if (!has_missing_servers) {
+      record.clear_adopted_spec();
+    } else if (!record.has_adopted_spec() || !has_earlier_missed_servers_) {
+      record_adopted_spec(record);
     }
     volume.set_revision(zone_.committer.allocate_revision());
     record.set_activation_revision(volume.revision());

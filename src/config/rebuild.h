@@ -8,6 +8,9 @@
 
 namespace catena::config {
 
+// Makes `server` register again, with what a rebuild needs.
+void send_activation_request(Zone& zone, const ServerState& server);
+
 // Restores a lost or rolled-back store from the activations that the storage servers keep. It
 // adopts each volume's highest one and raises the term, the revision and the volume ids above
 // every reported value. It suspends every credential, and deletes only what the store or a server
@@ -49,6 +52,7 @@ class Rebuild {
   Zone& zone_;
   const bool is_forced_;
   const bool is_store_current_;  // It only lacks what an earlier rebuild has missed.
+  const bool has_earlier_missed_servers_;
   const TimePoint start_time_;
   TimePoint request_time_ = kDistantPast;
   bool is_committed_ = false;

@@ -207,7 +207,7 @@ void add_volume_problems(Zone& zone, Problems& problems) {
   }
   for (const VolumeId id : zone.incomplete_volumes | std::views::take(kMaxProblemsPerKind)) {
     if (const VolumeState& volume = zone.get_volume(id);
-        list_attached_gateways(zone, volume).empty()) {
+        list_attached_gateways(zone, volume).empty() && !may_be_complete(zone, volume)) {
       problems.push_back(
           make_problem("import_incomplete", Severity::kNotice,
                        {"its import has not finished, and no client writes to it",

@@ -15,6 +15,8 @@
 namespace catena::config {
 namespace {
 
+constexpr int kDeletionCopyCount = 3;
+
 bool is_removed(Zone& zone, std::uint32_t server) {
   return zone.get_server(NodeId{server}).record.mode() == proto::ServerRecord::REMOVED;
 }
@@ -128,6 +130,24 @@ bool needs_activation(Zone& zone, const VolumeState& volume, const proto::Member
                                                        : volume.record.activation_revision());
 }
 
+// Has other servers remember a deletion for a rebuild, if it has reached no member.
+void announce_deletion(Zone& zone, const VolumeState& volume) {
+  const auto is_unconfirmed = [&](std::uint32_t server) {
+    return has_delete_order(volume.record.volume(), NodeId{server});
+  };
+  if (volume.record.last_members().empty() ||
+      !std::ranges::all_of(volume.record.last_members(), is_unconfirmed)) {
+    return;
+  }
+  proto::ServerCommands notice;
+  notice.add_partly_deleted_volume_ids(volume.id);
+  for (ServerState& server : zone.servers | std::views::values |
+                                 std::views::filter(is_commandable) |
+                                 std::views::take(kDeletionCopyCount)) {
+    zone.queue_commands(server, notice);
+  }
+}
+
 // Sends what the record still requires of the servers, once it is committed.
 void deliver_record(Zone& zone, VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
@@ -145,6 +165,9 @@ void deliver_record(Zone& zone, VolumeState& volume) {
                          !has_unknown_member(zone, volume);
                 });
   if (members.empty() && orders.empty()) {
+    if (record.is_deleted()) {
+      announce_deletion(zone, volume);
+    }
     zone.queue.cancel_wakeup(volume);
     return;
   }

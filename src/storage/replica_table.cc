@@ -106,12 +106,18 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
           std::ranges::count(commands.partly_deleted_volume_ids(), order.volume_id()) != 0);
     }
   }
+  for (const VolumeId volume : commands.partly_deleted_volume_ids()) {
+    if (std::ranges::count(metadata_.partly_deleted_volume_ids(), volume) == 0) {
+      record_deleted_volume(volume, true);
+    }
+  }
   if (commands.are_deletions_complete()) {
     keep_last_ids(*metadata_.mutable_deleted_volume_ids(), kMaxDeletedVolumeCount);
     keep_last_ids(*metadata_.mutable_partly_deleted_volume_ids(), kMaxPartlyDeletedVolumeCount);
   }
   const bool changes_store = !commands.prepares().empty() || !commands.activations().empty() ||
                              !commands.delete_orders().empty() ||
+                             !commands.partly_deleted_volume_ids().empty() ||
                              !commands.delegated_changes().empty();
   if (changes_store) {
     store_metadata();

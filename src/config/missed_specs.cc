@@ -1,0 +1,85 @@
+#include "config/missed_specs.h"
+
+#include <algorithm>
+
+#include "config/incomplete_volumes.h"
+
+namespace catena::config {
+namespace {
+
+// Returns the fields that may change in both directions.
+proto::AdoptedSpec make_adopted_spec(const proto::Volume& volume) {
+  proto::AdoptedSpec adopted;
+  adopted.set_revision(volume.revision());
+  adopted.set_is_read_only(volume.spec().is_read_only());
+  adopted.set_iops_limit(volume.spec().iops_limit());
+  adopted.set_bandwidth_limit(volume.spec().bandwidth_limit());
+  adopted.set_burst_seconds(volume.spec().burst_seconds());
+  return adopted;
+}
+
+void merge_settings(const proto::AdoptedSpec& adopted, const proto::VolumeSpec& missed,
+                    proto::VolumeSpec& spec) {
+  if (spec.is_read_only() == adopted.is_read_only()) {
+    spec.set_is_read_only(missed.is_read_only());
+  }
+  if (spec.iops_limit() == adopted.iops_limit()) {
+    spec.set_iops_limit(missed.iops_limit());
+  }
+  if (spec.bandwidth_limit() == adopted.bandwidth_limit()) {
+    spec.set_bandwidth_limit(missed.bandwidth_limit());
+  }
+  if (spec.burst_seconds() == adopted.burst_seconds()) {
+    spec.set_burst_seconds(missed.burst_seconds());
+  }
+}
+
+void merge_counters(const proto::VolumeSpec& missed, proto::VolumeSpec& spec) {
+  spec.set_size_bytes(std::max(spec.size_bytes(), missed.size_bytes()));
+  spec.set_reconnect_sequence(std::max(spec.reconnect_sequence(), missed.reconnect_sequence()));
+  if (missed.attachment_sequence() > spec.attachment_sequence()) {
+    spec.set_attachment_sequence(missed.attachment_sequence());
+    spec.set_attached_gateway(missed.attached_gateway());
+  }
+}
+
+void merge_missed_spec(Zone& zone, VolumeState& volume, const proto::Volume& activation) {
+  const std::string previous_record = volume.record.SerializeAsString();
+  proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
+  const proto::VolumeSpec& missed = activation.spec();
+  const std::uint64_t previous_size_bytes = spec.size_bytes();
+  merge_counters(missed, spec);
+  zone.tenants[spec.tenant()].provisioned_bytes += spec.size_bytes() - previous_size_bytes;
+  if (activation.revision() > volume.record.adopted_spec().revision()) {
+    merge_settings(volume.record.adopted_spec(), missed, spec);
+    *volume.record.mutable_adopted_spec() = make_adopted_spec(activation);
+  }
+  if (is_incomplete_name(spec.name()) && !is_incomplete_name(missed.name())) {
+    std::string name = missed.name();
+    while (zone.volume_names.contains(name)) {
+      name = fmt::format("{}-{}", name, volume.id);
+    }
+    set_final_name(zone, volume, name);
+  }
+  if (volume.record.SerializeAsString() != previous_record) {
+    zone.write_volume_for_members(volume);
+  }
+}
+
+}  // namespace
+
+void record_adopted_spec(proto::VolumeRecord& record) {
+  *record.mutable_adopted_spec() = make_adopted_spec(record.volume());
+}
+
+void merge_missed_specs(Zone& zone, const proto::Registration& registration) {
+  for (const proto::Volume& activation : registration.activations()) {
+    VolumeState* volume = zone.find_volume(activation.spec().id());
+    if (volume != nullptr && !volume->record.volume().is_deleted() &&
+        volume->record.has_adopted_spec()) {
+      merge_missed_spec(zone, *volume, activation);
+    }
+  }
+}
+
+}  // namespace catena::config

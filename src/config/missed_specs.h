@@ -1,0 +1,16 @@
+#pragma once
+
+#include "config/zone.h"
+
+// A forced rebuild takes a volume's spec from the restored store or from a member that was behind.
+// A server that it has missed may hold a later spec of the same epoch.
+namespace catena::config {
+
+// Notes in `record` which spec a rebuild has adopted. Call it before its revision is raised.
+void record_adopted_spec(proto::VolumeRecord& record);
+
+// Takes from the activations of a missed server what has changed since the adopted specs, unless
+// the operator has changed it again after the rebuild.
+void merge_missed_specs(Zone& zone, const proto::Registration& registration);
+
+}  // namespace catena::config

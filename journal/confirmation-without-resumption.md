@@ -1,6 +1,6 @@
 # `volume confirm` said that a volume resumes while it still waited
 
-**Found by** an independent tester (a model). The simulator had also shown one confirmation that timed out.
+**Found by** an independent tester (a model).
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -9,6 +9,9 @@
 | A timeout on an idle volume | The request asked for a change once, and that lapses after 1.5 s | It keeps asking until the epoch changes |
 
 A running merge counted as success in the first attempt. But partial members also merge when the only full replica is down, and the volume still waits afterwards.
+
+We took the third row for the cause of a timeout in the simulator (seed 10088019 at `39707b4`), but that seed still failed. It has a limit of one gap, paused recovery
+and one spare server, which an abandoned change had left at that limit: [the known cost](gap-limit.md). It passes with a limit of two.
 
 **Cost.** If a merge takes over 8 s, the command fails although the volume resumes later.
 

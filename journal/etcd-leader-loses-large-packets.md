@@ -1,4 +1,4 @@
-# No change commits while the host of etcd's leader loses large packets (open)
+# No change committed while the host of etcd's leader lost large packets
 
 **Found by** an independent tester of availability (a model).
 
@@ -10,6 +10,13 @@
 timed out. Other hosts cannot ask, because their TLS handshakes fail. The detection worked, but every handover timed out, also when the host's own
 client port was exempt from the fault. Raft hands over only to a member with the whole log, and no further entry reaches one.
 
-Only stopping the member helps. We did not let a config replica kill it: two timeouts under load would then take out a healthy member, which only systemd restarts.
+We did not let a config replica kill the member: two timeouts under load would then take out a healthy one, which only systemd restarts.
 
-**Tests.** `test_change_while_etcd_member_loses_large_packets` and `test_server_crash_while_leader_loses_large_packets` each have a case that is expected to fail.
+**Fix.** The followers hold the election. If a config replica's member and a majority follow one leader, have committed nothing for 1 s, and an empty proposal
+times out, the replica sends its own member the Raft message that ends a handover (`MsgTimeoutNow`). That member campaigns at once, and the others vote by the usual
+comparison of logs. Raft is safe whenever any member campaigns, so a wrong verdict costs one election. If linearizable reads are slow too, the disks may be
+slow, and the replica waits 6 s. The first version waited 4 s within the monitor's poll, which the faulty host slows down: guests stalled for 12 to 15 s, and `volume create` timed out in 4 of 10 runs.
+
+**Cost.** In ten runs on a loaded machine, a server crash during the fault still stalled guests for 7.1 to 8.6 s. It is longer if the old leader wins again. The message goes to etcd's peer port, whose protocol is not a documented API. If a later etcd refuses it, the replica logs that.
+
+**Tests.** `test_change_while_etcd_member_loses_large_packets` and `test_server_crash_while_leader_loses_large_packets`, which had expected failures.

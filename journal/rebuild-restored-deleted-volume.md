@@ -15,8 +15,11 @@ Deleting by that inference was rejected, because [it has destroyed live volumes]
 
 **Cost.** Up to 1 KiB of the metadata slot, and 22 KiB while a server is away.
 
-**Open.** A removed server has no delete orders, and may return at any later time. And a deletion that reached none of the volume's servers exists only in the lost
-store. `RebuildTest.VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator` asserts the first case.
+A deletion that reached none of the volume's servers existed only in the lost store. Three other servers now record it among the missed ones
+(`RebuildTest.VolumeThatWasDeletedWhileAllItsServersWereDownStaysDeleted`).
+
+**Open.** A removed server has no delete orders, and may return at any later time, when a bounded list has forgotten the deletion.
+`RebuildTest.VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator` asserts that. A deletion while no server is reachable is still lost with etcd.
 
 **Tests.** `tests/regression/metadata/test_rebuild_restores_deleted_volume.py` and
 `RebuildTest.LaterDeletionsDoNotDisplaceOneThatAServerHasMissed`.

@@ -9,6 +9,7 @@
 #include "base/assign_or_return.h"
 #include "base/background_thread.h"
 #include "etcd/membership.h"
+#include "etcd/raft_watchdog.h"
 #include "etcd/run_etcd.h"
 
 namespace catena {
@@ -47,6 +48,11 @@ Result<std::unique_ptr<ReplicaMonitor>> ReplicaMonitor::start(
     CATENA_ASSIGN_OR_RETURN(EtcdClient etcd, EtcdClient::create(config));
     monitor->targets_.push_back({replica, std::move(admin_api), std::move(etcd)});
   }
+  CATENA_ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::create(config));
+  monitor->watchdog_thread_ = start_background_thread(
+      [&config, client = std::move(client)](const std::stop_token& stop) mutable {
+        run_raft_watchdog(client, config, stop);
+      });
   monitor->thread_ = start_background_thread(
       [self = monitor.get()](const std::stop_token& stop) { self->run(stop); });
   return monitor;
@@ -63,7 +69,6 @@ void ReplicaMonitor::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (!timer.wait_for(lock, stop, kPollInterval, [&] { return stop.stop_requested(); })) {
     lock.unlock();
-    watchdog_.check_progress(targets_.front().etcd);
     std::vector<admin::ClusterStatus::Replica> states;
     for (Target& target : targets_) {
       const ConfigReplica& replica = target.replica;

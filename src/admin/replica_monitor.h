@@ -10,7 +10,6 @@
 #include "config/admin.pb.h"
 #include "etcd/etcd_client.h"
 #include "etcd/member_comparison.h"
-#include "etcd/raft_watchdog.h"
 #include "http/client.h"
 #include "settings/node_config.h"
 
@@ -50,10 +49,10 @@ class ReplicaMonitor {
   const NodeConfig& config_;
   const std::function<void(Status)> moved_callback_;
   std::vector<Target> targets_;
-  RaftWatchdog watchdog_{config_};
   mutable std::mutex mutex_;
   std::vector<admin::ClusterStatus::Replica> states_;  // Guarded by `mutex_`.
   std::jthread thread_;
+  std::jthread watchdog_thread_;  // The polls of `thread_` take seconds while a host is faulty.
 };
 
 }  // namespace catena

@@ -300,9 +300,9 @@ Result<EtcdMemberStatus> EtcdClient::get_member_status() {
                           !get_field(response, "errors").empty()};
 }
 
-Result<RaftStatus> EtcdClient::get_raft_status() {
+Result<RaftStatus> EtcdClient::get_raft_status(Duration timeout) {
   CATENA_ASSIGN_OR_RETURN(const HttpResponse response,
-                          http_.send(addresses_.front(), {"GET", "/debug/vars"}, kPeerTimeout));
+                          http_.send(addresses_.front(), {"GET", "/debug/vars"}, timeout));
   CATENA_ASSIGN_OR_RETURN(const Json variables, parse_response(response.body));
   const Json& raft = get_field(variables, "raft.status");
   RaftStatus status{parse_member_id(get_string(raft, "id")),

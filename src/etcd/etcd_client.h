@@ -113,7 +113,7 @@ class EtcdClient {
   Status promote_learner(std::uint64_t member_id);
   Status remove_member(std::uint64_t member_id);
   Result<EtcdMemberStatus> get_member_status();
-  Result<RaftStatus> get_raft_status();
+  Result<RaftStatus> get_raft_status(Duration timeout);
   // Commits a Raft entry that takes no revision.
   Status append_empty_entry(Duration timeout);
   // Makes the selected member, which has `peer_address` and `status`, campaign although it has a

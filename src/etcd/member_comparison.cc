@@ -97,7 +97,7 @@ std::map<NodeId, RaftPosition> list_rejecting_members(EtcdClient& client,
                                                       const NodeConfig& config) {
   const ConfigReplica& own_replica = config.get_own_replica();
   client.select_member(own_replica.etcd_client_address);
-  RaftStatus status = client.get_raft_status().value_or(RaftStatus());
+  RaftStatus status = client.get_raft_status(kComparisonTimeout).value_or(RaftStatus());
   const std::uint64_t last_index = status.progress[status.member_id].match_index;
   // A member with a hung disk is not probed, and one that has never answered has no match index.
   std::erase_if(status.progress, [last_index](const auto& entry) {

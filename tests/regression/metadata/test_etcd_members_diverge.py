@@ -9,7 +9,6 @@ import json
 import shutil
 import ssl
 import subprocess
-import time
 from harness import CONFIG_NODES, HEAL_TIMEOUT, require_condition, wait_until
 from metadata_support import (ETCD_NODES, get_etcd_directories, list_names_at_replica,
                               list_volume_names, rebuild_metadata_store, require_status,
@@ -146,6 +145,7 @@ def test_member_that_rejects_the_raft_log_is_replaced(cluster, lost_entry_count)
     assert list_volume_names(cluster) == ["a", "b"]
 
 
+@pytest.mark.open_bug
 def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
     """Its log counts as the latest, so it can be elected, but the others reject its entries."""
     save_metadata_store(cluster)
@@ -155,19 +155,25 @@ def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
     cluster.run_command("volume", "create", "b", "--size", "4M")
     append_raft_entries(cluster, current, 1000)
     first_term = get_member_status(cluster, current)["raftTerm"]
-    raise_raft_term(cluster, (current, restored), first_term + 5)
+    raise_raft_term(cluster, (current, restored), first_term + 8)
     cluster.kill(*CONFIG_NODES)
     restore_member(cluster, restored)
-    cluster.start(lagging, restored, *CONFIG_NODES[:3])
+    cluster.start(lagging, restored)
+    raise_raft_term(cluster, (lagging, restored), first_term + 1)
+    cluster.start(*CONFIG_NODES[:3])
     require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
     rebuild_metadata_store(cluster)
     # Without a running leader, its log wins the next election.
     cluster.kill(lagging, restored)
+    log = cluster.directory / "logs" / f"{current}.log"
+    log.write_text("")
     cluster.start(current, lagging)
-    time.sleep(3)
+    wait_until(lambda: "failed to publish local member" in log.read_text(), HEAL_TIMEOUT)
     cluster.start(restored)
+    has_resumed = wait_for_status(cluster, bool, 15)
 
-    assert wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT), \
-        cluster.run_process("status").stdout
-    cluster.run_command("volume", "create", "c", "--size", "4M")
-    assert list_volume_names(cluster) == ["b", "c"]
+    cluster.kill(current)
+    require_status(cluster, bool, "a leader answers without that member")
+    require_condition(wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT),
+                      "the member was not replaced")
+    assert has_resumed

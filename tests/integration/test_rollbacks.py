@@ -238,8 +238,12 @@ def test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name(make_
     cluster.create_volume("secret", "1M", "--tenant", "acme")
     write_data(cluster, "secret", MIB)
     holders = cluster.get_chain("secret")
-    cluster.kill(*holders)  # No server learns of the deletion.
+    servers = cluster.get_node_ids("storage")
+    cluster.kill(*servers)  # No server learns of the deletion.
+    wait_until(lambda: cluster.get_status()["servers"]["up"] == 0, "no server is up")
     cluster.run("volume", "delete", "secret", "--force")
+    cluster.start(*(server for server in servers if server not in holders))
+    wait_until(lambda: cluster.get_status()["servers"]["up"] == 3, "the other servers are up")
     cluster.run("tenant", "delete", "acme")
     cluster.run("tenant", "create", "acme")
     cluster.create_volume("disk", "1M", "--tenant", "acme")

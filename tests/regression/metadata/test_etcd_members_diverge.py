@@ -170,10 +170,10 @@ def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
     cluster.start(current, lagging)
     wait_until(lambda: "failed to publish local member" in log.read_text(), HEAL_TIMEOUT)
     cluster.start(restored)
-    has_resumed = wait_for_status(cluster, bool, 15)
+    has_resumed = wait_until(lambda: get_member_status(cluster, lagging), 15)
 
     cluster.kill(current)
-    require_status(cluster, bool, "a leader answers without that member")
+    cluster.run_command("volume", "create", "c", "--size", "4M")
     require_condition(wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT),
                       "the member was not replaced")
     assert has_resumed

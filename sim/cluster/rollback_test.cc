@@ -190,6 +190,7 @@ TEST_F(RollbackTest, HeadKeepsItsReplicaIfOnlyItHasStoredAnActivation) {
 
 TEST_F(RollbackTest, ReturnOfARemovedMemberWithLaterWritesIsReportedAsDataLoss) {
   const std::vector<NodeId> chain = lose_power_with_old_disks(2);
+  cluster_->stop_node(kFirstGateway, StopMode::kPowerLoss);  // It would reveal the old disks.
   cluster_->get_monitor().discard_history(1);
   start_servers_except(chain[2]);
   world_.run_for(10s);

@@ -105,6 +105,10 @@ std::string describe_body(const Message& message) {
       return describe_header("LeaseRevocation", get_header<LeaseRevocation>(message));
     case MessageType::kLeaseRevocationReply:
       return describe_header("LeaseRevocationReply", get_header<LeaseRevocation>(message));
+    case MessageType::kCommitQuery:
+      return describe_header("CommitQuery", get_header<CommitQuery>(message));
+    case MessageType::kCommitQueryReply:
+      return describe_header("CommitQueryReply", get_header<CommitQuery>(message));
     case MessageType::kLogRequest:
       return describe_header("LogRequest", get_header<LogRequest>(message));
     case MessageType::kLogReply:

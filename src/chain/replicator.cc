@@ -280,6 +280,9 @@ void Replicator::commit_through(LogIndex index) {
     if (const RecordTag tag = get_tag(record); tag.reply_server == context_.self) {
       WriteReply reply = make_write_reply(position_.volume, position_.epoch, tag, ReplyStatus::kOk);
       reply.contention = get_contention();
+      if (tag.is_write()) {
+        reply.session_version = kCommitIndexFlag | record.index;
+      }
       context_.transport.send(tag.gateway, Lane::kData, MessageType::kWriteReply,
                               get_object_bytes(reply));
     }

@@ -12,7 +12,7 @@ std::uint16_t get_retry_after_ms(ReplyStatus status) {
 }  // namespace
 
 void send_write_reply(Transport& transport, NodeId receiver, const WriteRequest& request,
-                      ReplyStatus status, std::uint32_t session_version) {
+                      ReplyStatus status, std::uint64_t session_version) {
   WriteReply reply = make_write_reply(request.volume, request.epoch, make_tag(request), status);
   reply.retry_after_ms = get_retry_after_ms(status);
   reply.session_version = session_version;

@@ -8,7 +8,7 @@ namespace catena {
 
 // Answers a request other than by its commit. `receiver` is the gateway or the relaying member.
 void send_write_reply(Transport& transport, NodeId receiver, const WriteRequest& request,
-                      ReplyStatus status, std::uint32_t session_version = 0);
+                      ReplyStatus status, std::uint64_t session_version = 0);
 // `block_count` is the number of blocks that `payload` describes.
 void send_read_reply(Transport& transport, NodeId gateway, const ReadRequest& request,
                      ReplyStatus status, std::uint64_t block_count = 0,

@@ -210,11 +210,13 @@ void Sequencer::answer_duplicate(const QueuedRequest& queued) {
   const bool is_committed = log_.get_sessions().has_applied(make_tag(queued.request));
   const Session* session =
       (is_committed ? log_.get_sessions() : sessions_).find_session(queued.request.session_token);
+  const LogIndex index = is_committed ? log_.get_commit_index() : log_.get_last_index();
+  const std::uint64_t generation = session == nullptr ? 0 : session->generation;
   replicator_.wait_for_commit(
-      is_committed ? 0 : log_.get_last_index(),
+      is_committed ? 0 : index,
       [&transport = context_.transport, sender = queued.sender, request = queued.request,
-       generation = session == nullptr ? 0 : session->generation] {
-        send_write_reply(transport, sender, request, ReplyStatus::kOk, generation);
+       value = make_tag(queued.request).is_write() ? kCommitIndexFlag | index : generation] {
+        send_write_reply(transport, sender, request, ReplyStatus::kOk, value);
       });
 }
 

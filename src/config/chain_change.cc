@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "config/chain_planner.h"
+#include "config/commit_query.h"
 #include "config/gateway_fences.h"
 #include "config/penalty.h"
 #include "config/retry_policy.h"
@@ -151,6 +152,8 @@ bool advance_seal_phase(Zone& zone, VolumeState& volume) {
   }
   if (change.is_salvage) {
     reconcile_salvage(zone, volume);
+  } else if (query_gateway_commits(zone, volume, kUnresponsiveFactor * zone.failure_timeout)) {
+    return true;
   } else if (coordinator.reconcile(get_known_commit_index(volume))) {
     change.data_loss = find_possible_data_loss(zone, volume);
   }

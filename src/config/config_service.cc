@@ -183,6 +183,11 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     } else if ((role == Role::kGateway || role == Role::kOperator) &&
                type == MessageType::kGatewayRequest) {
       handle_gateway_request(sender, body);
+    } else if ((role == Role::kGateway || role == Role::kOperator) &&
+               type == MessageType::kCommitQueryReply) {
+      if (const auto reply = body.take_value<CommitQuery>(); reply && leader_) {
+        leader_->handle_commit_query_reply(sender, *reply);
+      }
     } else if (role == Role::kGateway && type == MessageType::kLeaseRevocationReply) {
       if (const auto revocation = body.take_value<LeaseRevocation>(); revocation && leader_) {
         leader_->handle_lease_revocation_reply(*revocation);

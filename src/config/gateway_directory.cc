@@ -157,6 +157,18 @@ std::vector<NodeId> GatewayDirectory::list_subscribers(VolumeId volume,
   return attached;
 }
 
+std::vector<NodeId> GatewayDirectory::list_queryable_subscribers(VolumeId volume) const {
+  std::vector<NodeId> shards;
+  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+    for (const Subscriber& subscriber : entry->second) {
+      if (gateways_.at(subscriber.gateway).shard_count != 0) {
+        shards.push_back(subscriber.gateway);
+      }
+    }
+  }
+  return shards;
+}
+
 std::uint32_t GatewayDirectory::count_shards(NodeId gateway) const {
   std::uint32_t shard_count = 1;
   for (std::uint32_t shard = 0; shard < kMaxShardCount; ++shard) {

@@ -51,6 +51,8 @@ class GatewayDirectory {
   [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
   // The same for a client that has lost its connection and may return.
   [[nodiscard]] std::vector<NodeId> list_expecting_gateways(VolumeId volume) const;
+  // Returns the shards that subscribe to `volume`, without those of version 0.2.0.
+  [[nodiscard]] std::vector<NodeId> list_queryable_subscribers(VolumeId volume) const;
   // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
   [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
   // Returns the highest session generation below `limit` with which a connected gateway has last

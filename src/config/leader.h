@@ -5,6 +5,7 @@
 #include "config/admin_dispatcher.h"
 #include "config/automatic_drain.h"
 #include "config/chain_planner.h"
+#include "config/commit_query.h"
 #include "config/commit_recorder.h"
 #include "config/failure_detector.h"
 #include "config/guest_accounting.h"
@@ -71,6 +72,9 @@ class Leader {
     return config::has_unfinished_changes(zone_);
   }
   void handle_lease_revocation_reply(const LeaseRevocation& revocation);
+  void handle_commit_query_reply(NodeId gateway, const CommitQuery& reply) {
+    config::handle_commit_query_reply(zone_, gateway, reply);
+  }
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
 

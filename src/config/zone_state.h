@@ -122,6 +122,8 @@ struct ChainChange {
   bool is_delegated = false;  // The head runs it, so it has no reports and only one phase.
   bool is_salvage = false;
   std::optional<proto::DataLoss> data_loss;  // Recorded with the activation.
+  TimePoint commit_query_time = kNever;      // Of the first. See commit_query.h.
+  std::vector<NodeId> answered_gateways;
 };
 
 // Guest I/O that waits in the last active epoch.

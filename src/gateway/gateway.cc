@@ -238,6 +238,14 @@ void Gateway::handle_message(NodeId sender, Lane /*lane*/, MessageType type, Buf
     if (VolumeClient* client = revocation ? find_client(revocation->volume) : nullptr) {
       client->handle_lease_revocation(sender, *revocation);
     }
+  } else if (get_role(sender) == Role::kConfig && type == MessageType::kCommitQuery) {
+    if (auto query = body.take_value<CommitQuery>()) {
+      if (const VolumeClient* client = find_client(query->volume)) {
+        std::tie(query->commit_epoch, query->commit_index) = client->get_commit_position();
+      }
+      context_.transport.send(sender, Lane::kBulk, MessageType::kCommitQueryReply,
+                              get_object_bytes(*query));
+    }
   } else if (get_role(sender) == Role::kConfig && type == MessageType::kGatewayUpdate) {
     if (const auto update = parse_protobuf<proto::GatewayUpdate>(body)) {
       config_.handle_update(sender, *update);

@@ -451,6 +451,10 @@ void VolumeClient::handle_read_reply(NodeId sender, const ReadReply& reply, Buff
 }
 
 void VolumeClient::handle_write_reply(const WriteReply& reply) {
+  if (reply.status == ReplyStatus::kOk && (reply.session_version & kCommitIndexFlag) != 0) {
+    commit_position_ =
+        std::max(commit_position_, {reply.epoch, reply.session_version & ~kCommitIndexFlag});
+  }
   const auto session = std::ranges::find(
       clients_.get_sessions(), reply.session_token,
       [](const ClientSession& candidate) { return candidate.write_window.get_token(); });

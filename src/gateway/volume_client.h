@@ -29,6 +29,8 @@ class VolumeClient final : private RequestWindow::Handler {
   }
   // The record is from the ClientStore, so any other replaces it.
   void mark_restored();
+  // Returns the highest position that the chain has acknowledged to this object.
+  [[nodiscard]] std::pair<Epoch, LogIndex> get_commit_position() const { return commit_position_; }
   ClientTable& get_clients() { return clients_; }
   // Returns since when no client or request has needed this object, or TimePoint::max().
   [[nodiscard]] TimePoint get_unused_since() const;
@@ -106,6 +108,7 @@ class VolumeClient final : private RequestWindow::Handler {
 
   std::vector<VolumeAttachment*> attachments_;  // Without those that have disconnected cleanly.
   std::uint32_t writer_generation_ = 0;         // Of the session that has last written.
+  std::pair<Epoch, LogIndex> commit_position_;
   bool is_attached_ = false;
   TimePoint detach_time_;
 

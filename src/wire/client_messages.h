@@ -122,10 +122,14 @@ struct WriteReply {
   Contention contention = Contention::kNone;
   std::uint8_t reserved = 0;
   // For kSessionMismatch, the table's version. For an opened or closed session, its generation, or
-  // 0 if that is not known.
+  // 0 if that is not known. For an acknowledged write, see kCommitIndexFlag.
   std::uint64_t session_version = 0;
 };
 static_assert(sizeof(WriteReply) == 56);
+
+// Set in the `session_version` of a kOk reply to a kWrite or kZero, unless it is from version
+// 0.2.0. The other bits are a committed log index that is at least that of the write.
+inline constexpr std::uint64_t kCommitIndexFlag = std::uint64_t{1} << 63U;
 
 // The `session_version` of a kFenced reply if the volume is read-only. A gateway of version 0.2.0
 // would resend a write with any other status forever.
@@ -174,5 +178,15 @@ struct LeaseRevocation {
   std::uint64_t client_id = 0;  // See ReadRequest. No other client may confirm.
 };
 static_assert(sizeof(LeaseRevocation) == 24);
+
+// From the config leader to a gateway, on Lane::kBulk. The gateway returns it with the position of
+// the last write that it saw acknowledged, or with zeroes.
+struct CommitQuery {
+  VolumeId volume = 0;
+  Epoch epoch = 0;  // The proposed one. Only echoed.
+  Epoch commit_epoch = 0;
+  LogIndex commit_index = 0;
+};
+static_assert(sizeof(CommitQuery) == 32);
 
 }  // namespace catena

@@ -47,6 +47,8 @@ enum class MessageType : std::uint16_t {
   kGatewayUpdate = 49,         // proto::GatewayUpdate
   kLeaseRevocation = 50,       // LeaseRevocation
   kLeaseRevocationReply = 51,  // LeaseRevocation
+  kCommitQuery = 52,           // CommitQuery
+  kCommitQueryReply = 53,      // CommitQuery
 
   // Failure detection.
   kProbeRequest = 56,  // ProbeRequest

@@ -104,6 +104,29 @@ def test_two_old_disks_beside_a_blank_one_are_not_accepted_automatically(cluster
         assert "volume confirm" in cluster.explain_volume("v")
 
 
+@pytest.mark.parametrize("old_disk_count", [2, 3])
+def test_running_gateway_reveals_old_disks(cluster, old_disk_count):
+    """Only the gateway knows of the last writes. A member without an old disk has a blank one."""
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    running_client = cluster.connect_client("v")
+    running_client.write_blocks("A", 0, BLOCK_COUNT)
+    chain = cluster.get_chain("v")
+    time.sleep(1.5)  # An idle store confirms its last log group.
+    for server in chain:
+        copy_store(cluster.get_store_path(server), cluster.directory / f"old-{server}")
+    cluster.kill(*CONFIG_NODES)
+    running_client.write_blocks("B", 0, BLOCK_COUNT)
+    cluster.kill(*chain)
+    for server in chain[:old_disk_count]:
+        restore_old_image(cluster, server)
+    for server in chain[old_disk_count:]:
+        shutil.rmtree(cluster.get_store_path(server).parent)
+    cluster.start(*chain, *CONFIG_NODES)
+    assert wait_until(lambda: "lack acknowledged writes" in
+                      cluster.run_process("volume", "explain", "v").stdout, 30)
+    assert read_first_character(cluster) is None
+
+
 @pytest.mark.parametrize("peer_state", ["blank", "failed", "removed", "control_down"])
 def test_lone_old_disk_is_not_accepted_automatically(start_cluster, peer_state):
     """The peers are blank, cannot read their stores for one start, or are removed. The volume must

@@ -28,9 +28,20 @@ Independent testers (models) found the first three, and code review the last. Ea
 time, while the blocks are freed before their replacements exist. No such condition can be sufficient. A page is now dropped only
 when its checksum is wrong or newer entries on the same disk cover all of it.
 
-**What remains.** If the unreadable pages of a server map more blocks than it has free above the reserve, the rest stays
-unrepaired, and guests read it from the other members. Overwrites of those ranges free nothing until the last such page is replaced.
-Draining the server copies before it deletes, and so is safe.
+A further tester showed two more faults of `67e21a8` on real processes: a scrub's grant kept the permission for a second after
+another server had reported damage, and a restart after pages were given up cost the third copy.
+
+**A regression of the revert.** An independent tester of the change (a model) overwrote volumes on a server with lasting bad sectors.
+Each overwrite above an unreadable page kept its old block, so the server went from 95% to 103%, the overwrites hung, and undamaged
+volumes got ENOSPC. A replica with such a page now takes no more records once the store is over 95% full and holds over two pages'
+blocks twice. It leaves its chain at the next write, and is deleted under the usual rule, beside two full members. That frees its
+readable blocks at once, so the other repairs continue until the sweep can run. The tester's zone then healed by itself: 4,000
+overwrites with at most 0.7 s latency, and three copies about 10 s later. Meanwhile 19 of 41 volumes had two copies.
+
+Failing the whole store was rejected: it would fail again after each start, and hide the replicas that are a volume's last.
+
+**What remains.** If the unreadable pages of a server map more blocks than it has free above the reserve, those of idle volumes stay
+unrepaired, and guests read them from the other members. Draining the server copies before it deletes, and so is safe.
 
 **Tests.** `RepairSpaceTest` in `src/store/read_error_test.cc`, and `sim/cluster/unreadable_page_test.cc`, whose
 `RepairFreesNoBlockThatItHasNotReplaced` fails at `67e21a8`.

@@ -76,6 +76,31 @@ TEST_F(UnreadablePageTest, RepairFreesNoBlockThatItHasNotReplaced) {
   workload_->read_volumes();
 }
 
+TEST_F(UnreadablePageTest, TwoReplicasWithReadErrorsSurviveTheLossOfTheThird) {
+  const std::vector<NodeId> chain = get_chain();
+  start_page_read_errors(chain[1]);
+  start_page_read_errors(chain[2]);
+  world_.run_for(1min);
+  cluster_->stop_node(chain[0], StopMode::kCrash);
+  cluster_->erase_disk(chain[0]);
+  end_read_errors(chain[1]);
+  end_read_errors(chain[2]);
+  workload_->read_volumes();
+}
+
+TEST_F(UnreadablePageTest, RestartAfterReadErrorsKeepsTheThirdCopy) {
+  const NodeId server = get_chain().back();
+  const std::uint64_t drop_count = get_probe_counts()["store.page_dropped"];
+  start_page_read_errors(server);
+  std::ignore = world_.run_until(
+      [&] { return get_probe_counts()["store.page_dropped"] > drop_count + 2; }, 5s);
+  cluster_->stop_node(server, StopMode::kCrash);
+  cluster_->start_node(server);
+  world_.run_for(1min);
+  ASSERT_EQ(get_cluster_status(*cluster_).volumes().healthy(), 1);
+  EXPECT_EQ(count_lost_blocks(server), 0);
+}
+
 // No sweep frees the blocks of a replaced page while another page is unreadable.
 TEST_F(UnreadablePageTest, KnownIssueManyPagesStayUnrepairedAtTheReserve) {
   const NodeId server = get_chain().front();
@@ -83,6 +108,17 @@ TEST_F(UnreadablePageTest, KnownIssueManyPagesStayUnrepairedAtTheReserve) {
   world_.run_for(10min);
   EXPECT_GT(count_lost_blocks(server), kBlockCount / 2);
   EXPECT_LE(cluster_->get_node(server).store->get_space_usage().used_blocks, kBlockCount);
+  workload_->read_volumes();
+}
+
+TEST_F(UnreadablePageTest, OverwritesContinueWithoutTheReplicaThatCannotFreeTheirBlocks) {
+  const NodeId server = get_chain().front();
+  start_page_read_errors(server);
+  world_.run_for(10s);
+  for (std::uint64_t block = 0; block + 16 <= kBlockCount; block += 16) {
+    complete_write({block * kSectorsPerBlock, (block + 16) * kSectorsPerBlock});
+    ASSERT_LE(cluster_->get_node(server).store->get_space_usage().used_blocks, kBlockCount + 512);
+  }
   workload_->read_volumes();
 }
 

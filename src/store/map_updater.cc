@@ -28,6 +28,7 @@ constexpr std::uint64_t kOverlayEntriesPerOverflowPage = 8;
 constexpr std::uint64_t kMaxUsedPercentWithOverflow = 90;
 // The most blocks that repairs store twice without free space. A batch may span two pages.
 constexpr std::uint64_t kMaxDuplicateBlocks = 2 * kMaxPageEntries;
+constexpr std::uint64_t kMaxUsedPercentWithDuplicates = 95;  // Of any more than that.
 
 void summarize_page(PageSummary& summary) {
   const std::vector<MapEntry>& entries = summary.cached->entries;
@@ -534,8 +535,10 @@ void MapUpdater::join_pages(BlockMap& map, Page right) {
 // Excess pages last only where tombstones cannot merge: in an incomplete map or between lost
 // entries.
 bool MapUpdater::has_space(const BlockMap& map) {
-  // The entries above an unreadable page stay in the overlay, which must fit into a checkpoint.
-  if (overlay_size_ > policy_.get_overlay_limit(get_used_blocks()) * 3 / 4 &&
+  // The entries above an unreadable page stay in the overlay, which must fit into a checkpoint, and
+  // the blocks that they replace stay allocated.
+  if ((overlay_size_ > policy_.get_overlay_limit(get_used_blocks()) * 3 / 4 ||
+       (map.repair_space.get_page_blocks() != 0 && is_filled_by_duplicates())) &&
       std::ranges::any_of(map.pages, [](const auto& page) { return page.second.is_unreadable; })) {
     return false;
   }
@@ -544,6 +547,20 @@ bool MapUpdater::has_space(const BlockMap& map) {
          (count < geometry_.get_overlay_limit() / kOverlayEntriesPerOverflowPage &&
           (get_used_blocks() + count) * 100 <
               geometry_.capacity_blocks * kMaxUsedPercentWithOverflow);
+}
+
+// A store that is this full defers no merge, so the overlay of a damaged map is above such pages.
+bool MapUpdater::is_filled_by_duplicates() {
+  if (get_used_blocks() * 100 <= geometry_.capacity_blocks * kMaxUsedPercentWithDuplicates) {
+    return false;
+  }
+  std::uint64_t duplicate_blocks = 0;
+  for (const auto& [id, map] : maps_) {
+    if (map->repair_space.get_page_blocks() != 0) {
+      duplicate_blocks += map->repair_space.get_unswept_blocks() + map->overlay_data_count;
+    }
+  }
+  return duplicate_blocks > kMaxDuplicateBlocks;
 }
 
 std::uint64_t MapUpdater::count_overflow_pages() const {

@@ -75,6 +75,7 @@ class MapUpdater {
  private:
   using Page = PageCache::Page;
 
+  [[nodiscard]] bool is_filled_by_duplicates();
   void enqueue(BlockMap& map);
   [[nodiscard]] bool can_defer(const BlockMap& map, const MapEntry& entry) const;
   void request_merge(BlockMap& map, Interval range);

@@ -113,6 +113,19 @@ TEST_F(RepairSpaceTest, SpaceIsReleasedWithTheDamageOrTheReplica) {
   expect_clean(0);
 }
 
+TEST_F(RepairSpaceTest, TwoUnreadablePagesAreReplacedWithoutFreeSpace) {
+  constexpr Interval kRange{0, 2 * kMaxPageEntries};
+  store->set_damaged_block_count(kVolume, kRange.end);
+  ASSERT_FALSE(is_damaged(kRange.end));
+  ASSERT_FALSE(is_damaged(kRange.end + kMaxPageEntries));
+  ASSERT_FALSE(is_damaged(999));  // The other pages are now cached.
+  fail_page_reads();
+  EXPECT_TRUE(repair_without_space(kRange));
+  EXPECT_EQ(get_used_blocks(), 1000);
+  end_read_errors();
+  expect_clean(1000);
+}
+
 // The sweep finds the next unreadable page only when the previous one has been replaced.
 TEST_F(RepairSpaceTest, RepairsWithoutFreeSpaceDuplicateAtMostTwoPages) {
   store->set_damaged_block_count(kVolume, 1000);

@@ -180,8 +180,9 @@ class Store {
   // Returns whether the metadata area can hold one more replica.
   [[nodiscard]] virtual bool can_add_replica() const = 0;
   // Returns false if the replica has more tombstones than its share, and the space for such excess
-  // is used up. If it is incomplete or has lost blocks, the caller then adds no record to it, and
-  // no extent except for a repair.
+  // is used up, or if writes above its unreadable map pages would fill the store. If it is
+  // incomplete or has lost blocks, the caller then adds no record to it, and no extent except for a
+  // repair.
   [[nodiscard]] virtual bool has_map_space(VolumeId volume) const = 0;
 
   // Replaces the replica's metadata (at most 32 KiB), and creates an empty replica if none exists.

@@ -98,6 +98,15 @@ class DamageReportTest : public RepairTest {
   }
 };
 
+TEST_F(DamageReportTest, RemovalOfTheOnlyIntactCopyOfABlockNeedsForce) {
+  const std::vector<NodeId> chain = start_with_volume();
+  cluster_->stop_node(chain[0], StopMode::kCrash);
+  complete_write(get_sectors(9));
+  damage_first_block({chain[1], chain[2]});
+  const std::string text = fmt::format("remove_server {{ server: '{}' }}", chain[0]);
+  EXPECT_FALSE(execute_admin_request(*cluster_, parse_admin_request(text)));
+}
+
 TEST_F(DamageReportTest, BlockIsNotLostWhileAHolderHasYetToBeAsked) {
   const std::vector<NodeId> chain = start_with_volume();
   set_recovery_paused(true);

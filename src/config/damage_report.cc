@@ -86,7 +86,8 @@ std::optional<Blocker> explain_damage(const Zone& zone, const VolumeState& volum
   if (!damage.unavailable_blocks.empty()) {
     return Blocker{fmt::format(
         "blocks are damaged on every reachable copy ({0}); their reads wait for the former copy on "
-        "{1}, so start that server, or run `catena server remove {1}` if it will not return",
+        "{1}, so start that server; if it will not return, `catena server remove {1} --force` "
+        "gives up these blocks",
         format_ranges(damage.unavailable_blocks), damage.unasked_server)};
   }
   if (damage.lost_blocks.empty()) {

@@ -98,6 +98,26 @@ bool is_needed_for_repair(const Zone& zone, const Volume& volume, const Replica&
   return has_unasked_holder && intact_count < kMinMemberCount;
 }
 
+bool may_hold_only_intact_block(const Zone& zone, const Volume& volume, ServerIndex server) {
+  const Replica* holder = volume.find_replica(server);
+  if (holder == nullptr) {
+    return false;
+  }
+  std::optional<IntervalSet> common_blocks;
+  bool is_candidate = false;
+  for (const Replica& member : volume.replicas) {
+    if (volume.is_full(member) && !zone.is_destroyed(member) && &member != holder) {
+      const IntervalSet blocks = get_damaged_blocks(member);
+      common_blocks = common_blocks ? common_blocks->intersect(blocks) : blocks;
+      is_candidate |= member.damage && is_other_holder(zone, member, *holder) &&
+                      (volume.is_full(*holder) || !has_asked(zone, volume, member, *holder));
+    }
+  }
+  IntervalSet blocks = common_blocks.value_or(IntervalSet());
+  blocks.remove_all(get_damaged_blocks(*holder));
+  return is_candidate && !blocks.empty();
+}
+
 void allow_lost_blocks(const Zone& zone, const Volume& volume, const Replica& source,
                        proto::Grant& grant) {
   if (!source.damage || is_being_repaired(zone, volume, source)) {

@@ -18,6 +18,9 @@ const Replica* find_unasked_holder(const Zone& zone, const Volume& volume, const
 // Returns whether damage that the members have reported forbids deleting the retained `replica`.
 bool is_needed_for_repair(const Zone& zone, const Volume& volume, const Replica& replica);
 
+// Returns whether `server` may have a block that every other full member has reported as damaged.
+bool may_hold_only_intact_block(const Zone& zone, const Volume& volume, ServerIndex server);
+
 // Says in `grant`, a backfill from `source`, which damaged blocks it may copy as lost.
 void allow_lost_blocks(const Zone& zone, const Volume& volume, const Replica& source,
                        proto::Grant& grant);

@@ -466,7 +466,8 @@ bool RecoveryScheduler::is_sole_holder(VolumeId volume_id, NodeId server) const 
   const recovery::Zone& zone = implementation_->zone;
   const Volume* volume = zone.find_volume(volume_id);
   return volume != nullptr && volume->epoch != 0 &&
-         recovery::is_sole_holder(zone, *volume, zone.find_server(server));
+         (recovery::is_sole_holder(zone, *volume, zone.find_server(server)) ||
+          may_hold_only_intact_block(zone, *volume, zone.find_server(server)));
 }
 
 bool RecoveryScheduler::is_needed_for_repair(VolumeId volume_id, NodeId server) const {

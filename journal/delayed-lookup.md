@@ -26,7 +26,11 @@ has the sender's time and the age of the session table's version. Anything else 
 | The answering config replica compares it with its own | Chosen |
 
 **Cost.** If the leader has changed too, the order rests on two config hosts' clocks, and can be wrong for clients that start within
-their difference. Events that 0.2.0 recorded count as old. After a power loss, a VM whose lookup has waited starts fenced if another
-gateway has a session that never wrote.
+their difference. Events that 0.2.0 recorded count as old.
+
+**A regression of that fix.** An independent tester of the change (a model) found that after a power loss a dead reader on another host
+fenced the only VM: a session that has not written has no recorded time. Trusting the lookup again would bring back the overwrite, and
+recording every session would cost a commit for each reader. If the leader knows such sessions only from its first report, the head now
+fences them instead of the waiting client. They have not written, so nothing is overwritten. If one is a live VM, it needs `volume attach`.
 
 **Test.** The tests of `sim/cluster/late_session_test.cc` with `LookupHasWaited` in their names.

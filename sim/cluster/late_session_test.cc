@@ -200,6 +200,18 @@ TEST_F(LateSessionTest, NewestClientWritesIfItsLookupHasWaitedThroughAPowerLoss)
   EXPECT_EQ(write_block(*old_client), IoStatus::kFenced);
 }
 
+// The other client may be a dead reader or a newer machine, so it must never write.
+TEST_F(LateSessionTest, ClientWhoseLookupHasWaitedThroughAPowerLossFencesOneThatHasNotWritten) {
+  const auto other_client = connect_client(kSecondGateway, "other");
+  const TimePoint accept_time = get_first_gateway_time();
+  restart_config_service_and_servers();
+  world_.run_for(5s);
+  look_up_volume(kFirstGateway);
+  const auto client = connect_client(kFirstGateway, "waiting", accept_time);
+  EXPECT_EQ(write_block(*other_client), IoStatus::kFenced);
+  EXPECT_EQ(write_block(*client), IoStatus::kOk);
+}
+
 TEST_F(LateSessionTest, AttachFencesAClientWhoseLookupHasWaited) {
   const TimePoint accept_time = get_first_gateway_time();
   world_.run_for(1s);

@@ -84,10 +84,11 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
                                 session.client != 0 && session.gateway != client.gateway &&
                                 is_newer_generation(session.generation, client, details);
                        });
-  // Either guess at the order would let the older client overwrite the newer one.
+  // Either guess at the order would let the older client overwrite the newer one, so one of them is
+  // fenced. After a power loss the undated sessions are those of dead clients.
   const bool is_order_unknown = std::ranges::any_of(newer_sessions, [&](const Session& session) {
     return client.connect_time == TimePoint::min() ||
-           !history_.origins.contains(session.generation);
+           (!history_.origins.contains(session.generation) && details.has_undated_sessions == 0);
   });
   std::vector tags{sessions_.make_session_tag(
       request, details, is_order_unknown || is_superseded(client, details, spec))};
@@ -100,9 +101,14 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
   set_origin(generation, client);
   for (const Session& session : newer_sessions) {
     count_probe("chain.session_reordered");
-    history_.origins[++generation] = history_.origins.at(session.generation);
+    const auto origin = history_.origins.find(session.generation);
+    const bool is_undated = origin == history_.origins.end();
+    ++generation;
+    if (!is_undated) {
+      history_.origins[generation] = origin->second;
+    }
     tags.push_back({.session_token = session.token,
-                    .watermark = generation,
+                    .watermark = is_undated ? 0 : generation,
                     .gateway = session.gateway,
                     .operation = Operation::kOpenSession,
                     .client = session.client});

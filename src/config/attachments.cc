@@ -22,7 +22,9 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
     return;
   }
   volume.session_position = position;
-  if (std::exchange(volume.session_version, status.session_version()) != status.session_version()) {
+  if (volume.session_version != status.session_version()) {
+    volume.is_session_version_undated = !volume.session_version;
+    volume.session_version = status.session_version();
     volume.session_version_time = zone.get_time();
   }
   volume.has_evicted_client = status.has_evicted_client();

@@ -57,6 +57,7 @@ class Leader {
     if (const VolumeState* volume = zone_.find_volume(answer.spec().id());
         volume != nullptr && volume->session_version) {
       answer.set_session_version(*volume->session_version);
+      answer.set_is_session_version_undated(volume->is_session_version_undated);
       answer.set_session_version_age_ns((zone_.get_time() - volume->session_version_time).count());
     }
   }

@@ -177,6 +177,7 @@ struct VolumeState {
   bool has_evicted_client = false;               // See ReplicaStatus.
   std::optional<std::uint32_t> session_version;  // Absent until a replica has reported.
   TimePoint session_version_time;                // Of its first report.
+  bool is_session_version_undated = false;       // That was the first report to this leader.
 
   TimePoint resend_time = kDistantPast;  // Of the unanswered commands.
   Backoff resend_backoff{1s, 4s};

@@ -150,6 +150,9 @@ void ClientTable::observe_record(const proto::Volume& record) {
                               get_event_time(spec.fence().record_time()));
   session_versions_.add_value(record.session_version(),
                               now - Duration(record.session_version_age_ns()));
+  if (record.has_session_version()) {
+    undated_session_version_ = record.is_session_version_undated() ? record.session_version() : 0;
+  }
   attachment_sequences_.add_value(spec.attachment_sequence(),
                                   get_event_time(spec.attachment_time()));
   for (ClientSession& session : sessions_) {
@@ -167,6 +170,7 @@ void ClientTable::set_known_history(ClientRecord& record, const ClientIdentity& 
   const TimePoint connect_time = get_connect_time(identity);
   record.set_known_session_version(std::max(
       static_cast<std::uint32_t>(session_versions_.get_value(connect_time)), last_generation_));
+  record.set_has_undated_sessions(undated_session_version_ > record.known_session_version());
   record.set_known_attachment_sequence(attachment_sequences_.get_value(connect_time));
 }
 

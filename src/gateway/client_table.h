@@ -113,6 +113,7 @@ class ClientTable {
   std::set<std::string> closed_programs_;
   CounterHistory session_versions_;  // Of the chain's session table.
   CounterHistory attachment_sequences_;
+  std::uint32_t undated_session_version_ = 0;  // See Volume.is_session_version_undated.
   std::uint32_t last_generation_ = 0;  // The highest of the sessions that this table has opened.
   Timer removal_timer_;
 };

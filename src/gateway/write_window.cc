@@ -89,7 +89,8 @@ ClaimDetails WriteWindow::make_claim_details() const {
           .is_newest = static_cast<std::uint8_t>(is_newest_),
           .alternative_id_count = static_cast<std::uint16_t>(
               claim_.may_adopt != 0 && !was_opened_ ? record_.alternative_id_count() : 0),
-          .has_start_id = static_cast<std::uint16_t>(record_.identity().start_id() != 0)};
+          .has_start_id = static_cast<std::uint8_t>(record_.identity().start_id() != 0),
+          .has_undated_sessions = static_cast<std::uint8_t>(record_.has_undated_sessions())};
 }
 
 void WriteWindow::open_session() {

@@ -30,7 +30,9 @@ struct ClaimDetails {
   std::uint16_t alternative_id_count = 0;
   // Those ids follow from a start id, so they mean the same client on a gateway that had this one's
   // address.
-  std::uint16_t has_start_id = 0;
+  std::uint8_t has_start_id = 0;
+  // The client's lookup was answered with sessions whose age the leader does not know.
+  std::uint8_t has_undated_sessions = 0;
 };
 static_assert(sizeof(ClaimDetails) == 32);
 

@@ -17,6 +17,8 @@ from cluster import CATENA, TIMEOUT_SECONDS, Cluster, wait_until
 from test_drills import OUTAGE_CHECKS, SAFETY_CHECKS, get_report_options, list_failed_checks
 
 SHARD_COUNT = 3
+VOLUME_COUNT = 100
+USAGE = 0.6
 BASELINE_SECONDS = 8  # Covers the judge's warm-up and its margin before the fault.
 
 
@@ -30,11 +32,18 @@ class Zone:
                         *(directory / f"{shard}.record" for shard in range(SHARD_COUNT))]
         for shard in range(SHARD_COUNT):
             self.prepare_shard(shard)
+            # Otherwise a server whose heartbeat is late looks empty, and gets the next shard.
+            wait_until(self.is_prefill_reported, "every server has reported its used space")
+
+    def is_prefill_reported(self) -> bool:
+        status = self.cluster.get_status()
+        block_count = int(USAGE * status["space"]["capacity_bytes"]) // (3 * VOLUME_COUNT * 4096)
+        return status["space"]["used_bytes"] >= 3 * status["volumes"]["total"] * block_count * 4096
 
     def prepare_shard(self, shard: int) -> None:
         uri = self.cluster.get_node(f"gateway-{shard + 1}")["nbd_uri"]
         self.cluster.run("drill", "prepare", "--shard", shard, "--shards", SHARD_COUNT,
-                         "--volumes", 100, "--usage", 0.6, "--uri", uri,
+                         "--volumes", VOLUME_COUNT, "--usage", USAGE, "--uri", uri,
                          "--state", self.directory / f"{shard}.state")
 
     def get_record_arguments(self, shard: int) -> list[object]:

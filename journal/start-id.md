@@ -34,13 +34,16 @@ another client has written in between.
 
 | How it showed | Fix |
 |---|---|
-| A machine that had only read overwrote its successor, if the gateway had not seen its connection end. | With a start id, a connected reader passes on its fence too. |
+| A machine that had only read overwrote its successor, if the gateway had not seen its connection end. | A connected reader that negotiates like QEMU passes on its fence too, and is probed if it has the same start id. |
 | A source's write made the gateway forget that its newer target might change its address. | Only the sessions that the write fences are forgotten. |
 | After `volume attach`, a migration target got EPERM, and killed readers retired the running writer. | The gateway never learns the generation that the command assigns, so it now takes the writer from the recorded fence. |
 | A boot on another host got EPERM after an attach that had found no client. | It inherits the generation of that attachment. |
+| The only machine got EPERM if the gateway restarted before the chain had opened its session at a new address. | The record keeps its predecessor until then. |
+| A migration target that was killed before an attach fenced the next boot. | A writer forgets such sessions again after each new fence. |
 | An interrupted `nbdcopy` fenced QEMU 7.2 on every host. | See [shared-session.md](shared-session.md). |
 
-Two finds stay. A gateway of 0.2.0 that is down while `qemu-args` runs refuses the name until it is upgraded: omitting the start id
+A machine whose address changes and changes back resumes its first session, and is fenced. Beyond 4,096 retired start ids the oldest
+is forgotten. Two more finds stay. A gateway of 0.2.0 that is down while `qemu-args` runs refuses the name until it is upgraded: omitting the start id
 whenever a gateway is unknown would silently lose the protection. And an attach of another gateway fences a later boot with the same
 arguments, which has the bytes of the client that the command must stop.
 

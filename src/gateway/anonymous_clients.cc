@@ -120,7 +120,7 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
   const ClientSession& predecessor = *predecessors.front();
   ClientSession& session = is_replaced
                                ? add_session(identity, predecessor.record.generation(), true)
-                               : add_successor(identity, predecessor);
+                               : add_successor(identity, predecessor.record);
   session.anonymous_connection.has_only_counter_predecessors =
       std::ranges::all_of(predecessors, has_only_counter_cookies);
   return session;
@@ -134,8 +134,8 @@ std::uint32_t ClientTable::get_write_order(const ClientSession& session) const {
 }
 
 // Returns the session, usually at another address, that stands for the clients with these
-// arguments. Without a start id, a connected reader is more likely another program than a half-open
-// connection.
+// arguments. A connected reader counts if it may reconnect before the gateway sees its connection
+// end.
 const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identity) const {
   const ClientSession* moved = nullptr;
   for (const ClientSession& session : sessions_) {
@@ -144,7 +144,7 @@ const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identi
         has_same_arguments(session, identity) && record.identity().cookie_base() == 0 &&
         identity.cookie_base() == 0 &&
         (is_absent(session) || is_predecessor(session) ||
-         (identity.start_id() != 0 && !is_released(session))) &&
+         (may_be_qemu(record) && !is_released(session))) &&
         (moved == nullptr || get_write_order(session) >= get_write_order(*moved))) {
       moved = &session;
     }
@@ -154,11 +154,12 @@ const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identi
 
 // The new session is the newest, unless `predecessor` is fenced.
 ClientSession& ClientTable::add_successor(const ClientIdentity& identity,
-                                          const ClientSession& predecessor) {
-  const ClientRecord& record = predecessor.record;
-  ClientSession& session = add_session(identity, record.generation(), record.is_fenced());
+                                          const ClientRecord& predecessor) {
+  ClientSession& session = add_session(identity, predecessor.generation(), predecessor.is_fenced());
   session.write_window.request_renewal(Renewal::kIfUnfenced, get_connect_time(identity),
-                                       record.id());
+                                       predecessor.id());
+  session.record.set_predecessor_id(predecessor.id());
+  save_session(session);
   return session;
 }
 
@@ -168,11 +169,11 @@ ClientSession& ClientTable::add_moved_client(const ClientIdentity& identity,
   const proto::Fence& fence = volume_.spec().fence();
   if (NodeId{fence.attached_gateway()} != strip_shard(context_.node) ||
       fence.generation() < get_age_order(predecessor)) {
-    return add_successor(identity, predecessor);
+    return add_successor(identity, predecessor.record);
   }
-  ClientSession& session = add_session(identity, fence.generation());
-  session.write_window.request_renewal(Renewal::kIfUnfenced, get_connect_time(identity));
-  return session;
+  ClientRecord attachment;
+  attachment.set_generation(fence.generation());
+  return add_successor(identity, attachment);
 }
 
 // `absent` has the lowest rank first.

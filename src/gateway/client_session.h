@@ -49,6 +49,7 @@ struct ClientSession {
   bool may_have_other_owner = false;
   AnonymousConnection anonymous_connection;  // The last one.
   bool has_succeeded = false;                // A write has, since the last connection started.
+  std::uint32_t last_fence_generation = 0;   // Of the volume, when a write last succeeded.
   std::uint64_t departure_attachment_sequence = 0;  // When the last connection ended.
   bool has_missed_attachment = false;  // `volume attach` has named this gateway since then.
   Timer process_timer;

@@ -275,8 +275,11 @@ void ClientTable::handle_write_succeeded(ClientSession& session) {
   if (is_first_success && is_anonymous(session.record.identity())) {
     confirm_anonymous_session(session);
   }
+  const std::uint32_t fence_generation = volume_.spec().fence().generation();
+  const bool has_new_fence =
+      std::exchange(session.last_fence_generation, fence_generation) != fence_generation;
   if (!session.record.identity().credential().empty() &&
-      (is_first_success || !session.record.may_change_address())) {
+      (is_first_success || has_new_fence || !session.record.may_change_address())) {
     supersede_other_addresses(session);
   }
 }
@@ -357,7 +360,9 @@ void ClientTable::watch_process(ClientSession& session, Duration delay) {
 void ClientTable::update_record(ClientSession& session) {
   ClientRecord& record = session.record;
   const WriteWindow& window = session.write_window;
-  if (record.generation() != window.get_generation() || record.is_fenced() != window.is_fenced()) {
+  if (record.generation() != window.get_generation() || record.is_fenced() != window.is_fenced() ||
+      (record.has_predecessor_id() && window.was_opened())) {
+    record.clear_predecessor_id();
     record.set_generation(window.get_generation());
     record.set_is_fenced(window.is_fenced());
     save_session(session);

@@ -80,7 +80,7 @@ class ClientTable {
   [[nodiscard]] std::uint32_t get_write_order(const ClientSession& session) const;
   [[nodiscard]] const ClientSession* find_moved_client(const proto::ClientIdentity& identity) const;
   ClientSession& add_successor(const proto::ClientIdentity& identity,
-                               const ClientSession& predecessor);
+                               const proto::ClientRecord& predecessor);
   ClientSession& add_moved_client(const proto::ClientIdentity& identity,
                                   const ClientSession& predecessor);
   ClientSession& merge_absent_sessions(const proto::ClientIdentity& identity,

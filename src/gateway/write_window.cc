@@ -40,6 +40,10 @@ WriteWindow::WriteWindow(GatewayContext& context, const proto::Volume& volume, H
       identity.start_time() <= context.client_store.get_start_time()) {
     claim_.may_adopt = 1;
   }
+  if (record.has_predecessor_id()) {
+    requested_renewal_ = Renewal::kIfUnfenced;
+    predecessor_client_ = record.predecessor_id();
+  }
 }
 
 void WriteWindow::mark_new(TimePoint connect_time) {

@@ -164,10 +164,13 @@ void Connection::probe_liveness(const Connection& successor) {
       liveness_probe_ != nullptr) {
     return;
   }
-  // A probe of a connection that was just active takes a second, which a reader is not worth.
+  // A probe of a connection that was just active takes a second, which a reader is worth only if
+  // it has the start id of `successor`.
+  const bool is_same_machine = state_.identity.start_id() != 0 &&
+                               state_.identity.start_id() == successor.state_.identity.start_id();
   const Result<SocketAddress> address = SocketAddress::get_local(stream_.get_socket());
   if (address && !address->is_unix() &&
-      (may_write_ || measure_peer_silence(stream_.get_socket()) >= 1s)) {
+      (may_write_ || is_same_machine || measure_peer_silence(stream_.get_socket()) >= 1s)) {
     liveness_probe_ = std::make_unique<LivenessProbe>(stream_.get_socket(), loop_.get_time());
     liveness_timer_.start(kPredecessorCheckInterval, [this] { check_liveness(); });
   }

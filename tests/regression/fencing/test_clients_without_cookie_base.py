@@ -141,9 +141,10 @@ def test_qemu_stays_fenced_at_another_address(cluster, connect_qemu):
     assert not try_write(connect_qemu(reads_sector_0=True))
 
 
-def test_connected_qemu_passes_its_fence_to_another_address(cluster, connect_qemu):
+@pytest.mark.parametrize("has_written", [False, True])
+def test_connected_qemu_passes_its_fence_to_another_address(cluster, connect_qemu, has_written):
     """The gateway has not noticed that the first connection is lost."""
-    handles = [write_sector(connect_qemu())]
+    handles = [write_sector(connect_qemu()) if has_written else connect_qemu(reads_sector_0=True)]
     cluster.start_vm("v", "gateway-2").write_block("N")
     set_source_address(cluster, "127.250.0.2")
     handles.append(connect_qemu())

@@ -1,6 +1,8 @@
 """The start id of `volume qemu-args` tells remote TLS clients whose cookies are counters apart."""
 import json
+import os
 import re
+import socket
 import time
 
 import pytest
@@ -9,6 +11,7 @@ from fencing_support import (connect_tls_client, create_tls_volume, restart_gate
                              set_source_address)
 from harness import (CATENA_BINARY, CATENA_PREVIOUS_BINARY, parse_qemu_arguments,
                      require_condition, wait_until)
+from packet_filter import add_filter_rules, end_partition, list_hosts, start_partition
 from test_clients_without_cookie_base import try_write, write_sector
 
 
@@ -151,6 +154,41 @@ def test_vm_that_attach_has_selected_migrates(cluster, prepare_vm):
     assert [try_write(handle) for handle in (source, target, source)] == [True, True, False]
 
 
+def test_killed_migration_target_fences_no_boot_after_an_attach(cluster, prepare_vm):
+    connect = prepare_vm()
+    source = write_sector(connect())
+    set_source_address(cluster, "127.250.0.2")
+    connect()
+    attach_older_vm(cluster)
+    write_sector(source).shutdown()
+    set_source_address(cluster, "127.250.0.3")
+    assert try_write(connect())
+
+
+def test_only_vm_writes_if_its_gateway_restarts_before_it_opens_a_session(cluster):
+    options = create_tls_volume(cluster, has_start_ids=True)["host"]
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
+    handles = [write_sector(connect_tls_client(cluster, options, True, arguments))]
+    start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "storage"))
+    set_source_address(cluster, "127.250.0.2")
+    handles.append(connect_tls_client(cluster, options, True, arguments))
+    cluster.kill("gateway-1")
+    end_partition()
+    restart_gateway(cluster)
+    assert try_write(connect_tls_client(cluster, options, True, arguments))
+
+
+def test_reading_vm_resumes_its_session_after_its_connection_went_silent(cluster, prepare_vm):
+    connect = prepare_vm()
+    handles = [connect()]
+    with socket.socket(fileno=os.dup(handles[0].aio_get_fd())) as connection:
+        port = connection.getsockname()[1]
+    add_filter_rules(f"tcp sport {port} drop")
+    handles.append(write_sector(connect()))
+    restart_gateway(cluster)
+    assert try_write(connect())
+
+
 def test_writer_that_attach_has_selected_outlasts_many_killed_readers(cluster, prepare_vm):
     connect_writer = prepare_vm()
     handles = [write_sector(connect_writer())]
@@ -161,6 +199,18 @@ def test_writer_that_attach_has_selected_outlasts_many_killed_readers(cluster, p
     for _ in range(12):
         prepare_vm()()
     assert try_write(connect_writer())
+
+
+@pytest.mark.open_bug
+def test_vm_that_its_own_arguments_have_fenced_stays_fenced_at_another_address(cluster, prepare_vm):
+    """These are the bytes of a VM that is killed, restarted, stopped and started elsewhere."""
+    connect = prepare_vm()
+    write_sector(connect())
+    set_source_address(cluster, "127.250.0.2")
+    write_sector(connect()).shutdown()
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    set_source_address(cluster, "127.250.0.3")
+    assert not try_write(connect())
 
 
 @pytest.mark.open_bug

@@ -69,6 +69,10 @@ bool is_waiting_for_space(const Zone& zone, const Volume& volume, const Replica&
   if (zone.now < server.outage_end_time + kUsageReportDelay) {
     return true;
   }
+  // Its used_bytes omit the space that its lost map pages hold, which no deletion or trim frees.
+  if (replica.damage) {
+    return false;
+  }
   std::uint64_t live_bytes = 0;
   for (const VolumeId id : server.volumes) {
     const Volume& other_volume = *zone.find_volume(id);

@@ -174,6 +174,21 @@ TEST_F(PlannerTest, NewCopyAvoidsAnUnrecordedReplicaAtTheGapLimitOnAReplacedDisk
   EXPECT_EQ(requests[0].members.back(), make_member(4));
 }
 
+TEST_F(PlannerTest, DamagedReplicaThatFillsTheOnlySpareServerIsReplaced) {
+  set_server(3, true, kGiB);
+  set_server(4, false);
+  set_server(5, false);
+  add_member(1);
+  add_member(2);
+  add_retained(3);
+  proto::ReplicaStatus status = make_status(0);
+  status.set_used_bytes(0);
+  status.mutable_damage()->add_blocks()->set_end(kMaxVolumeBlockCount);
+  scheduler_.update_replica(get_node(3), status);
+  now_ += 1min;
+  EXPECT_EQ(schedule().deletions.size(), 1);
+}
+
 TEST_F(PlannerTest, ScrubsShareATenthOfTheZoneBudget) {
   scheduler_.set_settings(
       {.zone_bandwidth = 18 * kMiB, .server_bandwidth = 10 * kMiB, .scrub_interval = 1s});

@@ -121,10 +121,12 @@ std::map<NodeId, IntervalSet> find_surplus_blocks(const proto::Volume& record,
                                                   const std::map<NodeId, BlocksByVolume>& disks) {
   const VolumeId volume = record.spec().id();
   std::map<NodeId, IntervalSet> surplus_blocks;
+  // A former member may rejoin without a copy of its blocks, and so replace any member.
+  const bool has_surplus = std::cmp_greater(
+      record.members_size() + record.retained_size() + record.delete_orders_size(), kCopyCount);
   for (const auto& [server, disk] : disks) {
-    if (std::ranges::count(record.members(), std::to_underlying(server), &proto::Member::server) ==
-            0 ||
-        std::cmp_greater(record.members_size(), kCopyCount)) {
+    if (has_surplus || std::ranges::count(record.members(), std::to_underlying(server),
+                                          &proto::Member::server) == 0) {
       surplus_blocks[server] = find_lost_blocks(volume, disks, server);
       surplus_blocks[server].remove_all(find_lost_blocks(volume, disks));
     }

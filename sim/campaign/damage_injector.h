@@ -10,7 +10,7 @@ namespace catena::sim {
 void damage_area(Random& random, Node& node, Interval offsets, double share);
 
 // By volume and server: the blocks that are intact only on a replica that a move may delete, which
-// is a former member or one of four members.
+// is any replica of a volume that has more than three.
 using SurplusBlocks = std::map<VolumeId, std::map<NodeId, IntervalSet>>;
 
 // Stops the servers of an idle cluster, damages data blocks and map pages on any number of them,

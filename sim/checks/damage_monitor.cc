@@ -8,6 +8,14 @@ void DamageMonitor::handle_sent_message(const Message& message) {
   if (message.type == MessageType::kRegistration) {
     incarnations_[message.sender] = parse_body<proto::Registration>(message).incarnation();
   }
+  if (message.type == MessageType::kHeartbeatReply) {
+    // Each term starts without the statuses of the earlier ones.
+    const std::uint64_t term = parse_body<proto::HeartbeatReply>(message).term();
+    if (std::exchange(terms_[message.sender], term) != term) {
+      std::erase_if(reported_blocks_,
+                    [&](const auto& entry) { return entry.first.second == message.sender; });
+    }
+  }
   if (message.type != MessageType::kServerCommands) {
     return;
   }

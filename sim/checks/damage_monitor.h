@@ -26,6 +26,7 @@ class DamageMonitor {
   using Key = std::pair<VolumeId, NodeId>;
 
   std::map<NodeId, std::uint64_t> incarnations_;
+  std::map<NodeId, std::uint64_t> terms_;
   // By the receiver, and then by the reporting server.
   std::map<Key, std::map<NodeId, IntervalSet>> reported_blocks_;
   // By the ordered server: the blocks that were reported at the time of each of its orders.

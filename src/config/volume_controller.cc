@@ -67,12 +67,16 @@ bool is_needed_again(Zone& zone, const VolumeState& volume, NodeId server) {
                        kMinMemberCount);
 }
 
+bool is_outdated(Zone& zone, const VolumeState& volume, const proto::DeleteOrder& order) {
+  return order.has_retained() && is_needed_again(zone, volume, NodeId{order.server()});
+}
+
 // An order may wait for its server for any time. Returns whether it changed the record.
 bool withdraw_outdated_orders(Zone& zone, VolumeState& volume) {
   proto::Volume& record = *volume.record.mutable_volume();
   ServerList servers;
   for (const proto::DeleteOrder& order : record.delete_orders()) {
-    if (order.has_retained() && is_needed_again(zone, volume, NodeId{order.server()})) {
+    if (is_outdated(zone, volume, order)) {
       servers.push_back(NodeId{order.server()});
     }
   }
@@ -160,9 +164,10 @@ void deliver_record(Zone& zone, VolumeState& volume) {
       members.push_back(NodeId{member.server()});
     }
   }
+  // No order is withdrawn during a change, and this evaluation may have just abandoned one.
   auto orders = record.delete_orders() | std::views::filter([&](const proto::DeleteOrder& order) {
                   return is_commandable(zone.get_server(NodeId{order.server()})) &&
-                         !has_unknown_member(zone, volume);
+                         !has_unknown_member(zone, volume) && !is_outdated(zone, volume, order);
                 });
   if (members.empty() && orders.empty()) {
     if (record.is_deleted()) {

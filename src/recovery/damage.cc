@@ -85,8 +85,10 @@ bool is_needed_for_repair(const Zone& zone, const Volume& volume, const Replica&
     if (!volume.is_full(member)) {
       continue;
     }
-    // The other members may have the same damage without knowing it yet.
-    if (std::ranges::count(find_repair_sources(zone, volume, member), &replica) != 0) {
+    // The other members may have the same damage without knowing it yet. This one asks `replica`
+    // once it is active.
+    if (member.damage && zone.is_present(member) && zone.is_present(replica) &&
+        is_other_holder(zone, member, replica) && !has_asked(zone, volume, member, replica)) {
       return true;
     }
     if (find_unasked_holder(zone, volume, member) != nullptr) {

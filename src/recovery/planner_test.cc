@@ -189,6 +189,18 @@ TEST_F(PlannerTest, DamagedReplicaThatFillsTheOnlySpareServerIsReplaced) {
   EXPECT_EQ(schedule().deletions.size(), 1);
 }
 
+TEST_F(PlannerTest, DamagedMemberThatAwaitsItsActivationNeedsTheFormerCopy) {
+  for (const std::uint32_t number : {1, 2, 3}) {
+    add_member(number);
+  }
+  add_retained(4);
+  EXPECT_FALSE(scheduler_.is_needed_for_repair(kVolume, get_node(4)));
+  proto::ReplicaStatus status = make_status(0);
+  status.mutable_damage()->add_blocks()->set_end(1);
+  scheduler_.update_replica(get_node(3), status);
+  EXPECT_TRUE(scheduler_.is_needed_for_repair(kVolume, get_node(4)));
+}
+
 TEST_F(PlannerTest, ScrubsShareATenthOfTheZoneBudget) {
   scheduler_.set_settings(
       {.zone_bandwidth = 18 * kMiB, .server_bandwidth = 10 * kMiB, .scrub_interval = 1s});

@@ -26,8 +26,9 @@ even three, it asks the volume's gateways, and stores an index that the witnesse
 | They report it with a stall | The scheduler changes an idle volume's chain without one |
 | Wait for every gateway | A power loss with one lost host must end by itself |
 
-**Its cost.** One round trip for a chain whose members have all restarted. Up to 3 s if one of its gateways hangs, or if any gateway
-is down and the leader is that new. Gateways and servers of 0.2.0 supply no index.
+**Its cost.** One round trip for a chain whose members have all restarted. Up to 3 s if one of its gateways hangs or is down, or if any gateway
+is down and the leader is that new. The first version did not wait for a session's gateway that was reconnecting to an older leader,
+which an independent tester of the change (a model) found. Gateways and servers of 0.2.0 supply no index.
 
 **What remains, and cannot be fixed.** Take a zone that loses power at time T, and one that goes on writing in a config outage,
 loses power, and gets its disks from T back. If the writer's gateway has stopped in both, every disk and every process is the same

@@ -1,5 +1,6 @@
 // Members return on old disks, and only a running gateway knows of the later write.
 
+#include "sim/checks/message_body.h"
 #include "sim/cluster/scenario_fixture.h"
 
 namespace catena::sim {
@@ -74,6 +75,27 @@ TEST_F(CommitQueryTest, NewLeaderWaitsForAGatewayThatConnectsLate) {
   start_zone();
   wait_for_message(
       [](const Message& message) { return message.type == MessageType::kServerReports; });
+  world_.run_for(500ms);
+  cluster_->get_network().heal();
+  expect_wait_for_confirmation();
+}
+
+TEST_F(CommitQueryTest, LeaderWaitsForTheGatewayOfASessionToReconnect) {
+  complete_write(kFirstBlock);
+  for (const NodeId config : cluster_->list_nodes(Role::kConfig)) {
+    cluster_->get_network().partition(kFirstGateway, config);
+  }
+  for (const NodeId server : chain_) {
+    cluster_->stop_node(server, StopMode::kPowerLoss);
+  }
+  start_config_service();
+  world_.run_for(20s);
+  swap_disks(3);
+  start_servers();
+  wait_for_message([](const Message& message) {
+    return message.type == MessageType::kServerReports &&
+           !parse_body<proto::ServerReports>(message).seals().empty();
+  });
   world_.run_for(500ms);
   cluster_->get_network().heal();
   expect_wait_for_confirmation();

@@ -31,9 +31,12 @@ bool query_gateway_commits(Zone& zone, VolumeState& volume, Duration timeout) {
     count_probe("config.commit_query_timed_out");
     return false;
   }
-  // A gateway may have yet to find a new leader.
-  bool is_waiting = now - zone.start_time < timeout &&
-                    !zone.gateways.list_unreported_gateways(zone.start_time).empty();
+  // Any gateway may have yet to find a new leader, and that of a session may be reconnecting.
+  bool is_waiting = std::ranges::any_of(
+      zone.gateways.list_unreported_gateways(zone.start_time), [&](NodeId gateway) {
+        return now - zone.start_time < timeout ||
+               std::ranges::count(volume.session_gateways, gateway) != 0;
+      });
   const CommitQuery query{.volume = volume.id, .epoch = change.coordinator.get_epoch()};
   for (const NodeId gateway : zone.gateways.list_queryable_subscribers(volume.id)) {
     if (std::ranges::count(change.answered_gateways, gateway) == 0) {

@@ -35,5 +35,12 @@ withheld share to itself, instead of a quarter.
 `test_space_credit.py`, and `SplitWriteStaysWithinTheWindowAndHoldsLaterWrites`. Random seeds hardly reach a split. A build whose
 heads rejected a third of all large writes passed 1,500 seeds with 29,916 splits.
 
+## The first version wrote five blocks a second
+
+An independent tester of the chain (a model) kept overwriting. Once the stalled volumes had taken the last ordinary credit, a 256 KiB
+write took 13 s. Every member cleared the size of the waiting write when it appended a record, although the size that arrives with a
+record is already that of the next write. It then granted no first block until the head probed again. Only the head clears it now. The
+tester's script went from 0 or 1 such writes in 3 s to over 100, and the simulator's test now repeats the write 100 times.
+
 **Still open.** That eighth is 128 blocks in the smallest store, and as many stalled volumes can take it
 (`KnownIssueEnoughStalledVolumesTakeEveryFirstBlock`).

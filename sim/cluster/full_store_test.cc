@@ -104,12 +104,17 @@ TEST_F(FullStoreTest, RejoinedMemberFreesTrimmedBlocksWithoutAGrant) {
   check_healing();
 }
 
+// The parameter tells whether servers forward a record only after their sync.
+class StalledVolumesTest : public ScenarioTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, StalledVolumesTest, ::testing::Bool());
+
 // The stalled volumes' uncommitted blocks occupy the space that a full store withholds for
 // overwrites.
-TEST_F(FullStoreTest, StalledVolumesBlockNoOverwriteOfAHealthyChain) {
+TEST_P(StalledVolumesTest, StalledVolumesBlockNoOverwriteOfAHealthyChain) {
   constexpr std::size_t kFullVolumeCount = 36;
   constexpr Interval kSectors{0, kMaxTransferBlockCount * kSectorsPerBlock};
-  start_cluster({.capacity_blocks = ((kFullVolumeCount * 3 / 4) + 1) * kMaxTransferBlockCount});
+  start_cluster({.capacity_blocks = ((kFullVolumeCount * 3 / 4) + 1) * kMaxTransferBlockCount,
+                 .forward_after_sync_share = GetParam() ? 1.0 : 0.0});
   for (std::size_t index = 0; index < kFullVolumeCount; ++index) {
     workload_->create_volume(kMaxTransferBlockCount, {kFirstGateway}, {});
     workload_->wait_until_idle("volume creation");
@@ -136,8 +141,10 @@ TEST_F(FullStoreTest, StalledVolumesBlockNoOverwriteOfAHealthyChain) {
   healthy_guest->write(kSectors);
   ASSERT_TRUE(world_.run_until([&] { return healthy_guest->is_idle(); }, 3s));
   EXPECT_EQ(healthy_guest->get_last_status(), IoStatus::kOk);
-  healthy_guest->write(kSectors);
-  EXPECT_TRUE(world_.run_until([&] { return healthy_guest->is_idle(); }, 500ms));
+  for (int round = 0; round < 100; ++round) {
+    healthy_guest->write(kSectors);
+    ASSERT_TRUE(world_.run_until([&] { return healthy_guest->is_idle(); }, 500ms)) << round;
+  }
   healthy_guest->read(kSectors);
   EXPECT_TRUE(world_.run_until([&] { return healthy_guest->is_idle(); }, 500ms));
 }

@@ -120,7 +120,10 @@ void Replicator::append(Record record) {
   ++context_.metrics.appended_record_count;
   context_.metrics.appended_bytes += record.blocks.data.size();
   credit_.consume(record.blocks.get_block_count());
-  credit_minimum_ = 0;
+  // The minimum that reaches another member with a record is already that of the next write.
+  if (position_.is_head()) {
+    credit_minimum_ = 0;
+  }
   largest_unsynced_block_count_ =
       std::max<std::uint64_t>(largest_unsynced_block_count_, record.blocks.get_block_count());
   log_.append(std::move(record));

@@ -17,6 +17,9 @@ its first request. Every later QEMU 7.2 of that credential and address joined it
 | Each base gets its own session, and the old one stays | Rejected: it would fence every later start. |
 | Fence a user that finds its session taken | Rejected: a backup could stop an idle machine. |
 
+**A regression of the first fix.** The same fuzzer showed that the session of its own, which is opened at the first request, outranked a
+client that had connected within a second after the handshake. If there is such a client, the connection now stays in the shared session.
+
 **Cost.** The first write of a machine that was started under 0.2.0 fences a newer client that has not written. A reconnect of a
 client without a cookie base writes the `clients` file twice.
 

@@ -239,7 +239,9 @@ ClientSession& ClientTable::set_cookie_base(ClientSession& session, std::uint64_
     }
     return add_connection(identity);
   }
-  if (cookie_base != 0 && !connection.is_first_owner && connection.has_only_counter_predecessors) {
+  // A session that is opened now would outrank a client that has connected in the meantime.
+  if (cookie_base != 0 && !connection.is_first_owner && connection.has_only_counter_predecessors &&
+      !is_overtaken(identity, 0ns)) {
     remove_connection(session, Departure::kDisconnected);
     limit_absent_sessions(identity);
     return add_connection(identity);

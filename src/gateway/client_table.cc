@@ -175,11 +175,11 @@ void ClientTable::set_known_history(ClientRecord& record, const ClientIdentity& 
 }
 
 // Returns whether a later client has got its session first, so that `identity` would outrank it.
-bool ClientTable::is_overtaken(const ClientIdentity& identity) const {
+bool ClientTable::is_overtaken(const ClientIdentity& identity, Duration reader_margin) const {
   const TimePoint connect_time = get_connect_time(identity);
   return std::ranges::any_of(sessions_, [&](const ClientSession& other) {
     const TimePoint other_time(Duration(other.record.identity().accept_time_ns()));
-    const Duration margin = other.record.written_generation() != 0 ? 0ns : kMaxConcurrentStartGap;
+    const Duration margin = other.record.written_generation() != 0 ? 0ns : reader_margin;
     // A time in the future is from an earlier boot.
     return other.record.state() == ClientRecord::ATTACHED && other_time > connect_time + margin &&
            other_time <= context_.loop.get_time();
@@ -209,7 +209,7 @@ ClientSession& ClientTable::add_session(const ClientIdentity& identity, std::uin
         std::min(record.alternative_id_count(), other.record.id() - record.id() - 1));
   }
   record.set_generation(generation);
-  record.set_is_fenced(is_fenced || is_overtaken(identity));
+  record.set_is_fenced(is_fenced || is_overtaken(identity, kMaxConcurrentStartGap));
   record.set_has_written(false);
   record.set_may_change_address(!identity.credential().empty());
   set_known_history(record, identity);

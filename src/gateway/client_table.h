@@ -58,7 +58,8 @@ class ClientTable {
                              bool is_fenced = false);
   ClientSession& resume_session(ClientSession& session, const proto::ClientIdentity& identity);
   void set_known_history(proto::ClientRecord& record, const proto::ClientIdentity& identity) const;
-  [[nodiscard]] bool is_overtaken(const proto::ClientIdentity& identity) const;
+  [[nodiscard]] bool is_overtaken(const proto::ClientIdentity& identity,
+                                  Duration reader_margin) const;
   [[nodiscard]] TimePoint get_connect_time(const proto::ClientIdentity& identity) const;
   void renew_session(ClientSession& session, const proto::ClientIdentity& identity,
                      Renewal renewal);

@@ -83,6 +83,17 @@ def test_vm_keeps_its_rank_if_a_reader_connects_in_its_absence(cluster, options,
     assert newer_vm.try_write("D")
 
 
+def test_vm_with_a_late_first_request_stays_older_than_the_next_client(cluster, options):
+    interrupt_backup(cluster, options)
+    remote_arguments, local_arguments = (cluster.get_qemu_arguments("v", "gateway-1", *item)
+                                         for item in (options, ()))
+    older_vm = cluster.start_qemu(remote_arguments)
+    newer_vm = cluster.start_qemu(local_arguments)
+    require_condition(older_vm.read_character() is not None, "the older VM cannot read")
+    time.sleep(1)
+    assert (newer_vm.try_write("N"), older_vm.try_write("X")) == (True, False)
+
+
 def test_killed_readers_beside_a_shared_session_leave_few_records(cluster, options, start_vm):
     machine = start_vm_without_request(cluster, options)
     machine.write_block("A")

@@ -166,6 +166,15 @@ ClientSession& ClientTable::add_successor(const ClientIdentity& identity,
 // If `volume attach` has found no client on this gateway, this one is fenced only by a later write.
 ClientSession& ClientTable::add_moved_client(const ClientIdentity& identity,
                                              const ClientSession& predecessor) {
+  // A new generation would outrank a later start that has not written yet.
+  if (predecessor.connection_count == 0 &&
+      std::ranges::any_of(sessions_, [&](const ClientSession& other) {
+        const std::uint64_t start_id = other.record.identity().start_id();
+        return start_id != 0 && start_id != identity.start_id() && other.connection_count > 0 &&
+               !is_known_fenced(other) && get_age_order(other) > get_age_order(predecessor);
+      })) {
+    return add_session(identity, predecessor.record.generation(), true);
+  }
   const proto::Fence& fence = volume_.spec().fence();
   if (NodeId{fence.attached_gateway()} != strip_shard(context_.node) ||
       fence.generation() < get_age_order(predecessor)) {

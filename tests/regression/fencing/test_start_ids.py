@@ -213,12 +213,15 @@ def test_vm_that_its_own_arguments_have_fenced_stays_fenced_at_another_address(c
     assert not try_write(connect())
 
 
-@pytest.mark.open_bug
-def test_vm_that_returns_at_another_address_stays_older_than_a_starting_one(cluster, prepare_vm):
+@pytest.mark.parametrize("successor", ["remote", "local"])
+@pytest.mark.open_bug("local")
+def test_vm_that_returns_at_another_address_stays_older_than_a_starting_one(cluster, prepare_vm,
+                                                                            successor):
     """These are the bytes of a VM that is killed, and started last with the same arguments."""
     connect_older_vm = prepare_vm()
     write_sector(connect_older_vm())
-    live_vm = prepare_vm()()
+    live_vm = prepare_vm()() if successor == "remote" else cluster.connect_client("v").handle
+    time.sleep(1)
     set_source_address(cluster, "127.250.0.2")
     older_vm = connect_older_vm()
     assert (try_write(live_vm), try_write(older_vm)) == (True, False)

@@ -33,10 +33,17 @@ another server had reported damage, and a restart after pages were given up cost
 
 **A regression of the revert.** An independent tester of the change (a model) overwrote volumes on a server with lasting bad sectors.
 Each overwrite above an unreadable page kept its old block, so the server went from 95% to 103%, the overwrites hung, and undamaged
-volumes got ENOSPC. A replica with such a page now takes no more records once the store is over 95% full and holds over two pages'
-blocks twice. It leaves its chain at the next write, and is deleted under the usual rule, beside two full members. That frees its
-readable blocks at once, so the other repairs continue until the sweep can run. The tester's zone then healed by itself: 4,000
-overwrites with at most 0.7 s latency, and three copies about 10 s later. Meanwhile 19 of 41 volumes had two copies.
+volumes got ENOSPC. A replica with such a page now takes no more records once the store is over 99% full and holds over two pages'
+blocks twice. It leaves its chain at the next write, and is deleted under the usual rule, beside two full members.
+
+| Threshold | That tester's zone, 4,000 overwrites | A second tester's, where the replica cannot leave (a stopped member, or two damaged ones) |
+|---|---|---|
+| None | Hangs at 103% | Waits only at 103% |
+| 95% (`b2dbc3e`) | No wait; three copies about 10 s after the last write | Writes wait from 95.4%, and 5 s of read errors cost 20 of 21 volumes a copy |
+| 99% | No wait over 0.5 s; 13 of 41 volumes stay at two copies, with the server at 95.7% | Writes wait from 99%; 1 of 21 volumes stays at two copies |
+
+One run each on real processes. The higher threshold was chosen because a wait is worse than a missing third copy. Not tried: a
+request to leave that only the leader grants, to one member at a time, while the replica continues to take writes.
 
 Failing the whole store was rejected: it would fail again after each start, and hide the replicas that are a volume's last.
 

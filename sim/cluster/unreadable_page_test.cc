@@ -122,6 +122,17 @@ TEST_F(UnreadablePageTest, OverwritesContinueWithoutTheReplicaThatCannotFreeThei
   workload_->read_volumes();
 }
 
+TEST_F(UnreadablePageTest, KnownIssueOverwritesWaitIfThatReplicaCannotLeaveItsChain) {
+  const std::vector<NodeId> chain = get_chain();
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write(get_sectors(kBlockCount - 1));
+  start_page_read_errors(chain[0]);
+  world_.run_for(10s);
+  get_guest().write({0, kBlockCount * kSectorsPerBlock});
+  world_.run_for(1min);
+  EXPECT_FALSE(get_guest().is_idle());
+}
+
 class UnreadablePageDrainTest : public UnreadablePageTest {
  protected:
   UnreadablePageDrainTest() : UnreadablePageTest(4) {}

@@ -28,7 +28,7 @@ constexpr std::uint64_t kOverlayEntriesPerOverflowPage = 8;
 constexpr std::uint64_t kMaxUsedPercentWithOverflow = 90;
 // The most blocks that repairs store twice without free space. A batch may span two pages.
 constexpr std::uint64_t kMaxDuplicateBlocks = 2 * kMaxPageEntries;
-constexpr std::uint64_t kMaxUsedPercentWithDuplicates = 95;  // Of any more than that.
+constexpr std::uint64_t kMaxUsedPercentWithDuplicates = 99;  // Of any more than that.
 
 void summarize_page(PageSummary& summary) {
   const std::vector<MapEntry>& entries = summary.cached->entries;

@@ -113,6 +113,11 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
                     .operation = Operation::kOpenSession,
                     .client = session.client});
   }
+  // A write waits for this renewal, and its client may be older than those that it now outranks.
+  // None of them may write in between.
+  if (claim.renewal == Renewal::kIfUnfenced && details.keeps_fence != 0 && !spec.is_read_only()) {
+    tags.push_back(sessions_.make_fence_tag(counters.version + 1, 0));
+  }
   return tags;
 }
 

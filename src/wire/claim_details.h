@@ -20,7 +20,7 @@ struct ClaimDetails {
   std::uint32_t predecessor_client = 0;
   std::uint8_t is_fenced = 0;  // If the session is not in the table, it starts fenced.
   // The connection may belong to the session's earlier client, so Renewal::kAlways of a fenced
-  // session means Renewal::kIfUnused.
+  // session means Renewal::kIfUnused. With Renewal::kIfUnfenced, a write waits for the renewal.
   std::uint8_t keeps_fence = 0;
   // The client's age is unknown, so it may be newer than the session that it would take over.
   std::uint8_t may_be_new = 0;

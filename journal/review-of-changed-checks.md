@@ -98,8 +98,8 @@ checker's history grows with each fenced write. Without the simulator's excuse f
 | Check | Now |
 |---|---|
 | The excuse for EPERM | It covers one process, from an attach until its next successful write. Removing it found [two bugs](attach-fenced-its-client.md). |
-| The damage oracle | A block that only a surplus replica had may be lost only if a delete order reached that server's process from a leader that had no report of the block. 30% of the damage phases now interrupt a drain at its delete order, and the mutation `delete_order_ignores_damage` is caught by seed 173. Until the end of the faults, a read of such a block may still fail. |
-| I9 | A loaded host is excused only if its delay is over four times that of the links. In 4,000 runs of the phase alone, all 122 evictions were of such hosts. A first version also required 40 ms, the least tolerance; that was wrong, because lag accumulates: a lone host with 5 ms beside links of 1 ms reached it in one later run. Half of the phases run during a drain or a rejoin, and a member that is catching up may not leave either. |
+| The damage oracle | A block that only a surplus replica had may be lost only if a delete order reached that server's process from a leader that had no member's report of the block. A former member's report does not count, as in the scheduler (seeds 10468070 at `16016e1` and 10527202 at `634a1a6` lose a block that way). 30% of the damage phases now interrupt a drain at its delete order, and the mutation `delete_order_ignores_damage` is caught by seed 173. Until the end of the faults, a read of such a block may still fail. |
+| I9 | A loaded host is excused only if its delay exceeds that of the links. In 4,000 runs of the phase alone, all 122 evictions were of such hosts. A first version also required 40 ms, the least tolerance; that was wrong, because lag accumulates: a lone host with 5 ms beside links of 1 ms reached it in one later run. So was a factor of four over the links, because a probe takes several iterations of the loop (seed 10502344 at `634a1a6`). Half of the phases run during a drain or a rejoin, and a member that is catching up may not leave either. |
 | Reads of zeroes | A read that several zeroing writes could explain constrained nothing, so older data could follow it. It now ends that data. The checker can still take one zeroing write for two, which the check of the logs finds. |
 | The audit | `ok` fails beside a request of 3 s, unless a gateway or the config service is faulty. A write of an untouched volume fails at 100 ms or 8 times the usual p99. `make test` still judges no timing, because it cannot have an idle machine. |
 | `test_gap_limit.py` | It requires the refusal at exactly the 65th gap, and three copies with the same content afterwards. |

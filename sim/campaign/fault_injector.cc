@@ -17,8 +17,6 @@ namespace {
 // the process also pauses until they have expired, as it does when its host is suspended.
 constexpr Duration kConfigJumpPause = 5s;
 constexpr Duration kConfirmationInterval = 3s;
-// A slow server is at least this much slower than its peers.
-constexpr int kRoundTripFactor = 4;
 
 }  // namespace
 
@@ -122,8 +120,8 @@ std::set<NodeId> FaultInjector::inject_lasting_overload() {
   NetworkOptions& network = cluster_.get_network().get_options();
   network.maximum_latency = random_.draw_choice<Duration>({1ms, 20ms, 100ms});
   network.maximum_handshake_delay = random_.draw_choice<Duration>({0ms, 100ms, 400ms});
-  const bool is_lag_measurable = scheduling_delay > kRoundTripFactor * network.maximum_latency;
-  return is_lag_measurable ? outliers : std::set<NodeId>();
+  // A probe takes several iterations of the loop, so each need only exceed the delay of a link.
+  return scheduling_delay > network.maximum_latency ? outliers : std::set<NodeId>();
 }
 
 void FaultInjector::start_background_changes() {

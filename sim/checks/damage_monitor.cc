@@ -4,7 +4,7 @@
 
 namespace catena::sim {
 
-void DamageMonitor::handle_sent_message(const Message& message) {
+void DamageMonitor::handle_sent_message(const Message& message, const MetadataState& metadata) {
   if (message.type == MessageType::kRegistration) {
     incarnations_[message.sender] = parse_body<proto::Registration>(message).incarnation();
   }
@@ -25,9 +25,10 @@ void DamageMonitor::handle_sent_message(const Message& message) {
   }
   for (const proto::DeleteOrder& order : commands.delete_orders()) {
     IntervalSet blocks;
-    for (const auto& [server, reported] : reported_blocks_[{order.volume_id(), message.sender}]) {
-      for (const Interval interval : reported.get_intervals()) {
-        if (server != message.receiver) {
+    if (const proto::VolumeRecord* record = metadata.find_volume(order.volume_id())) {
+      auto& reports = reported_blocks_[{order.volume_id(), message.sender}];
+      for (const proto::Member& member : record->volume().members()) {
+        for (const Interval interval : reports[NodeId{member.server()}].get_intervals()) {
           blocks.add(interval);
         }
       }

@@ -6,16 +6,17 @@
 
 #include "base/ids.h"
 #include "base/interval_set.h"
+#include "config/metadata_state.h"
 #include "sim/runtime/network.h"
 
 namespace catena::sim {
 
 // Records which damage a config replica had been told of when it sent a delete order. Only damage
-// that nobody had reported to it may cost the last intact copy of a block. It must get the
+// that no member had reported to it may cost the last intact copy of a block. It must get the
 // messages from a time at which no storage server runs.
 class DamageMonitor {
  public:
-  void handle_sent_message(const Message& message);
+  void handle_sent_message(const Message& message, const MetadataState& metadata);
   void handle_delivered_message(const Message& message);
 
   // Returns those of `blocks` that no order for the replica on `server` was entitled to destroy.

@@ -29,7 +29,7 @@ void InvariantMonitor::handle_process_start(NodeId server) { prepared_epochs_.er
 
 void InvariantMonitor::handle_sent_message(const Message& message) {
   if (damage_monitor) {
-    damage_monitor->handle_sent_message(message);
+    damage_monitor->handle_sent_message(message, metadata_);
   }
   switch (message.type) {
     case MessageType::kWriteRequest:

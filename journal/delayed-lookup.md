@@ -31,6 +31,7 @@ their difference. Events that 0.2.0 recorded count as old.
 **A regression of that fix.** An independent tester of the change (a model) found that after a power loss a dead reader on another host
 fenced the only VM: a session that has not written has no recorded time. Trusting the lookup again would bring back the overwrite, and
 recording every session would cost a commit for each reader. If the leader knows such sessions only from its first report, the head now
-fences them instead of the waiting client. They have not written, so nothing is overwritten. If one is a live VM, it needs `volume attach`.
+fences them instead of the waiting client. They have not written, so nothing is overwritten. If one is a live VM, it needs `volume attach`,
+also if the waiting client only reads, as a second tester (a model) showed. Deferring the decision to the first write was not built.
 
 **Test.** The tests of `sim/cluster/late_session_test.cc` with `LookupHasWaited` in their names.

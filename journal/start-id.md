@@ -50,8 +50,10 @@ arguments, which has the bytes of the client that the command must stop.
 **Open.** A session from an earlier version passes its fence to another address only once it has written under this one. With reused arguments the three cases remain, except a return from another address after a writer with other arguments.
 One race remains for all: a client that returns from another address gets a new generation, and so outranks a successor that has
 connected and not yet written. It has the bytes of a later start with the same arguments on another host. If that successor is
-connected to the same gateway with another start id, and the earlier connection is known to be lost, the client starts fenced instead.
-Without this, a successor at the old address was worse off than before, when it had resumed the old session and fenced the rest.
+connected from the old address with another start id, and the earlier connection is known to be lost, the client starts fenced instead.
+Without this, a successor at the old address was worse off than before, when it had resumed the old session and fenced the rest. Applied to every
+address, this let a backup fence the only machine, as a second independent tester (a model) showed. That tester also found that a newer
+reader could hide an older one's fence, so of several sessions that have not written, the oldest now counts.
 
 The simulator also showed that a reconnect which first reads sector 0 counts as a new start at its first write, and so fences a newer
 client that had not written before that write was sent. Without that rule, a new start with the same arguments would keep an old rank, and

@@ -137,7 +137,7 @@ std::uint32_t ClientTable::get_write_order(const ClientSession& session) const {
 // arguments. A connected reader counts if it may reconnect before the gateway sees its connection
 // end.
 const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identity) const {
-  const ClientSession* moved = nullptr;
+  const ClientSession* moved = nullptr;  // The last writer, or else the oldest.
   for (const ClientSession& session : sessions_) {
     const ClientRecord& record = session.record;
     if ((record.may_change_address() || is_fence_writer(session)) &&
@@ -145,7 +145,7 @@ const ClientSession* ClientTable::find_moved_client(const ClientIdentity& identi
         identity.cookie_base() == 0 &&
         (is_absent(session) || is_predecessor(session) ||
          (may_be_qemu(record) && !is_released(session))) &&
-        (moved == nullptr || get_write_order(session) >= get_write_order(*moved))) {
+        (moved == nullptr || get_write_order(session) > get_write_order(*moved))) {
       moved = &session;
     }
   }
@@ -166,23 +166,24 @@ ClientSession& ClientTable::add_successor(const ClientIdentity& identity,
 // If `volume attach` has found no client on this gateway, this one is fenced only by a later write.
 ClientSession& ClientTable::add_moved_client(const ClientIdentity& identity,
                                              const ClientSession& predecessor) {
-  // A new generation would outrank a later start that has not written yet.
-  if (predecessor.connection_count == 0 &&
-      std::ranges::any_of(sessions_, [&](const ClientSession& other) {
-        const std::uint64_t start_id = other.record.identity().start_id();
-        return start_id != 0 && start_id != identity.start_id() && other.connection_count > 0 &&
-               !is_known_fenced(other) && get_age_order(other) > get_age_order(predecessor);
-      })) {
-    return add_session(identity, predecessor.record.generation(), true);
-  }
   const proto::Fence& fence = volume_.spec().fence();
-  if (NodeId{fence.attached_gateway()} != strip_shard(context_.node) ||
-      fence.generation() < get_age_order(predecessor)) {
-    return add_successor(identity, predecessor.record);
+  if (NodeId{fence.attached_gateway()} == strip_shard(context_.node) &&
+      fence.generation() >= get_age_order(predecessor)) {
+    ClientRecord attachment;
+    attachment.set_generation(fence.generation());
+    return add_successor(identity, attachment);
   }
-  ClientRecord attachment;
-  attachment.set_generation(fence.generation());
-  return add_successor(identity, attachment);
+  // A new generation would outrank a machine that has replaced it on its host and not yet written.
+  const auto is_replacement = [&](const ClientSession& other) {
+    const ClientIdentity& owner = other.record.identity();
+    return owner.start_id() != 0 && owner.start_id() != identity.start_id() &&
+           owner.program() == predecessor.record.identity().program() &&
+           other.connection_count > 0 && !is_known_fenced(other) &&
+           get_age_order(other) > get_age_order(predecessor);
+  };
+  return predecessor.connection_count == 0 && std::ranges::any_of(sessions_, is_replacement)
+             ? add_session(identity, predecessor.record.generation(), true)
+             : add_successor(identity, predecessor.record);
 }
 
 // `absent` has the lowest rank first.

@@ -196,3 +196,13 @@ def test_reconnect_that_first_reads_sector_0_fences_no_newer_vm(cluster, connect
     time.sleep(1)
     write_sector(connect_qemu(reads_sector_0=True))
     assert newer_vm.try_write("N")
+
+
+@pytest.mark.open_bug
+def test_connected_reader_fences_no_new_qemu(cluster, connect_qemu):
+    """These are the bytes of test_connected_qemu_passes_its_fence_to_another_address."""
+    handles = [connect_qemu(reads_sector_0=True)]
+    cluster.start_vm("v", "gateway-2").write_block("N")
+    set_source_address(cluster, "127.250.0.2")
+    handles.append(connect_qemu(reads_sector_0=True))
+    assert try_write(handles[-1])

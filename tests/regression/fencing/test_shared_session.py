@@ -121,3 +121,15 @@ def test_counter_client_that_resumes_a_session_fences_older_vm(cluster, options)
     time.sleep(1)
     connect_tls_client(cluster, options, negotiates_like_qemu=True).pwrite(bytes(512), 0)
     assert not older_vm.try_write("X")
+
+
+@pytest.mark.open_bug
+def test_attach_selects_vm_that_has_sent_no_request_in_a_resumed_session(cluster, options):
+    """Until its first request, the VM has the bytes of the backup's return."""
+    interrupt_backup(cluster, options)
+    older_vm = cluster.start_vm("v")
+    older_vm.write_block("A")
+    cluster.start_vm("v", "gateway-1", *options)
+    time.sleep(1)
+    cluster.run_command("volume", "attach", "v", "gateway-1")
+    assert not older_vm.try_write("X")

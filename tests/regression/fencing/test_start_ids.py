@@ -154,6 +154,28 @@ def test_vm_that_attach_has_selected_migrates(cluster, prepare_vm):
     assert [try_write(handle) for handle in (source, target, source)] == [True, True, False]
 
 
+def test_backup_on_another_host_fences_no_boot_with_reused_arguments(cluster, prepare_vm):
+    connect = prepare_vm()
+    source = write_sector(connect())
+    set_source_address(cluster, "127.250.0.5")
+    handles = [prepare_vm()(), source]
+    restart_gateway(cluster)
+    handles.append(prepare_vm()())
+    set_source_address(cluster, "127.250.0.2")
+    assert try_write(connect())
+
+
+def test_newer_reader_does_not_hide_the_fence_of_a_vm_that_has_only_read(cluster, prepare_vm):
+    connect = prepare_vm()
+    handles = [connect()]
+    newer_vm = cluster.start_vm("v")
+    set_source_address(cluster, "127.250.0.5")
+    handles.append(connect())
+    newer_vm.write_block("N")
+    set_source_address(cluster, "127.250.0.2")
+    assert not try_write(connect())
+
+
 def test_killed_migration_target_fences_no_boot_after_an_attach(cluster, prepare_vm):
     connect = prepare_vm()
     source = write_sector(connect())

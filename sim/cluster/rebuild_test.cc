@@ -186,6 +186,10 @@ class MissedSpecTest : public RebuildTest {
     for (const std::string& request : requests) {
       ASSERT_TRUE(execute_request(request)) << request;
     }
+    lose_store(backup, chain);
+  }
+
+  void lose_store(const MetadataBatch& backup, const std::vector<NodeId>& chain) {
     world_.run_for(2s);
     stop_config_service();
     stop_nodes(chain);
@@ -213,6 +217,59 @@ TEST_F(MissedSpecTest, ReturningServersRestoreWhatTheOperatorHasNotChangedSince)
   EXPECT_EQ(get_spec(1).bandwidth_limit(), 100'000'000);
   EXPECT_EQ(get_spec(1).iops_limit(), 2000);
   EXPECT_EQ(execute_request("list_tenants {}")->tenant_list().tenants(0).provisioned_bytes(), kMiB);
+}
+
+TEST_F(MissedSpecTest, SecondRebuildKeepsTheChangesSinceTheFirst) {
+  start_with_volume(kSixServers);
+  const MetadataBatch backup = save_store();
+  const std::vector<NodeId> old_chain = get_chain();
+  stop_nodes({old_chain[0]});
+  cluster_->start_node(old_chain[0]);
+  complete_write(kFirstBlock);
+  check_healing();
+  cluster_->get_monitor().allow_outdated_record(1);
+  lose_store(backup, old_chain);
+  ASSERT_TRUE(execute_request("update_volume { name: 'v1' iops_limit: 2000 }"));
+  start_servers();
+  world_.run_for(5s);
+
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_EQ(get_spec(1).iops_limit(), 2000);
+}
+
+TEST_F(MissedSpecTest, ServerThatWasOnlyBehindRestoresNothingAfterASecondRebuild) {
+  const std::vector<NodeId> chain = start_with_volume({.server_count = 7, .rack_count = 7});
+  const MetadataBatch backup = save_store();
+  std::vector<NodeId> others = cluster_->list_nodes(Role::kStorage);
+  std::erase_if(others, [&](NodeId server) { return std::ranges::count(chain, server) != 0; });
+  stop_nodes({others[0], chain[0], chain[1], chain[2]});
+  world_.run_for(3s);
+  ASSERT_TRUE(execute_request("create_volume { name: 'unknown' size_bytes: 4096 }"));
+  std::ranges::for_each(chain, [this](NodeId server) { cluster_->start_node(server); });
+  complete_write(kFirstBlock);
+  cluster_->get_monitor().allow_outdated_record(2);
+  lose_store(backup, {others.begin() + 1, others.end()});
+  cluster_->start_node(others[1]);
+  ASSERT_TRUE(execute_request("update_volume { name: 'v1' iops_limit: 2000 }"));
+  stop_nodes({chain[2]});
+  ASSERT_TRUE(execute_request("update_volume { name: 'v1' iops_limit: 0 }"));
+  world_.run_for(3s);
+  ASSERT_EQ(rebuild_store(true), "");
+  cluster_->start_node(chain[2]);
+  world_.run_for(10s);
+
+  EXPECT_EQ(get_spec(1).iops_limit(), 0);
+}
+
+// Asserts that a known issue still occurs. See journal/spec-missed-by-rebuild.md.
+TEST_F(MissedSpecTest, KnownIssueVolumeThatOnlyMissedServersKnowAsDeletedIsListedAgain) {
+  const std::vector<NodeId> chain = start_with_volume(kSixServers);
+  const MetadataBatch backup = save_store();
+  workload_->delete_volume(get_guest().get_volume());
+  lose_store(backup, chain);
+  start_servers();
+  world_.run_for(10s);
+  EXPECT_TRUE(has_volume("v1"));
 }
 
 TEST_F(MissedSpecTest, CompletedImportOutlastsARepeatedImport) {

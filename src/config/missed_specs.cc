@@ -8,8 +8,9 @@ namespace catena::config {
 namespace {
 
 // Returns the fields that may change in both directions.
-proto::AdoptedSpec make_adopted_spec(const proto::Volume& volume) {
+proto::AdoptedSpec make_adopted_spec(const proto::Volume& volume, std::uint64_t rebuild_revision) {
   proto::AdoptedSpec adopted;
+  adopted.set_rebuild_revision(rebuild_revision);
   adopted.set_revision(volume.revision());
   adopted.set_is_read_only(volume.spec().is_read_only());
   adopted.set_iops_limit(volume.spec().iops_limit());
@@ -43,17 +44,24 @@ void merge_counters(const proto::VolumeSpec& missed, proto::VolumeSpec& spec) {
   }
 }
 
+void merge_values(proto::VolumeRecord& record, const proto::Volume& activation) {
+  proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+  merge_counters(activation.spec(), spec);
+  if (proto::AdoptedSpec& adopted = *record.mutable_adopted_spec();
+      activation.revision() > adopted.revision() &&
+      activation.revision() < adopted.rebuild_revision()) {
+    merge_settings(adopted, activation.spec(), spec);
+    adopted = make_adopted_spec(activation, adopted.rebuild_revision());
+  }
+}
+
 void merge_missed_spec(Zone& zone, VolumeState& volume, const proto::Volume& activation) {
   const std::string previous_record = volume.record.SerializeAsString();
   proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
   const proto::VolumeSpec& missed = activation.spec();
   const std::uint64_t previous_size_bytes = spec.size_bytes();
-  merge_counters(missed, spec);
+  merge_values(volume.record, activation);
   zone.tenants[spec.tenant()].provisioned_bytes += spec.size_bytes() - previous_size_bytes;
-  if (activation.revision() > volume.record.adopted_spec().revision()) {
-    merge_settings(volume.record.adopted_spec(), missed, spec);
-    *volume.record.mutable_adopted_spec() = make_adopted_spec(activation);
-  }
   if (is_incomplete_name(spec.name()) && !is_incomplete_name(missed.name())) {
     std::string name = missed.name();
     while (zone.volume_names.contains(name)) {
@@ -68,8 +76,20 @@ void merge_missed_spec(Zone& zone, VolumeState& volume, const proto::Volume& act
 
 }  // namespace
 
-void record_adopted_spec(proto::VolumeRecord& record) {
-  *record.mutable_adopted_spec() = make_adopted_spec(record.volume());
+void record_adopted_spec(proto::VolumeRecord& record, std::uint64_t rebuild_revision) {
+  *record.mutable_adopted_spec() = make_adopted_spec(record.volume(), rebuild_revision);
+}
+
+proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume activation) {
+  merge_values(record, activation);
+  const proto::VolumeSpec& merged = record.volume().spec();
+  proto::VolumeSpec& spec = *activation.mutable_spec();
+  merge_counters(merged, spec);
+  spec.set_is_read_only(merged.is_read_only());
+  spec.set_iops_limit(merged.iops_limit());
+  spec.set_bandwidth_limit(merged.bandwidth_limit());
+  spec.set_burst_seconds(merged.burst_seconds());
+  return activation;
 }
 
 void merge_missed_specs(Zone& zone, const proto::Registration& registration) {

@@ -6,8 +6,12 @@
 // A server that it has missed may hold a later spec of the same epoch.
 namespace catena::config {
 
-// Notes in `record` which spec a rebuild has adopted. Call it before its revision is raised.
-void record_adopted_spec(proto::VolumeRecord& record);
+// Notes in `record` which spec a rebuild has adopted, before it gets `rebuild_revision`.
+void record_adopted_spec(proto::VolumeRecord& record, std::uint64_t rebuild_revision);
+
+// For a further rebuild of the store that holds `record`, which has an adopted spec. Returns
+// `activation` with what the operator has changed since the earlier rebuild.
+proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume activation);
 
 // Takes from the activations of a missed server what has changed since the adopted specs, unless
 // the operator has changed it again after the rebuild.

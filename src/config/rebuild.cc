@@ -9,7 +9,6 @@
 #include "base/probe.h"
 #include "config/admin_tenants.h"
 #include "config/missed_specs.h"
-#include "config/rebuild_blocker.h"
 #include "config/volume_controller.h"
 #include "config/volume_ids.h"
 #include "wire/codec.h"
@@ -53,7 +52,6 @@ Rebuild::Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revisio
     : zone_(zone),
       is_forced_(is_forced),
       is_store_current_(zone.phase == LeaderPhase::kActive),
-      has_earlier_missed_servers_(!list_missed_servers(zone).empty()),
       start_time_(zone.get_time()),
       highest_term_(zone.term),
       highest_revision_(std::max(highest_known_revision, zone.committer.get_cluster().revision())) {
@@ -310,8 +308,10 @@ void Rebuild::write_volumes() {
     if (!records.contains(id) && tracked_ids_.contains(id)) {
       deleted_volumes_.insert(id);
     }
-    if (proto::Volume& volume = *records[id].mutable_volume(); !volume.is_deleted()) {
-      adopt_if_newer(activation, volume);
+    if (proto::VolumeRecord& record = records[id]; !record.volume().is_deleted()) {
+      const bool is_spec_current = is_store_current_ && record.has_adopted_spec();
+      adopt_if_newer(is_spec_current ? apply_later_changes(record, activation) : activation,
+                     *record.mutable_volume());
     }
   }
   std::set<std::string> names;
@@ -331,13 +331,14 @@ void Rebuild::write_volumes() {
     if (!volume.is_deleted()) {
       restore_volume(record, names);
     }
-    // The revision that an earlier rebuild has given the record says nothing about its spec.
+    const std::uint64_t revision = zone_.committer.allocate_revision();
+    // A current store lacks only what the earlier rebuild has missed.
     if (!has_missing_servers) {
       record.clear_adopted_spec();
-    } else if (!record.has_adopted_spec() || !has_earlier_missed_servers_) {
-      record_adopted_spec(record);
+    } else if (!record.has_adopted_spec() || !is_store_current_) {
+      record_adopted_spec(record, revision);
     }
-    volume.set_revision(zone_.committer.allocate_revision());
+    volume.set_revision(revision);
     record.set_activation_revision(volume.revision());
     zone_.committer.write(make_volume_key(id), record);
   }

@@ -52,7 +52,6 @@ class Rebuild {
   Zone& zone_;
   const bool is_forced_;
   const bool is_store_current_;  // It only lacks what an earlier rebuild has missed.
-  const bool has_earlier_missed_servers_;
   const TimePoint start_time_;
   TimePoint request_time_ = kDistantPast;
   bool is_committed_ = false;

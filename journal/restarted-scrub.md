@@ -9,6 +9,9 @@
 **Fix.** The replica keeps a cursor in memory. A scrub also continues past blocks that it has no space to repair, where the
 cursor would otherwise stay for ever.
 
-**Cost.** After an election, the next scrub covers only the rest of an interrupted one.
+That left a gap, found by code review: a new leader forgets a running scrub, so its next one covered only the rest, and the start waited for two intervals. A scrub
+that began in another term now starts again when it reaches the end.
 
-**Test.** `ScrubResumesAfterEachSuspension` in `sim/cluster/repair_test.cc`.
+**Cost.** After an election, the rest of an interrupted scrub is read twice.
+
+**Tests.** `ScrubResumesAfterEachSuspension` in `sim/cluster/repair_test.cc`, and `sim/cluster/scrub_test.cc`.

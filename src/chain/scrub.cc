@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "chain/damage.h"
+#include "wire/grant.h"
 
 namespace catena {
 
@@ -26,6 +27,7 @@ void Scrub::select_remaining_blocks() {
   }
   remaining_blocks_ = {{get_log().get_scrub_cursor(), kMaxVolumeBlockCount}};
   if (get_log().get_scrub_cursor() == 0) {
+    get_log().set_scrub_term(get_grant().id() >> kGrantTermShift);
     get_context().store.scrub_metadata(get_log().get_volume());
     get_log().clear_repair_sources();
   }
@@ -42,6 +44,11 @@ void Scrub::compare_next_range() {
   if (get_grant().kind() == proto::Grant::SCRUB) {
     get_log().set_scrub_cursor(
         remaining_blocks_.empty() ? 0 : remaining_blocks_.get_intervals().front().begin);
+    // A new leader does not resume the scrubs of its predecessor, so its grant is for the next one.
+    if (remaining_blocks_.empty() &&
+        get_log().get_scrub_term() != get_grant().id() >> kGrantTermShift) {
+      select_remaining_blocks();
+    }
   }
   comparable_versions_ = get_log().get_coverage();
   if (remaining_blocks_.empty() || comparable_versions_.empty()) {

@@ -71,7 +71,7 @@ std::uint64_t get_window_bytes(const RecoverySettings& settings, std::uint64_t b
 CopyQueue::CopyQueue(Zone& zone, std::uint64_t term, TimePoint first_grant_time)
     : zone_(zone),
       ledger_(zone),
-      next_grant_id_((term << 40U) + 1),
+      next_grant_id_((term << kGrantTermShift) + 1),
       first_grant_time_(first_grant_time) {}
 
 void CopyQueue::set_backfills(VolumeId volume_id, const ReplicaList& destinations) {

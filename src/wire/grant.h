@@ -19,6 +19,9 @@ inline constexpr std::uint64_t kMinGrantBurstBytes = kBlockSize + 512;
 inline constexpr std::uint64_t kMaxUngrantedReplyBytes = 6 * kKiB;
 inline constexpr std::uint64_t kMinUngrantedBandwidth = 8 * kKiB;  // Of one server, each way.
 
+// The bits of a grant's id from this one on hold the term of its leader.
+inline constexpr unsigned kGrantTermShift = 40;
+
 // Returns the capacity of a grant's token bucket, which no reply exceeds. In any interval of real
 // time a grant sends at most its rate times the interval, plus this many bytes.
 // `preferred_bytes` raises it above 10 ms of the rate, so that a slow copy needs fewer messages.

@@ -32,6 +32,11 @@ void GuestMonitor::record_contact(NodeId gateway, const proto::GuestReport& repo
   Gateway& entry = gateways[gateway];
   entry.contact_time = now;
   entry.interrupted_volumes.clear();
+  std::erase_if(entry.refusal_times,
+                [now](const auto& refusal) { return now - refusal.second > kIncidentLifetime; });
+  for (const std::string& identity : report.refused_identities()) {
+    entry.refusal_times[identity] = now;
+  }
   if (report.certificate_expiry_time() != 0) {
     entry.certificate_expiry_time = report.certificate_expiry_time();
   }

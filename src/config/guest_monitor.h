@@ -61,7 +61,8 @@ class GuestMonitor {
     TimePoint contact_time = kDistantPast;
     absl::btree_set<NodeId> reported_shards;  // Not every contact includes a report.
     double certificate_expiry_time = 0;
-    absl::btree_set<VolumeId> interrupted_volumes;  // Were active when it fell silent.
+    std::map<std::string, TimePoint> refusal_times;  // By identity, within kIncidentLifetime.
+    absl::btree_set<VolumeId> interrupted_volumes;   // Were active when it fell silent.
   };
 
   void record_contact(NodeId gateway, const proto::GuestReport& report, TimePoint now);

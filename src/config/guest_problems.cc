@@ -192,6 +192,46 @@ void add_certificate_problem(const Zone& zone, std::vector<Problem>& problems) {
   }
 }
 
+// A refused credential that is neither revoked nor suspended was lost with the store. One that has
+// been created again refuses the earlier certificates.
+void add_lost_credential_problem(const Zone& zone, std::vector<Problem>& problems) {
+  std::map<std::string, NodeId> refusing_gateways;
+  for (const auto& [id, gateway] : zone.guests.gateways) {
+    for (const auto& [identity, time] : gateway.refusal_times) {
+      if (zone.get_time() - time < GuestMonitor::kIncidentLifetime &&
+          !zone.revocations.contains(identity)) {
+        refusing_gateways[identity] = id;
+      }
+    }
+  }
+  const std::uint64_t rebuild_time = zone.committed.get_cluster().rebuild_time();
+  if (refusing_gateways.empty() || rebuild_time == 0) {
+    return;
+  }
+  for (const auto& [name, tenant] : zone.tenants) {
+    for (const proto::TenantCredential& credential : tenant.record.suspended_credentials()) {
+      refusing_gateways.erase(credential.identity());
+    }
+    for (const proto::TenantCredential& credential : tenant.record.credentials()) {
+      if (!credential.pre_shared_key().empty() ||
+          credential.min_certificate_time() < rebuild_time) {
+        refusing_gateways.erase(credential.identity());
+      }
+    }
+  }
+  if (!refusing_gateways.empty()) {
+    const auto& [identity, gateway] = *refusing_gateways.begin();
+    problems.push_back(
+        {.kind = "credentials_lost",
+         .severity = Severity::kCritical,
+         .reason = fmt::format("the clients of {} credentials that were lost with the config store "
+                               "are refused, such as {} on {}",
+                               refusing_gateways.size(), quote_text(identity), gateway),
+         .action = "Create each again, and restart its guests with the new key or certificate",
+         .nodes = {gateway}});
+  }
+}
+
 double get_median(std::vector<double> values) {
   const auto middle = values.begin() + (std::ssize(values) / 2);
   std::ranges::nth_element(values, middle);
@@ -362,6 +402,7 @@ std::vector<Problem> list_guest_problems(Zone& zone) {
     add_incident_problem(zone, kind, 0, problems);
   }
   add_certificate_problem(zone, problems);
+  add_lost_credential_problem(zone, problems);
   if (std::optional<Problem> problem = find_latency_problem(zone)) {
     problems.push_back(*std::move(problem));
   }

@@ -55,6 +55,7 @@ Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_stor
                  GatewayOptions options)
     : credentials_callback_(std::move(options.credentials_callback)),
       certificate_expiry_time_(options.certificate_expiry_time),
+      take_refused_identities_(std::move(options.take_refused_identities)),
       monitor_(loop, transport,
                [this](const proto::HealthReport& report) { config_.report_health(report); }),
       context_{loop, transport, monitor_, client_store, options.node, allocate_zeroes()},
@@ -353,6 +354,11 @@ void Gateway::handle_revocations(NodeId server, const proto::RevocationExchange&
 void Gateway::collect_activity(Duration interval, proto::GuestReport& report) {
   monitor_.get_peers().send_report();
   report.set_certificate_expiry_time(certificate_expiry_time_);
+  if (take_refused_identities_) {
+    for (const std::string& identity : take_refused_identities_()) {
+      report.add_refused_identities(identity);
+    }
+  }
   for (const auto& [volume, client] : clients_) {
     client->collect_activity(interval, report);
   }

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,7 +32,8 @@ struct GatewayOptions {
   std::vector<NodeId> config_replicas;
   // If set, receives all valid tenant credentials at the start, and then each change.
   std::function<void(const proto::GatewayUpdate::Credentials&)> credentials_callback;
-  double certificate_expiry_time = 0;  // See GuestReport.
+  double certificate_expiry_time = 0;                              // See GuestReport.
+  std::function<std::set<std::string>()> take_refused_identities;  // Optional; see GuestReport.
 };
 
 // Routes guest I/O to the chains of its volumes. Performs no I/O except through the loop and the
@@ -85,6 +87,7 @@ class Gateway final : public VolumeDirectory,
   std::uint64_t credentials_revision_ = 0;
   RevocationLog relayed_revocations_;
   double certificate_expiry_time_;
+  std::function<std::set<std::string>()> take_refused_identities_;
   ServerMonitor monitor_;
   GatewayContext context_;
   ConfigClient config_;

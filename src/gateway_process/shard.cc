@@ -31,7 +31,9 @@ Result<std::unique_ptr<Shard>> Shard::create(const NodeConfig& config, std::uint
                          [self = shard.get()](const auto& credentials) {
                            self->server->set_credentials(credentials);
                          },
-                     .certificate_expiry_time = find_certificate_expiry(config.credentials)});
+                     .certificate_expiry_time = find_certificate_expiry(config.credentials),
+                     .take_refused_identities =
+                         [self = shard.get()] { return self->server->take_refused_identities(); }});
   shard->server = std::make_unique<nbd::Server>(*shard->loop, *shard->gateway,
                                                 *shard->memory_budget, std::move(select_server));
   if (!config.gateway.nbd_tls_address.empty()) {

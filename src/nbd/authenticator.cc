@@ -4,11 +4,15 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 
 #include "io/credentials.h"
 
 namespace catena::nbd {
 namespace {
+
+constexpr std::size_t kMaxFormerIdentityCount = 65536;
+constexpr std::size_t kMaxRefusedIdentityCount = 64;
 
 // NBD clients bind a pre-shared key to SHA-256, and OpenSSL ignores the key under another hash.
 constexpr const char* kTls13CipherSuites = "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256";
@@ -72,7 +76,9 @@ Status Authenticator::initialize_tls(const CertificateFiles& files) {
 void Authenticator::set_credentials(const proto::GatewayUpdate::Credentials& credentials) {
   revision_ = credentials.revision();
   may_lack_revocations_ = credentials.may_lack_revocations();
+  std::vector<std::string> replaced_identities;
   if (credentials.base_revision() == 0) {
+    std::ranges::copy(credentials_ | std::views::keys, std::back_inserter(replaced_identities));
     credentials_.clear();
     identities_.clear();
   }
@@ -80,6 +86,7 @@ void Authenticator::set_credentials(const proto::GatewayUpdate::Credentials& cre
     if (const auto entry = identities_.extract(tenant)) {
       for (const std::string& identity : entry.mapped()) {
         credentials_.erase(identity);
+        replaced_identities.push_back(identity);
       }
     }
   }
@@ -95,6 +102,19 @@ void Authenticator::set_credentials(const proto::GatewayUpdate::Credentials& cre
   for (const std::string& identity : revoked_identities_) {
     credentials_.erase(identity);
   }
+  if (former_identities_.size() >= kMaxFormerIdentityCount) {
+    former_identities_.clear();
+  }
+  std::erase_if(replaced_identities,
+                [this](const std::string& identity) { return credentials_.contains(identity); });
+  former_identities_.insert(replaced_identities.begin(), replaced_identities.end());
+}
+
+void Authenticator::record_refusal(const std::string& identity) const {
+  if (refused_identities_.size() < kMaxRefusedIdentityCount &&
+      former_identities_.contains(identity)) {
+    refused_identities_.insert(identity);
+  }
 }
 
 SslPointer Authenticator::create_ssl(std::optional<Principal>& offered_principal) const {
@@ -109,8 +129,10 @@ SslPointer Authenticator::create_ssl(std::optional<Principal>& offered_principal
 unsigned Authenticator::find_pre_shared_key(SSL* ssl, const char* identity, unsigned char* key,
                                             unsigned max_key_size) {
   const auto& self = *static_cast<const Authenticator*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
-  std::optional<Principal> principal = self.find_principal(identity == nullptr ? "" : identity);
+  const std::string name = identity == nullptr ? "" : identity;
+  std::optional<Principal> principal = self.find_principal(name);
   if (!principal) {
+    self.record_refusal(name);
     return 0;
   }
   const std::string& secret = principal->credential.pre_shared_key();
@@ -138,6 +160,9 @@ std::optional<Principal> Authenticator::identify_client(
     const bool is_valid =
         principal && SSL_get_verify_result(ssl) == X509_V_OK &&
         is_issued_since(certificate, principal->credential.min_certificate_time());
+    if (!is_valid) {
+      record_refusal(get_common_name(certificate));
+    }
     return is_valid ? principal : std::nullopt;
   }
   // TLS 1.3 reports a handshake with a pre-shared key as a resumption.

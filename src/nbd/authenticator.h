@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/error.h"
@@ -48,11 +49,16 @@ class Authenticator {
       SSL* ssl, const std::optional<Principal>& offered_principal) const;
   // `principal` may come from another thread's authenticator, whose credentials may be newer.
   [[nodiscard]] bool is_revoked(const Principal& principal) const;
+  // Returns some of the identities that were once valid here and were refused since the last call.
+  [[nodiscard]] std::set<std::string> take_refused_identities() {
+    return std::exchange(refused_identities_, {});
+  }
 
  private:
   static unsigned find_pre_shared_key(SSL* ssl, const char* identity, unsigned char* key,
                                       unsigned max_key_size);
   [[nodiscard]] std::optional<Principal> find_principal(const std::string& identity) const;
+  void record_refusal(const std::string& identity) const;
 
   SslContextPointer context_;
   absl::flat_hash_map<std::string, proto::TenantCredential> credentials_;  // By identity.
@@ -60,6 +66,8 @@ class Authenticator {
   std::uint64_t revision_ = 0;
   std::set<std::string> revoked_identities_;  // After `revision_`.
   bool may_lack_revocations_ = false;
+  std::set<std::string> former_identities_;
+  mutable std::set<std::string> refused_identities_;  // Of `former_identities_`.
 };
 
 }  // namespace catena::nbd

@@ -30,6 +30,9 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   }
   // Closes the connections of credentials that are no longer included.
   void set_credentials(const proto::GatewayUpdate::Credentials& credentials);
+  [[nodiscard]] std::set<std::string> take_refused_identities() {
+    return authenticator_.take_refused_identities();
+  }
   // A client without TLS may open every volume.
   void add_connection(FileDescriptor socket, bool requires_tls, proto::ClientIdentity identity);
 

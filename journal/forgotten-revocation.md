@@ -15,6 +15,6 @@ of them was rejected, because a server writes its metadata with each chain chang
 **Cost.** One small write and sync on each server for a revocation, and up to 2 KiB more metadata.
 
 **Limit.** A revocation that no reporting server has received leaves no trace. They receive it with their next heartbeat, and a test lost etcd
-before that. The command therefore waits up to 2 s for three reachable servers.
+before that. The command therefore waits for three reachable servers, and [fails if none has it](revocation-not-in-force.md).
 
 **Tests.** `test_restored_store_forgets_revocation.py`, `RebuildTest.RevocationOutlastsARestartOfAllServers` and `ManyRevocationsTest`.

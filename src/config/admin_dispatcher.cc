@@ -1,7 +1,5 @@
 #include "config/admin_dispatcher.h"
 
-#include <ranges>
-
 #include "config/admin_committed.h"
 #include "config/admin_reports.h"
 #include "config/admin_servers.h"
@@ -10,47 +8,15 @@
 #include "config/admin_volumes.h"
 #include "config/guest_accounting.h"
 #include "config/incomplete_volumes.h"
+#include "config/revocation_delivery.h"
 #include "config/salvage.h"
 #include "config/write_position.h"
-#include "wire/codec.h"
 
 namespace catena::config {
 namespace {
 
 constexpr std::size_t kMaxPendingRequestCount = 1024;
 constexpr Duration kPollInterval = 5ms;
-constexpr int kRevocationCopyCount = 3;
-constexpr Duration kRevocationCopyTimeout = 2s;
-
-// Delays a successful `result` until some servers have every revocation, for a later rebuild.
-AdminOperation wait_for_revocation_copies(Zone& zone, const LagJudge& lag_judge,
-                                          AdminResult result) {
-  std::uint64_t revision = 0;
-  for (const auto& [identity, record] : zone.revocations) {
-    revision = std::max(revision, record.revision());
-  }
-  return [&zone, &lag_judge, revision, result = std::move(result),
-          deadline = zone.get_time() + kRevocationCopyTimeout]() -> std::optional<AdminResult> {
-    if (!result || zone.get_time() >= deadline) {
-      return result;
-    }
-    if (zone.committed.get_revocation_log().get_highest_revision() < revision) {
-      return std::nullopt;
-    }
-    bool is_copied = true;
-    for (const ServerState& server : zone.servers | std::views::values |
-                                         std::views::filter(is_commandable) |
-                                         std::views::take(kRevocationCopyCount)) {
-      if (server.heartbeat.revocation_revision() < revision) {
-        // Causes a heartbeat, whose reply has the revocations.
-        send_protobuf(zone.transport, server.id, Lane::kControl, MessageType::kHealthPolicy,
-                      lag_judge.make_policy(server.id));
-        is_copied = false;
-      }
-    }
-    return is_copied ? std::optional(result) : std::nullopt;
-  };
-}
 
 }  // namespace
 
@@ -140,8 +106,13 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
     case admin::Request::kSalvageVolume:
       return start_salvage(zone_, request.salvage_volume());
     case admin::Request::kRevokeCredential:
-    case admin::Request::kDeleteTenant:
-      return wait_for_revocation_copies(zone_, detector_.get_lag_judge(), apply_change(request));
+      return wait_for_revocations(zone_, detector_.get_lag_judge(),
+                                  {request.revoke_credential().identity()}, apply_change(request));
+    case admin::Request::kDeleteTenant: {
+      const auto identities = list_identities(zone_, request.delete_tenant().name());
+      return wait_for_revocations(zone_, detector_.get_lag_judge(), identities,
+                                  apply_change(request));
+    }
     default:
       return make_finished_operation(apply_change(request));
   }

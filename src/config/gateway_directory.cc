@@ -41,6 +41,7 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
   const std::size_t listed_count =
       request.has_listing() ? add_listing(request.listing(), update.message) : 0;
   entry.credentials_revision = request.credentials_revision();
+  entry.reported_credentials_revision = request.credentials_revision();
   add_credentials(entry, update.message);
   update.message.set_request_id(request.request_id());
   update.message.set_is_leadership_unconfirmed(is_leadership_unconfirmed);
@@ -187,12 +188,22 @@ bool GatewayDirectory::has_outdated_gateway() const {
 }
 
 std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) const {
+  return list_gateways_behind([time](const Gateway& shard) { return shard.report_time < time; });
+}
+
+std::vector<NodeId> GatewayDirectory::list_outdated_gateways(std::uint64_t revision) const {
+  return list_gateways_behind(
+      [revision](const Gateway& shard) { return shard.reported_credentials_revision < revision; });
+}
+
+std::vector<NodeId> GatewayDirectory::list_gateways_behind(
+    absl::FunctionRef<bool(const Gateway&)> is_behind) const {
   std::vector<NodeId> unreported;
   for (const auto& [id, record] : state_.get_gateways()) {
     std::uint32_t shard_count = 1;
     for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
       const auto entry = gateways_.find(make_node_id(Role::kGateway, get_number(id), shard));
-      if (entry == gateways_.end() || entry->second.report_time < time) {
+      if (entry == gateways_.end() || is_behind(entry->second)) {
         unreported.push_back(id);
         break;
       }

@@ -55,6 +55,8 @@ class GatewayDirectory {
   [[nodiscard]] std::vector<NodeId> list_queryable_subscribers(VolumeId volume) const;
   // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
   [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
+  // Returns those that have not reported credentials of `revision` or later.
+  [[nodiscard]] std::vector<NodeId> list_outdated_gateways(std::uint64_t revision) const;
   // Returns the highest session generation below `limit` with which a connected gateway has last
   // written `volume`.
   [[nodiscard]] std::uint32_t get_writer_generation(VolumeId volume, std::uint32_t limit) const;
@@ -62,7 +64,8 @@ class GatewayDirectory {
  private:
   struct Gateway {
     std::uint64_t subscription_id = 0;
-    std::uint64_t credentials_revision = 0;
+    std::uint64_t credentials_revision = 0;  // The last that was sent.
+    std::uint64_t reported_credentials_revision = 0;
     absl::btree_set<VolumeId> volumes;
     std::uint32_t shard_count = 0;
     std::optional<TimePoint> report_time;  // When `volumes` was last complete.
@@ -83,6 +86,9 @@ class GatewayDirectory {
 
   [[nodiscard]] std::vector<NodeId> list_subscribers(VolumeId volume,
                                                      bool Subscriber::* flag) const;
+  // Returns the gateways of the cluster with a shard that is not connected or `is_behind`.
+  [[nodiscard]] std::vector<NodeId> list_gateways_behind(
+      absl::FunctionRef<bool(const Gateway&)> is_behind) const;
   Subscriber& subscribe(NodeId gateway, VolumeId volume);
   void unsubscribe(NodeId gateway, VolumeId volume);
   void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request, Update& update);

@@ -99,5 +99,24 @@ def test_revocation_applies_without_an_informed_server(cluster):
     """The gateway and the servers are cut off when the credential is revoked."""
     machine = start_tls_vm(cluster, "revoked")
     start_partition(list_hosts(cluster, "gateway-1", "storage"), list_hosts(cluster, "config"))
-    cluster.run_command("credential", "revoke", "revoked")
+    cluster.try_command("credential", "revoke", "revoked")
     assert wait_for_denial(machine)
+
+
+def test_revocation_succeeds_only_once_it_is_in_force(cluster):
+    machine = start_tls_vm(cluster, "revoked")
+    start_partition(list_hosts(cluster, "gateway-1", "storage"), list_hosts(cluster, "config"))
+    result = cluster.run_process("credential", "revoke", "revoked")
+    assert result.returncode == 1 and "gateway-1 may still accept" in result.stderr
+    end_partition()
+    assert wait_until(lambda: cluster.try_command("credential", "revoke", "revoked"), IO_TIMEOUT)
+    assert wait_for_denial(machine)
+
+
+def test_revocation_succeeds_while_a_gateway_or_a_server_is_down(cluster):
+    for node in ("gateway-2", "storage-3"):
+        create_tls_volume(cluster, node)
+        cluster.wait_for_health()
+        cluster.kill(node)
+        assert cluster.try_command("credential", "revoke", node)
+        cluster.start(node)

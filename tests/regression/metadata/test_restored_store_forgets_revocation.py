@@ -17,3 +17,12 @@ def test_resuming_all_credentials_keeps_the_revocation(cluster):
     rebuild_metadata_store(cluster)
     cluster.run_command("credential", "resume", "--all")
     assert cluster.run_json("tenant", "list")[0]["credentials"] == ["valid"]
+
+
+def test_revocation_that_no_server_has_received_is_not_reported_as_done(cluster):
+    cluster.run_command("credential", "create", "revoked", "--tenant", "default")
+    cluster.kill(*SERVERS)
+    assert not cluster.try_command("credential", "revoke", "revoked")
+    cluster.start(*SERVERS)
+    cluster.run_command("status", "--wait")
+    assert cluster.try_command("credential", "revoke", "revoked")

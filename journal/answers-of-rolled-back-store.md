@@ -11,8 +11,15 @@ The status and the load are exempt. So was the list of servers, until the next t
 
 **Cost.** `export` and `qemu-args` fail until the rebuild.
 
-**Open.** A restored store counts as current until a server reveals the rollback. The first version also marked an unchecked store, but then a plain
-restart with half of the servers down left every read stale.
+**While every server is down,** nothing revealed the rollback, and the listings counted as current. Marking every unchecked store had failed: a plain
+restart with half of the servers down left every read stale. Two narrower rules now apply:
+
+- Each config replica keeps the highest revision that it has seen in its own directory, written at most once a second. The leader treats it like the one in a running replica's memory.
+- A store that lists servers gives no current read until one of them, or a replica that has kept running, has checked it. That covers config hosts that were restored as a whole.
+
+A rebuild without any server then had nobody to wait for, so it now needs `--force`. After a power loss, reads are stale until the first server registers.
+
+**Open.** If the config hosts have lost all their directories too, the zone cannot be told from a new one until a server returns. That case of the test is expected to fail.
 
 **Test.** `test_answers_of_rolled_back_store.py`.
 

@@ -11,6 +11,7 @@
 #include "admin/api_routes.h"
 #include "admin/cluster_metrics.h"
 #include "admin/replica_monitor.h"
+#include "admin/revision_file.h"
 #include "admin/status_summary.h"
 #include "base/assign_or_return.h"
 #include "config/config_service.h"
@@ -30,6 +31,8 @@ constexpr Duration kConfirmationPollInterval = 5ms;
 constexpr Duration kMaxCommitAge = 360ms;
 constexpr const char* kRolledBackReason =
     "the config store was lost or rolled back; run `catena config rebuild`";
+constexpr const char* kUncheckedReason =
+    "no storage server has shown that the config store is current; start the servers";
 
 Result<ConfigOptions> make_service_options(const NodeConfig& config) {
   RecoverySettings settings;
@@ -84,10 +87,15 @@ struct AdminBackend {
         });
   }
 
-  // The status shows what a rebuild waits for, and the load is not stored.
-  [[nodiscard]] bool reads_rolled_back_store(const admin::Request& request) const {
-    return service.get_committed_cluster().is_rolled_back() && !request.has_get_status() &&
-           !request.has_list_top() && encode_api_request(request).method == "GET";
+  // Returns why the store may lack what `request` reads, or nullptr. The status shows what a
+  // rebuild waits for, and the load is not stored.
+  [[nodiscard]] const char* find_store_problem(const admin::Request& request) const {
+    const bool is_rolled_back = service.get_committed_cluster().is_rolled_back();
+    if ((!is_rolled_back && !service.is_store_unchecked()) || request.has_get_status() ||
+        request.has_list_top() || encode_api_request(request).method != "GET") {
+      return nullptr;
+    }
+    return is_rolled_back ? kRolledBackReason : kUncheckedReason;
   }
 
   [[nodiscard]] AdminOutcome answer_stale_query(const admin::Request& request) const {
@@ -105,8 +113,8 @@ struct AdminBackend {
                         "volumes and servers",
                         config.id);
     const proto::ClusterRecord& cluster = service.get_committed_cluster();
-    if (reads_rolled_back_store(request)) {
-      reason = kRolledBackReason;
+    if (const char* problem = find_store_problem(request)) {
+      reason = problem;
     }
     outcome.staleness = {cluster.term(), is_leader, cluster.revision(),
                          reason + monitor.describe_problems()};
@@ -134,8 +142,8 @@ struct AdminBackend {
         store.has_led_until(arrived.time) ||
         (service.is_followed_since(arrived.time) &&
          (arrived.stale_timeout || store.has_led_until(arrived.time - kMaxCommitAge)));
-    if (is_leader ? is_confirmed && !reads_rolled_back_store(arrived.request)
-                  : !arrived.stale_timeout) {
+    const char* store_problem = find_store_problem(arrived.request);
+    if (is_leader ? is_confirmed && store_problem == nullptr : !arrived.stale_timeout) {
       handle_request(arrived.request, std::move(arrived.callback));
     } else if (is_leader && !is_overdue) {
       loop.start_timer(kConfirmationPollInterval, [this, arrived = std::move(arrived)]() mutable {
@@ -144,7 +152,10 @@ struct AdminBackend {
     } else if (arrived.stale_timeout) {
       arrived.callback(answer_stale_query(arrived.request));
     } else if (is_confirmed) {
-      arrived.callback({make_error(ErrorCode::kFailedPrecondition, "{}", kRolledBackReason)});
+      const bool is_rolled_back = service.get_committed_cluster().is_rolled_back();
+      arrived.callback(
+          {make_error(is_rolled_back ? ErrorCode::kFailedPrecondition : ErrorCode::kUnavailable,
+                      "{}", store_problem)});
     } else {
       arrived.callback({make_error(ErrorCode::kUnavailable, "{} cannot commit to etcd{}", config.id,
                                    monitor.describe_problems())});
@@ -195,6 +206,11 @@ Status run_config(const NodeConfig& config) {
                           DataDirectoryLock::acquire(config.data_directory, config.cluster_id,
                                                      format_node_id(config.id)));
   CATENA_RETURN_IF_ERROR(check_replica_not_moved(config));
+  RevisionFile revision_file(config.data_directory);
+  options.known_revision = revision_file.get_initial_revision();
+  options.revision_callback = [&](std::uint64_t revision) {
+    revision_file.raise_revision(revision);
+  };
   CATENA_ASSIGN_OR_RETURN(const auto loop, UringLoop::create());
   // Sockets and TLS would take a quarter of the leader's thread (journal/config-throughput.md).
   const auto create_transport = [&](UringLoop& io_loop) {

@@ -22,6 +22,10 @@ struct ConfigOptions {
   Duration lease_duration = 400ms;     // Of the storage servers.
   double certificate_expiry_time = 0;  // Unix time, of its certificate or CA; 0 if it has none.
   ReplicaLimits limits;
+  // The highest revision that an earlier process of this replica has passed to `revision_callback`.
+  std::uint64_t known_revision = 0;
+  // Gets the revision of each commit, unless the store is marked as rolled back.
+  std::function<void(std::uint64_t)> revision_callback = [](std::uint64_t) {};
   // Returns the Unix time in seconds. It is only displayed, never used for a decision.
   std::function<double()> get_unix_time = [] { return 0.0; };
 };

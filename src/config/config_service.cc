@@ -58,6 +58,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         resignation_timer_(loop),
         stop_timer_(loop),
         peer_task_(loop, ReachabilityMonitor::kCheckInterval, [this] { check_peers(); }) {
+    status_.set_highest_revision(options_.known_revision);
     transport_.set_handler(this);
     store_.start(this);
   }
@@ -97,6 +98,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
 
   [[nodiscard]] const MetadataState& get_committed() const { return committed_; }
   [[nodiscard]] NodeId get_leader() const { return leader_id_; }
+
+  [[nodiscard]] bool is_store_unchecked() const { return leader_ && leader_->is_store_unchecked(); }
 
   [[nodiscard]] bool is_followed_since(TimePoint time) const {
     return leader_ && std::ranges::all_of(options_.peers, [&](NodeId peer) {
@@ -149,6 +152,10 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   std::vector<VolumeId> apply_commit(const MetadataBatch& changes) override {
     std::vector<VolumeId> changed = committed_.apply_changes(changes);
     status_.set_has_seen_commit(true);
+    // The operator may replace a store that is rolled back with the current one.
+    if (const proto::ClusterRecord& cluster = committed_.get_cluster(); !cluster.is_rolled_back()) {
+      options_.revision_callback(cluster.revision());
+    }
     publish_changes(changed);
     return changed;
   }
@@ -511,6 +518,8 @@ const proto::ClusterRecord& ConfigService::get_committed_cluster() const {
 }
 
 NodeId ConfigService::get_leader() const { return implementation_->get_leader(); }
+
+bool ConfigService::is_store_unchecked() const { return implementation_->is_store_unchecked(); }
 
 bool ConfigService::is_followed_since(TimePoint time) const {
   return implementation_->is_followed_since(time);

@@ -38,6 +38,9 @@ class ConfigService {
   [[nodiscard]] const proto::ClusterRecord& get_committed_cluster() const;
   // Returns the leader as far as this replica knows, or kNone.
   [[nodiscard]] NodeId get_leader() const;
+  // Returns whether this replica leads on a store whose rollback nobody could have revealed yet, or
+  // which is not yet marked for one.
+  [[nodiscard]] bool is_store_unchecked() const;
   // Returns whether every other replica has followed this one after `time`. A successor would be
   // one of them, so none had changed anything by then. It takes about 0.5 s and no commit.
   [[nodiscard]] bool is_followed_since(TimePoint time) const;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/probe.h"
 #include "config/chain_change.h"
@@ -62,6 +63,16 @@ void Leader::handle_peer_status(const proto::PeerStatus& status) {
   } else if (status.has_seen_commit()) {
     start_term();
   }
+}
+
+// A majority is not required, or a restart with half of the servers down would serve no read.
+bool Leader::is_store_unchecked() const {
+  const auto is_witness = [](const ServerState& server) {
+    return server.is_registered && !server.heartbeat.is_disk_failed();
+  };
+  return zone_.phase == LeaderPhase::kRolledBack ||
+         (zone_.phase == LeaderPhase::kVerifying &&
+          std::ranges::none_of(zone_.servers | std::views::values, is_witness));
 }
 
 proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat heartbeat) {

@@ -61,6 +61,8 @@ class Leader {
       answer.set_session_version_age_ns((zone_.get_time() - volume->session_version_time).count());
     }
   }
+  // See ConfigService::is_store_unchecked.
+  [[nodiscard]] bool is_store_unchecked() const;
   [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
   // Returns whether the heartbeats of `server` have timed out.
   [[nodiscard]] bool is_silent(NodeId server) const {

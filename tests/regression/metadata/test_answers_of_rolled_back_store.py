@@ -3,8 +3,9 @@ import shutil
 
 import pytest
 from harness import CONFIG_NODES
-from metadata_support import (fill_volume, get_etcd_directories, replace_metadata_store,
-                              require_status)
+from metadata_support import (fill_volume, get_etcd_directories, list_volume_names,
+                              rebuild_metadata_store, replace_metadata_store, require_status,
+                              save_metadata_store)
 
 
 @pytest.mark.parametrize("is_store_lost", [False, True], ids=["control", "lost_store"])
@@ -38,12 +39,34 @@ def test_local_cluster_starts_after_a_loss_of_etcd(cluster):
     assert "catena config rebuild" in cluster.run_command("status")
 
 
-@pytest.mark.open_bug
-def test_listing_is_correct_or_fails_while_no_server_can_reveal_the_loss(cluster):
+def list_config_directories(cluster):
+    return [node["data_directory"] for node in cluster.run_json("dev", "ps", "--dir",
+                                                                cluster.directory)
+            if node["id"].startswith("config")]
+
+
+@pytest.mark.parametrize("is_restored, are_hosts_blank",
+                         [(False, False), (True, False), (True, True), (False, True)],
+                         ids=["lost", "restored", "restored_on_blank_hosts", "lost_with_hosts"])
+@pytest.mark.open_bug("lost_with_hosts")
+def test_listing_is_correct_or_fails_while_no_server_can_reveal_the_loss(cluster, is_restored,
+                                                                         are_hosts_blank):
+    save_metadata_store(cluster)
     cluster.run("volume", "create", "v", "--size", "4M")
     cluster.kill(*CONFIG_NODES, *cluster.get_node_ids("storage"))
-    for path in get_etcd_directories(cluster).values():
+    for node, path in get_etcd_directories(cluster).items():
+        shutil.rmtree(path)
+        if is_restored:
+            shutil.copytree(cluster.directory / f"saved-{node}", path)
+    for path in list_config_directories(cluster) if are_hosts_blank else []:
         shutil.rmtree(path)
     cluster.start(*CONFIG_NODES)
     require_status(cluster, bool, "a leader answers")
-    assert cluster.run_process("volume", "show", "v").stderr.count("does not exist") == 0
+    assert cluster.run_process("volume", "list").returncode == 3
+    assert cluster.run_process("volume", "show", "v").returncode == 3
+    assert not cluster.try_command("config", "rebuild")
+
+    cluster.start(*cluster.get_node_ids("storage"))
+    require_status(cluster, lambda status: status["config"]["rolled_back"], "config.rolled_back")
+    rebuild_metadata_store(cluster)
+    assert list_volume_names(cluster) == ["v"]

@@ -32,8 +32,8 @@ def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early,
         shutil.rmtree(path)
         if is_restored:
             shutil.copytree(cluster.directory / f"saved-{node}", path)
-    for server in blank_servers:
-        shutil.rmtree(cluster.directory / "data" / server)
+    for node in [*blank_servers, *CONFIG_NODES[:3]]:
+        shutil.rmtree(cluster.directory / "data" / node)
     cluster.start(*CONFIG_NODES, *blank_servers, "gateway-1", "gateway-2")
     require_server_count(cluster, 4)
     print(cluster.run_command("status"))

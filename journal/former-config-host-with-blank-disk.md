@@ -12,4 +12,4 @@ while the id had no member, so that case is checked too.
 
 **Cost.** A move needs another config replica to be running.
 
-**Test.** `test_moved_replica_returns.py`.
+**Tests.** `test_moved_replica_returns.py` and `test_former_host_does_not_join_while_its_id_has_no_member`.

@@ -14,7 +14,9 @@ A tester (a model) found two names with the same 32-bit checksum, which the firs
 
 **Cost.** One small record for each such request. A program that means the second request gets 422, and must add a key or wait.
 
-**Open.** With the same tenant and leader, the leader sees exactly what a program sends that creates and deletes one name in a loop. Refusing
-would break that program, and a 503 would only delay the repetition.
+**Open, and no fix is possible without breaking programs.** Take two runs with one tenant and leader: `DELETE v`, `POST v`, `DELETE v`. In the first, a program reads each reply and means the second deletion.
+In the second, the first reply reaches the client's host but is never read, and another client creates the volume. The leader gets the same bytes, and TCP acknowledges
+every reply, so it must answer both alike. The API of 0.2.0 promises to delete in the first run. A 503 would only delay the repetition, and a mandatory key would refuse every program written for that API.
+The same holds for a tenant that is deleted and created again.
 
-**Tests.** `test_repetition_without_idempotency_key_keeps_newer_volume`, whose last case is expected to fail, and three cases of `RepeatedRequestTest`.
+**Tests.** `test_repetition_without_idempotency_key_keeps_newer_volume`, whose last case is expected to fail, and four cases of `RepeatedRequestTest`.

@@ -1,5 +1,6 @@
 // Operator requests that are repeated after their answer was lost.
 
+#include "base/checksum.h"
 #include "config/request_log.h"
 #include "sim/cluster/scenario_fixture.h"
 
@@ -78,6 +79,15 @@ TEST_F(RepeatedRequestTest, DeletionWithoutAKeyKeepsANewerVolumeAtTheNextLeader)
   ASSERT_TRUE(execute_request(creation));
   ASSERT_FALSE(execute_request(deletion));
   EXPECT_TRUE(execute_request("idempotency_key: 'a' " + deletion));
+}
+
+TEST_F(RepeatedRequestTest, RequestsWithEqualChecksumsAreNoRepetitions) {
+  ASSERT_EQ(compute_crc32c(to_bytes("edknxurb")), compute_crc32c(to_bytes("vrsvxkqp")));
+  ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
+  ASSERT_TRUE(execute_request("create_volume { name: 'edknxurb' size_bytes: 4096 }"));
+  ASSERT_TRUE(execute_request("create_volume { name: 'vrsvxkqp' size_bytes: 4096 tenant: 't' }"));
+  ASSERT_TRUE(execute_request("delete_volume { name: 'edknxurb' }"));
+  EXPECT_TRUE(execute_request("delete_volume { name: 'vrsvxkqp' }"));
 }
 
 TEST_F(RepeatedRequestTest, TenantReusesANameWithoutKeys) {

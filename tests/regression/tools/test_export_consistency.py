@@ -139,6 +139,18 @@ def test_export_keeps_members_that_only_the_leader_cannot_hear(start_cluster, tm
     assert cluster.get_chain("v") == chain
 
 
+@pytest.mark.open_bug
+def test_export_while_the_leader_hears_no_member(start_cluster, tmp_path):
+    cluster = start_cluster(server_count=6)
+    cluster.run_command("volume", "create", "v", "--size", BLOCK_SIZE)
+    start_partition(list_hosts(cluster, "config"), list_hosts(cluster, *cluster.get_chain("v")))
+    require_condition(wait_until(lambda: cluster.run_json("status")["servers"]["up"] == 3, 30),
+                      "the leader still hears the members")
+    is_exported = cluster.try_command("volume", "export", "v", tmp_path / "backup.raw")
+    cluster.run_command("volume", "export", "v", tmp_path / "backup.raw", "--force")
+    assert is_exported
+
+
 @pytest.mark.parametrize("is_created_during_copy", [True, False],
                          ids=["during_copy", "control_before_copy"])
 def test_export_keeps_existing_file(slow_volume_cluster, tmp_path, is_created_during_copy):

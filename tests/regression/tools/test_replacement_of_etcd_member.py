@@ -1,10 +1,12 @@
 """A blank etcd member joins whenever the others have a quorum, and never costs them that quorum."""
 import shutil
+import subprocess
+import tomllib
 
 from harness import HEAL_TIMEOUT, require_condition, wait_until
 from metadata_support import get_status
 from test_init_again import deployment  # noqa: F401
-from test_moved_replica_returns import restart_nodes
+from test_moved_replica_returns import move_first_replica, restart_nodes
 
 
 def stop_nodes(deployment, host, *nodes):  # noqa: F811
@@ -47,3 +49,36 @@ def test_new_host_does_not_remove_a_member_that_the_quorum_needs(deployment):  #
     restart_nodes(deployment, "d", "etcd-1")
     (log,) = deployment.get_machine_directory("d").glob("**/etcd-1.log")
     assert wait_until(lambda: "only 1 of the 2 other voters work" in log.read_text(), 30)
+
+
+def test_former_host_does_not_join_while_its_id_has_no_member(deployment):  # noqa: F811
+    cluster = deployment.cluster
+    deployment.keys_by_host["a"] = "config = true"
+    deployment.set_host("d", "servers = 1")
+    deployment.start_hosts(3)
+    require_condition(cluster.wait_for_health(), "not healthy at the start")
+    move_first_replica(deployment)
+    stop_nodes(deployment, "d", "config-1", "etcd-1")
+    directory = deployment.get_machine_directory("b") / "config-2"
+    replicas = tomllib.loads((directory / "node.toml").read_text())["config_replicas"]
+
+    def run_member_command(*arguments):
+        return subprocess.run(
+            [shutil.which("etcdctl"), f"--endpoints=https://{replicas[1]['etcd_client_address']}",
+             f"--cacert={directory}/ca.pem", f"--cert={directory}/certificate.pem",
+             f"--key={directory}/private-key.pem", "member", *arguments],
+            env={"ETCDCTL_API": "3"}, capture_output=True, text=True, timeout=30).stdout
+
+    def remove_first_member():
+        lines = run_member_command("list").splitlines()
+        for line in lines:
+            if " config-1." in line:
+                run_member_command("remove", line.split(",")[0])
+        return len(lines) == 2
+
+    require_condition(wait_until(remove_first_member, HEAL_TIMEOUT), "etcd-1 was not removed")
+    shutil.rmtree(deployment.get_machine_directory("a") / "data")
+    cluster.run_process("host", "start", "--dir", deployment.get_machine_directory("a"), "etcd-1")
+    assert not wait_until(lambda: len(run_member_command("list").splitlines()) == 3, 5)
+    (log,) = deployment.get_machine_directory("a").glob("**/etcd-1.log")
+    assert wait_until(lambda: "config-1 is elsewhere" in log.read_text(), 30)

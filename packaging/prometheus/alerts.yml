@@ -126,7 +126,7 @@ groups:
           summary: "The etcd member of {{ $labels.replica }} does not vote or has an alarm."
           runbook: docs/runbook.md#catenaetcdmemberunhealthy
       - alert: CatenaConfigRolledBack
-        expr: max(catena_config_rolled_back or catena_problems{kind=~"config_rolled_back|credentials_suspended"}) > 0
+        expr: max(catena_config_rolled_back or catena_problems{kind=~"config_rolled_back|credentials_suspended|credentials_lost"}) > 0
         labels: {severity: critical}
         annotations:
           summary: "The metadata store is behind the storage servers, or its rebuild has suspended credentials."

@@ -14,19 +14,23 @@ TEST_F(RepairTest, ScrubAfterAnInterruptedOneCoversTheStartOfTheVolume) {
     execute_admin_request(*cluster_, parse_admin_request(text)).value();
   };
   complete_write(kFirstBlock);
-  set_interval("1s");
-  world_.run_for(4s);
-  set_interval("1000s");
+  // Exactly one scrub becomes due in each call.
+  const auto start_scrub = [&] {
+    set_interval("10s");
+    world_.run_for(11s);
+    set_interval("0");
+  };
+  start_scrub();
+  world_.run_for(2s);
   stop_config_service();
   world_.run_for(10s);
   for (std::uint64_t block = 0; block < chain.size(); ++block) {
     const NodeId server = chain[block];
-    install_extent(server, {block, 1, load_map(server).get_version(block), ExtentKind::kLost});
+    install_extent(server, {block + 1, 1, load_map(server).get_version(0), ExtentKind::kLost});
+    ASSERT_FALSE(load_map(server).list_lost_extents().empty());
   }
   start_config_service();
-  set_interval("100s");
-  world_.run_for(100s);
-  set_interval("0");  // One scrub has been due.
+  start_scrub();
   world_.run_for(60s);
   for (const NodeId server : chain) {
     EXPECT_TRUE(load_map(server).list_lost_extents().empty()) << format_node_id(server);

@@ -12,7 +12,11 @@ trip apart, and the other client's write came in between.
 **Fix.** The head appends a fence record directly after such a renewal. It recognizes one by `kIfUnfenced` with `keeps_fence`, which a renewal at
 connection time never has. The record is the one that restores a fence, so 0.2.0 applies it too.
 
-**What remains.** The newer client gets `EPERM` if it loses that race, which is a known issue. A chain change that keeps the renewal and drops the
-record after it reopens the window. Ranking the client by its connection time would not help, because it may have reconnected after the other one.
+**A regression,** found by an independent tester of the clients (a model): the renewal of a killed machine could arrive after its successor's session,
+and its fence record then refused the successor's writes. Such a renewal now also moves the later clients of its own gateway above itself, as it
+did those of other gateways, if the head knows when they connected. The test is `RenewalFencesNoClientThatConnectedLater`.
 
-**Test.** `ResumedClientOverwritesNoWriteThatArrivesDuringItsRenewal` in `sim/cluster/resumed_session_test.cc`.
+**What remains.** The newer client gets `EPERM` if it loses that race, which is a known issue. A chain change that keeps the renewal and drops the
+record after it reopens the window. Ranking the client by its connection time alone would not help, because it may have reconnected after the other one.
+
+**Test.** `ClientOverwritesNoWriteThatArrivesDuringItsRenewal` in `sim/cluster/resumed_session_test.cc`.

@@ -77,13 +77,20 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
     tag.watermark = forgotten->generation;
     return {tag, {.session_token = forgotten->token, .operation = Operation::kCloseSession}};
   }
+  // A write waits for this renewal, so its gateway may have opened later clients' sessions first.
+  const bool has_waiting_write = claim.renewal == Renewal::kIfUnfenced && details.keeps_fence != 0;
+  const auto may_be_newer = [&](const Session& session) {
+    return session.gateway != client.gateway ||
+           (has_waiting_write && session.client != claim.client &&
+            client.connect_time != TimePoint::min() &&
+            history_.origins.contains(session.generation));
+  };
   std::vector<Session> newer_sessions;  // That have not written.
-  std::ranges::copy_if(sessions_.get_sessions(), std::back_inserter(newer_sessions),
-                       [&](const Session& session) {
-                         return session.generation > counters.writer_generation &&
-                                session.client != 0 && session.gateway != client.gateway &&
-                                is_newer_generation(session.generation, client, details);
-                       });
+  std::ranges::copy_if(
+      sessions_.get_sessions(), std::back_inserter(newer_sessions), [&](const Session& session) {
+        return session.generation > counters.writer_generation && session.client != 0 &&
+               may_be_newer(session) && is_newer_generation(session.generation, client, details);
+      });
   // Either guess at the order would let the older client overwrite the newer one, so one of them is
   // fenced. After a power loss the undated sessions are those of dead clients.
   const bool is_order_unknown = std::ranges::any_of(newer_sessions, [&](const Session& session) {
@@ -113,9 +120,8 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
                     .operation = Operation::kOpenSession,
                     .client = session.client});
   }
-  // A write waits for this renewal, and its client may be older than those that it now outranks.
-  // None of them may write in between.
-  if (claim.renewal == Renewal::kIfUnfenced && details.keeps_fence != 0 && !spec.is_read_only()) {
+  // The client may be older than those that it now outranks, so none may write before it does.
+  if (has_waiting_write && !spec.is_read_only()) {
     tags.push_back(sessions_.make_fence_tag(counters.version + 1, 0));
   }
   return tags;

@@ -99,7 +99,7 @@ TEST_F(ChangeCoordinatorTest, RestartedWitnessesWithALostMemberMakeARollback) {
   EXPECT_EQ(prepare.rollbacks(0).last_index(), 6);
 }
 
-TEST_F(ChangeCoordinatorTest, DecisionAwaitsEveryMemberAndPutsFullOnesFirst) {
+TEST_F(ChangeCoordinatorTest, DecisionAwaitsEveryMemberAndMakesTheFirstFullOneTheHead) {
   ASSERT_TRUE(report_seal(1, 6));
   ASSERT_TRUE(coordinator_.reconcile());
   for (const std::uint32_t number : {1, 2, 3}) {
@@ -110,7 +110,9 @@ TEST_F(ChangeCoordinatorTest, DecisionAwaitsEveryMemberAndPutsFullOnesFirst) {
   EXPECT_FALSE(coordinator_.is_any_awaited(coordinator_.get_participants()));
   const proto::ChainDecision decision = coordinator_.make_decision();
   ASSERT_EQ(decision.members_size(), 3);
-  EXPECT_EQ(NodeId{decision.members(2).server()}, make_server(3));
+  EXPECT_EQ(NodeId{decision.members(0).server()}, make_server(1));
+  EXPECT_EQ(NodeId{decision.members(1).server()}, make_server(3));
+  EXPECT_EQ(NodeId{decision.members(2).server()}, make_server(2));
 }
 
 }  // namespace

@@ -415,10 +415,12 @@ bool Connection::read_request() {
 
 bool Connection::check_write_order(const Request& request) {
   if (is_modifying(request.command.get()) && backlog_->is_overtaken(get_range(request))) {
-    spdlog::warn(
-        "closing a connection to volume {}: while its client did not read its replies, "
-        "another connection of that client overtook its writes",
-        volume_.name());
+    if (handler_.has_log_budget()) {
+      spdlog::warn(
+          "closing a connection to volume {}: while its client did not read its replies, "
+          "another connection of that client overtook its writes",
+          volume_.name());
+    }
     close_stream();
     return false;
   }
@@ -604,7 +606,7 @@ void Connection::finish_request(const Request& request, TimePoint start_time,
   } else {
     const Failure failure = describe_failure(result.status, command);
     send_error(request, failure.error, failure.cause);
-    if (!std::exchange(has_logged_failure_, true)) {
+    if (!std::exchange(has_logged_failure_, true) && handler_.has_log_budget()) {
       spdlog::warn("first failed request of a connection to volume {}: offset={} length={}: {}",
                    volume_.name(), request.offset.get(), request.length.get(), failure.cause);
     }

@@ -26,6 +26,8 @@ class Connection final : private StreamHandler, private MemoryBudget::GrantHandl
     virtual void start_waiting_connections(VolumeId volume) = 0;
     // Returns the oldest first.
     virtual const std::vector<std::unique_ptr<Connection>>& get_connections(VolumeId volume) = 0;
+    // Returns false if the connections have logged too many lines recently.
+    virtual bool has_log_budget() = 0;
     // Destroys the connection.
     virtual void remove_connection(Connection* connection) = 0;
   };

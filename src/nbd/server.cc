@@ -16,6 +16,8 @@ constexpr std::size_t kMaxLocalNegotiationCount = 4096;
 constexpr std::ptrdiff_t kMaxListingsPerTenant = 4;
 constexpr Duration kStallCheckInterval = 1s;
 constexpr int kMaxStalledCheckCount = 10;
+constexpr double kLogLinesPerSecond = 2;
+constexpr double kMaxLogBurst = 20;
 
 }  // namespace
 
@@ -25,7 +27,9 @@ Server::Server(UringLoop& loop, VolumeDirectory& directory, MemoryBudget& memory
       directory_(directory),
       memory_budget_(memory_budget),
       select_server_(std::move(select_server)),
+      log_budget_(kLogLinesPerSecond, kMaxLogBurst, loop.get_time()),
       stall_timer_(loop) {
+  log_budget_.fill();
   close_stalled_connections();
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/token_bucket.h"
 #include "gateway/volume_directory.h"
 #include "nbd/authenticator.h"
 #include "nbd/connection.h"
@@ -54,6 +55,7 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   const ConnectionList& get_connections(VolumeId volume) override {
     return connections_.at(volume);
   }
+  bool has_log_budget() override { return log_budget_.try_consume(1, loop_.get_time()); }
   void remove_connection(Connection* connection) override;
 
   template <typename... Arguments>
@@ -70,6 +72,7 @@ class Server final : private Negotiation::Handler, private Connection::Handler {
   ServerStatistics statistics_;
   absl::flat_hash_map<Negotiation*, std::unique_ptr<Negotiation>> negotiations_;
   absl::flat_hash_map<VolumeId, ConnectionList> connections_;  // Oldest first.
+  TokenBucket log_budget_;
   Timer stall_timer_;
 };
 

@@ -4,6 +4,7 @@ import errno
 import os
 import random
 import struct
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -218,3 +219,16 @@ def wait_for_space(handle: Any, length: int, offset: int) -> None:
         return True
 
     wait_until(try_write, f"a write of {length} new bytes succeeds")
+
+
+def test_failing_connections_are_logged_at_a_bounded_rate(cluster: Cluster) -> None:
+    cluster.run("volume", "create", "data", "--size", "1M", "--read-only")
+    uri = cluster.get_nbd_uri("data")
+    start_time = time.monotonic()
+    for _ in range(300):
+        client = RawClient(uri).open_export()
+        assert client.call(raw_nbd.WRITE, 0, 512, bytes(512)) == errno.EPERM
+        client.send_request(raw_nbd.DISCONNECT)
+        client.socket.close()
+    log = (cluster.directory / "logs/gateway-1.log").read_text()
+    assert 0 < log.count("first failed request") <= 21 + 2 * (time.monotonic() - start_time)

@@ -17,6 +17,22 @@ Identical runs differ by up to 2.5x, so this shows no cost and no gain, and excl
 large requests had seemed 12 to 72% slower. A client with several connections does pay; the changelog has those figures,
 from single runs on a busy machine with tmpfs.
 
+## All fixes up to `bbe545e`
+
+`c71fb81` and `bbe545e` alternately, same method, prefilled volumes. The host's processor time for a whole run was 15% higher,
+and the sandbox's processors waited under 1 s in every run.
+
+| | 0.2.0 | `bbe545e` |
+|---|---|---|
+| 4 KiB writes/s, 16 volumes, skewed blocks | 98,000; 29,600; 30,800 | 53,100; 29,700; 29,000 |
+| 4 KiB write p50 at depth 1, µs | 381; 393; 365 | 381; 365; 406 |
+| 4 KiB reads/s | 124,900; 117,600; 130,100 | 117,600; 115,400; 118,200 |
+| 4 KiB read p50 at depth 1, µs | 126; 124; 118 | 135; 137; 154 |
+| 2 MiB writes, MiB/s | 456; 517; 519 | 464; 687; 495 |
+| 2 MiB reads, MiB/s | 2,639; 2,944; 2,509 | 2,925; 3,000; 2,598 |
+
+Small reads lose about 6%, and 9 to 36 µs. The writes vary too much with the disk to show a cost.
+
 ## A round of lease requests for each read
 
 `7f41ab7` and `13ff251` differ only by [this fix](suspended-host.md). Same method, prefilled volumes. During the third run of the

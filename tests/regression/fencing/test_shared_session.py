@@ -43,6 +43,15 @@ def test_interrupted_backup_fences_no_later_vm(cluster, options, start_vm):
     assert [start_vm().try_write(character) for character in "BC"] == [True, True]
 
 
+@pytest.mark.open_bug
+def test_interrupted_backup_fences_no_vm_that_a_reader_overtakes(cluster, options):
+    interrupt_backup(cluster, options)
+    cluster.start_vm("v", "gateway-2").write_block("A")
+    machine = cluster.start_vm("v", "gateway-1", *options)
+    cluster.connect_client("v").read_data(0)
+    assert machine.try_write("B")
+
+
 def test_backup_stays_fenced_after_a_vm_has_passed_its_session(cluster, options, start_vm):
     interrupt_backup(cluster, options)
     start_vm().write_block("A")

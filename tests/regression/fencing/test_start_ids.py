@@ -235,6 +235,17 @@ def test_vm_that_its_own_arguments_have_fenced_stays_fenced_at_another_address(c
     assert not try_write(connect())
 
 
+@pytest.mark.open_bug
+def test_only_vm_writes_after_its_address_has_changed_back(cluster, prepare_vm):
+    """These are the bytes of a migration's source that returns beside its target."""
+    connect = prepare_vm()
+    for index in (1, 2):
+        set_source_address(cluster, f"127.250.0.{index}")
+        write_sector(connect())
+    set_source_address(cluster, "127.250.0.1")
+    assert try_write(connect())
+
+
 @pytest.mark.parametrize("successor", ["remote", "local"])
 @pytest.mark.open_bug("local")
 def test_vm_that_returns_at_another_address_stays_older_than_a_starting_one(cluster, prepare_vm,

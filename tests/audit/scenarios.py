@@ -207,6 +207,19 @@ def roll_back_cluster(run: AuditRun) -> None:
         roll_back_nodes(run, servers)
 
 
+def stop_joined_members(run: AuditRun, volumes: list[str],
+                        faults: contextlib.ExitStack) -> set[str]:
+    """Stop the running members of `volumes` until `faults` closes, and return their volumes."""
+    moved_volumes: set[str] = set()
+    while True:
+        chains = run.cluster.get_chains()
+        joined = {server for name in volumes for server in chains[name]} - run.cluster.stopped_nodes
+        if not joined:
+            return moved_volumes
+        moved_volumes.update(name for name in volumes if joined.intersection(chains[name]))
+        faults.enter_context(stop_nodes(run, sorted(joined)))
+
+
 def run_lone_member(run: AuditRun, replace_disk: DiskFault, member: str) -> None:
     """Run `member` alone on a replaced disk. Its volumes must neither answer nor change."""
     cluster = run.cluster
@@ -221,16 +234,22 @@ def run_lone_member(run: AuditRun, replace_disk: DiskFault, member: str) -> None
         return [volume["epoch"] for volume in cluster.get_json("volume", "list")
                 if volume["name"] in stalled]
 
-    with stop_nodes(run, servers + restarted):
-        with run.record_event("lone member", stalled_volumes=stalled):
+    with stop_nodes(run, servers + restarted), contextlib.ExitStack() as faults:
+        with run.record_event("lone member", stalled_volumes=stalled) as details:
             replace_disk(run, [member])
             cluster.start_nodes(restarted)
             wait_until(cluster.get_status, HEAL_TIMEOUT_SECONDS, "a config leader")
-            epochs = get_epochs()
-            cluster.start_nodes([member])
-            time.sleep(run.lone_member_seconds)
-            if get_epochs() != epochs:
-                run.record_failure(f"{stalled} changed from epochs={epochs} with only {member}")
+            # Rebalancing may have added a member since `chains` was read. It is a valid witness,
+            # so its volume is required to stall only after it has been stopped too.
+            moved = stop_joined_members(run, stalled, faults)
+            details["stalled_volumes"] = [name for name in stalled if name not in moved]
+            with run.record_event("lone member", stalled_volumes=sorted(moved)):
+                epochs = get_epochs()
+                cluster.start_nodes([member])
+                time.sleep(run.lone_member_seconds)
+                if (new_epochs := get_epochs()) != epochs:
+                    run.record_failure(f"{stalled} changed from epochs={epochs} to {new_epochs} "
+                                       f"with only {member}")
         cluster.start_nodes([run.random.choice([node for node in servers if node != member])])
         run.sleep_randomly(1, 3)
 

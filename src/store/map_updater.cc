@@ -463,6 +463,10 @@ bool MapUpdater::merge_range(BlockMap& map, Interval& range) {
       range.begin = piece.get_end();
     } else if (page->second.is_damaged) {
       range.begin = page_range.end;
+    } else if (page->second.cached == nullptr && can_start_load() &&
+               policy_.is_nearly_full(get_used_blocks())) {
+      // Such a store defers no merge, and does not finish opening until these pages are merged.
+      range.begin = load_pages_to_merge(map, page);
     } else if (page->second.cached != nullptr || can_start_load()) {
       if (page->second.cached == nullptr) {
         count_load();

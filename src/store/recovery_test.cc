@@ -126,6 +126,21 @@ TEST_F(RecoveryTest, OverwrittenBlocksDoNotMakeAStoreOnASlowDiskLookFull) {
   EXPECT_LE(store->get_space_usage().used_blocks, geometry.capacity_blocks * 9 / 10);
 }
 
+TEST_F(RecoveryTest, StoreThatLooksFullReadsAdjacentPagesInOneRequest) {
+  const auto write_all_blocks = [this] {
+    for (std::uint64_t block = 0; block < 850; block += 50) {
+      write({block, block + 50});
+    }
+  };
+  write_all_blocks();
+  force_checkpoint();
+  write_all_blocks();
+  const std::uint64_t previous_count = get_probe_counts()["store.pages_read_together"];
+  ASSERT_TRUE(restart());
+  EXPECT_GT(get_probe_counts()["store.pages_read_together"], previous_count);
+  expect_clean(850);
+}
+
 TEST_F(RecoveryTest, LostPageCostsNoBlockAfterTheLastWrite) {
   write({0, 10});
   force_checkpoint();

@@ -22,3 +22,7 @@ the drain passed.
 
 **Not covered.** A member that joins by a change which is recorded only after the second read of the
 chains would cause the same false report. No run showed that.
+
+**A second change.** Since [a restarted zone's reads are stale](answers-of-rolled-back-store.md) until a server registers, the two
+listings before the member's start accept exit status 3. The one after it must still be current. An independent reader (a model) found
+that the scenario would otherwise time out in one draw of four, and proposed this form.

@@ -60,6 +60,13 @@ class OperatorClient:
         return {volume["name"]: [member["server"] for member in volume["chain"]]
                 for volume in self.get_json("volume", "list")}
 
+    def list_unverified_volumes(self) -> Any:
+        """Return the volumes even if no server has verified the restarted leader's store yet."""
+        result = self.run_once("volume", "list", "--json")
+        if result.returncode not in (0, STALE_EXIT_STATUS):
+            raise AuditError(f"volume list exited with {result.returncode}: {result.stderr}")
+        return json.loads(result.stdout)
+
     def list_drained_servers(self) -> list[str]:
         return [server["id"] for server in self.get_json("server", "list")
                 if server["mode"] != "active"]

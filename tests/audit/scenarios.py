@@ -3,7 +3,7 @@
 import contextlib
 import signal
 import time
-from typing import Callable
+from typing import Any, Callable
 
 from audit_run import HEAL_TIMEOUT_SECONDS, AuditRun
 from operator_client import AuditError, wait_until
@@ -212,7 +212,8 @@ def stop_joined_members(run: AuditRun, volumes: list[str],
     """Stop the running members of `volumes` until `faults` closes, and return their volumes."""
     moved_volumes: set[str] = set()
     while True:
-        chains = run.cluster.get_chains()
+        chains = {volume["name"]: [member["server"] for member in volume["chain"]]
+                  for volume in run.cluster.list_unverified_volumes()}
         joined = {server for name in volumes for server in chains[name]} - run.cluster.stopped_nodes
         if not joined:
             return moved_volumes
@@ -230,9 +231,8 @@ def run_lone_member(run: AuditRun, replace_disk: DiskFault, member: str) -> None
     # Restarted gateways and config replicas remember nothing that could expose the old disk.
     restarted = run.random.choice([[], cluster.list_nodes("gateway", "config", "etcd")])
 
-    def get_epochs() -> list[int]:
-        return [volume["epoch"] for volume in cluster.get_json("volume", "list")
-                if volume["name"] in stalled]
+    def get_epochs(volumes: list[dict[str, Any]]) -> list[int]:
+        return [volume["epoch"] for volume in volumes if volume["name"] in stalled]
 
     with stop_nodes(run, servers + restarted), contextlib.ExitStack() as faults:
         with run.record_event("lone member", stalled_volumes=stalled) as details:
@@ -244,10 +244,10 @@ def run_lone_member(run: AuditRun, replace_disk: DiskFault, member: str) -> None
             moved = stop_joined_members(run, stalled, faults)
             details["stalled_volumes"] = [name for name in stalled if name not in moved]
             with run.record_event("lone member", stalled_volumes=sorted(moved)):
-                epochs = get_epochs()
+                epochs = get_epochs(cluster.list_unverified_volumes())
                 cluster.start_nodes([member])
                 time.sleep(run.lone_member_seconds)
-                if (new_epochs := get_epochs()) != epochs:
+                if (new_epochs := get_epochs(cluster.get_json("volume", "list"))) != epochs:
                     run.record_failure(f"{stalled} changed from epochs={epochs} to {new_epochs} "
                                        f"with only {member}")
         cluster.start_nodes([run.random.choice([node for node in servers if node != member])])

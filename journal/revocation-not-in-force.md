@@ -17,3 +17,11 @@ Requiring every gateway was rejected, because one stopped gateway would fail eve
 second case, so they serve in the first. `test_revocation_applies_without_an_informed_server` stays an expected failure.
 
 **Tests.** `test_revocation_succeeds_only_once_it_is_in_force` and `test_revocation_that_no_server_has_received_is_not_reported_as_done`.
+
+## Open
+
+An independent tester of this fix (a model) found two limits. Each has an expected failure in `test_tenant_isolation.py`.
+
+- The leader cannot tell a stopped gateway from one that is cut off, so the command also fails while a gateway and one of the tenant's servers
+  are down. The message had advised stopping that gateway, which cannot help; it now names the servers too.
+- Servers relay a revocation but do not enforce it. After a short cut, 1 to 64 writes passed within 55 ms, before TCP retransmitted it. No fix was tried.

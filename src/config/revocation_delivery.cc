@@ -88,7 +88,8 @@ class RevocationDelivery {
         !gateways.empty() && !servers.empty()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the revocation is committed, but {} may still accept the credential, "
-                        "because it has not reached {} either; stop or reconnect those gateways",
+                        "because it has not reached {} either; reconnect those gateways or start "
+                        "those servers. A gateway that is stopped learns it before it serves",
                         format_nodes(gateways), format_nodes(servers));
     }
     const auto states = zone_.servers | std::views::values;

@@ -1,5 +1,6 @@
 """Credentials and tenant isolation on a gateway that does not reach the config service."""
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -111,6 +112,26 @@ def test_revocation_succeeds_only_once_it_is_in_force(cluster):
     end_partition()
     assert wait_until(lambda: cluster.try_command("credential", "revoke", "revoked"), IO_TIMEOUT)
     assert wait_for_denial(machine)
+
+
+@pytest.mark.open_bug
+def test_revocation_succeeds_while_a_gateway_and_a_server_are_down(cluster):
+    create_tls_volume(cluster, "revoked")
+    cluster.wait_for_health()
+    cluster.kill("gateway-2", "storage-3")
+    assert cluster.try_command("credential", "revoke", "revoked")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="TCP's retransmission of the revocation races with the write")
+def test_no_write_passes_when_a_gateway_returns_after_a_revocation(cluster):
+    machine = start_tls_vm(cluster, "revoked")
+    start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "config", "storage"))
+    time.sleep(1)
+    cluster.run_command("credential", "revoke", "revoked")
+    cluster.kill(*CONFIG_NODES)
+    end_partition()
+    assert not machine.try_write("x", 5)
 
 
 def test_revocation_succeeds_while_a_gateway_or_a_server_is_down(cluster):

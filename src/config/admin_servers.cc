@@ -123,7 +123,7 @@ AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request)
   if (sole_volume != server->volumes.end() && !request.force()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} may hold writes of volume {} that no other server has, so removing it "
-                      "gives up data; let it run until the volume has a full copy, or use --force "
+                      "gives up data; let it run until another server has them, or use --force "
                       "if its disk is lost",
                       server->id,
                       quote_text(zone.get_volume(*sole_volume).record.volume().spec().name()));

@@ -77,8 +77,8 @@ def lose_server_and_damage_survivors(cluster):
     cluster.kill(lost_server)
     for server in survivors:
         damage_data_block(cluster, server, blocks[5])
-    wait_until(lambda: cluster.run("server", "remove", lost_server, check=False).returncode == 0,
-               f"{lost_server} is removed")
+    # A scrub may have reported the damage by now, and the removal then gives up a known last copy.
+    cluster.run("server", "remove", lost_server, "--force")
     return blocks
 
 

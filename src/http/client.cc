@@ -88,14 +88,17 @@ class HttpClient::Implementation {
     return poll(&descriptor, 1, 0) != 0;
   }
 
-  Status bind_source() {
+  // The first stream of `context_` also opens the file descriptors of its reactor.
+  Status create_stream() {
     try {
+      stream_ = std::make_unique<TlsStream>(context_, tls_context_);
       if (source_) {
         stream_->next_layer().socket() = asio::ip::tcp::socket(context_, *source_);
       }
     } catch (const boost::system::system_error& error) {
-      return make_error(ErrorCode::kUnavailable, "cannot connect from {}: {}",
-                        source_->address().to_string(), error.code().message());
+      return make_error(
+          ErrorCode::kUnavailable, "cannot connect {} {}: {}", source_ ? "from" : "to",
+          source_ ? source_->address().to_string() : address_, error.code().message());
     }
     return {};
   }
@@ -105,9 +108,8 @@ class HttpClient::Implementation {
     CATENA_ASSIGN_OR_RETURN(const HostAndPort server, parse_host_and_port(address));
     CATENA_ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(context_, server));
     buffer_.clear();
-    stream_ = std::make_unique<TlsStream>(context_, tls_context_);
+    CATENA_RETURN_IF_ERROR(create_stream());
     stream_->set_verify_callback(asio::ssl::host_name_verification(server.host));
-    CATENA_RETURN_IF_ERROR(bind_source());
     CATENA_RETURN_IF_ERROR(run_operation(timeout, ErrorCode::kUnavailable, [&](auto completion) {
       stream_->next_layer().async_connect(endpoint, completion);
     }));

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <vector>
 
@@ -62,6 +63,20 @@ TEST_F(HttpTest, RequestThatWasNotSentIsUnavailable) {
   start_server(echo_request);
   server_.reset();
   EXPECT_EQ(client_.send(address_, {"GET", "/"}, kTimeout).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(HttpTest, FirstRequestWithoutFileDescriptorsIsUnavailable) {
+  start_server(echo_request);
+  rlimit limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &limit), 0);
+  const rlimit zero_limit{0, limit.rlim_max};
+  Result<HttpResponse> response;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &zero_limit), 0);
+  EXPECT_NO_THROW(response = client_.send(address_, {"GET", "/"}, kTimeout));
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kUnavailable);
+  EXPECT_TRUE(client_.send(address_, {"GET", "/"}, kTimeout));
 }
 
 TEST_F(HttpTest, InterruptedRequestMayHaveTakenEffect) {

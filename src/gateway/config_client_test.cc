@@ -58,7 +58,29 @@ TEST_F(ConfigClientTest, CachedNameIsRefusedUnlessItsChainAnswers) {
   EXPECT_EQ(find_volume("disk").error().code, ErrorCode::kUnavailable);
 
   identity_.set_pinned_volume_id(kVolume);
+  const Result<proto::VolumeSpec> spec = find_volume("disk");
+  ASSERT_FALSE(spec);
+  EXPECT_EQ(spec.error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(ConfigClientTest, NewClientOfAPinnedNameWaitsForTheChain) {
+  ASSERT_TRUE(find_volume("disk"));
+  silent_replicas_ = {kFirstReplica, kSecondReplica};
+  identity_.set_pinned_volume_id(kVolume);
+  Timer reply_timer(world_.get_loop());
+  reply_timer.start(420ms, [this] { reply_to(take_read(), ReplyStatus::kOk); });
   EXPECT_TRUE(find_volume("disk"));
+  EXPECT_FALSE(reply_timer.is_running());
+}
+
+TEST_F(ConfigClientTest, OnlyAClientWithASessionGetsAnUnconfirmedSize) {
+  identity_.set_pinned_volume_id(kVolume);
+  identity_.set_start_id(1);
+  const auto attachment = attach_with_session();
+  silent_replicas_ = {kFirstReplica, kSecondReplica};
+  EXPECT_TRUE(find_volume("disk"));
+  identity_.set_start_id(2);
+  EXPECT_FALSE(find_volume("disk"));
 }
 
 TEST_F(ConfigClientTest, SubscribesAgainAfterAFailoverAndOnReturningToTheLeader) {

@@ -49,6 +49,15 @@ Status check_name_history(const proto::VolumeSpec& spec, const proto::ClientIden
   return {};
 }
 
+// Returns whether `identity` may already have been told a size of the volume.
+bool may_be_reconnecting(VolumeClient& client, const proto::ClientIdentity& identity) {
+  return client.get_clients().is_bound(identity) &&
+         (identity.start_id() == 0 ||
+          std::ranges::any_of(client.get_clients().get_sessions(), [&](const auto& session) {
+            return session.record.identity().start_id() == identity.start_id();
+          }));
+}
+
 }  // namespace
 
 Gateway::Gateway(EventLoop& loop, Transport& transport, ClientStore& client_store,
@@ -104,11 +113,17 @@ void Gateway::find_volume(const std::string& name, const proto::ClientIdentity& 
       name, identity.tenant(), is_cached ? kCachedLookupTimeout : kConfigTimeout,
       ConfigClient::FollowerAnswer::kIsUnavailable,
       [this, name, identity, callback = std::move(callback)](Status status) mutable {
-        // The chain knows the current size. If it does not answer either, the cache applies.
+        // The chain knows the current size. If it does not answer either, only a client that
+        // reconnects gets the cached one.
         if (VolumeClient* bound = find_bound_client(name, identity);
-            is_retryable(status) && bound != nullptr && bound->has_chain()) {
-          confirm_cached_volume(*bound, name, identity, kCachedLookupTimeout, std::move(callback));
-          return;
+            is_retryable(status) && bound != nullptr && !bound->is_deleted()) {
+          const bool is_new = !may_be_reconnecting(*bound, identity);
+          if (is_new || bound->has_chain()) {
+            confirm_cached_volume(*bound, name, identity,
+                                  is_new ? kConfigTimeout : kCachedLookupTimeout,
+                                  std::move(callback));
+            return;
+          }
         }
         Result<proto::VolumeSpec> spec = resolve_name(name, identity, std::move(status));
         VolumeClient* cached = find_newest_client(name, identity);
@@ -148,6 +163,8 @@ Result<proto::VolumeSpec> Gateway::resolve_name(const std::string& name,
       return make_error(ErrorCode::kNotFound, "volume is deleted");
     }
     CATENA_RETURN_IF_ERROR(check_name_history(client->get_spec(), identity, context_.client_store));
+  } else if (is_retryable(lookup_status) && !may_be_reconnecting(*client, identity)) {
+    return std::unexpected(std::move(lookup_status).error());
   }
   return client->get_clients().describe_volume(identity);
 }

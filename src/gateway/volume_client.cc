@@ -294,6 +294,9 @@ void VolumeClient::submit_request(GuestRequest request) {
   } else {
     cancel_request(waiting, position, status);
   }
+  if (status == IoStatus::kReadOnly) {
+    probe_chain(nullptr);  // The flag is outdated if the config service is unreachable.
+  }
 }
 
 bool VolumeClient::can_transfer_promptly(std::uint64_t byte_count) const {

@@ -17,11 +17,13 @@ def test_attach_fences_vm_on_unreachable_host(cluster,
     old_vm = cluster.start_qemu(qemu_arguments)
     old_vm.write_block("O")
 
-    start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "config", "storage"))
     if is_restarted_in_partition:
+        # A VM starts only if the config leader or the chain confirms the volume's size.
+        start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "storage"))
         old_vm.kill_process()
         old_vm = cluster.start_qemu(qemu_arguments)
         require_condition(old_vm.is_open, f"cannot open v: output={old_vm.output!r}")
+    start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "config", "storage"))
     require_condition(old_vm.start_write("X"), "the old VM is not idle")
     time.sleep(2)
 

@@ -29,8 +29,12 @@ def test_vm_that_starts_in_failover_writes_beside_older_reader(start_cluster):
     time.sleep(1)
     cluster.connect_client("v", "gateway-2").read_data(0)
     time.sleep(2)
-    cluster.kill(cluster.get_chain("v")[0], *CONFIG_NODES[:3])
+    head = cluster.get_chain("v")[0]
+    # The leader confirms the name, but the session reaches the chain only after the failover.
+    start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "storage"))
     machine = cluster.start_qemu(arguments)
+    cluster.kill(*CONFIG_NODES[:3], head)
+    end_partition()
     cluster.start(*CONFIG_NODES[:3])
     assert machine.try_write("A"), machine.output
 

@@ -1,6 +1,8 @@
 """A connection that starts after `volume resize` gets the new size."""
 import pytest
 
+from fencing_support import create_tls_volume
+from harness import require_condition
 from packet_filter import list_hosts, start_partition
 
 
@@ -13,3 +15,21 @@ def test_gateway_without_config_leader_asks_chain(cluster, is_pinned):
     handle = (cluster.connect_client("v").handle if is_pinned
               else cluster.exit_stack.enter_context(cluster.connect("v")))
     assert handle.get_size() == 2 << 20
+
+
+@pytest.mark.open_bug("same_arguments")
+@pytest.mark.parametrize("client", ["local", "start_id", "same_arguments"])
+def test_isolated_gateway_gives_no_new_client_the_old_size(cluster, client):
+    tls_options = create_tls_volume(cluster, has_start_ids=client == "start_id")["host"]
+    options = () if client == "local" else tls_options
+    cluster.start_vm("v", "gateway-1", *options).write_block("A")
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
+    start_partition(list_hosts(cluster, "gateway-1"), list_hosts(cluster, "config", "storage"))
+    cluster.run_command("volume", "resize", "v", "--size", "32M")
+    machine = cluster.start_qemu(arguments)
+    if machine.is_open:
+        machine.send_command("length")
+        require_condition(machine.wait_for_prompt(30), machine.output)
+        assert "32 MiB" in machine.output
+    else:
+        assert "is unavailable" in machine.output

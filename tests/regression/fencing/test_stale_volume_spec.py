@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from harness import BLOCK_SIZE, HELD_REQUEST_TIMEOUT, make_block
+from harness import BLOCK_SIZE, HELD_REQUEST_TIMEOUT, make_block, wait_until
 from packet_filter import list_hosts, start_partition
 
 MIB = 1 << 20
@@ -26,6 +26,19 @@ def test_write_fails_after_read_only_update(cluster, is_partitioned):
     is_acknowledged = machine.try_write("X", HELD_REQUEST_TIMEOUT)
     character = chr(cluster.connect_client("v", "gateway-2").read_data(0)[0])
     assert (is_acknowledged, character) == (False, "O"), "the read-only volume was written"
+
+
+@pytest.mark.open_bug("first_write")
+@pytest.mark.parametrize("timeout", [0, 30], ids=["first_write", "repeated_write"])
+def test_write_succeeds_after_read_write_update(cluster, timeout):
+    cluster.run_command("volume", "create", "v", "--size", "16M")
+    machine = cluster.start_vm("v", "gateway-1")
+    machine.write_block("O")
+    cluster.run_command("volume", "update", "v", "--read-only")
+    cluster.connect_client("v").close_connection()  # Its lookup gives the gateway the flag.
+    partition_from_config(cluster, "gateway-1")
+    cluster.run_command("volume", "update", "v", "--read-write")
+    assert wait_until(lambda: machine.try_write("X"), timeout)
 
 
 @pytest.mark.parametrize("is_partitioned", [True, False], ids=["trigger", "control"])

@@ -191,12 +191,12 @@ Status check_nodes_running(std::span<const LocalNode> nodes) {
 Status wait_until_listening(std::span<const LocalNode> nodes, Duration timeout) {
   const LocalNode* late_node = wait_for_each(nodes, timeout, [](const LocalNode& node) {
     const std::vector<std::string> addresses = node.get_listen_addresses();
-    return is_stopped(node) || addresses.empty() || is_listening(addresses.front());
+    return is_stopped(node) || addresses.empty() || is_listening(addresses.back());
   });
   CATENA_RETURN_IF_ERROR(check_nodes_running(nodes));
   if (late_node != nullptr) {
     return make_error(ErrorCode::kTimeout, "{} does not listen on {} after {} (log: {})",
-                      late_node->id, late_node->get_listen_addresses().front(),
+                      late_node->id, late_node->get_listen_addresses().back(),
                       format_duration(timeout), late_node->log_file.string());
   }
   return {};

@@ -26,7 +26,7 @@ struct LocalNode {
   // Returns nullopt if the node is stopped.
   [[nodiscard]] std::optional<pid_t> find_pid() const;
   [[nodiscard]] const std::filesystem::path& get_data_directory() const;
-  // Returns its TCP addresses, starting with the one that shows that it has started.
+  // Returns its TCP addresses, in the order in which it opens them.
   [[nodiscard]] std::vector<std::string> get_listen_addresses() const;
 };
 

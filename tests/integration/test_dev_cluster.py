@@ -5,6 +5,7 @@ import os
 import shutil
 import stat
 import subprocess
+import time
 from pathlib import Path
 
 from cluster import MIB, Cluster, run_program, wait_until
@@ -149,3 +150,14 @@ def test_fsck_reports_equal_replicas_and_finds_a_damaged_block(make_cluster):
         store.seek(offset)
         store.write(bytes([data[0] ^ 1]))
     assert "1 damaged," in cluster.run_failing("fsck", directory)
+
+
+def test_start_waits_for_the_admin_api(cluster: Cluster) -> None:
+    """The replica blocks on its token file after it has opened its first port."""
+    cluster.kill("config-1")
+    token_file = Path(cluster.get_node("config-1")["config_file"]).with_name("admin.token")
+    token_file.unlink()
+    os.mkfifo(token_file, 0o600)
+    start_time = time.monotonic()
+    cluster.start("config-1")
+    assert time.monotonic() - start_time >= 3  # The timeout of `dev start`.

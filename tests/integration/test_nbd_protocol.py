@@ -12,7 +12,7 @@ import nbd
 import pytest
 
 import raw_nbd
-from cluster import GIB, KIB, MIB, Cluster, run_program, wait_until
+from cluster import CATENA, GIB, KIB, MIB, Cluster, run_program, wait_until
 from raw_nbd import RawClient, encode_string
 
 
@@ -178,7 +178,9 @@ def test_client_that_reads_no_replies_costs_bounded_memory(cluster: Cluster) -> 
 
     with open(f"/proc/{cluster.get_node('gateway-1')['pid']}/status") as status:
         peak_kib = next(int(line.split()[1]) for line in status if line.startswith("VmHWM"))
-    assert peak_kib * KIB < 500 * MIB
+    # AddressSanitizer keeps freed memory in a quarantine of 256 MiB.
+    quarantine_bytes = 256 * MIB if b"__asan_init" in CATENA.read_bytes() else 0
+    assert peak_kib * KIB < 500 * MIB + quarantine_bytes
     for _ in range(1000):
         assert client.receive_error() == 0
         assert client.receive(MIB) == data

@@ -202,8 +202,12 @@ def test_credential_that_the_store_has_forgotten_opens_nothing(cluster, work_dir
     assert can_read(reissued, "other")
     cluster.run("credential", "revoke", "revoked")
     cluster.run("credential", "revoke", "suspended")
-    # Only a gateway's first report to the new leader may take longer.
-    assert {problem["kind"] for problem in cluster.get_status()["problems"]} <= {"gateway_unknown"}
+    # Only a gateway's first report to the new leader may take longer, and the refusal of the
+    # forgotten certificate, which is listed for 30 s after the gateway has reported it.
+    for problem in cluster.get_status()["problems"]:
+        assert problem["kind"] == "gateway_unknown" or (
+            (method, problem["kind"]) == ("x509", "credentials_lost")
+            and "of 1 credentials" in problem["reason"] and "forgotten" in problem["reason"])
     wait_until(lambda: cluster.get_status()["problems"] == [], "the status lists no problem")
 
 
@@ -239,7 +243,12 @@ def test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name(make_
     write_data(cluster, "secret", MIB)
     holders = cluster.get_chain("secret")
     servers = cluster.get_node_ids("storage")
-    cluster.kill(*servers)  # No server learns of the deletion.
+    # No server may learn of the deletion. If any node reported the holders' closed connections,
+    # the leader would evaluate the volume again 3 s later and announce it to the other servers.
+    cluster.kill("gateway-1")
+    cluster.pause(*servers)
+    cluster.kill(*servers)
+    cluster.start("gateway-1")
     wait_until(lambda: cluster.get_status()["servers"]["up"] == 0, "no server is up")
     cluster.run("volume", "delete", "secret", "--force")
     cluster.start(*(server for server in servers if server not in holders))

@@ -5,6 +5,7 @@ import socket
 import ssl
 import struct
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -81,7 +82,9 @@ def open_negotiation(address, tls_context):
 
 def send_options_at_once(address, tls_context, options, hold_seconds):
     """Sends each of `options` on a connection of its own; the last bytes go out together."""
-    connections = [open_negotiation(address, tls_context) for _ in options]
+    # The gateway closes a negotiation after 30 s, which serial handshakes can exceed under load.
+    with ThreadPoolExecutor(32) as executor:
+        connections = list(executor.map(lambda _: open_negotiation(address, tls_context), options))
     for connection, option in zip(connections, options):
         connection.sendall(option[:-1])
     time.sleep(0.5)

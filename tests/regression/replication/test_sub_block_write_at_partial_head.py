@@ -1,6 +1,7 @@
 """A sub-block write at a partial head is merged with the block's content after the backfill."""
 import contextlib
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -14,6 +15,7 @@ VOLUME = "v"
 SECTOR_SIZE = 512
 MARKER_BLOCK = 0  # The backfill copies it first.
 TARGET_BLOCK = 1  # The backfill copies it last.
+MAX_ATTEMPT_COUNT = 8
 
 
 @contextlib.contextmanager
@@ -35,9 +37,9 @@ def wait_for_chain(cluster, expected_chain):
                       f"chain={cluster.get_chain(VOLUME)}, expected_chain={expected_chain}")
 
 
-@pytest.mark.parametrize("pauses_head", [False, True], ids=["control", "head_paused"])
-def test_sub_block_write_keeps_rest_of_block_during_merge(start_cluster, pauses_head):
-    cluster = start_cluster(server_count=4, capacity="8M", settings=["max_poll_duration=0"])
+def write_sector_during_backfill(cluster, pauses_head):
+    """Returns the client and the stopped survivor, or None if this process was not scheduled in
+    the 125 ms between the head's two copies."""
     cluster.run_command("volume", "create", VOLUME, "--size", "4M")
     survivor, head, middle = cluster.get_chain(VOLUME)
     client = cluster.connect_client(VOLUME)
@@ -69,8 +71,8 @@ def test_sub_block_write_keeps_rest_of_block_during_merge(start_cluster, pauses_
         require_condition(
             wait_until(lambda: make_block("m") in head_store_path.read_bytes(), 30, 0.002),
             f"the backfill of {head} did not start")
-        require_condition(make_block("n") not in head_store_path.read_bytes(),
-                          f"the backfill of {head} finished too early")
+        if make_block("n") in head_store_path.read_bytes():
+            return None
         if pauses_head:
             os.kill(head_node["pid"], signal.SIGSTOP)
         cookie = client.handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"s" * SECTOR_SIZE)),
@@ -81,6 +83,19 @@ def test_sub_block_write_keeps_rest_of_block_during_merge(start_cluster, pauses_
         time.sleep(0.05)
 
     require_condition(client.wait_for_reply(cookie, IO_TIMEOUT), "the sector write has no reply")
+    return client, survivor
+
+
+@pytest.mark.parametrize("pauses_head", [False, True], ids=["control", "head_paused"])
+def test_sub_block_write_keeps_rest_of_block_during_merge(start_cluster, pauses_head):
+    for _ in range(MAX_ATTEMPT_COUNT):
+        cluster = start_cluster(server_count=4, capacity="8M", settings=["max_poll_duration=0"])
+        if result := write_sector_during_backfill(cluster, pauses_head):
+            break
+        cluster.kill()
+        shutil.rmtree(cluster.directory)
+    require_condition(result, "every backfill finished too early")
+    client, survivor = result
     cluster.start(survivor)
     cluster.run_command("recovery", "reset", "recovery.server_bandwidth")
     require_condition(cluster.wait_for_health(), "the volume did not heal")

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness import BLOCK_SIZE, make_block, require_condition
+from harness import BLOCK_SIZE, IO_TIMEOUT, make_block, require_condition
 
 WRITE_COUNT = 12
 MAX_ATTEMPT_COUNT = 10
@@ -25,8 +25,11 @@ def crash_after_writes(cluster, client, chain):
     time.sleep(1)
     pids = [cluster.get_node(server)["pid"] for server in chain]
     blocks = [os.urandom(BLOCK_SIZE) for _ in range(WRITE_COUNT)]
-    for index, block in enumerate(blocks):
-        client.write_data(block, index)
+    # A member logs a commit within 300 ms, which serial writes can exceed under load.
+    for cookie in [client.start_write(block, index) for index, block in enumerate(blocks[:-1])]:
+        require_condition(client.wait_for_reply(cookie, IO_TIMEOUT), "a write has no reply")
+    # Damage in the last log group counts as a torn write, so another group must follow.
+    client.write_data(blocks[-1], WRITE_COUNT - 1)
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):
         for pid in pids:
             os.kill(pid, signal_number)

@@ -48,9 +48,14 @@ def find_store_failures(cluster):
             or "its slot" in line]
 
 
+def require_store_failure(cluster):
+    require_condition(wait_until(lambda: find_store_failures(cluster), IO_TIMEOUT),
+                      "no store of the previous release failed")
+
+
 def upgrade_failed_stores(cluster):
     """Restarts a cluster of the previous release with the current one, and clears its logs."""
-    require_condition(find_store_failures(cluster), "no store of the previous release failed")
+    require_store_failure(cluster)
     cluster.kill()
     for path in cluster.directory.rglob("storage-*.log"):
         path.write_text("")
@@ -137,6 +142,10 @@ def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_parti
         cluster.start("storage-3")
     require_condition(wait_until(lambda: len(cluster.get_chain("trimmed")) == 3, IO_TIMEOUT),
                       "storage-3 did not rejoin")
+    if binary == CATENA_PREVIOUS_BINARY:
+        # A copy that finds the map area 7/8 full makes the leader drop the partial replica, which
+        # can free its pages before the store fails.
+        cluster.run_command("recovery", "pause")
 
     run_requests(trimmed, (lambda: trimmed.handle.aio_trim(BLOCK_SIZE, block * BLOCK_SIZE)
                            for block in range(10_000, 890_000, 2)))
@@ -146,6 +155,8 @@ def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_parti
                            for block in random.sample(range(262_144), 50_000)))
     cluster.run_command("recovery", "set", "recovery.server_bandwidth", "100M")
     if binary == CATENA_PREVIOUS_BINARY:
+        require_store_failure(cluster)
+        cluster.run_command("recovery", "resume")
         upgrade_failed_stores(cluster)
     cluster.kill("storage-3")
     cluster.run_process("dev", "start", "--dir", cluster.directory, "storage-3")

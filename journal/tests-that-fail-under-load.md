@@ -1,0 +1,16 @@
+# Tests whose setup failed on a loaded machine
+
+**Found by** repeated runs of the whole suite at a load of 150 to 300 on 32 cores. No case was a fault of the data path.
+
+| Test | Symptom | Cause | Change |
+|---|---|---|---|
+| `test_long_export_names.py` | The gateway closed a connection before its option was sent | 900 serial TLS handshakes took 39 ms each, and a negotiation ends after 30 s | 32 threads connect, which took 13 s |
+| `test_map_area_overflow.py`, tombstones, `upgrade` | No store of 0.2.0 failed | A copy that finds the map area 7/8 full makes the leader drop the partial replica. That raced with the writes that fill the last eighth | Recovery is paused until the store of 0.2.0 has failed |
+| `test_damaged_uncommitted_record.py` | All ten attempts logged the commits | Twelve serial writes took longer than the 300 ms after which a member logs a commit | Eleven are sent together. Sending all twelve put the damage into the last log group, where it counts as a torn write |
+| `test_sub_block_write_at_partial_head.py` | The backfill finished too early | The test must run in the 125 ms between two copies | It repeats that setup on a new cluster, up to eight times |
+| `test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name` | The volume did not return at all, in 8 of 12 runs | 3 s after a large outage the leader takes reports of closed connections as evidence of lag, evaluates the deleted volume again, and announces its deletion to the servers that have returned | No node sees a connection close. It passes with a delay of 6 s, with which it always failed |
+| `test_credential_that_the_store_has_forgotten_opens_nothing[x509]` | The status listed `credentials_lost` | That is correct for 30 s after the forgotten certificate was refused. The check passed only if it preceded the gateway's report | It accepts that problem for that one credential |
+| `test_client_that_reads_no_replies_costs_bounded_memory` | 572 MiB against a limit of 500, in `make test-asan` | AddressSanitizer keeps 256 MiB of freed memory | That build's limit includes the quarantine |
+
+The tests of export names, uncommitted records and sub-block writes still fail with the program of 0.2.0, the last one in one
+of two runs.

@@ -375,7 +375,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         return 0;
       }
       const bool is_leadership_unconfirmed =
-          !entry.body.lookup_names().empty() && !(leader_ && leader_->renew_authority());
+          (!entry.body.lookup_names().empty() || entry.body.has_listing()) &&
+          !(leader_ && leader_->renew_authority());
       const std::size_t record_count = gateways_.answer_request(
           entry.sender, entry.body, is_leadership_unconfirmed, [this](proto::Volume& answer) {
             answer.set_answer_time(options_.get_unix_time());

@@ -22,8 +22,6 @@ constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kKeepAliveInterval = 1s;
 constexpr Duration kDeadlineCheckInterval = 50ms;
 constexpr Duration kMaxRetryAfter = 10s;
-// A follower may not have learned of a volume that was just created.
-constexpr Duration kFollowerLag = 1s;
 constexpr Duration kLookupRetryInterval = 50ms;
 constexpr int kMaxBatchSize = 1024;
 
@@ -55,8 +53,8 @@ ConfigClient::ConfigClient(EventLoop& loop, Transport& transport, std::vector<No
 void ConfigClient::look_up_volume(const std::string& name, const std::string& tenant,
                                   Duration timeout, FollowerAnswer follower_answer,
                                   LookupCallback callback) {
-  const TimePoint now = loop_.get_time();
-  lookups_.emplace(name, Lookup{tenant, now, now + timeout, follower_answer, std::move(callback)});
+  lookups_.emplace(
+      name, Lookup{tenant, loop_.get_time() + timeout, follower_answer, std::move(callback)});
   start_deadline_timer();
   schedule_request();
 }
@@ -333,15 +331,18 @@ void ConfigClient::handle_reply(const proto::GatewayUpdate& reply) {
     for (const std::string& name : reply.unknown_names()) {
       finish_lookups(name, nullptr, is_current);
     }
-    continue_listing(reply);
+    if (is_current) {
+      continue_listing(reply);
+      has_unsent_work_ = has_unsent_work_ || !listings_.empty();
+    }
   }
   is_request_in_flight_ = false;
-  has_unsent_work_ = has_unsent_work_ || !changed_volumes_.empty() || !listings_.empty();
+  has_unsent_work_ = has_unsent_work_ || !changed_volumes_.empty();
   start_request_timer(has_unsent_work_ ? 0ns : take_poll_delay());
 }
 
 Duration ConfigClient::take_poll_delay() {
-  if (!lookups_.empty()) {
+  if (!lookups_.empty() || !listings_.empty()) {
     return kLookupRetryInterval;
   }
   return leader_ == replica_ ? kKeepAliveInterval : poll_backoff_.take_delay(loop_.get_random());
@@ -353,8 +354,7 @@ void ConfigClient::finish_lookups(const std::string& name, const proto::VolumeSp
   for (auto entry = lookups_.lower_bound(name); entry != lookups_.end() && entry->first == name;) {
     Lookup& lookup = entry->second;
     const bool is_found = spec != nullptr && is_visible_to(*spec, lookup.tenant);
-    const bool accepts_follower = is_found ? lookup.follower_answer != FollowerAnswer::kIsIgnored
-                                           : lookup.start_time <= loop_.get_time() - kFollowerLag;
+    const bool accepts_follower = is_found && lookup.follower_answer != FollowerAnswer::kIsIgnored;
     if (lookup.request_id == request_id_ && (is_current || accepts_follower)) {
       callbacks.emplace_back(std::move(lookup.callback), is_found);
       entry = lookups_.erase(entry);

@@ -36,8 +36,9 @@ class ConfigClient {
     virtual void collect_activity(Duration interval, proto::GuestReport& report) = 0;
   };
 
-  // A follower may still know a deleted volume under a name that has been reused. A leader that has
-  // not confirmed its leadership counts as one.
+  // A follower may still know a deleted volume under a name that has been reused, or lack a new
+  // one, so it never decides that a name is unknown. A leader that has not confirmed its leadership
+  // counts as one.
   enum class FollowerAnswer : std::uint8_t { kIsUnavailable, kIsIgnored };
 
   // Fails with kNotFound, or with kUnavailable on a timeout.
@@ -78,7 +79,6 @@ class ConfigClient {
   };
   struct Lookup {
     std::string tenant;
-    TimePoint start_time;
     TimePoint deadline;
     FollowerAnswer follower_answer;
     LookupCallback callback;

@@ -23,6 +23,23 @@ TEST_F(ConfigClientTest, UnknownNameIsNotFound) {
   EXPECT_EQ(find_volume("other").error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(ConfigClientTest, FollowerDoesNotDecideThatANameIsUnknown) {
+  leader_ = NodeId::kNone;
+  EXPECT_EQ(find_volume("other").error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(ConfigClientTest, ListingWaitsForTheLeader) {
+  leader_ = NodeId::kNone;
+  std::optional<bool> is_listed;
+  gateway_.list_volumes("", [&](const auto& volumes) { is_listed = volumes.has_value(); });
+  run_for(2s);
+  EXPECT_EQ(is_listed, std::nullopt);
+  EXPECT_LT(config_requests_.size(), 100);
+  leader_ = kFirstReplica;
+  run_for(2s);
+  EXPECT_EQ(is_listed, true);
+}
+
 TEST_F(ConfigClientTest, FollowerThatLacksANewVolumeIsAskedAgain) {
   leader_ = NodeId::kNone;
   Timer creation_timer(world_.get_loop());

@@ -135,6 +135,7 @@ class GatewayFixture : public testing::Test {
     update.set_leader(std::to_underlying(replica == isolated_replica_ ? NodeId::kNone : leader_));
     update.set_subscription_id(subscription_id_);
     update.set_is_leadership_unconfirmed(is_leadership_unconfirmed_);
+    update.set_is_listing_complete(request.has_listing());
     for (const std::string& name : request.lookup_names()) {
       if (name == record_.spec().name()) {
         *update.add_volumes() = record_;

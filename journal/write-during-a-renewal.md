@@ -16,7 +16,7 @@ connection time never has. The record is the one that restores a fence, so 0.2.0
 and its fence record then refused the successor's writes. Such a renewal now also moves the later clients of its own gateway above itself, as it
 did those of other gateways, if the head knows when they connected. The test is `RenewalFencesNoClientThatConnectedLater`.
 
-**What remains.** The newer client gets `EPERM` if it loses that race, which is a known issue. A chain change that keeps the renewal and drops the
-record after it reopens the window. Ranking the client by its connection time alone would not help, because it may have reconnected after the other one.
+**What remains.** The newer client gets `EPERM` if it loses that race, which is a known issue. Ranking the client by its connection time alone would
+not help, because it may have reconnected after the other one. [interrupted-open.md](interrupted-open.md) joins the renewal and the fence in one record.
 
 **Test.** `ClientOverwritesNoWriteThatArrivesDuringItsRenewal` in `sim/cluster/resumed_session_test.cc`.

@@ -97,33 +97,41 @@ std::vector<RecordTag> SessionOrder::make_open_tags(const WriteRequest& request,
     return client.connect_time == TimePoint::min() ||
            (!history_.origins.contains(session.generation) && details.has_undated_sessions == 0);
   });
-  std::vector tags{sessions_.make_session_tag(
-      request, details, is_order_unknown || is_superseded(client, details, spec))};
-  std::uint32_t generation = counters.version + 1;
-  if (tags.front().watermark != generation) {
-    return tags;
+  tag = sessions_.make_session_tag(request, details,
+                                   is_order_unknown || is_superseded(client, details, spec));
+  const std::uint32_t generation = counters.version + 1;
+  if (tag.watermark != generation) {
+    return {tag};
   }
-  // They move above this one, and keep their tokens.
-  std::ranges::sort(newer_sessions, {}, &Session::generation);
   set_origin(generation, client);
+  // A chain change may keep any prefix of these records, so none lets an older client outrank a
+  // newer one, and the record that answers the request is the last.
+  std::vector<RecordTag> tags;
+  // The client may be older than those that it now outranks, so none may write before it does.
+  if (has_waiting_write && !spec.is_read_only()) {
+    const Session writer{.gateway = client.gateway, .client = claim.client};
+    tags.push_back(sessions_.make_fence_tag(generation, 0, &writer));
+  }
+  // The newer sessions move above this one, the newest first, and keep their tokens. No generation
+  // may exceed the version.
+  tags.resize(std::max(tags.size(), newer_sessions.size()), SessionTable::make_padding_tag());
+  std::ranges::sort(newer_sessions, std::greater(), &Session::generation);
+  auto moved_generation = static_cast<std::uint32_t>(generation + newer_sessions.size());
   for (const Session& session : newer_sessions) {
     count_probe("chain.session_reordered");
     const auto origin = history_.origins.find(session.generation);
     const bool is_undated = origin == history_.origins.end();
-    ++generation;
     if (!is_undated) {
-      history_.origins[generation] = origin->second;
+      history_.origins[moved_generation] = origin->second;
     }
     tags.push_back({.session_token = session.token,
-                    .watermark = is_undated ? 0 : generation,
+                    .watermark = is_undated ? 0 : moved_generation,
                     .gateway = session.gateway,
                     .operation = Operation::kOpenSession,
                     .client = session.client});
+    --moved_generation;
   }
-  // The client may be older than those that it now outranks, so none may write before it does.
-  if (has_waiting_write && !spec.is_read_only()) {
-    tags.push_back(sessions_.make_fence_tag(counters.version + 1, 0));
-  }
+  tags.push_back(tag);
   return tags;
 }
 

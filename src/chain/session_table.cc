@@ -8,7 +8,7 @@
 namespace catena {
 namespace {
 
-// The `session_token` of a kAttachSession record that only raises the version.
+// The `session_token` of a record that only raises the version.
 constexpr std::uint64_t kVersionOnlyToken = UINT64_MAX;
 
 std::size_t get_word_index(std::uint64_t number) { return number % kRequestWindow / 64; }
@@ -202,6 +202,10 @@ RecordTag SessionTable::make_version_tag(std::uint32_t version) const {
       counters_.version < version ? version : std::max(counters_.writer_generation, 1U), 0);
   tag.session_token = kVersionOnlyToken;
   return tag;
+}
+
+RecordTag SessionTable::make_padding_tag() {
+  return {.session_token = kVersionOnlyToken, .operation = Operation::kCloseSession};
 }
 
 std::vector<NodeId> SessionTable::list_attached_gateways() const {

@@ -63,6 +63,8 @@ class SessionTable {
                                          const Session* writer = nullptr) const;
   // Takes one step towards a version above `version`, and fences nobody.
   [[nodiscard]] RecordTag make_version_tag(std::uint32_t version) const;
+  // Raises the version by one, and has no other effect, also in version 0.2.0.
+  [[nodiscard]] static RecordTag make_padding_tag();
 
   [[nodiscard]] const std::vector<Session>& get_sessions() const { return sessions_; }
   [[nodiscard]] const Session* find_session(std::uint64_t token) const;

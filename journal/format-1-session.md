@@ -15,4 +15,8 @@ is told that a volume of 0.1.0 is writable.
 
 **Cost.** A new anonymous client of such a gateway needs `volume attach` while the volume is in use elsewhere.
 
+**A client with a start id paid that too,** as an independent tester of the tools (a model) found when a machine migrated back after the upgrade.
+No gateway of 0.1.0 accepts a start id, so such a client is now never taken for one of that session. Without a start id, the target has the
+bytes of a fenced machine's return, and the cost remains.
+
 **Test.** `tests/regression/fencing/test_upgrade_sessions.py`.

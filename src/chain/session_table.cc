@@ -140,9 +140,10 @@ std::uint32_t SessionTable::choose_generation(NodeId gateway, const SessionClaim
     renewal = Renewal::kIfUnused;
   }
   // A session of format 1 stood for all clients of its gateway, so one that is fenced stays in the
-  // table for those that have not returned yet.
+  // table for those that have not returned yet. None of them has a start id.
   if (const Session* shared = find_client(gateway, 0);
-      shared != nullptr && !claimed && claim.generation == 0 && claim.may_adopt != 0) {
+      shared != nullptr && !claimed && claim.generation == 0 && claim.may_adopt != 0 &&
+      details.has_start_id == 0) {
     if (is_fenced(*shared)) {
       renewal = details.may_be_new != 0 ? Renewal::kIfUnused : Renewal::kNever;
     } else if (details.may_be_new == 0) {

@@ -77,6 +77,23 @@ def test_new_tls_machine_writes_after_upgrade(start_cluster, history):
     assert new_machine.try_write("C"), f"the only client cannot write: {new_machine.output!r}"
 
 
+@pytest.mark.parametrize("arguments", ["start_id", "no_start_id"])
+@pytest.mark.open_bug("no_start_id")
+def test_tls_machine_migrates_to_the_gateway_of_a_format_1_session(start_cluster, arguments):
+    """Without a start id, the target has the bytes of a fenced VM of version 0.1.0."""
+    cluster = start_cluster(binary=CATENA_OLD_BINARY)
+    options = ["--tls-dir", create_tenant_volume(cluster)]
+    machine = cluster.start_vm("v", "gateway-1", *options)
+    machine.write_block("A")
+    cluster.restart_with_binary(CATENA_BINARY)
+    machine.write_block("B")
+    source = cluster.start_vm("v", "gateway-2")
+    source.write_block("C")
+    cluster.has_start_ids = arguments == "start_id"
+    target = cluster.start_vm("v", "gateway-1", *options)
+    assert [item.try_write("D") for item in (target, source, machine)] == [True, False, False]
+
+
 @pytest.mark.parametrize("gateway", ["gateway-1", "gateway-2"],
                          ids=["same_gateway", "control_other_gateway"])
 def test_attach_ends_attachment_of_killed_client(start_cluster, gateway):

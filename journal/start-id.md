@@ -10,7 +10,7 @@ of a history in which the client must write.
 
 **Fix.** Two rules.
 
-1. `volume qemu-args` appends a random start id to the export name of a remote TLS client, which repeats it at every reconnect.
+1. `volume qemu-args` appends a new start id to the export name of a remote TLS client, which repeats it at every reconnect.
    Connections with different start ids never share a session. All processes with one start id are one machine and the targets of
    its migrations, of which only one runs, so the ambiguity between them is harmless.
 2. A connection from an address without a session inherits the fence of the last writer with the same credential and start id, or
@@ -42,9 +42,9 @@ another client has written in between.
 | A migration target that was killed before an attach fenced the next boot. | A writer forgets such sessions again after each new fence. |
 | An interrupted `nbdcopy` fenced QEMU 7.2 on every host. | See [shared-session.md](shared-session.md). |
 
-A machine whose address changes and changes back resumes its first session, and is fenced. Beyond 4,096 retired start ids the oldest
-is forgotten. Two more finds stay. A gateway of 0.2.0 that is down while `qemu-args` runs refuses the name until it is upgraded: omitting the start id
-whenever a gateway is unknown would silently lose the protection. And an attach of another gateway fences a later boot with the same
+A machine whose address changes and changes back resumes its first session, and is fenced. [forgotten-start-id.md](forgotten-start-id.md) covers
+more than 4,096 retired start ids. Two more finds stay. A gateway of 0.2.0 that is down while `qemu-args` runs refuses the name until it is upgraded: omitting the start id
+whenever a gateway is unknown would silently lose the protection, and failing the command would only move the error. And an attach of another gateway fences a later boot with the same
 arguments, which has the bytes of the client that the command must stop.
 
 **Open.** A session from an earlier version passes its fence to another address only once it has written under this one. With reused arguments the three cases remain, except a return from another address after a writer with other arguments.

@@ -297,26 +297,6 @@ TEST_F(LateSessionTest, FencedAnonymousReaderDoesNotFenceTheNextClientOfItsIdent
   EXPECT_EQ(write_block(*gateway.attach_volume(1, identity)), IoStatus::kOk);
 }
 
-TEST_F(LateSessionTest, KnownIssueClientWritesAgainOnceItsStartIdIsForgotten) {
-  const auto write_and_close_socket = [this](std::uint64_t start_id) {
-    proto::ClientIdentity identity;
-    identity.set_program("credential and address");
-    identity.set_credential("credential");
-    identity.set_implementation(proto::ClientIdentity::QEMU);
-    identity.set_pinned_volume_id(1);
-    identity.set_start_id(start_id);
-    const auto client = cluster_->get_node(kFirstGateway).gateway->attach_volume(1, identity);
-    const IoStatus status = write_block(*client);
-    client->mark_socket_closed();
-    return status;
-  };
-  for (std::uint64_t start_id = 100; start_id < 4'300; ++start_id) {
-    ASSERT_EQ(write_and_close_socket(start_id), IoStatus::kOk);
-  }
-  EXPECT_EQ(write_and_close_socket(1'000), IoStatus::kFenced);
-  EXPECT_EQ(write_and_close_socket(100), IoStatus::kOk);
-}
-
 TEST_F(LateSessionTest, AttachOfAnotherGatewayFencesIt) {
   const auto old_client = connect_isolated_client();
   attach_gateway(kSecondGateway);

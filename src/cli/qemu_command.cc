@@ -1,5 +1,6 @@
 #include <absl/strings/str_replace.h>
 
+#include <chrono>
 #include <memory>
 #include <random>
 
@@ -124,9 +125,13 @@ Result<NbdServer> find_server(const ClusterConfig& cluster, const QemuOptions& o
                           : NbdServer::from_address(gateway.nbd_tls_address);
 }
 
+// The upper half is the Unix time, so that a new id exceeds those that a gateway has forgotten.
 std::uint64_t generate_start_id() {
+  const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(
+      std::chrono::system_clock::now().time_since_epoch());
   std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+  return (static_cast<std::uint64_t>(seconds.count()) << 32U) |
+         std::uniform_int_distribution<std::uint32_t>(1)(device);
 }
 
 Status print_attachment(const ClusterConfig& cluster, const QemuOptions& options) {

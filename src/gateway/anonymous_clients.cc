@@ -428,7 +428,7 @@ void ClientTable::limit_absent_sessions(const ClientIdentity& identity) {
   absent.resize(absent.size() + 1 - kMaxAbsentSessionCount);
   for (ClientSession* session : absent) {
     if (!has_user(*session)) {  // The end of a session retires its user.
-      retire_cookie_base(identity, session->record.identity().cookie_base());
+      retire_cookie_base(session->record.identity(), session->record.identity().cookie_base());
     }
     discard_session(*session);
   }
@@ -474,14 +474,19 @@ void ClientTable::limit_absent_start_ids(const ClientIdentity& identity) {
     if (kept_ids.size() < max_kept_count) {
       kept_ids.insert(start_id);
     } else if (!kept_ids.contains(start_id)) {
-      retire_cookie_base(identity, start_id);
+      retire_cookie_base(session->record.identity(), start_id);
       discard_session(*session);
     }
   }
 }
 
 bool ClientTable::has_retired_start_id(const ClientIdentity& identity) const {
-  return identity.start_id() != 0 && list_cookie_bases(identity).contains(identity.start_id());
+  const auto may_have_forgotten = [&](const ClientSession& list) {
+    return is_session_of(list, identity) &&
+           identity.start_id() <= list.record.max_forgotten_start_id();
+  };
+  return identity.start_id() != 0 && (list_cookie_bases(identity).contains(identity.start_id()) ||
+                                      std::ranges::any_of(sessions_, may_have_forgotten));
 }
 
 // Unlike a cookie base, a start id can return with a later start of the machine.
@@ -519,22 +524,31 @@ void ClientTable::retire_users(ClientSession& session, std::uint64_t kept_cookie
   }
 }
 
+// `identity` is that of the client's session.
 void ClientTable::retire_cookie_base(const ClientIdentity& identity, std::uint64_t cookie_base) {
   const ClientIdentity list_identity = make_list_identity(identity);
   const auto lists = select_sessions(list_identity, is_released);
-  ClientSession& list = lists.empty() ? add_session(list_identity, 0, true) : *lists.front();
-  list.record.add_retired_cookie_bases(cookie_base);
-  const bool is_full = list.record.retired_cookie_bases_size() > kMaxRetiredCookieBaseCount;
-  if (is_full && identity.start_id() != 0) {
-    list.record.mutable_retired_cookie_bases()->erase(list.record.retired_cookie_bases().begin());
-  } else if (is_full) {
+  ClientSession* previous = lists.empty() ? nullptr : lists.front();
+  const bool is_full = previous != nullptr &&
+                       previous->record.retired_cookie_bases_size() >= kMaxRetiredCookieBaseCount;
+  ClientSession& list =
+      previous == nullptr || is_full ? add_session(list_identity, 0, true) : *previous;
+  ClientRecord& record = list.record;
+  if (is_full) {
+    record.set_max_retired_start_id(previous->record.max_retired_start_id());
+    record.set_max_forgotten_start_id(record.max_retired_start_id());
+  }
+  record.add_retired_cookie_bases(cookie_base);
+  record.set_max_retired_start_id(std::max(record.max_retired_start_id(), identity.start_id()));
+  record.set_has_written(true);
+  end_session(list, Departure::kSocketClosed);
+  if (is_full) {
     // It becomes the fenced session of a client that any connection without a start id may belong
     // to.
-    list.record.clear_retired_cookie_bases();
-    list.record.mutable_identity()->clear_cookie_base();
+    previous->record.clear_retired_cookie_bases();
+    previous->record.mutable_identity()->clear_cookie_base();
+    save_session(*previous);
   }
-  list.record.set_has_written(true);
-  end_session(list, Departure::kSocketClosed);
 }
 
 }  // namespace catena

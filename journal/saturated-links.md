@@ -46,5 +46,6 @@ for as long as it keeps up with the others' work.
 TCP shares a link unequally among connections, by 5 to 9 times here, and only a fair queue would change that. The
 gateway's case of `test_saturated_link.py` therefore still misses its limit. At 25 Mbit/s, one record can take over a second
 on its connection, which counts as silence, so servers can still leave chains.
-No test shows that. Three later runs of 60 s at that rate had a longest write of 24 to 29 s, and a simulated link on which each
-record takes 4 s dropped no member.
+Four later runs of 40 to 60 s at that rate did not repeat it, and neither did a simulated link on which each
+record takes 4 s. At 5 Mbit/s volumes lost their health after 12 s, and at 1 Mbit/s after 4 s, which `test_saturated_link.py` has as an expected
+failure. No fix was tried: a longer timeout would delay the detection of every hung server.

@@ -27,4 +27,11 @@ client without a cookie base writes the `clients` file twice.
 a migration within one host. It has the bytes of the unknown client's return. A client without a cookie base that resumes a session
 and does not first read sector 0 keeps that session's rank, because a new rank at each reconnect would fence migration targets.
 
+An independent tester of the tools (a model) showed that the cost above pauses the target of a migration whose source has been idle since the
+upgrade. A record of 0.2.0 has no cookie base, so the source's reconnect has the bytes of a new machine after a killed one. Without the renewal,
+that machine is overwritten as in the second row of the table. The refusal stays, as an expected failure in `test_cookie_base.py`.
+
+Two histories of the fuzzer ended in an unexplained EPERM. Both shrink to a QEMU 7.2 that loses its connection before its first request and is
+fenced. The next one with its arguments and address joins that session, because it may be the first. Both pass if the first one reads before.
+
 **Test.** `tests/regression/fencing/test_shared_session.py`.

@@ -116,11 +116,24 @@ def test_server_crash_while_leader_loses_large_packets(start_cluster,
             f"no reply within {STALL_TIMEOUT} s")
 
 
-@pytest.mark.parametrize("is_leader", [False, True], ids=["control_follower", "leader"])
-def test_change_while_etcd_member_loses_large_packets(cluster, is_leader):
+def drop_large_packets_of_etcd_member(cluster, is_leader):
     drop_large_packets(cluster, next(
         node for node in CONFIG_NODES
         if node.startswith("config") and is_beside_etcd_leader(cluster, node) == is_leader))
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="an election of etcd just before the fault avoids the wait")
+def test_change_is_prompt_when_etcd_leader_starts_to_lose_large_packets(cluster):
+    drop_large_packets_of_etcd_member(cluster, is_leader=True)
+    start_time = time.monotonic()
+    cluster.run_process("volume", "create", "v", "--size", "1M", "--count", 200)
+    assert time.monotonic() - start_time < 2
+
+
+@pytest.mark.parametrize("is_leader", [False, True], ids=["control_follower", "leader"])
+def test_change_while_etcd_member_loses_large_packets(cluster, is_leader):
+    drop_large_packets_of_etcd_member(cluster, is_leader)
     time.sleep(5)
     result = cluster.run_process("volume", "create", "v", "--size", "1M", "--count", 200)
     assert result.returncode == 0, result.stderr

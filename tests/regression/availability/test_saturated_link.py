@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness import wait_until
 from packet_filter import list_hosts
 
 VOLUME_COUNT = 24
@@ -16,9 +17,9 @@ LINK_BYTES_PER_SECOND = 12_500_000
 MAX_LATENCY = 6 * VOLUME_COUNT * QUEUE_DEPTH * len(PAYLOAD) / LINK_BYTES_PER_SECOND
 
 
-def limit_bandwidth(source_hosts, destination_hosts):
+def limit_bandwidth(source_hosts, destination_hosts, bytes_per_second=LINK_BYTES_PER_SECOND):
     commands = ["qdisc add dev lo root handle 1: htb",
-                f"class add dev lo parent 1: classid 1:1 htb rate {LINK_BYTES_PER_SECOND}bps",
+                f"class add dev lo parent 1: classid 1:1 htb rate {bytes_per_second}bps",
                 "qdisc add dev lo parent 1:1 bfifo limit 256k",
                 *(f"filter add dev lo parent 1: u32 match ip src {source} "
                   f"match ip dst {destination} flowid 1:1"
@@ -53,3 +54,22 @@ def test_no_write_starves(cluster, source):
     longest_seconds = measure_longest_write(clients)
     print(f"longest_seconds={longest_seconds}")
     assert longest_seconds < MAX_LATENCY
+
+
+@pytest.mark.open_bug
+def test_servers_stay_in_their_chains_if_a_record_takes_seconds(cluster):
+    """At 1 Mbit/s, each record occupies its connection for over 2 s, which counts as silence."""
+    cluster.run_command("volume", "create", "v", "--size", "1M", "--count", VOLUME_COUNT)
+    clients = [cluster.connect_client(f"v{index}") for index in range(VOLUME_COUNT)]
+    servers = list_hosts(cluster, "storage")
+    limit_bandwidth(servers, servers, 125_000)
+    cluster.exit_stack.callback(subprocess.run, "tc qdisc del dev lo root".split(), check=True)
+    for client in clients * QUEUE_DEPTH:
+        client.start_write(PAYLOAD, 0)
+
+    def has_short_chain():
+        for client in clients:
+            client.handle.poll(0)
+        return any(len(cluster.get_chain(f"v{index}")) < 3 for index in range(VOLUME_COUNT))
+
+    assert not wait_until(has_short_chain, 120)

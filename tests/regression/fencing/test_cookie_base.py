@@ -8,10 +8,14 @@ from fencing_support import (create_tls_volume, reset_client_side, restart_gatew
                              set_source_address)
 from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY, require_condition, wait_until
 
+for_both_export_names = pytest.mark.parametrize("arguments", ["no_start_id", "start_id"],
+                                                indirect=True)
+
 
 @pytest.fixture
-def arguments(cluster):
-    return cluster.get_qemu_arguments("v", "gateway-1", *create_tls_volume(cluster)["host"])
+def arguments(cluster, request):
+    options = create_tls_volume(cluster, getattr(request, "param", None) == "start_id")["host"]
+    return cluster.get_qemu_arguments("v", "gateway-1", *options)
 
 
 def start_writer(cluster, arguments, character):
@@ -20,6 +24,7 @@ def start_writer(cluster, arguments, character):
     return machine
 
 
+@for_both_export_names
 def test_each_vm_resumes_its_own_session(cluster, arguments):
     machines = [start_writer(cluster, arguments, character) for character in "AB"]
     for order in ([0, 1], [1, 0]):
@@ -31,6 +36,7 @@ def test_each_vm_resumes_its_own_session(cluster, arguments):
     assert wait_until(lambda: cluster.try_command("volume", "delete", "v"), 30)
 
 
+@for_both_export_names
 def test_older_vm_is_fenced_after_resize_with_reconnect(cluster, arguments):
     older_vm = start_writer(cluster, arguments, "A")
     cluster.run_command("volume", "resize", "v", "--size", "32M", "--reconnect")
@@ -49,6 +55,7 @@ def test_fence_outlasts_many_killed_successors(cluster, arguments):
     assert (cluster.directory / "data/gateway-1/clients").stat().st_size < 4096
 
 
+@for_both_export_names
 def test_idle_writer_outlasts_many_killed_readers(cluster, arguments):
     writer = start_writer(cluster, arguments, "A")
     restart_gateway(cluster)
@@ -80,6 +87,7 @@ def test_volume_is_detached_after_the_successor_of_a_lost_vm(cluster, arguments)
     assert wait_until(lambda: cluster.try_command("volume", "delete", "v"), 30)
 
 
+@for_both_export_names
 def test_fenced_vm_stays_fenced_at_another_address(cluster, arguments):
     older_vm = start_writer(cluster, arguments, "A")
     cluster.start_vm("v", "gateway-2").write_block("B")
@@ -178,6 +186,18 @@ def test_vm_writes_after_one_of_version_0_2_0_was_killed(start_cluster):
     machine.kill_process()
     cluster.start_vm("v", "gateway-2").write_block("C")
     assert cluster.start_qemu(arguments).try_write("D")
+
+
+@pytest.mark.open_bug
+def test_first_write_of_a_vm_of_version_0_2_0_fences_no_migration_target(start_cluster):
+    """These are the bytes of a VM that is killed, and started last with the same arguments."""
+    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
+    source = cluster.start_vm("v", "gateway-1", *create_tls_volume(cluster)["host"])
+    source.write_block("A")
+    cluster.restart_with_binary(CATENA_BINARY)
+    target = cluster.start_vm("v", "gateway-2")
+    source.write_block("B")
+    assert target.try_write("C")
 
 
 def test_attach_selects_newest_vm_that_has_neither_written_nor_reconnected(cluster, arguments):

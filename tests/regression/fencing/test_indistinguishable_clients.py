@@ -1,9 +1,10 @@
 """Each test has a counterpart that needs the other outcome, and differs at most in its cookies."""
 import time
 
+import nbd
 import pytest
 
-from fencing_support import create_tls_volume, restart_gateway
+from fencing_support import connect_tls_client, create_tls_volume, restart_gateway
 from harness import CATENA_BINARY, CATENA_OLD_BINARY, parse_qemu_arguments, require_condition
 
 
@@ -46,6 +47,22 @@ def test_new_tls_vm_opens_reused_plain_name(cluster):
     cluster.run_command("volume", "delete", "v", "--force")
     cluster.run_command("volume", "create", "v", "--size", "16M", "--tenant", "acme")
     assert cluster.start_qemu(arguments).try_write("B")
+
+
+@pytest.mark.open_bug
+def test_new_tls_client_without_a_cookie_base_opens_reused_plain_name(cluster):
+    """The counterpart is the reconnect of the deleted volume's client."""
+    options = create_tls_volume(cluster)["host"]
+    arguments = get_plain_arguments(cluster, *options)
+    connect_tls_client(cluster, options, True, arguments).pwrite(bytes(512), 0)
+    cluster.run_command("volume", "delete", "v", "--force")
+    cluster.run_command("volume", "create", "v", "--size", "16M", "--tenant", "acme")
+    handle = connect_tls_client(cluster, options, True, arguments)
+    try:
+        handle.pread(512, 0)
+    except nbd.Error as error:
+        require_condition(error.errno == "EIO", f"unexpected error={error}")
+        raise AssertionError("the read got EIO") from error
 
 
 @pytest.mark.open_bug

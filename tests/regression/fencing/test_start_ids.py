@@ -43,6 +43,25 @@ def test_each_vm_keeps_its_rank_through_gateway_restarts(cluster, prepare_vm):
     assert [try_write(handle) for handle in handles] == [False, True]
 
 
+def test_qemu_with_a_cookie_base_keeps_its_rank_through_gateway_restarts(cluster):
+    options = create_tls_volume(cluster, has_start_ids=True)["host"]
+    machines = []
+    for character in "AB":
+        machines.append(cluster.start_vm("v", "gateway-1", *options))
+        machines[-1].write_block(character)
+        restart_gateway(cluster)
+    assert [machine.try_write("C") for machine in machines] == [False, True]
+
+
+def test_start_id_begins_with_the_unix_time(cluster):
+    """A gateway that has forgotten clients accepts only start ids above theirs."""
+    options = create_tls_volume(cluster, has_start_ids=True)["host"]
+    start_time = int(time.time())
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
+    export = parse_qemu_arguments(arguments)[1]["export"]
+    assert start_time <= int(export.split(":")[2], 16) >> 32 <= time.time()
+
+
 def test_vm_stays_fenced_after_its_successor_has_quit(cluster, prepare_vm):
     connect_older_vm = prepare_vm()
     write_sector(connect_older_vm())  # Dropping a handle closes it without NBD_CMD_DISC.
@@ -246,6 +265,17 @@ def test_only_vm_writes_after_its_address_has_changed_back(cluster, prepare_vm):
     assert try_write(connect())
 
 
+@pytest.mark.open_bug
+def test_reader_on_the_host_of_a_lost_vm_fences_no_boot_with_its_arguments(cluster, prepare_vm):
+    """These are the bytes of the next test, whose older VM must stay fenced."""
+    connect = prepare_vm()
+    handles = [write_sector(connect())]
+    restart_gateway(cluster)
+    handles.append(prepare_vm()())
+    set_source_address(cluster, "127.250.0.2")
+    assert try_write(connect())
+
+
 @pytest.mark.parametrize("successor", ["remote", "local"])
 @pytest.mark.open_bug("local")
 def test_vm_that_returns_at_another_address_stays_older_than_a_starting_one(cluster, prepare_vm,
@@ -294,3 +324,22 @@ def test_arguments_have_a_start_id_only_once_the_gateways_accept_it(start_cluste
         require_condition(cluster.wait_for_health(), f"not healthy after the restart of {nodes}")
         assert cluster.start_vm("v", "gateway-1", *options).try_write("A")
     assert wait_until(has_start_id, 30)
+
+
+@pytest.mark.open_bug
+def test_gateway_of_version_0_2_0_accepts_arguments_printed_while_it_was_stopped(start_cluster):
+    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
+    options = create_tls_volume(cluster, has_start_ids=True)["host"]
+    config_nodes = ["config-1", "config-2", "config-3"]
+    cluster.stop("gateway-1", "gateway-2", *config_nodes)
+    cluster.binary = CATENA_BINARY
+    cluster.start("gateway-2", *config_nodes)
+    require_condition(wait_until(lambda: cluster.try_command("volume", "show", "v"), 60),
+                      "the config service has no current answer")
+    arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
+    cluster.binary = CATENA_PREVIOUS_BINARY
+    cluster.start("gateway-1")
+    cluster.binary = CATENA_BINARY
+    require_condition(cluster.wait_for_health(), "not healthy after the start of gateway-1")
+    cluster.start_vm("v", "gateway-1", *options).write_block("A")
+    assert cluster.start_qemu(arguments).is_open

@@ -104,6 +104,17 @@ def test_two_old_disks_beside_a_blank_one_are_not_accepted_automatically(cluster
         assert "volume confirm" in cluster.explain_volume("v")
 
 
+@pytest.mark.open_bug
+def test_three_old_disks_are_not_accepted_automatically(cluster):
+    """Only a gateway knew of the later writes, and it has restarted."""
+    chain = write_two_versions(cluster, has_config_outage=True)
+    cluster.kill(*chain, "gateway-1", "gateway-2")
+    for server in chain:
+        restore_old_image(cluster, server)
+    cluster.start(*CONFIG_NODES, *chain, "gateway-1", "gateway-2")
+    assert not wait_until(lambda: read_first_character(cluster) == "A", 60)
+
+
 @pytest.mark.parametrize("old_disk_count", [2, 3])
 def test_running_gateway_reveals_old_disks(cluster, old_disk_count):
     """Only the gateway knows of the last writes. A member without an old disk has a blank one."""

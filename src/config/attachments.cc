@@ -68,7 +68,12 @@ std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& 
 }
 
 Status check_evicted_clients(const Zone& zone, const VolumeState& volume) {
-  if (!volume.has_evicted_client) {
+  const bool has_reachable_member =
+      std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
+        const auto server = zone.servers.find(NodeId{member.server()});
+        return server != zone.servers.end() && is_commandable(server->second);
+      });
+  if (!volume.has_evicted_client && (has_reachable_member || volume.record.volume().is_deleted())) {
     return {};
   }
   const std::vector<NodeId> gateways =
@@ -77,9 +82,12 @@ Status check_evicted_clients(const Zone& zone, const VolumeState& volume) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition,
-                    "volume {} may be attached: it has had more clients than its chain lists, and "
-                    "there is no report from {}; use --force to continue anyway",
-                    quote_text(volume.record.volume().spec().name()), fmt::join(gateways, ", "));
+                    "volume {} may be attached: {}, and there is no report from {}; use --force to "
+                    "continue anyway",
+                    quote_text(volume.record.volume().spec().name()),
+                    has_reachable_member ? "it has had more clients than its chain lists"
+                                         : "no server of its chain is reachable",
+                    fmt::join(gateways, ", "));
 }
 
 void reserve_name(Zone& zone, VolumeState& volume) {

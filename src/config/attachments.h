@@ -14,7 +14,8 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
 // Returns the gateways that have a connection to the volume, or a session that is not fenced. A
 // session outlasts its gateway's process and its connection to the config service.
 std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume);
-// Fails if an unreachable gateway may have a client that the full session table has evicted.
+// Fails if an unreachable gateway may have a client that the full session table has evicted, or
+// one that only unreachable members know.
 Status check_evicted_clients(const Zone& zone, const VolumeState& volume);
 
 // Precedes the deletion. A gateway that is cut off from the config service can use the chain under

@@ -56,6 +56,18 @@ TEST_F(RepeatedRequestTest, InterruptedDeletionSucceedsAndNeverReachesANewerVolu
   EXPECT_EQ(count_volumes(), 1);
 }
 
+TEST_F(RepeatedRequestTest, InterruptedCreationSucceedsOnlyForTheSameKeyAndRequest) {
+  const std::string creation = " create_volume { name: 'v' size_bytes: 4096 count: 2 }";
+  ASSERT_TRUE(execute_request("idempotency_key: 'a'" + creation));
+  discard_results();
+  EXPECT_TRUE(execute_request("idempotency_key: 'a'" + creation));
+  EXPECT_FALSE(execute_request("idempotency_key: 'b'" + creation));
+  EXPECT_FALSE(execute_request(creation));
+  EXPECT_FALSE(
+      execute_request("idempotency_key: 'a' create_volume { name: 'v0' size_bytes: 512 }"));
+  EXPECT_EQ(count_volumes(), 2);
+}
+
 TEST_F(RepeatedRequestTest, DeletionWithoutAKeyKeepsTheVolumeOfAnotherTenant) {
   const std::string deletion = "delete_volume { name: 'v' }";
   ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
@@ -104,6 +116,18 @@ TEST_F(RepeatedRequestTest, DeletionKeepsTheNewerTenant) {
     ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
     ASSERT_TRUE(execute_request(deletion));
   }
+  EXPECT_TRUE(cluster_->get_metadata().get_tenants().contains("t"));
+}
+
+TEST_F(RepeatedRequestTest, InterruptedTenantDeletionSucceedsAndNeverReachesANewerTenant) {
+  const std::string deletion = "idempotency_key: 'a' delete_tenant { name: 't' }";
+  ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
+  ASSERT_TRUE(execute_request(deletion));
+  discard_results();
+  EXPECT_TRUE(execute_request(deletion));
+  discard_results();
+  ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
+  EXPECT_FALSE(execute_request(deletion));
   EXPECT_TRUE(cluster_->get_metadata().get_tenants().contains("t"));
 }
 

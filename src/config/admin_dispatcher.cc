@@ -1,5 +1,6 @@
 #include "config/admin_dispatcher.h"
 
+#include "base/checksum.h"
 #include "config/admin_committed.h"
 #include "config/admin_reports.h"
 #include "config/admin_servers.h"
@@ -17,6 +18,17 @@ namespace {
 
 constexpr std::size_t kMaxPendingRequestCount = 1024;
 constexpr Duration kPollInterval = 5ms;
+
+// The request_id lets a repetition recognize the volumes of an interrupted attempt.
+admin::CreateVolumeRequest add_request_id(const admin::Request& request) {
+  admin::CreateVolumeRequest creation = request.create_volume();
+  if (creation.request_id() == 0 && !request.idempotency_key().empty()) {
+    const std::string bytes = request.SerializeAsString();
+    creation.set_request_id(std::uint64_t{compute_crc32c(to_bytes(bytes))} << 32U |
+                            compute_block_checksum(to_bytes(bytes)));
+  }
+  return creation;
+}
 
 }  // namespace
 
@@ -94,7 +106,7 @@ Status AdminDispatcher::admit_change() {
 Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
-      return start_volume_creation(zone_, request.create_volume());
+      return start_volume_creation(zone_, add_request_id(request));
     case admin::Request::kUpdateVolume:
       return start_volume_update(zone_, detector_, request.update_volume());
     case admin::Request::kDeleteVolume:

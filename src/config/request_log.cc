@@ -78,15 +78,22 @@ AdminOperation RequestLog::start_attempt(const admin::Request& request,
     return make_finished_operation(
         make_error(ErrorCode::kTimeout, "an earlier attempt of the request is still in progress"));
   }
-  const std::optional<AdminResult> answer = check_volumes(id, request);
-  return
-      [this, id, operation = answer ? make_finished_operation(*answer) : start_change()]() mutable {
-        std::optional<AdminResult> result = operation();
-        if (result) {
-          finish_attempt(id, *result);
-        }
-        return result;
-      };
+  const bool is_repeated_tenant_deletion = request.has_delete_tenant() && entry.volume_ids.end != 0;
+  const std::optional<AdminResult> answer = request.has_delete_tenant()
+                                                ? check_tenant(id, request.delete_tenant().name())
+                                                : check_volumes(id, request);
+  return [this, id, is_repeated_tenant_deletion,
+          operation = answer ? make_finished_operation(*answer) : start_change()]() mutable {
+    std::optional<AdminResult> result = operation();
+    if (is_repeated_tenant_deletion && result && !*result &&
+        result->error().code == ErrorCode::kNotFound) {
+      result = make_empty_response();
+    }
+    if (result) {
+      finish_attempt(id, *result);
+    }
+    return result;
+  };
 }
 
 // An equal request for the same tenant at the same leader counts as new, because a program may
@@ -146,6 +153,24 @@ std::optional<AdminResult> RequestLog::check_volumes(const std::string& id,
     return make_error(ErrorCode::kFailedPrecondition,
                       "the name {} has passed to the volume with id={} since the request began",
                       quote_text(volume.record.volume().spec().name()), volume.id);
+  }
+  return std::nullopt;
+}
+
+// Like check_volumes, for the deletion of the tenant `name`.
+std::optional<AdminResult> RequestLog::check_tenant(const std::string& id,
+                                                    const std::string& name) {
+  const auto tenant = zone_.tenants.find(name);
+  if (tenant == zone_.tenants.end()) {
+    return std::nullopt;
+  }
+  const std::uint64_t tenant_id = tenant->second.record.id();
+  if (const Interval expected_ids = entries_.at(id).volume_ids; expected_ids.end == 0) {
+    record_volumes(id, {tenant_id, tenant_id + 1});
+  } else if (tenant_id != expected_ids.begin) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the name {} has passed to another tenant since the request began",
+                      quote_text(name));
   }
   return std::nullopt;
 }

@@ -27,7 +27,7 @@ class RequestLog {
 
  private:
   struct Entry {
-    Interval volume_ids;  // Covers the volumes that the first attempt found.
+    Interval volume_ids;  // Covers the volumes, or the tenant, that the first attempt found.
     std::optional<AdminResult> result;
     bool is_running = false;
     TimePoint attempt_time;
@@ -38,6 +38,7 @@ class RequestLog {
 
   Entry& get_or_add_entry(const std::string& id);
   std::optional<AdminResult> check_volumes(const std::string& id, const admin::Request& request);
+  std::optional<AdminResult> check_tenant(const std::string& id, const std::string& name);
   Status admit_request_without_key(const admin::Request& request);
   void record_volumes(const std::string& id, Interval volume_ids);
   void finish_attempt(const std::string& id, const AdminResult& result);

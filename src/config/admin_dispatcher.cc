@@ -118,13 +118,11 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
     case admin::Request::kSalvageVolume:
       return start_salvage(zone_, request.salvage_volume());
     case admin::Request::kRevokeCredential:
-      return wait_for_revocations(zone_, detector_.get_lag_judge(),
-                                  {request.revoke_credential().identity()}, apply_change(request));
-    case admin::Request::kDeleteTenant: {
-      const auto identities = list_identities(zone_, request.delete_tenant().name());
-      return wait_for_revocations(zone_, detector_.get_lag_judge(), identities,
-                                  apply_change(request));
-    }
+      return wait_for_revocation(zone_, detector_.get_lag_judge(),
+                                 request.revoke_credential().identity(), apply_change(request));
+    case admin::Request::kDeleteTenant:
+      return wait_for_tenant_revocations(zone_, detector_.get_lag_judge(),
+                                         request.delete_tenant().name(), apply_change(request));
     default:
       return make_finished_operation(apply_change(request));
   }

@@ -32,12 +32,12 @@ std::set<NodeId> list_tenant_servers(const Zone& zone, const std::string& tenant
 class RevocationDelivery {
  public:
   RevocationDelivery(Zone& zone, const LagJudge& lag_judge, const proto::RevocationRecord& record,
-                     admin::Response response)
+                     AdminResult result)
       : zone_(zone),
         lag_judge_(lag_judge),
         revision_(record.revision()),
         tenant_servers_(list_tenant_servers(zone, record.tenant())),
-        response_(std::move(response)),
+        result_(std::move(result)),
         deadline_(zone.get_time() + kDeliveryTimeout) {}
 
   std::optional<AdminResult> operator()() {
@@ -54,7 +54,7 @@ class RevocationDelivery {
     const bool is_overdue = zone_.get_time() >= deadline_;
     const Status status = check_delivery(is_overdue ? 1 : kCopyCount);
     if (status) {
-      return response_;
+      return result_;
     }
     return is_overdue ? std::optional<AdminResult>(std::unexpected(status.error())) : std::nullopt;
   }
@@ -109,34 +109,34 @@ class RevocationDelivery {
   const LagJudge& lag_judge_;
   std::uint64_t revision_;
   std::set<NodeId> tenant_servers_;
-  admin::Response response_;
+  AdminResult result_;
   TimePoint deadline_;
   TimePoint reminder_time_ = kDistantPast;
 };
 
 }  // namespace
 
-std::vector<std::string> list_identities(const Zone& zone, const std::string& tenant) {
-  std::vector<std::string> identities;
-  if (const auto entry = zone.tenants.find(tenant); entry != zone.tenants.end()) {
-    const proto::TenantRecord& record = entry->second.record;
-    for (const auto* credentials : {&record.credentials(), &record.suspended_credentials()}) {
-      std::ranges::transform(*credentials, std::back_inserter(identities),
-                             &proto::TenantCredential::identity);
-    }
-  }
-  return identities;
-}
-
-AdminOperation wait_for_revocations(Zone& zone, const LagJudge& lag_judge,
-                                    const std::vector<std::string>& identities,
-                                    AdminResult result) {
-  if (!result || identities.empty()) {
+AdminOperation wait_for_revocation(Zone& zone, const LagJudge& lag_judge,
+                                   const std::string& identity, AdminResult result) {
+  if (!result) {
     return make_finished_operation(std::move(result));
   }
-  // They were revoked in this order.
-  return RevocationDelivery(zone, lag_judge, zone.revocations.at(identities.back()),
-                            *std::move(result));
+  return RevocationDelivery(zone, lag_judge, zone.revocations.at(identity), std::move(result));
+}
+
+AdminOperation wait_for_tenant_revocations(Zone& zone, const LagJudge& lag_judge,
+                                           const std::string& tenant, AdminResult result) {
+  const proto::RevocationRecord* latest = nullptr;
+  for (const auto& [identity, record] : zone.revocations) {
+    if (record.tenant() == tenant &&
+        (latest == nullptr || record.revision() > latest->revision())) {
+      latest = &record;
+    }
+  }
+  if (latest == nullptr || zone.tenants.contains(tenant)) {
+    return make_finished_operation(std::move(result));
+  }
+  return RevocationDelivery(zone, lag_judge, *latest, std::move(result));
 }
 
 }  // namespace catena::config

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "config/admin_operation.h"
 #include "config/lag_judge.h"
@@ -9,12 +8,14 @@
 
 namespace catena::config {
 
-// Returns the identities of the active and suspended credentials of `tenant`, if it exists.
-std::vector<std::string> list_identities(const Zone& zone, const std::string& tenant);
+// Delays a successful `result` until the revocation of `identity` is in force and some servers have
+// it for a later rebuild. After a timeout it returns an error.
+AdminOperation wait_for_revocation(Zone& zone, const LagJudge& lag_judge,
+                                   const std::string& identity, AdminResult result);
 
-// Delays a successful `result` until the revocations of `identities`, which have one tenant, are in
-// force and some servers have them for a later rebuild. After a timeout it returns an error.
-AdminOperation wait_for_revocations(Zone& zone, const LagJudge& lag_judge,
-                                    const std::vector<std::string>& identities, AdminResult result);
+// Does the same for all revocations of `tenant`, unless it exists. `result` may then be the error
+// of a repeated deletion, which its client takes for completion.
+AdminOperation wait_for_tenant_revocations(Zone& zone, const LagJudge& lag_judge,
+                                           const std::string& tenant, AdminResult result);
 
 }  // namespace catena::config

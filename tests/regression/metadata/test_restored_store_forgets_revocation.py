@@ -1,4 +1,5 @@
 """etcd is restored from before a revocation, and every storage server restarts."""
+import pytest
 from harness import CONFIG_NODES
 from metadata_support import rebuild_metadata_store, replace_metadata_store, save_metadata_store
 
@@ -26,3 +27,21 @@ def test_revocation_that_no_server_has_received_is_not_reported_as_done(cluster)
     cluster.start(*SERVERS)
     cluster.run_command("status", "--wait")
     assert cluster.try_command("credential", "revoke", "revoked")
+
+
+@pytest.mark.parametrize("is_revoked_first", [False, True], ids=["active", "revoked"])
+def test_repeated_tenant_deletion_checks_the_revocation_again(cluster, is_revoked_first):
+    cluster.run_command("tenant", "create", "acme")
+    cluster.run_command("credential", "create", "key", "--tenant", "acme")
+    cluster.kill(*SERVERS)
+    if is_revoked_first:
+        assert not cluster.try_command("credential", "revoke", "key")
+
+    def get_deletion_error():
+        return cluster.run_process("tenant", "delete", "acme").stderr
+
+    assert "no storage server has it" in get_deletion_error()
+    assert "no storage server has it" in get_deletion_error()
+    cluster.start(*SERVERS)
+    cluster.run_command("status", "--wait")
+    assert "does not exist" in get_deletion_error()

@@ -13,12 +13,14 @@ by the operator wins. While such a server is missing, no incomplete volume from 
 
 Asking for a second rebuild was rejected: it would suspend every credential again, and undo the operator's changes since the first.
 
-**Cost.** One more registration of each missed server, and up to about 30 bytes in each record. Setting a value to what the rebuild adopted does not count as a change.
+**Cost.** One more registration of each missed server, and up to about 30 bytes in each record.
 
 **Tests.** `MissedSpecTest` in `sim/cluster/rebuild_test.cc`.
 
 **The first version had two gaps,** which the next tester (a model) found. After a second forced rebuild, a server that had merely been down passed for one with later values, and
 made a volume read-only again. The record now bounds the lost revisions from above too. And a second rebuild that adopted a missed epoch took that epoch's whole spec, which undid
 the operator's changes since the first. It now keeps them.
+
+A third gap has [its own entry](update-after-forced-rebuild.md).
 
 **Open.** A volume whose deletion only the missed servers remember is listed again, without a replica. Deleting it when they return was not tried: the operator may have salvaged it meanwhile.

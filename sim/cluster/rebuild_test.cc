@@ -63,6 +63,17 @@ class RebuildTest : public ScenarioTest {
     EXPECT_EQ(get_guest().get_last_status(), IoStatus::kOk);
   }
 
+  void expect_retirement_to_be_refused(NodeId server) {
+    const auto get_error = [&](std::string_view operation) {
+      const auto result = execute_request(fmt::format("{} {{ server: '{}' }}", operation, server));
+      return result ? "" : result.error().message;
+    };
+    EXPECT_THAT(get_error("drain_server"), HasSubstr("catena config rebuild"));
+    stop_nodes({server});
+    world_.run_for(5s);
+    EXPECT_THAT(get_error("remove_server"), HasSubstr("catena config rebuild"));
+  }
+
   void restore_store_without_revocation() {
     start_with_volume();
     ASSERT_TRUE(execute_request("add_credential { tenant: 'default' identity: 'revoked' }"));
@@ -98,6 +109,36 @@ TEST_F(RebuildTest, VolumeThatMovedToServersUnknownToTheStoreSurvivesAForcedRebu
   ASSERT_EQ(rebuild_store(true), "");
   expect_read_to_wait(30s);
   adopt_missed_volume();
+}
+
+TEST_F(RebuildTest, ServerOfAMissedVolumeIsRetiredOnlyAfterTheNextRebuild) {
+  const std::vector<NodeId> chain = start_with_volume(kSixServers);
+  stop_nodes(chain);
+  restore_store({});
+  ASSERT_EQ(rebuild_store(true), "");
+  start_servers();
+  world_.run_for(5s);
+
+  expect_retirement_to_be_refused(chain[0]);
+  adopt_missed_volume();
+  EXPECT_TRUE(execute_request(fmt::format("drain_server {{ server: '{}' }}", chain[0])));
+}
+
+TEST_F(RebuildTest, ServerOfAMissedEpochIsRetiredOnlyByForce) {
+  const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
+  const MetadataBatch backup = save_store();
+  const std::vector<NodeId> chain = move_volume(old_chain);
+  stop_nodes(chain);
+  stop_nodes(old_chain);
+  restore_store(backup);
+  cluster_->get_monitor().allow_outdated_record(1);
+  ASSERT_EQ(rebuild_store(true), "");
+  start_servers();
+  world_.run_for(10s);
+
+  expect_retirement_to_be_refused(chain[0]);
+  EXPECT_TRUE(
+      execute_request(fmt::format("remove_server {{ server: '{}' force: true }}", chain[0])));
 }
 
 TEST_F(RebuildTest, EmptyOutdatedReplicaOfAMissedVolumeIsNoLeftover) {
@@ -199,8 +240,34 @@ class MissedSpecTest : public RebuildTest {
     ASSERT_EQ(rebuild_store(true), "");
   }
 
+  // Rebuilds a store that lacks the last epoch of a new volume, without that epoch's members.
+  void lose_chain_change() {
+    const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
+    const MetadataBatch backup = save_store();
+    stop_nodes({old_chain[0]});
+    cluster_->start_node(old_chain[0]);
+    complete_write(kFirstBlock);
+    check_healing();
+    cluster_->get_monitor().allow_outdated_record(1);
+    lose_store(backup, old_chain);
+  }
+
   const proto::VolumeSpec& get_spec(VolumeId id) {
     return cluster_->get_metadata().find_volume(id)->volume().spec();
+  }
+
+  static std::string make_update(bool is_read_only, std::uint64_t limit) {
+    return fmt::format(
+        "update_volume {{ name: 'v1' read_only: {0} iops_limit: {1} bandwidth_limit: {1} "
+        "burst_seconds: {2} }}",
+        is_read_only, limit, limit / 100'000);
+  }
+
+  void expect_settings(bool is_read_only, std::uint64_t limit) {
+    EXPECT_EQ(get_spec(1).is_read_only(), is_read_only);
+    EXPECT_EQ(get_spec(1).iops_limit(), limit);
+    EXPECT_EQ(get_spec(1).bandwidth_limit(), limit);
+    EXPECT_EQ(get_spec(1).burst_seconds(), limit / 100'000);
   }
 };
 
@@ -219,17 +286,59 @@ TEST_F(MissedSpecTest, ReturningServersRestoreWhatTheOperatorHasNotChangedSince)
   EXPECT_EQ(execute_request("list_tenants {}")->tenant_list().tenants(0).provisioned_bytes(), kMiB);
 }
 
-TEST_F(MissedSpecTest, SecondRebuildKeepsTheChangesSinceTheFirst) {
-  start_with_volume(kSixServers);
+TEST_F(MissedSpecTest, UpdateToTheValuesOfTheRestoredStoreIsKept) {
+  lose_requests(start_with_volume(kSixServers), {make_update(true, 1'000'000)});
+  ASSERT_FALSE(execute_request(make_update(false, 0)));  // It waits for the chain.
+  start_servers();
+  world_.run_for(10s);
+
+  expect_settings(false, 0);
+}
+
+TEST_F(MissedSpecTest, UpdateIsKeptAfterAServerWithEqualValuesHasReturned) {
+  const std::vector<NodeId> chain = start_with_volume(kSixServers);
   const MetadataBatch backup = save_store();
-  const std::vector<NodeId> old_chain = get_chain();
-  stop_nodes({old_chain[0]});
-  cluster_->start_node(old_chain[0]);
-  complete_write(kFirstBlock);
-  check_healing();
-  cluster_->get_monitor().allow_outdated_record(1);
-  lose_store(backup, old_chain);
+  ASSERT_TRUE(execute_request(make_update(true, 1'000'000)));
+  stop_nodes({chain[2]});
   ASSERT_TRUE(execute_request("update_volume { name: 'v1' iops_limit: 2000 }"));
+  world_.run_for(10s);
+  cluster_->get_monitor().allow_outdated_record(1);
+  lose_store(backup, {chain[0], chain[1]});
+  ASSERT_FALSE(execute_request(make_update(true, 1'000'000)));
+  cluster_->start_node(chain[2]);
+  world_.run_for(4s);
+  start_servers();
+  world_.run_for(10s);
+
+  expect_settings(true, 1'000'000);
+  ASSERT_EQ(rebuild_store(), "");
+  expect_settings(true, 1'000'000);
+}
+
+TEST_F(MissedSpecTest, ReconnectionAfterTheRebuildSupersedesALostOne) {
+  const std::string request = "update_volume { name: 'v1' reconnect_clients: true }";
+  lose_requests(start_with_volume(kSixServers), {request});
+  ASSERT_TRUE(execute_request(request));
+
+  EXPECT_GT(get_spec(1).reconnect_sequence(), 1);
+}
+
+TEST_F(MissedSpecTest, SecondRebuildKeepsTheChangesSinceTheFirst) {
+  lose_chain_change();
+  ASSERT_TRUE(execute_request("update_volume { name: 'v1' iops_limit: 2000 }"));
+  start_servers();
+  world_.run_for(5s);
+
+  ASSERT_EQ(rebuild_store(), "");
+  EXPECT_EQ(get_spec(1).iops_limit(), 2000);
+}
+
+TEST_F(MissedSpecTest, RebuildAfterASecondRollbackKeepsTheChangesThatTheStoreHas) {
+  lose_chain_change();
+  ASSERT_TRUE(execute_request("update_volume { name: 'v1' iops_limit: 2000 }"));
+  const MetadataBatch backup = save_store();
+  ASSERT_TRUE(execute_request("create_volume { name: 'other' size_bytes: 4096 }"));
+  restore_store(backup);
   start_servers();
   world_.run_for(5s);
 
@@ -288,6 +397,18 @@ TEST_F(MissedSpecTest, CompletedImportOutlastsARepeatedImport) {
 
   ASSERT_TRUE(has_volume("v1"));
   EXPECT_EQ(get_spec(1).name(), "v1");
+}
+
+TEST_F(MissedSpecTest, RestoredAttachmentKeepsItsTime) {
+  const std::vector<NodeId> chain = start_with_volume(kSixServers);
+  cluster_->has_wall_clock = true;
+  lose_requests(chain,
+                {fmt::format("attach_volume {{ name: 'v1' gateway: '{}' }}", kFirstGateway)});
+  start_servers();
+  world_.run_for(10s);
+
+  EXPECT_EQ(get_spec(1).attachment_sequence(), 1);
+  EXPECT_GT(get_spec(1).attachment_time(), 0);
 }
 
 TEST_F(MissedSpecTest, AttachmentAfterTheRebuildSupersedesALostOne) {

@@ -59,6 +59,17 @@ const VolumeState* find_dependent_volume(Zone& zone, const ServerState& server) 
   return nullptr;
 }
 
+// No record shows that the replicas are needed, so a drain would leave them on `server`.
+Status check_no_missed_replica(const ServerState& server) {
+  if (server.missed_volume != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} holds data of the volume with id={} that the last rebuild missed; run "
+                      "`catena config rebuild` while it is up",
+                      server.id, server.missed_volume);
+  }
+  return {};
+}
+
 }  // namespace
 
 AdminResult add_server(Zone& zone, const admin::AddServerRequest& request) {
@@ -85,6 +96,7 @@ AdminResult add_server(Zone& zone, const admin::AddServerRequest& request) {
 
 AdminResult drain_server(Zone& zone, const admin::ServerName& request) {
   CATENA_ASSIGN_OR_RETURN(ServerState * server, find_unremoved_server(zone, request.server()));
+  CATENA_RETURN_IF_ERROR(check_no_missed_replica(*server));
   const auto remaining_count = std::ranges::count_if(zone.servers, [&](const auto& entry) {
     const Mode mode = entry.second.record.mode();
     return entry.first != server->id &&
@@ -127,6 +139,9 @@ AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request)
                       "if its disk is lost",
                       server->id,
                       quote_text(zone.get_volume(*sole_volume).record.volume().spec().name()));
+  }
+  if (!request.force()) {
+    CATENA_RETURN_IF_ERROR(check_no_missed_replica(*server));
   }
   discard_registration(zone, *server);
   return set_mode(zone, *server, proto::ServerRecord::REMOVED);

@@ -12,6 +12,7 @@
 #include "config/attachments.h"
 #include "config/chain_planner.h"
 #include "config/incomplete_volumes.h"
+#include "config/missed_specs.h"
 #include "config/rebuild_blocker.h"
 #include "config/rollback_policy.h"
 #include "config/urgent_change.h"
@@ -282,10 +283,7 @@ Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, cons
   }
   proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
   spec.set_attached_gateway(std::to_underlying(gateway));
-  // Servers that a rebuild has missed may know higher sequences, but none above its revision.
-  spec.set_attachment_sequence(
-      std::max(spec.attachment_sequence() + 1,
-               volume->record.has_adopted_spec() ? zone.committer.allocate_revision() : 0));
+  spec.set_attachment_sequence(allocate_sequence(zone, volume->record, spec.attachment_sequence()));
   spec.set_attachment_time(zone.options.get_unix_time());
   zone.write_volume_for_members(*volume);
   const auto is_attached = [&zone, &detector, sequence = spec.attachment_sequence(),
@@ -447,8 +445,9 @@ Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector
     spec.set_burst_seconds(request.burst_seconds());
   }
   if (request.reconnect_clients()) {
-    spec.set_reconnect_sequence(spec.reconnect_sequence() + 1);
+    spec.set_reconnect_sequence(allocate_sequence(zone, volume->record, spec.reconnect_sequence()));
   }
+  record_updated_settings(volume->record, request);
   zone.write_volume_for_members(*volume);
   // The head enforces the read-only flag, so a gateway that is cut off cannot ignore it.
   const auto is_updated = [&zone, &detector, needs_chain = request.has_read_only(),

@@ -49,6 +49,7 @@ VolumeState* find_or_restore_volume(Zone& zone, ServerState& server,
       zone.committed.find_volume(status.volume_id()) == nullptr) {
     if (status.activated_epoch() != 0) {
       zone.unknown_volumes.insert(status.volume_id());
+      server.missed_volume = status.volume_id();
     }
     server.has_unknown_replica = true;
     return nullptr;
@@ -73,6 +74,7 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
       status.activated_epoch() > volume->record.volume().epoch()) {
     count_probe("config.missed_epoch_reported");
     zone.unknown_volumes.insert(volume->id);
+    server.missed_volume = volume->id;
     zone.blockers[volume->id] = {
         fmt::format("{} holds a later chain, which the last rebuild missed", server.id),
         "catena config rebuild"};
@@ -225,6 +227,9 @@ void apply_registration(Zone& zone, ServerState& server, const proto::Registrati
   }
   erase_replicas(zone, server, listed);
   server.has_unknown_replica = false;
+  if (registration.disk_id() != 0) {  // A failed store lists no replicas.
+    server.missed_volume = 0;
+  }
   server.sent_server_numbers = {};
   for (const proto::ReplicaStatus& status : registration.replicas()) {
     apply_status(zone, server, status);

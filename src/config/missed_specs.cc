@@ -7,30 +7,29 @@
 namespace catena::config {
 namespace {
 
-// Returns the fields that may change in both directions.
-proto::AdoptedSpec make_adopted_spec(const proto::Volume& volume, std::uint64_t rebuild_revision) {
-  proto::AdoptedSpec adopted;
-  adopted.set_rebuild_revision(rebuild_revision);
+// Copies the fields that may change in both directions.
+void copy_settings(const proto::Volume& volume, proto::AdoptedSpec& adopted) {
   adopted.set_revision(volume.revision());
   adopted.set_is_read_only(volume.spec().is_read_only());
   adopted.set_iops_limit(volume.spec().iops_limit());
   adopted.set_bandwidth_limit(volume.spec().bandwidth_limit());
   adopted.set_burst_seconds(volume.spec().burst_seconds());
-  return adopted;
 }
 
+// A leader of version 0.2.0 records no update, which then shows only in the value.
 void merge_settings(const proto::AdoptedSpec& adopted, const proto::VolumeSpec& missed,
                     proto::VolumeSpec& spec) {
-  if (spec.is_read_only() == adopted.is_read_only()) {
+  if (!adopted.is_read_only_updated() && spec.is_read_only() == adopted.is_read_only()) {
     spec.set_is_read_only(missed.is_read_only());
   }
-  if (spec.iops_limit() == adopted.iops_limit()) {
+  if (!adopted.is_iops_limit_updated() && spec.iops_limit() == adopted.iops_limit()) {
     spec.set_iops_limit(missed.iops_limit());
   }
-  if (spec.bandwidth_limit() == adopted.bandwidth_limit()) {
+  if (!adopted.is_bandwidth_limit_updated() &&
+      spec.bandwidth_limit() == adopted.bandwidth_limit()) {
     spec.set_bandwidth_limit(missed.bandwidth_limit());
   }
-  if (spec.burst_seconds() == adopted.burst_seconds()) {
+  if (!adopted.is_burst_seconds_updated() && spec.burst_seconds() == adopted.burst_seconds()) {
     spec.set_burst_seconds(missed.burst_seconds());
   }
 }
@@ -41,6 +40,7 @@ void merge_counters(const proto::VolumeSpec& missed, proto::VolumeSpec& spec) {
   if (missed.attachment_sequence() > spec.attachment_sequence()) {
     spec.set_attachment_sequence(missed.attachment_sequence());
     spec.set_attached_gateway(missed.attached_gateway());
+    spec.set_attachment_time(missed.attachment_time());
   }
 }
 
@@ -51,7 +51,7 @@ void merge_values(proto::VolumeRecord& record, const proto::Volume& activation) 
       activation.revision() > adopted.revision() &&
       activation.revision() < adopted.rebuild_revision()) {
     merge_settings(adopted, activation.spec(), spec);
-    adopted = make_adopted_spec(activation, adopted.rebuild_revision());
+    copy_settings(activation, adopted);
   }
 }
 
@@ -77,11 +77,37 @@ void merge_missed_spec(Zone& zone, VolumeState& volume, const proto::Volume& act
 }  // namespace
 
 void record_adopted_spec(proto::VolumeRecord& record, std::uint64_t rebuild_revision) {
-  *record.mutable_adopted_spec() = make_adopted_spec(record.volume(), rebuild_revision);
+  record.clear_adopted_spec();
+  record.mutable_adopted_spec()->set_rebuild_revision(rebuild_revision);
+  copy_settings(record.volume(), *record.mutable_adopted_spec());
+}
+
+void record_updated_settings(proto::VolumeRecord& record,
+                             const admin::UpdateVolumeRequest& request) {
+  if (!record.has_adopted_spec()) {
+    return;
+  }
+  proto::AdoptedSpec updates;
+  updates.set_is_read_only_updated(request.has_read_only());
+  updates.set_is_iops_limit_updated(request.has_iops_limit());
+  updates.set_is_bandwidth_limit_updated(request.has_bandwidth_limit());
+  updates.set_is_burst_seconds_updated(request.has_burst_seconds());
+  record.mutable_adopted_spec()->MergeFrom(updates);  // False values replace nothing.
+}
+
+std::uint64_t allocate_sequence(Zone& zone, const proto::VolumeRecord& record,
+                                std::uint64_t previous_sequence) {
+  // Missed servers may know higher sequences, but none above the rebuild's revision.
+  return std::max(previous_sequence + 1,
+                  record.has_adopted_spec() ? zone.committer.allocate_revision() : 0);
 }
 
 proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume activation) {
+  if (!record.has_adopted_spec() || activation.revision() > record.volume().revision()) {
+    return activation;
+  }
   merge_values(record, activation);
+  activation.set_revision(record.volume().revision());
   const proto::VolumeSpec& merged = record.volume().spec();
   proto::VolumeSpec& spec = *activation.mutable_spec();
   merge_counters(merged, spec);

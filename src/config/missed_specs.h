@@ -9,8 +9,16 @@ namespace catena::config {
 // Notes in `record` which spec a rebuild has adopted, before it gets `rebuild_revision`.
 void record_adopted_spec(proto::VolumeRecord& record, std::uint64_t rebuild_revision);
 
-// For a further rebuild of the store that holds `record`, which has an adopted spec. Returns
-// `activation` with what the operator has changed since the earlier rebuild.
+// Keeps missed servers from replacing the settings that `request` has.
+void record_updated_settings(proto::VolumeRecord& record,
+                             const admin::UpdateVolumeRequest& request);
+
+// Returns the next value of a sequence in the spec of `record`.
+std::uint64_t allocate_sequence(Zone& zone, const proto::VolumeRecord& record,
+                                std::uint64_t previous_sequence);
+
+// For a further rebuild. Returns `activation` with what the operator has changed in `record` since
+// the earlier rebuild, unless `activation` is later than `record`.
 proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume activation);
 
 // Takes from the activations of a missed server what has changed since the adopted specs, unless

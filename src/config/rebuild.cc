@@ -309,9 +309,7 @@ void Rebuild::write_volumes() {
       deleted_volumes_.insert(id);
     }
     if (proto::VolumeRecord& record = records[id]; !record.volume().is_deleted()) {
-      const bool is_spec_current = is_store_current_ && record.has_adopted_spec();
-      adopt_if_newer(is_spec_current ? apply_later_changes(record, activation) : activation,
-                     *record.mutable_volume());
+      adopt_if_newer(apply_later_changes(record, activation), *record.mutable_volume());
     }
   }
   std::set<std::string> names;

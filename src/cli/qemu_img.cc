@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -26,6 +27,20 @@ void kill_child() {
 void handle_termination_signal(int /*signal_number*/) {
   is_interrupted = true;
   kill_child();
+}
+
+// A warning would otherwise count as JSON or as the cause of a failure.
+void erase_warnings(std::string& output) {
+  // This follows the warning about a qcow2 image's outdated bitmaps, without a newline.
+  constexpr std::string_view kLeakHint =
+      "Some clusters may be leaked, run 'qemu-img check -r' on the image file to fix.";
+  for (std::size_t begin = 0;
+       (begin = output.find("qemu-img: warning: ", begin)) != std::string::npos;) {
+    output.erase(begin, std::min(output.find('\n', begin), output.size()) + 1 - begin);
+    if (std::string_view(output).substr(begin).starts_with(kLeakHint)) {
+      output.erase(begin, kLeakHint.size());
+    }
+  }
 }
 
 }  // namespace
@@ -86,6 +101,7 @@ Result<QemuImgOutput> capture_qemu_img(const std::vector<std::string>& arguments
   if (is_interrupted || !WIFEXITED(status)) {
     return make_error(ErrorCode::kIo, "qemu-img was interrupted");
   }
+  erase_warnings(output);
   absl::StripAsciiWhitespace(&output);
   return QemuImgOutput{WEXITSTATUS(status), std::move(output)};
 }

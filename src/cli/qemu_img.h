@@ -11,7 +11,7 @@ namespace catena {
 
 struct QemuImgOutput {
   int exit_status = 0;
-  std::string text;  // Standard output and standard error, without progress reports.
+  std::string text;  // Standard output and standard error, without progress reports and warnings.
 };
 
 // Returns the argument with which qemu-img opens the image at the absolute `path`.

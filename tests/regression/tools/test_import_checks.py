@@ -223,3 +223,19 @@ def test_truncated_image_is_refused_or_has_its_content(cluster, tmp_path, argume
             assert is_content_correct, f"missing_byte_count={missing_byte_count}"
             cluster.run_command("volume", "delete", "v", "--force")
             (tmp_path / "exported.raw").unlink()
+
+
+def test_intact_image_is_imported_despite_a_warning_of_qemu_img(cluster, tmp_path):
+    """A program without bitmap support clears the autoclear features of a qcow2 image."""
+    autoclear_features_offset = 88
+    content = random.Random(1).randbytes(MIB)
+    raw_path, image_path = tmp_path / "disk.raw", tmp_path / "disk.qcow2"
+    raw_path.write_bytes(content)
+    run_qemu_img("convert", "-O", "qcow2", raw_path, image_path)
+    run_qemu_img("bitmap", "--add", image_path, "backup")
+    with open(image_path, "r+b") as image:
+        image.seek(autoclear_features_offset)
+        image.write(bytes(8))
+
+    assert try_import(cluster, image_path)
+    assert export_content(cluster, tmp_path) == content

@@ -36,12 +36,12 @@ bool is_stalled_follower(const RaftStatus& status, const RaftStatus& earlier) {
 // The own member has had `status` for `duration`.
 bool is_leader_stalled(EtcdClient& client, const NodeConfig& config, const RaftStatus& status,
                        Duration duration) {
-  // The proposal tells a stalled log from an idle one.
-  if (duration < kStallTimeoutWithFastReads || client.append_empty_entry(kRequestTimeout)) {
-    return false;
-  }
-  client.select_member(config.get_own_replica().etcd_client_address);
-  if (duration < kStallTimeout && !client.read_range(kLeaderKey, "", 0, 1, kRequestTimeout)) {
+  const auto try_read = [&] {
+    client.select_member(config.get_own_replica().etcd_client_address);
+    return client.read_range(kLeaderKey, "", 0, 1, kRequestTimeout).has_value();
+  };
+  const auto try_append = [&] { return client.append_empty_entry(kRequestTimeout).has_value(); };
+  if (!is_log_stalled(duration, try_read, try_append)) {
     return false;
   }
   // A member that is itself cut off must not depose a working leader.
@@ -63,6 +63,16 @@ void start_election(EtcdClient& client, const ConfigReplica& replica, const Raft
 }
 
 }  // namespace
+
+bool is_log_stalled(Duration duration, absl::FunctionRef<bool()> try_read,
+                    absl::FunctionRef<bool()> try_append) {
+  // The proposal tells a stalled log from an idle one.
+  if (duration >= kStallTimeout) {
+    return !try_append();
+  }
+  // The first read spares slow disks the proposal's sync, and the second waits for that sync.
+  return duration >= kStallTimeoutWithFastReads && try_read() && !try_append() && try_read();
+}
 
 void run_raft_watchdog(EtcdClient& client, const NodeConfig& config, const std::stop_token& stop) {
   const std::stop_callback interrupt_request(stop, [&client] { client.interrupt(); });

@@ -17,3 +17,6 @@ and one spare server, which an abandoned change had left at that limit: [the kno
 
 **Tests.** `test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes`, `RebuildTest.ConfirmationOfAVolumeThatMayHaveMovedIsReportedAsDataLoss` and
 `RollbackTest.ConfirmationResumesAnIdleVolumeAfterAFailedChange`. `OnlyFullReplicaStaysValidThroughAnyNumberOfRollbacks` had expected success for a partial member, and now expects the error.
+
+The first test also passed if every confirmation failed. It now follows the advice until one succeeds, and reads the data. In 7 of 15 runs the placement left a restarted
+partial member, so that the first confirmation had to fail and a second one to succeed.

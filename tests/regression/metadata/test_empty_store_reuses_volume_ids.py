@@ -10,9 +10,12 @@ from metadata_support import (BLOCK_COUNT, fill_volume, get_etcd_directories, ha
 
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["empty_store", "restored_store"])
-@pytest.mark.parametrize("is_created_early", [True, False],
-                         ids=["created_before_old_servers_return", "control_created_after_rebuild"])
-def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early, is_restored):
+@pytest.mark.parametrize("is_created_early, are_config_directories_kept",
+                         [(True, False), (True, True), (False, False)],
+                         ids=["created_before_old_servers_return", "config_directories_kept",
+                              "control_created_after_rebuild"])
+def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early, is_restored,
+                                                are_config_directories_kept):
     """The config hosts and their four storage servers are reinstalled while the other servers are
     off. A volume that is created then survives the rebuild, and its VM never reaches the other
     tenant's volume."""
@@ -32,7 +35,7 @@ def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early,
         shutil.rmtree(path)
         if is_restored:
             shutil.copytree(cluster.directory / f"saved-{node}", path)
-    for node in [*blank_servers, *CONFIG_NODES[:3]]:
+    for node in blank_servers + ([] if are_config_directories_kept else CONFIG_NODES[:3]):
         shutil.rmtree(cluster.directory / "data" / node)
     cluster.start(*CONFIG_NODES, *blank_servers, "gateway-1", "gateway-2")
     require_server_count(cluster, 4)
@@ -45,9 +48,11 @@ def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early,
         machine.write_block("N")
         return machine
 
-    if is_created_early and is_restored:
-        # Blank servers do not confirm a store that knows other servers.
-        require_status(cluster, lambda status: has_problem(status, "config_starting"), "it waits")
+    if is_created_early and (is_restored or are_config_directories_kept):
+        # The replicas' stored revisions reveal the loss. Without those, blank servers do not
+        # confirm a store that knows other servers.
+        problem = "config_rolled_back" if are_config_directories_kept else "config_starting"
+        require_status(cluster, lambda status: has_problem(status, problem), problem)
         assert not cluster.try_command("volume", "create", "early", "--size", "4M")
         require_condition(wait_until(lambda: cluster.try_command("config", "rebuild", "--force"),
                                      HEAL_TIMEOUT), "the forced rebuild is refused")

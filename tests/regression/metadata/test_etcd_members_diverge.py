@@ -170,10 +170,15 @@ def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
     cluster.start(current, lagging)
     wait_until(lambda: "failed to publish local member" in log.read_text(), HEAL_TIMEOUT)
     cluster.start(restored)
-    has_resumed = wait_until(lambda: get_member_status(cluster, lagging), 15)
+    has_resumed = (wait_for_status(cluster, bool, 15)
+                   and cluster.try_command("volume", "update", "b", "--iops-limit", 1000)
+                   and wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT))
 
-    cluster.kill(current)
+    if not has_resumed:
+        cluster.kill(current)  # The remedy in README.md, whose failure is not an expected one.
     cluster.run_command("volume", "create", "c", "--size", "4M")
     require_condition(wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT),
                       "the member was not replaced")
+    names = list_volume_names(cluster)
+    require_condition(names == ["b", "c"], f"{names=}, expected b and c")
     assert has_resumed

@@ -89,7 +89,7 @@ def upgrade_without_full_member(start_cluster):
 
 
 def test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes(start_cluster):
-    """The partial member has restarted and is not confirmed."""
+    """Depending on the placement, a restarted partial member needs a confirmation too."""
     cluster = upgrade_without_full_member(start_cluster)[0]
 
     def get_advised_command():
@@ -99,8 +99,18 @@ def test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes(start_clu
                                  HEAL_TIMEOUT), cluster.explain_volume("v"))
     command = get_advised_command()
     require_condition(command[3] not in cluster.get_chain("v"), f"a member is advised: {command}")
-    assert not cluster.try_command(*command) or read_characters(cluster) is not None
+    result = cluster.run_process(*command)
     assert "Data loss" in cluster.run_command("volume", "show", "v")
+    if result.returncode != 0:
+        assert "is confirmed, but volume v has not resumed" in result.stderr
+        # Only a waiting request keeps the leader asking for a confirmation of the member.
+        cluster.connect_client("v").start_write(bytes(BLOCK_SIZE), CHECKED_BLOCK_COUNT)
+        assert wait_until(lambda: get_advised_command()[:2] == ["volume", "confirm"], HEAL_TIMEOUT)
+        command = get_advised_command()
+        assert command[3] in cluster.get_chain("v")
+        assert cluster.try_command(*command), cluster.explain_volume("v")
+    characters = read_characters(cluster)
+    assert characters is not None and characters[80:100] == "A" * 20
 
 
 def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):

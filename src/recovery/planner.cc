@@ -42,21 +42,24 @@ bool has_space_to_rejoin(const Zone& zone, const Volume& volume, const Replica& 
          volume.get_allocation_bytes(replica);
 }
 
+bool is_present_holder(const Zone& zone, const Replica& replica) {
+  return replica.role == ReplicaRole::kRetained && zone.is_present(replica);
+}
+
 bool is_available_holder(const Zone& zone, const Replica& replica) {
-  return replica.role == ReplicaRole::kRetained && zone.is_present(replica) &&
-         zone.now >= replica.exclusion_end;
+  return is_present_holder(zone, replica) && zone.now >= replica.exclusion_end;
 }
 
 // Whether `replica` is retained and its server can take part in a chain change.
 bool is_joinable(const Zone& zone, const Volume& volume, const Replica& replica) {
-  return is_available_holder(zone, replica) && !zone.is_at_gap_limit(volume, replica) &&
+  return is_present_holder(zone, replica) && !zone.is_at_gap_limit(volume, replica) &&
          !zone.get_server(replica.server).view.is_held_down;
 }
 
 bool can_rejoin(const Zone& zone, const Volume& volume, const Replica& replica) {
   return zone.settings.is_replica_reuse_enabled && !replica.is_temporary &&
          !volume.is_join_deferred(replica) && is_joinable(zone, volume, replica) &&
-         has_space_to_rejoin(zone, volume, replica);
+         zone.now >= replica.exclusion_end && has_space_to_rejoin(zone, volume, replica);
 }
 
 // Whether `replica` cannot rejoin yet, but can once its server has executed the deletions and trims
@@ -315,12 +318,14 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
 
 // Returns a server with any free space as a last resort for a second member, or null.
 // Waiting I/O goes before the space that copies are expected to need, and a replica that has no
-// space to catch up may still have space for new writes.
+// space to catch up, or whose copy has kept failing, may still take new writes.
 const Server* find_last_resort_server(const Zone& zone, const Placement& placement,
                                       const PlacementRequest& request) {
   const auto get_rank = [&](const Server& server) {
-    return std::tuple(get_free_bytes(server) == 0, placement.count_conflicts(server, request.peers),
-                      ~get_free_bytes(server));
+    const Replica* replica = request.volume->find_replica(server.index);
+    return std::tuple(get_free_bytes(server) == 0,
+                      replica != nullptr && zone.now < replica->exclusion_end,
+                      placement.count_conflicts(server, request.peers), ~get_free_bytes(server));
   };
   const Server* best_server = nullptr;
   for (const Server& server : zone.get_servers()) {

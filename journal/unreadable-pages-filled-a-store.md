@@ -50,5 +50,14 @@ Failing the whole store was rejected: it would fail again after each start, and 
 **What remains.** If the unreadable pages of a server map more blocks than it has free above the reserve, those of idle volumes stay
 unrepaired, and guests read them from the other members. Draining the server copies before it deletes, and so is safe.
 
+**Moving the damaged replicas first** was considered, and would gain nothing. The repair ends once the free space above the reserve covers
+the unreadable pages' blocks. A moved block either frees space or needs no repair, so every replica closes that deficit by its size.
+The rebalancer and the space relief already move replicas off a server above 92%. In `ReplicasMoveAwayUntilTheUnreadablePagesCanBeRepaired`,
+six servers at 70% heal by themselves after all pages of one have failed. What remains is a zone whose other servers cannot take the
+deficit, and there every remaining option deletes a copy before its replacement exists.
+
+The same tester saw a new copy of 5.98 MiB refused on a server with 7 MiB above the reserve. That is the documented floor: a new copy must
+leave 8% free, and those servers of 127 MiB were 89.5% full.
+
 **Tests.** `RepairSpaceTest` in `src/store/read_error_test.cc`, and `sim/cluster/unreadable_page_test.cc`, whose
 `RepairFreesNoBlockThatItHasNotReplaced` fails at `67e21a8`.

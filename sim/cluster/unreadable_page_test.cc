@@ -133,6 +133,39 @@ TEST_F(UnreadablePageTest, KnownIssueOverwritesWaitIfThatReplicaCannotLeaveItsCh
   EXPECT_FALSE(get_guest().is_idle());
 }
 
+// The repair needs 70% of the server, which has 25% above the reserve.
+TEST_F(RepairTest, ReplicasMoveAwayUntilTheUnreadablePagesCanBeRepaired) {
+  constexpr std::uint64_t kVolumeCount = 28;
+  constexpr std::uint64_t kBlockCount = 100;
+  start_cluster({.server_count = 6,
+                 .rack_count = 6,
+                 .capacity_blocks = 2000,
+                 .store = {.map_cache_pages = 2}});
+  for (std::uint64_t count = 0; count < kVolumeCount; ++count) {
+    fill_volume(kBlockCount);
+  }
+  for (int count = 0; count < 200; ++count) {
+    complete_write(kFirstBlock);
+  }
+  world_.run_for(30s);
+  const NodeId server = get_chain().front();
+  Node& node = cluster_->get_node(server);
+  for (const std::uint64_t offset : node.image.list_written_offsets(
+           {node.geometry.get_page_offset(), node.geometry.get_data_offset()})) {
+    node.disk->get_faults().unreadable_offsets.add({offset, offset + kBlockSize});
+  }
+  for (VolumeId volume = 1; volume <= kVolumeCount; ++volume) {
+    load_range_map(*node.store, volume, {0, kBlockCount}, [](const Result<RangeMap>&) {});
+  }
+  world_.run_for(10s);
+  ASSERT_GT(get_cluster_status(*cluster_).volumes().with_damaged_copies(), 0);
+  world_.run_for(5min);
+  const admin::ClusterStatus status = get_cluster_status(*cluster_);
+  EXPECT_EQ(status.volumes().with_damaged_copies(), 0);
+  EXPECT_EQ(status.volumes().healthy(), kVolumeCount);
+  workload_->read_volumes();
+}
+
 class UnreadablePageDrainTest : public UnreadablePageTest {
  protected:
   UnreadablePageDrainTest() : UnreadablePageTest(4) {}

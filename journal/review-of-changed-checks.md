@@ -98,7 +98,7 @@ checker's history grows with each fenced write. Without the simulator's excuse f
 | Check | Now |
 |---|---|
 | The excuse for EPERM | It covers one process, from an attach until its next successful write. Removing it found [two bugs](attach-fenced-its-client.md). |
-| The damage oracle | A block that only a surplus replica had may be lost only if a delete order reached that server's process from a leader that had no member's report of the block. A former member's report does not count, as in the scheduler (seeds 10468070 at `16016e1` and 10527202 at `634a1a6` lose a block that way). 30% of the damage phases now interrupt a drain at its delete order, and the mutation `delete_order_ignores_damage` is caught by seed 173. Until the end of the faults, a read of such a block may still fail. |
+| The damage oracle | A block that only a surplus replica had may be lost only if a delete order reached that server's process from a leader that had no member's report of the block. Two seeds that this excused were [a bug](delete-order-beside-two-copies.md), whose entry describes the stricter oracle. 30% of the damage phases now interrupt a drain at its delete order, and the mutation `delete_order_ignores_damage` is caught by seed 173. |
 | I9 | A loaded host is excused only if its delay exceeds that of the links. In 4,000 runs of the phase alone, all 122 evictions were of such hosts. A first version also required 40 ms, the least tolerance; that was wrong, because lag accumulates: a lone host with 5 ms beside links of 1 ms reached it in one later run. So was a factor of four over the links, because a probe takes several iterations of the loop (seed 10502344 at `634a1a6`). Half of the phases run during a drain or a rejoin, and a member that is catching up may not leave either. |
 | Reads of zeroes | A read that several zeroing writes could explain constrained nothing, so older data could follow it. It now ends that data. The checker can still take one zeroing write for two, which the check of the logs finds. |
 | The audit | `ok` fails beside a request of 3 s, unless a gateway or the config service is faulty. A write of an untouched volume fails at 100 ms or 8 times the usual p99. `make test` still judges no timing, because it cannot have an idle machine. |
@@ -110,3 +110,15 @@ checker's history grows with each fenced write. Without the simulator's excuse f
 Two first versions of the damage oracle were wrong. One counted orders that were addressed to a dead process, which excused every loss:
 4,000 seeds then missed the mutation. The other took a chain of four for one without a surplus while its new member was partial, and
 failed seed 8614, where damage that nobody had found hit blocks that were already copied.
+
+## I9, a third time
+
+Seed 10566862 at `d3bcac9` evicted nobody. The leader adopted a head's change to four members before one of them had reported the new
+epoch, and so recorded that member as partial for a moment. The check read that flag as a lost copy. It now counts a member as full
+once that member has sent such a report, which it takes from the messages.
+
+The excuse for a loaded host is narrower. It needs a verdict of slowness during the phase, so an eviction for silence never has it, and
+it does not apply if the draw has loaded every storage server. Refusing it when most servers are loaded failed 3 of 6,000 runs of the
+phase alone. In each, three of five hosts were up to 200 ms late, and one of them was judged slow with a lag of 470 to 654 ms. That
+server was slower than two others, so the check allows it. The factor of four stays out for the same reason: a verdict follows the
+measured lag, and that was 284 ms in seed 10502344.

@@ -68,9 +68,10 @@ IntervalSet decode_ranges(const google::protobuf::RepeatedPtrField<admin::ByteRa
 }
 
 // Returns an error unless every member of the volume has, and reports, the same unreadable blocks.
-Status check_volume(Cluster& cluster, const GuestVolume& volume, const IntervalSet& allowed_blocks,
+Status check_volume(Cluster& cluster, const GuestVolume& volume,
                     const std::map<NodeId, BlocksByVolume>& disks) {
   const VolumeChecker& checker = volume.checker;
+  const IntervalSet allowed_blocks = checker.get_lost_blocks();
   const admin::VolumeInfo info =
       execute_admin_request(
           cluster, parse_admin_request(fmt::format("show_volume {{ name: '{}' }}", volume.name)))
@@ -117,6 +118,7 @@ IntervalSet find_lost_blocks(VolumeId volume, const std::map<NodeId, BlocksByVol
   return blocks;
 }
 
+// Returns by server the blocks that are intact only on a replica that a move may delete.
 std::map<NodeId, IntervalSet> find_surplus_blocks(const proto::Volume& record,
                                                   const std::map<NodeId, BlocksByVolume>& disks) {
   const VolumeId volume = record.spec().id();
@@ -134,18 +136,6 @@ std::map<NodeId, IntervalSet> find_surplus_blocks(const proto::Volume& record,
   return surplus_blocks;
 }
 
-// Returns the blocks that must have been repaired by now, unless they were overwritten.
-IntervalSet find_protected_blocks(const DamageMonitor& monitor, VolumeId volume,
-                                  const SurplusBlocks& surplus_blocks) {
-  IntervalSet protected_blocks;
-  if (const auto entry = surplus_blocks.find(volume); entry != surplus_blocks.end()) {
-    for (const auto& [server, blocks] : entry->second) {
-      add_blocks(protected_blocks, monitor.select_protected_blocks(volume, server, blocks));
-    }
-  }
-  return protected_blocks;
-}
-
 }  // namespace
 
 void damage_area(Random& random, Node& node, Interval offsets, double share) {
@@ -156,11 +146,11 @@ void damage_area(Random& random, Node& node, Interval offsets, double share) {
   }
 }
 
-SurplusBlocks damage_servers(Cluster& cluster, Workload& workload) {
+void damage_servers(Cluster& cluster, Workload& workload) {
   World& world = cluster.get_world();
   Random& random = world.get_random();
   const std::vector<NodeId> servers = cluster.list_nodes(Role::kStorage);
-  cluster.get_monitor().damage_monitor.emplace();
+  DamageMonitor& monitor = cluster.get_monitor().damage_monitor.emplace();
   const double block_share = random.draw_choice({0.0, 0.05, 0.3, 0.7});
   const double page_share = random.draw_choice({0.0, 0.2, 0.6, 1.0});
   cluster.allows_lost_ranges |= page_share > 0;
@@ -176,7 +166,6 @@ SurplusBlocks damage_servers(Cluster& cluster, Workload& workload) {
     cluster.erase_disk(random.draw_element(servers));
   }
   const std::map<NodeId, BlocksByVolume> disks = read_disks(cluster);
-  SurplusBlocks surplus_blocks;
   std::set<NodeId> ordered_servers;
   for (Guest& guest : workload.get_guests()) {
     VolumeChecker& checker = guest.get_volume().checker;
@@ -184,10 +173,11 @@ SurplusBlocks damage_servers(Cluster& cluster, Workload& workload) {
     const IntervalSet all_blocks{{0, checker.get_sector_count() * kSectorSize / kBlockSize}};
     IntervalSet blocks = find_lost_blocks(volume, disks);
     if (const proto::VolumeRecord* record = cluster.get_metadata().find_volume(volume)) {
-      surplus_blocks[volume] = find_surplus_blocks(record->volume(), disks);
-      for (const auto& [server, surplus] : surplus_blocks[volume]) {
+      const auto surplus_blocks = find_surplus_blocks(record->volume(), disks);
+      for (const auto& [server, surplus] : surplus_blocks) {
         add_blocks(blocks, surplus);
       }
+      monitor.add_volume(volume, checker, surplus_blocks);
       for (const proto::DeleteOrder& order : record->volume().delete_orders()) {
         ordered_servers.insert(NodeId{order.server()});
       }
@@ -199,24 +189,19 @@ SurplusBlocks damage_servers(Cluster& cluster, Workload& workload) {
       cluster.start_node(id);
     }
   }
-  return surplus_blocks;
 }
 
-void check_reported_damage(Cluster& cluster, Workload& workload,
-                           const SurplusBlocks& surplus_blocks) {
+void check_reported_damage(Cluster& cluster, Workload& workload) {
   scrub_until(cluster, [&]() -> Status {
     const std::map<NodeId, BlocksByVolume> disks = read_disks(cluster);
     for (Guest& guest : workload.get_guests()) {
       if (!is_deleted(guest)) {
-        const GuestVolume& volume = guest.get_volume();
-        IntervalSet allowed_blocks = volume.checker.get_lost_blocks();
-        allowed_blocks.remove_all(find_protected_blocks(
-            cluster.get_monitor().damage_monitor.value(), volume.id, surplus_blocks));
-        CATENA_RETURN_IF_ERROR(check_volume(cluster, volume, allowed_blocks, disks));
+        CATENA_RETURN_IF_ERROR(check_volume(cluster, guest.get_volume(), disks));
       }
     }
     return {};
   });
+  cluster.get_monitor().damage_monitor.reset();
 }
 
 void overwrite_lost_blocks(Cluster& cluster, Workload& workload) {

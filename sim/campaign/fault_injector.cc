@@ -107,7 +107,7 @@ std::set<NodeId> FaultInjector::inject_lasting_overload() {
   for (const NodeId id : cluster_.list_nodes()) {
     Node& node = cluster_.get_node(id);
     if (node.process && random_.draw_chance(share)) {
-      if (share < 1) {
+      if (get_role(id) == Role::kStorage) {
         outliers.insert(id);
       }
       spdlog::info("fault: {} is overloaded", id);
@@ -121,7 +121,9 @@ std::set<NodeId> FaultInjector::inject_lasting_overload() {
   network.maximum_latency = random_.draw_choice<Duration>({1ms, 20ms, 100ms});
   network.maximum_handshake_delay = random_.draw_choice<Duration>({0ms, 100ms, 400ms});
   // A probe takes several iterations of the loop, so each need only exceed the delay of a link.
-  return scheduling_delay > network.maximum_latency ? outliers : std::set<NodeId>();
+  const bool is_lag_measurable = scheduling_delay > network.maximum_latency;
+  const bool is_general = outliers.size() == cluster_.list_nodes(Role::kStorage).size();
+  return is_lag_measurable && !is_general ? outliers : std::set<NodeId>();
 }
 
 void FaultInjector::start_background_changes() {

@@ -200,7 +200,8 @@ class SeedRun {
   }
 
   // Invariant I9: no chain loses a member while hosts, disks and links are merely slow, except
-  // one that is slower than the others. That includes a member that is catching up.
+  // one that is slower than the others and was judged so. That includes a member that is catching
+  // up.
   void check_overload() {
     count_probe("sim.overload_checked");
     wait_until_healthy(cluster_);
@@ -211,13 +212,24 @@ class SeedRun {
       world_.run_for(random_.draw_duration(0s, 2s));
     }
     const std::set<NodeId> outliers = injector_.inject_lasting_overload();
+    const std::uint64_t verdict_count = get_probe_counts()["config.slow_server_found"];
     std::map<VolumeId, proto::Volume> previous_records;
     const auto has_wrong_eviction = [&] {
       return std::ranges::any_of(cluster_.get_metadata().get_volumes(), [&](const auto& entry) {
-        const proto::Volume& record = entry.second.volume();
         proto::Volume& previous = previous_records[entry.first];
-        return previous.revision() != record.revision() &&
-               has_lost_member(std::exchange(previous, record), record, outliers);
+        if (previous.revision() == entry.second.volume().revision()) {
+          return false;
+        }
+        // The leader records a member as partial until its status of a new epoch has arrived.
+        proto::Volume record = entry.second.volume();
+        for (proto::Member& member : *record.mutable_members()) {
+          member.set_is_full(member.is_full() ||
+                             cluster_.get_monitor().has_reported_full(NodeId{member.server()},
+                                                                      entry.first, record.epoch()));
+        }
+        const bool has_verdict = get_probe_counts()["config.slow_server_found"] > verdict_count;
+        return has_lost_member(std::exchange(previous, record), record,
+                               has_verdict ? outliers : std::set<NodeId>());
       });
     };
     for (int round = 0; round < 30; ++round) {
@@ -262,14 +274,14 @@ class SeedRun {
     if (random_.draw_chance(0.3)) {
       injector_.drain_until_delete_order();
     }
-    const SurplusBlocks surplus_blocks = damage_servers(cluster_, workload_);
+    damage_servers(cluster_, workload_);
     run_faults(false);
     wait_for_guests("liveness with damaged blocks");
     wait_until_healthy(cluster_);
-    check_reported_damage(cluster_, workload_, surplus_blocks);
+    check_reported_damage(cluster_, workload_);
     workload_.read_volumes();
     overwrite_lost_blocks(cluster_, workload_);  // The later phases allow no EIO.
-    check_reported_damage(cluster_, workload_, surplus_blocks);
+    check_reported_damage(cluster_, workload_);
   }
 
   void run_faults(bool may_destroy_data = true) {

@@ -214,6 +214,11 @@ void InvariantMonitor::record_full_epoch(NodeId server, VolumeId volume, Epoch e
   last_full_epoch = std::max(last_full_epoch, epoch);
 }
 
+bool InvariantMonitor::has_reported_full(NodeId server, VolumeId volume, Epoch epoch) const {
+  const std::map<NodeId, ReplicaState>& replicas = volumes_.at(volume).replicas;
+  return replicas.contains(server) && replicas.at(server).last_full_epoch >= epoch;
+}
+
 void InvariantMonitor::handle_metadata_commit(const MetadataBatch& changes) {
   for (const VolumeId volume : metadata_.apply_changes(changes)) {
     if (const proto::VolumeRecord* record = metadata_.find_volume(volume)) {

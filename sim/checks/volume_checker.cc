@@ -123,7 +123,7 @@ void VolumeChecker::set_lost_blocks(const IntervalSet& blocks) {
 IntervalSet VolumeChecker::get_lost_blocks() const {
   IntervalSet blocks;
   for (const auto& [block, overwrite_end] : lost_blocks_) {
-    if (!overwrite_end) {
+    if (!overwrite_end && !recoverable_blocks_.contains(block)) {
       blocks.add({block, block + 1});
     }
   }
@@ -136,7 +136,7 @@ bool VolumeChecker::may_meet_lost_block(Tick operation, Interval sectors) const 
   return std::ranges::any_of(lost_blocks_, [&](const auto& entry) {
     const auto& [block, overwrite_end] = entry;
     return get_sectors(block).overlaps(sectors) && !(is_write && covers_block(sectors, block)) &&
-           (!overwrite_end || operation < *overwrite_end);
+           (!overwrite_end || operation < *overwrite_end) && !recoverable_blocks_.contains(block);
   });
 }
 

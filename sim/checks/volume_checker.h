@@ -32,7 +32,9 @@ class VolumeChecker {
 
   // Allows EIO for `blocks`, each until a write of the whole block is acknowledged.
   void set_lost_blocks(const IntervalSet& blocks);
-  // Returns those of `set_lost_blocks` that are not overwritten yet.
+  // Exempts `blocks` from `set_lost_blocks` for as long as a replica has them.
+  void set_recoverable_blocks(IntervalSet blocks) { recoverable_blocks_ = std::move(blocks); }
+  // Returns those of `set_lost_blocks` that are neither recoverable nor overwritten yet.
   [[nodiscard]] IntervalSet get_lost_blocks() const;
   // Returns whether `operation` on `sectors` may fail because a block is damaged on every copy.
   [[nodiscard]] bool may_meet_lost_block(Tick operation, Interval sectors) const;
@@ -71,6 +73,7 @@ class VolumeChecker {
   std::uint64_t sector_count_;
   History history_;
   std::map<std::uint64_t, std::optional<Tick>> lost_blocks_;  // To the end of their overwrite.
+  IntervalSet recoverable_blocks_;
   std::map<Tick, PendingWrite> unacknowledged_writes_;
   std::map<Tick, ClientNumber> pending_reads_;
   std::map<ClientNumber, Session> sessions_;

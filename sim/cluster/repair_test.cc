@@ -82,13 +82,17 @@ TEST_F(RepairTest, HeadWhoseReadsHangLeavesTheChain) {
 
 class DamageReportTest : public RepairTest {
  protected:
-  // Makes the first block unreadable on `servers`, and starts a read that finds that.
-  void damage_first_block(const std::vector<NodeId>& servers) {
+  void make_first_block_unreadable(const std::vector<NodeId>& servers) {
     world_.run_for(1s);
     for (const NodeId server : servers) {
       const LogIndex version = load_map(server).get_version(0) + 1;
       install_extent(server, {0, 1, version, ExtentKind::kLost});
     }
+  }
+
+  // Also starts a read that finds the damage.
+  void damage_first_block(const std::vector<NodeId>& servers) {
+    make_first_block_unreadable(servers);
     get_guest().read(kFirstBlock);
     world_.run_for(10s);
   }
@@ -130,6 +134,21 @@ TEST_F(DamageReportTest, BlockIsNotLostWhileItsReadWaitsForAFailedDisk) {
   cluster_->get_node(former_member).disk_faults.write_error_probability = 1;
   complete_write(get_sectors(9));
   world_.run_for(30s);
+  damage_first_block(get_chain());
+  EXPECT_FALSE(get_guest().is_idle());
+  EXPECT_EQ(count_lost_volumes(), 0);
+}
+
+TEST_F(DamageReportTest, BlockIsNotLostWhileItsReadWaitsForAFailedDiskWithADeleteOrder) {
+  const NodeId former_member = start_with_volume({.replace_delay = 2s}).back();
+  cluster_->stop_node(former_member, StopMode::kCrash);
+  complete_write(get_sectors(9));
+  world_.run_for(30s);
+  cluster_->get_node(former_member).disk_faults.write_error_probability = 1;
+  cluster_->get_node(former_member).may_be_damaged = true;
+  cluster_->start_node(former_member);
+  world_.run_for(30s);
+  ASSERT_EQ(cluster_->get_metadata().find_volume(kVolume)->volume().delete_orders_size(), 1);
   damage_first_block(get_chain());
   EXPECT_FALSE(get_guest().is_idle());
   EXPECT_EQ(count_lost_volumes(), 0);
@@ -201,15 +220,28 @@ class DeleteOrderTest : public DamageReportTest {
       return cluster_->get_metadata().find_volume(kVolume)->volume().delete_orders_size() == 1;
     };
     EXPECT_TRUE(world_.run_until(has_order, 60s));
-    get_guest().get_volume().checker.set_lost_blocks({{0, 1}});
   }
 
-  // A read may fail until the former member has returned.
   void check_repair() {
     workload_->wait_until_idle("read of a damaged block");
     world_.run_for(30s);
-    get_guest().get_volume().checker.set_lost_blocks({});
     check_healing();
+  }
+
+  // The leader cannot withdraw the order before the members have answered.
+  void check_that_a_read_waits() {
+    world_.run_for(5s);
+    stop_config_service();
+    damage_first_block(get_chain());
+    EXPECT_FALSE(get_guest().is_idle());
+    start_config_service();
+    cluster_->start_node(former_member_);
+    workload_->wait_until_idle("read of a damaged block");
+  }
+
+  void drop_member(NodeId server) {
+    cluster_->stop_node(server, StopMode::kCrash);
+    complete_write(get_sectors(9));
   }
 
   NodeId former_member_ = NodeId::kNone;
@@ -219,6 +251,43 @@ TEST_F(DeleteOrderTest, IsWithdrawnWhenTheMembersFindDamage) {
   damage_first_block(get_chain());
   cluster_->start_node(former_member_);
   check_repair();
+}
+
+TEST_F(DeleteOrderTest, IsWithdrawnIfItsServerReturnsAfterTheChainHasLostACopy) {
+  const std::vector<NodeId> chain = get_chain();
+  make_first_block_unreadable(chain);
+  drop_member(chain[2]);
+  cluster_->start_node(former_member_);
+  world_.run_for(1s);
+  EXPECT_GE(cluster_->get_node(former_member_).store->get_used_blocks(kVolume), kVolumeBlocks);
+  workload_->read_volumes();
+}
+
+TEST_F(DeleteOrderTest, ReadWaitsForItsReplicaAfterAChangeByTheLeader) {
+  for (const NodeId server : get_chain()) {
+    cluster_->stop_node(server, StopMode::kCrash);
+    cluster_->start_node(server);
+  }
+  complete_write(get_sectors(9));
+  check_that_a_read_waits();
+}
+
+TEST_F(DeleteOrderTest, ReadWaitsForItsReplicaAfterAChangeByTheHead) {
+  const NodeId tail = get_chain().back();
+  drop_member(tail);
+  rejoin_server(tail);
+  check_that_a_read_waits();
+}
+
+// Nothing reads a volume before its surplus replica is deleted.
+TEST_F(DeleteOrderTest, KnownIssueDeletesTheOnlyCopyOfABlockWhoseDamageNoMemberHasFound) {
+  make_first_block_unreadable(get_chain());
+  cluster_->start_node(former_member_);
+  world_.run_for(10s);
+  get_guest().get_volume().checker.set_lost_blocks({{0, 1}});
+  get_guest().read(kFirstBlock);
+  workload_->wait_until_idle("read of a lost block");
+  EXPECT_EQ(get_guest().get_last_status(), IoStatus::kDamaged);
 }
 
 TEST_F(DeleteOrderTest, WaitsUntilANewLeaderHasHeardTheMembers) {

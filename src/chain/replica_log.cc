@@ -9,6 +9,7 @@
 #include "wire/codec.h"
 #include "wire/repeated_field.h"
 #include "wire/replica_limits.h"
+#include "wire/volume_record.h"
 
 namespace catena {
 namespace {
@@ -168,6 +169,7 @@ void ReplicaLog::set_activation(proto::Volume volume, const proto::ChainDecision
       repair_sources_.erase(NodeId{member.server()});  // It has committed its last records since.
     }
   }
+  *volume.mutable_retained() = list_former_replicas(volume);
   volume.clear_delete_orders();
   // The former disk of a member cannot be asked for a repair.
   erase_elements(*volume.mutable_retained(), [&](const proto::RetainedReplica& retained) {

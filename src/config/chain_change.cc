@@ -369,7 +369,7 @@ proto::DelegatedChange make_delegation(const Zone& zone, const VolumeState& volu
   command.set_epoch(change.coordinator.get_epoch());
   command.set_previous_epoch(record.epoch());
   command.set_member_count(change.members.size());
-  *command.mutable_retained() = record.retained();
+  *command.mutable_retained() = list_former_replicas(record);
   for (const Participant& participant : change.coordinator.get_participants()) {
     proto::DelegatedChange::Participant& identity = *command.add_participants();
     identity.set_incarnation(zone.get_server(participant.server).heartbeat.incarnation());

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/units.h"
+#include "wire/volume_record.h"
 
 namespace catena::config {
 namespace {
@@ -16,7 +17,7 @@ VolumeDamage get_damage(const Zone& zone, const VolumeState& volume) {
   const IntervalSet all_blocks{{0, count_blocks(volume.record.volume().spec().size_bytes())}};
   VolumeDamage damage = zone.scheduler.describe_damage(volume.id);
   // The scheduler writes a failed disk off, but reads wait for it, since it may open again.
-  for (const proto::RetainedReplica& retained : volume.record.volume().retained()) {
+  for (const proto::RetainedReplica& retained : list_former_replicas(volume.record.volume())) {
     const ServerState& server = zone.get_server(NodeId{retained.server()});
     if (!damage.lost_blocks.empty() && is_disk_lost(server, retained.disk_id()) &&
         !is_disk_gone(server, retained.disk_id())) {

@@ -53,22 +53,25 @@ bool has_unknown_member(Zone& zone, const VolumeState& volume) {
   });
 }
 
-// Returns whether the scheduler would no longer order the deletion of the replica on `server`.
-bool is_needed_again(Zone& zone, const VolumeState& volume, NodeId server) {
+// Includes the full members that a new leader has yet to hear.
+std::size_t count_copies(Zone& zone, const VolumeState& volume) {
+  return std::ranges::count_if(volume.record.volume().members(), [&](const proto::Member& member) {
+    return member.is_full() && get_member_state(zone, volume, member) != MemberState::kUnreachable;
+  });
+}
+
+// Returns whether the scheduler might no longer give `order`.
+bool is_outdated(Zone& zone, const VolumeState& volume, const proto::DeleteOrder& order) {
+  if (!order.has_retained()) {
+    return false;
+  }
+  const NodeId server{order.server()};
   if (std::ranges::any_of(volume.replicas, &ReplicaState::has_damage) &&
       zone.scheduler.is_needed_for_repair(volume.id, server)) {
     return true;
   }
-  const auto may_be_copy = [&](const proto::Member& member) {
-    return member.is_full() && get_member_state(zone, volume, member) != MemberState::kUnreachable;
-  };
   return is_commandable(zone.get_server(server)) &&
-         std::cmp_less(std::ranges::count_if(volume.record.volume().members(), may_be_copy),
-                       kMinMemberCount);
-}
-
-bool is_outdated(Zone& zone, const VolumeState& volume, const proto::DeleteOrder& order) {
-  return order.has_retained() && is_needed_again(zone, volume, NodeId{order.server()});
+         count_copies(zone, volume) < std::max<std::size_t>(order.copy_count(), kMinMemberCount);
 }
 
 // An order may wait for its server for any time. Returns whether it changed the record.
@@ -304,6 +307,9 @@ bool is_delivered(Zone& zone, const VolumeState& volume) {
 
 void order_replica_deletion(Zone& zone, VolumeState& volume, NodeId server) {
   proto::Volume& record = *volume.record.mutable_volume();
+  if (!record.is_deleted() && !volume.change) {
+    update_record(zone, volume);  // The scheduler may have learned first that a member is full.
+  }
   if (record.is_deleted() || volume.change || !has_two_full_members(record) ||
       find_member(record, server) != nullptr || has_delete_order(record, server)) {
     count_probe("config.deletion_refused");
@@ -312,7 +318,9 @@ void order_replica_deletion(Zone& zone, VolumeState& volume, NodeId server) {
   }
   add_delete_order(record, server, get_highest_epoch(zone, volume));
   if (const proto::RetainedReplica* retained = find_retained(record, server)) {
-    *record.mutable_delete_orders()->rbegin()->mutable_retained() = *retained;
+    proto::DeleteOrder& order = *record.mutable_delete_orders()->rbegin();
+    *order.mutable_retained() = *retained;
+    order.set_copy_count(std::min(count_copies(zone, volume), kCopyCount));
   }
   erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
     return NodeId{retained.server()} == server;

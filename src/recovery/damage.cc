@@ -82,14 +82,15 @@ bool is_needed_for_repair(const Zone& zone, const Volume& volume, const Replica&
   std::size_t intact_count = 0;
   bool has_unasked_holder = false;
   for (const Replica& member : volume.replicas) {
-    if (!volume.is_full(member)) {
-      continue;
-    }
     // The other members may have the same damage without knowing it yet. This one asks `replica`
     // once it is active.
-    if (member.damage && zone.is_present(member) && zone.is_present(replica) &&
-        is_other_holder(zone, member, replica) && !has_asked(zone, volume, member, replica)) {
+    if (member.is_member() && member.damage && zone.is_present(member) &&
+        zone.is_present(replica) && is_other_holder(zone, member, replica) &&
+        !has_asked(zone, volume, member, replica)) {
       return true;
+    }
+    if (!volume.is_full(member)) {
+      continue;
     }
     if (find_unasked_holder(zone, volume, member) != nullptr) {
       has_unasked_holder = true;

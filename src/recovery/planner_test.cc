@@ -201,6 +201,21 @@ TEST_F(PlannerTest, DamagedMemberThatAwaitsItsActivationNeedsTheFormerCopy) {
   EXPECT_TRUE(scheduler_.is_needed_for_repair(kVolume, get_node(4)));
 }
 
+TEST_F(PlannerTest, DamagedPartialMemberNeedsTheFormerCopy) {
+  for (const std::uint32_t number : {1, 2, 3}) {
+    add_member(number);
+  }
+  add_retained(4);
+  proto::ReplicaStatus status = make_status(0);
+  status.add_gaps()->set_end(2);
+  status.mutable_damage()->add_blocks()->set_end(1);
+  scheduler_.update_replica(get_node(3), status);
+  EXPECT_TRUE(scheduler_.is_needed_for_repair(kVolume, get_node(4)));
+  status.mutable_damage()->add_asked_servers(std::to_underlying(get_node(4)));
+  scheduler_.update_replica(get_node(3), status);
+  EXPECT_FALSE(scheduler_.is_needed_for_repair(kVolume, get_node(4)));
+}
+
 TEST_F(PlannerTest, ScrubsShareATenthOfTheZoneBudget) {
   scheduler_.set_settings(
       {.zone_bandwidth = 18 * kMiB, .server_bandwidth = 10 * kMiB, .scrub_interval = 1s});
@@ -318,6 +333,22 @@ TEST_F(PlannerTest, SecondCopyReplacesTheOutdatedBlocksThatFillAServer) {
   const std::vector<ChainRequest> requests = fail_grants_until(has_chain_request).chain_requests;
   ASSERT_EQ(requests.size(), 1);
   EXPECT_THAT(requests[0].members, ElementsAre(make_member(1), make_member(3)));
+}
+
+TEST_F(PlannerTest, ReplicaWhoseCopyKeptFailingTakesTheWritesIfNoOtherServerCan) {
+  add_member(1);
+  add_member(2);
+  add_member(3, {1, 9});
+  ASSERT_TRUE(has_chain_request(fail_grants_until(has_chain_request)));
+  record_.mutable_members()->RemoveLast();
+  add_retained(3);
+  set_server(2, false);
+  const std::array survivors{get_node(1)};
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, survivors, std::array{get_node(4)}).value(),
+              ElementsAre(make_member(1), make_member(5, true)));
+  const std::array excluded{get_node(4), get_node(5)};
+  EXPECT_THAT(scheduler_.plan_urgent_chain(kVolume, survivors, excluded).value_or(PlannedChain()),
+              ElementsAre(make_member(1), make_member(3, true)));
 }
 
 TEST_F(PlannerTest, FormsAChainForReadsWhenEveryOtherServerIsFull) {

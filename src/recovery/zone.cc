@@ -217,9 +217,11 @@ void Zone::replace_replicas(Volume& volume, const proto::Volume& record) {
       servers_[server].volumes.insert(volume.id);
     }
     Replica& replica = volume.replicas.emplace_back(known != nullptr ? *known : Replica{server});
-    if (std::exchange(replica.role, role) == ReplicaRole::kRetained &&
-        role == ReplicaRole::kMember) {
+    const ReplicaRole previous_role = std::exchange(replica.role, role);
+    if (previous_role == ReplicaRole::kRetained && role == ReplicaRole::kMember) {
       replica.rejoin_times = RejoinTimes{now};
+    } else if (previous_role == ReplicaRole::kDeleting && role == ReplicaRole::kRetained) {
+      replica.exclusion_end = {};  // A replica that cannot rejoin would be deleted again.
     }
     replica.disk_id = disk_id;
     replica.is_recorded_full = is_full;

@@ -31,6 +31,17 @@ void apply_decision(proto::Volume& volume, proto::ChainDecision decision) {
   volume.mutable_members()->Swap(decision.mutable_members());
 }
 
+google::protobuf::RepeatedPtrField<proto::RetainedReplica> list_former_replicas(
+    const proto::Volume& volume) {
+  google::protobuf::RepeatedPtrField<proto::RetainedReplica> replicas = volume.retained();
+  for (const proto::DeleteOrder& order : volume.delete_orders()) {
+    if (order.has_retained()) {
+      *replicas.Add() = order.retained();
+    }
+  }
+  return replicas;
+}
+
 void add_decided_member(proto::ChainDecision& decision, proto::Member member, bool is_full) {
   member.set_is_full(is_full);
   member.set_is_temporary(member.is_temporary() && !is_full);

@@ -125,13 +125,14 @@ Result<NbdServer> find_server(const ClusterConfig& cluster, const QemuOptions& o
                           : NbdServer::from_address(gateway.nbd_tls_address);
 }
 
-// The upper half is the Unix time, so that a new id exceeds those that a gateway has forgotten.
+// It begins with the Unix time, so that it exceeds the ids that a gateway has forgotten: 32 bits of
+// seconds, 10 of milliseconds, and 22 random ones.
 std::uint64_t generate_start_id() {
-  const auto seconds = std::chrono::duration_cast<std::chrono::seconds>(
-      std::chrono::system_clock::now().time_since_epoch());
+  const auto milliseconds = static_cast<std::uint64_t>(
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1));
   std::random_device device;
-  return (static_cast<std::uint64_t>(seconds.count()) << 32U) |
-         std::uniform_int_distribution<std::uint32_t>(1)(device);
+  return ((milliseconds / 1000) << 32U) | ((milliseconds % 1000) << 22U) |
+         std::uniform_int_distribution<std::uint32_t>(1, (1U << 22U) - 1)(device);
 }
 
 Status print_attachment(const ClusterConfig& cluster, const QemuOptions& options) {

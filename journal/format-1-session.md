@@ -19,4 +19,8 @@ is told that a volume of 0.1.0 is writable.
 No gateway of 0.1.0 accepts a start id, so such a client is now never taken for one of that session. Without a start id, the target has the
 bytes of a fenced machine's return, and the cost remains.
 
+**Open.** The same tester noted that of two machines which shared a gateway under 0.1.0, the one that reconnects last after the upgrade is the newest.
+That version let both write, and recorded neither. Keeping the session to refuse the second would also refuse every new client of that gateway
+that lacks a start id. It was not built.
+
 **Test.** `tests/regression/fencing/test_upgrade_sessions.py`.

@@ -241,6 +241,20 @@ TEST_F(LateSessionTest, NewestClientIsStillFencedIfHeadAndLeaderRestartInItsPart
   EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
 }
 
+// The next gateway process does not know when the client connected.
+TEST_F(LateSessionTest, KnownIssueNewestClientIsFencedIfItsGatewayRestartsInItsPartition) {
+  const auto old_client = start_unseen_writer();
+  connect_client(kFirstGateway, "new").reset();
+  cluster_->stop_node(kFirstGateway, StopMode::kCrash);
+  cluster_->start_node(kFirstGateway);
+  heal_network();
+  const auto new_client = connect_client(kFirstGateway, "new");
+  EXPECT_EQ(write_block(*new_client), IoStatus::kFenced);
+
+  attach_gateway(kFirstGateway);
+  EXPECT_EQ(write_block(*new_client), IoStatus::kOk);
+}
+
 TEST_F(LateSessionTest, HeldWriteOfAKilledClientNeverLands) {
   auto killed_client = connect_isolated_client();
   killed_client->write_zeroes(0, kBlockSize, [](const IoResult&) {});

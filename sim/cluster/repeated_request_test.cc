@@ -131,6 +131,14 @@ TEST_F(RepeatedRequestTest, InterruptedTenantDeletionSucceedsAndNeverReachesANew
   EXPECT_TRUE(cluster_->get_metadata().get_tenants().contains("t"));
 }
 
+TEST_F(RepeatedRequestTest, KnownIssueDeletionWithoutAKeyReachesTheNewerTenant) {
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
+    ASSERT_TRUE(execute_request("delete_tenant { name: 't' }"));
+  }
+  EXPECT_FALSE(cluster_->get_metadata().get_tenants().contains("t"));
+}
+
 TEST_F(RepeatedRequestTest, DelayedAttemptOfARefusedRequestHasNoEffect) {
   const std::string deletion = "idempotency_key: 'a' delete_tenant { name: 't' }";
   ASSERT_FALSE(execute_request(deletion));

@@ -77,6 +77,18 @@ def test_new_tls_machine_writes_after_upgrade(start_cluster, history):
     assert new_machine.try_write("C"), f"the only client cannot write: {new_machine.output!r}"
 
 
+@pytest.mark.open_bug
+def test_older_machine_of_a_shared_format_1_session_is_fenced(start_cluster):
+    """Version 0.1.0 lets all clients of a gateway write, and records no order among them."""
+    cluster = start_cluster(binary=CATENA_OLD_BINARY)
+    cluster.run_command("volume", "create", "v", "--size", "8M")
+    older_machine, newer_machine = (cluster.start_vm("v") for _ in range(2))
+    newer_machine.write_block("A")
+    cluster.restart_with_binary(CATENA_BINARY)
+    newer_machine.write_block("B")
+    assert not older_machine.try_write("X")
+
+
 @pytest.mark.parametrize("arguments", ["start_id", "no_start_id"])
 @pytest.mark.open_bug("no_start_id")
 def test_tls_machine_migrates_to_the_gateway_of_a_format_1_session(start_cluster, arguments):

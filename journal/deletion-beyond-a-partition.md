@@ -13,4 +13,9 @@ no member is reachable and any gateway is unreported. Requiring a member in ever
 down can still be deleted while the gateways report. A VM that starts in the 3 s before the leader misses a gateway is not seen,
 like one that starts while the command runs.
 
-**Test.** `test_volume_needs_force_while_a_gateway_and_its_chain_are_unreachable`, which failed before the fix.
+**A wrong premise.** A second tester showed that a gateway which the leader hears can hide a client too: it had restarted, and the idle
+VM had not reconnected. It reported the client as expected, but that counted only after an eviction. It now also counts while no member
+is reachable.
+
+**Tests.** `test_volume_needs_force_while_a_gateway_and_its_chain_are_unreachable` and
+`test_volume_needs_force_while_only_a_restarted_gateway_knows_its_client`, which failed before their fixes.

@@ -11,5 +11,8 @@ volumes after an interruption, and the other changes only after their result was
 
 **Fix.** A creation without `request_id` derives one from its key and its fields. A tenant's deletion records the tenant's id.
 
+A second tester found that the repetition then succeeded without checking the revocations. `d2f247a`, written at the same time for
+another bug, closed that.
+
 **Tests.** `InterruptedCreationSucceedsOnlyForTheSameKeyAndRequest` and
 `InterruptedTenantDeletionSucceedsAndNeverReachesANewerTenant`, which failed before the fix.

@@ -19,6 +19,10 @@ the resize. Waiting 10 s and then using the cache only moves the fault to longer
 started a VM in that state. They now start it while only the storage servers are unreachable and complete the fault afterwards, so
 its session still has not reached the chain. `CachedNameIsRefusedUnlessItsChainAnswers` asserted the faulty answer.
 
+**A regression, found by a second tester.** The question to the chain queued behind the guest's reads and rate limits, so in a config
+outage a healthy volume at its limit could not be opened. Plain names had always had that fault. The question now goes first and is
+not charged (`LookupInAnOutageDoesNotWaitForTheRateLimits`).
+
 **Open.** A remote client without a start id, or with a reused one, cannot be told from a reconnecting VM during the handshake.
 
 **Tests.** `test_isolated_gateway_gives_no_new_client_the_old_size`, `NewClientOfAPinnedNameWaitsForTheChain` and

@@ -231,7 +231,7 @@ Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
                         quote_text(volume->record.volume().spec().name()),
                         fmt::join(gateways, ", "));
     }
-    CATENA_RETURN_IF_ERROR(check_evicted_clients(zone, *volume));
+    CATENA_RETURN_IF_ERROR(check_unreported_clients(zone, *volume));
     const proto::Volume& record = volume->record.volume();
     if (!record.is_deleted() && volume->session_position.first < record.epoch()) {
       return make_error(

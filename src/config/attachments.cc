@@ -14,6 +14,17 @@ namespace {
 constexpr Duration kReleaseTimeout = 5s;
 constexpr Duration kMaxGatewayReportAge = 3s;  // A gateway reports once a second.
 
+// Returns whether the reports of the members list every client of `volume`.
+bool are_sessions_known(const Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  const auto is_reachable = [&](const proto::Member& member) {
+    const auto server = zone.servers.find(NodeId{member.server()});
+    return server != zone.servers.end() && is_commandable(server->second);
+  };
+  return !volume.has_evicted_client &&
+         (record.is_deleted() || std::ranges::any_of(record.members(), is_reachable));
+}
+
 }  // namespace
 
 void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaStatus& status) {
@@ -61,19 +72,14 @@ std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& 
     }
   };
   std::ranges::for_each(volume.session_gateways, add_gateway);
-  if (volume.has_evicted_client) {
+  if (!are_sessions_known(zone, volume)) {
     std::ranges::for_each(zone.gateways.list_expecting_gateways(volume.id), add_gateway);
   }
   return gateways;
 }
 
-Status check_evicted_clients(const Zone& zone, const VolumeState& volume) {
-  const bool has_reachable_member =
-      std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
-        const auto server = zone.servers.find(NodeId{member.server()});
-        return server != zone.servers.end() && is_commandable(server->second);
-      });
-  if (!volume.has_evicted_client && (has_reachable_member || volume.record.volume().is_deleted())) {
+Status check_unreported_clients(const Zone& zone, const VolumeState& volume) {
+  if (are_sessions_known(zone, volume)) {
     return {};
   }
   const std::vector<NodeId> gateways =
@@ -85,8 +91,8 @@ Status check_evicted_clients(const Zone& zone, const VolumeState& volume) {
                     "volume {} may be attached: {}, and there is no report from {}; use --force to "
                     "continue anyway",
                     quote_text(volume.record.volume().spec().name()),
-                    has_reachable_member ? "it has had more clients than its chain lists"
-                                         : "no server of its chain is reachable",
+                    volume.has_evicted_client ? "it has had more clients than its chain lists"
+                                              : "no server of its chain is reachable",
                     fmt::join(gateways, ", "));
 }
 

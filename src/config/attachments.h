@@ -16,7 +16,7 @@ void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaS
 std::vector<NodeId> list_attached_gateways(const Zone& zone, const VolumeState& volume);
 // Fails if an unreachable gateway may have a client that the full session table has evicted, or
 // one that only unreachable members know.
-Status check_evicted_clients(const Zone& zone, const VolumeState& volume);
+Status check_unreported_clients(const Zone& zone, const VolumeState& volume);
 
 // Precedes the deletion. A gateway that is cut off from the config service can use the chain under
 // its name until a member has deleted its replica, so the name stays reserved until then. Also

@@ -262,7 +262,7 @@ class Salvage {
           "stop the guest, or use --force",
           fmt::join(gateways, ", "));
     }
-    return request_.force() ? Status() : check_evicted_clients(zone_, volume);
+    return request_.force() ? Status() : check_unreported_clients(zone_, volume);
   }
 
   Result<PlannedChain> choose_members(const VolumeState& volume, const SalvagePlan& plan) {

@@ -175,11 +175,13 @@ void VolumeClient::start_probe() {
     }
     start_probe();
   };
-  waiting_reads_.push_back({.kind = RequestKind::kQueryAllocation,
-                            .remaining_range = {0, kSectorSize},
-                            .max_range_count = kRecordQuery,
-                            .is_probe = true,
-                            .completion = std::move(finish_probe)});
+  // A lookup may wait for it, so it passes the guest's reads and rate limits.
+  waiting_reads_.push_front({.kind = RequestKind::kQueryAllocation,
+                             .remaining_range = {0, kSectorSize},
+                             .max_range_count = kRecordQuery,
+                             .is_probe = true,
+                             .is_prepaid = true,
+                             .completion = std::move(finish_probe)});
   dispatch_requests();
 }
 

@@ -112,7 +112,7 @@ class VolumeClient final : private RequestWindow::Handler {
   bool is_attached_ = false;
   TimePoint detach_time_;
 
-  GuestRequestList waiting_reads_;  // The first request may have fragments in the window.
+  GuestRequestList waiting_reads_;  // The first guest request may have fragments in the window.
   GuestRequestList sent_requests_;
   GuestRequestList cancelled_requests_;
   Timer cancellation_timer_;

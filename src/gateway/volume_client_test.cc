@@ -256,6 +256,26 @@ TEST_F(VolumeClientTest, IopsLimitAllowsABurstAndThenItsRate) {
   EXPECT_THAT(take_stall_reports(), IsEmpty());
 }
 
+TEST_F(VolumeClientTest, LookupInAnOutageDoesNotWaitForTheRateLimits) {
+  record_.mutable_spec()->set_iops_limit(1);
+  const auto attachment = attach_with_session();
+  for (int index = 0; index < 100; ++index) {
+    attachment->read(0, kBlockSize, record_result());
+  }
+  for (const auto& read : take_reads()) {
+    reply_to(read, ReplyStatus::kOk);
+  }
+  silent_replicas_ = {kFirstReplica, kSecondReplica};
+  identity_ = make_identity("backup");
+  Timer reply_timer(world_.get_loop());
+  reply_timer.start(300ms, [this] {
+    for (const auto& read : take_reads()) {
+      reply_to(read, ReplyStatus::kOk);
+    }
+  });
+  EXPECT_TRUE(find_volume("disk"));
+}
+
 TEST_F(VolumeClientTest, ReadsAndWritesShareTheBandwidthLimit) {
   record_.mutable_spec()->set_bandwidth_limit(100 * kBlockSize);
   const auto attachment = attach_with_session();

@@ -41,3 +41,16 @@ def test_volume_needs_force_while_a_gateway_and_its_chain_are_unreachable(start_
         and any("gateway-1" in problem["nodes"] for problem in cluster.get_status()["problems"]),
         60), "the leader has not noticed the partition")
     assert not cluster.try_command("volume", "delete", "v")
+
+
+def test_volume_needs_force_while_only_a_restarted_gateway_knows_its_client(start_cluster):
+    cluster = start_cluster(server_count=6)
+    cluster.run_command("volume", "create", "v", "--size", "4M")
+    arguments = cluster.get_qemu_arguments("v")
+    start_partition(list_hosts(cluster, *cluster.get_chain("v")), list_hosts(cluster, "config"))
+    require_condition(wait_until(lambda: cluster.get_status()["servers"]["up"] == 3, 60),
+                      "the leader has not noticed the partition")
+    cluster.start_qemu(arguments).write_block("A")
+    cluster.stop("gateway-1")
+    cluster.start("gateway-1")
+    assert not cluster.try_command("volume", "delete", "v")

@@ -1,13 +1,18 @@
 # Writes waited 30 s beside a server with free space
 
-**Found by** code review, from an independent tester's (a model's) report of one such stall. That run was not repeated.
+**Found by** an independent tester of the core (a model), in one random schedule of read errors on three servers that were 90% full.
 
-**How it showed.** In a unit test: a copy keeps failing, so its destination leaves the chain and is retained. One of the two members
-then fails, and no other server is left. The leader finds no second member.
+**How it showed.** Two volumes took no writes for 30 s, 19 of them after the last fault. Each had one full member, a temporary member on a
+server at the reserve, and a retained replica on a server that was 9% full. That server's hold-down explains only a few seconds.
 
 **Cause.** A destination whose copy keeps failing is excluded for 30 s, so that another server is tried. The search for a last resort
-obeyed that too, although a temporary member copies nothing.
+obeyed that too, although a temporary member copies nothing. The logs do not record an exclusion; the duration fits, and a unit test
+reproduces the refusal.
 
 **Fix.** That search ranks such a replica after the others, instead of skipping it.
+
+**The schedule again,** three runs on real processes, none with a wrong read. One had no stall. Two stalled volumes with one copy while both other
+servers were at the reserve or beyond, which is a known issue. One of those also had writes of up to 23 s on a chain of two full members, one of them over
+99% full, for 15 s after the read errors had ended. That chain still completed about 100 writes a second, and the delay is not diagnosed.
 
 **Test.** `ReplicaWhoseCopyKeptFailingTakesTheWritesIfNoOtherServerCan`.

@@ -111,6 +111,22 @@ TEST_F(DamageReportTest, RemovalOfTheOnlyIntactCopyOfABlockNeedsForce) {
   EXPECT_FALSE(execute_admin_request(*cluster_, parse_admin_request(text)));
 }
 
+TEST_F(DamageReportTest, JoinedRangesAreNotReportedAsWhollyUnreadable) {
+  const std::vector<NodeId> chain = start_with_volume();
+  world_.run_for(1s);
+  for (const NodeId server : chain) {
+    install_extent(server, {0, 2, load_map(server).get_version(1) + 1, ExtentKind::kLost});
+  }
+  get_guest().get_volume().checker.set_lost_blocks({{0, 2}});
+  get_guest().read(get_sectors(0));
+  get_guest().read(get_sectors(1));
+  world_.run_for(10s);
+
+  ASSERT_EQ(count_lost_volumes(), 1);
+  const std::string status = get_cluster_status(*cluster_).DebugString();
+  EXPECT_TRUE(status.contains("can include intact blocks")) << status;
+}
+
 TEST_F(DamageReportTest, BlockIsNotLostWhileAHolderHasYetToBeAsked) {
   const std::vector<NodeId> chain = start_with_volume();
   set_recovery_paused(true);

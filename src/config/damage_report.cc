@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_join.h>
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/units.h"
@@ -97,10 +98,15 @@ std::optional<Blocker> explain_damage(const Zone& zone, const VolumeState& volum
         fmt::format("{} has damaged blocks ({}), which wait to be repaired from another copy",
                     server, format_ranges(blocks))};
   }
+  // A member with too many damaged ranges joins the closest ones.
+  const bool may_be_joined =
+      std::ranges::any_of(damage.lost_blocks.get_intervals(),
+                          [](Interval interval) { return interval.end - interval.begin > 1; });
   return Blocker{
       fmt::format("blocks are damaged on every copy ({}); they read as EIO until they are "
-                  "overwritten or trimmed",
-                  format_ranges(damage.lost_blocks)),
+                  "overwritten or trimmed{}",
+                  format_ranges(damage.lost_blocks),
+                  may_be_joined ? "; a range can include intact blocks, so read each first" : ""),
       fmt::format("catena volume show {} --json", volume.record.volume().spec().name())};
 }
 

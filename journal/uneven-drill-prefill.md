@@ -13,3 +13,14 @@ Real servers do not fill that fast. Moves cannot keep up with such growth, which
 
 **Change.** The fixture waits until the leader knows the used space of each shard. In 24 runs every server then had 24 to 26 replicas.
 No assertion, limit or workload changed.
+
+## The extra volumes of a local drill
+
+**Found by** `test_drills.py` on a loaded machine: the `return` drill failed its check of free space with 4.0%, and then in 2 of 9
+repetitions.
+
+**Cause.** The server was that full before the first fault. The drill created its extra volumes right after the prefill, so a
+server whose heartbeat was late attracted them.
+
+**Fix.** The drill first waits until the servers have reported the prefill. In 23 runs the lowest free space was then 9.7 to 10.9%.
+A 24th got ENOSPC in the first prefill, during a peak of the load; that is unexplained.

@@ -57,6 +57,15 @@ Status LocalLoad::prepare(ExtraVolumes extra_volumes, DrillRecord& record) {
   print_progress(record.description);
 
   CATENA_ASSIGN_OR_RETURN(pool_, create_pool(volumes_, options_.workload, true));
+  if (extra_volumes != ExtraVolumes::kNone) {
+    // A server whose heartbeat is late would look emptier than the others, and get all of them.
+    const auto is_prefill_reported = [&] {
+      const Result<admin::ClusterStatus> current = get_status(client_);
+      return current && current->space().used_bytes() >= size * count * kCopyCount;
+    };
+    CATENA_RETURN_IF_ERROR(wait_for_condition(is_prefill_reported, options_.heal_timeout,
+                                              "the servers have reported the prefill"));
+  }
   return prepare_extra_volumes(extra_volumes);
 }
 

@@ -153,10 +153,27 @@ Status remove_member(EtcdClient& client, std::span<const ConfigReplica> replicas
                     member.name, working_count, voter_count);
 }
 
+// Selects a member other than the own one, whose following answers a linearizable read has made
+// current.
+Status select_current_peer(EtcdClient& client, const NodeConfig& config) {
+  Status status;
+  for (const ConfigReplica& replica : config.config_replicas) {
+    if (replica.id == config.id) {
+      continue;
+    }
+    client.select_member(replica.etcd_client_address);
+    const Result<EtcdRange> range = client.read_range(kLeaderKey, "", 0, 1, 1s);
+    if (range) {
+      return {};
+    }
+    status = std::unexpected(range.error());
+  }
+  return status;
+}
+
 // Takes the next step towards membership in the running cluster, and fails until none is left.
 Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
-  // A linearizable read makes the member that answers the following calls current.
-  CATENA_RETURN_IF_ERROR(client.read_range(kLeaderKey, "", 0, 1, 1s));
+  CATENA_RETURN_IF_ERROR(select_current_peer(client, config));
   CATENA_ASSIGN_OR_RETURN(const Members members, client.list_members());
   const std::string peer_url = get_peer_url(config.get_own_replica());
   const EtcdMember* self = find_member(members, config.get_own_replica());

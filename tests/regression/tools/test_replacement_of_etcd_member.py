@@ -4,7 +4,7 @@ import subprocess
 import tomllib
 
 from harness import HEAL_TIMEOUT, require_condition, wait_until
-from metadata_support import get_status
+from metadata_support import get_status, require_status
 from test_init_again import deployment  # noqa: F401
 from test_moved_replica_returns import move_first_replica, restart_nodes
 
@@ -43,12 +43,18 @@ def test_new_host_does_not_remove_a_member_that_the_quorum_needs(deployment):  #
     deployment.keys_by_host["a"] = "servers = 1"
     deployment.set_host("d", "config = true\nservers = 1")
     stop_nodes(deployment, "a", "config-1")
+    # With its new files config-2 would report etcd-1 as unavailable, so it must not lead.
+    stop_nodes(deployment, "b", "config-2")
+    require_status(cluster, lambda status: status["config"]["leader"] == "config-3",
+                   "config-3 leads")
     restart_nodes(deployment, "b", "config-2")
     cluster.run("status", "--wait", "--ignore", "config-1", "--ignore", "etcd-1")
     stop_nodes(deployment, "c", "config-3", "etcd-3")
     restart_nodes(deployment, "d", "etcd-1")
     (log,) = deployment.get_machine_directory("d").glob("**/etcd-1.log")
-    assert wait_until(lambda: "only 1 of the 2 other voters work" in log.read_text(), 30)
+    assert wait_until(lambda: "only 1 of the 2 other voters work" in log.read_text(), 30), \
+        log.read_text()
+    assert f"{deployment.subnet}.4:" not in log.read_text(), "the member asked itself"
 
 
 def test_former_host_does_not_join_while_its_id_has_no_member(deployment):  # noqa: F811

@@ -10,6 +10,8 @@
 | `test_sub_block_write_at_partial_head.py` | The backfill finished too early | The test must run in the 125 ms between two copies | It repeats that setup on a new cluster, up to eight times |
 | `test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name` | The volume did not return at all, in 8 of 12 runs | 3 s after a large outage the leader takes reports of closed connections as evidence of lag, evaluates the deleted volume again, and announces its deletion to the servers that have returned | No node sees a connection close. It passes with a delay of 6 s, with which it always failed |
 | `test_credential_that_the_store_has_forgotten_opens_nothing[x509]` | The status listed `credentials_lost` | That is correct for 30 s after the forgotten certificate was refused. The check passed only if it preceded the gateway's report | It accepts that problem for that one credential |
+| `test_audit_run.py` | The monitor did not end after SIGTERM | Probably a worker thread took the signal, and Python runs the handler only in the main thread, which was blocked. A script with the same structure hung in 14 of 150 runs | The main thread polls, with which none of 150 hung |
+| `test_config_replica_moves_to_another_host` | The old host's replica started before it exited with the expected error | No etcd member answered its first check within 500 ms | Up to five starts. Each must fail with that error, and one before it listens |
 | `test_client_that_reads_no_replies_costs_bounded_memory` | 572 MiB against a limit of 500, in `make test-asan` | AddressSanitizer keeps 256 MiB of freed memory | That build's limit includes the quarantine |
 
 The tests of export names, uncommitted records and sub-block writes still fail with the program of 0.2.0, the last one in one

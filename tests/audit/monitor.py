@@ -100,6 +100,9 @@ def main() -> None:
         samplers = [executor.submit(record_samples, directory / name, interval_seconds, stop_event,
                                     fetch_sample, source)
                     for name, interval_seconds, fetch_sample, source in jobs]
+        # A worker may receive SIGTERM. Its handler then runs only when this thread next wakes up.
+        while not all(sampler.done() for sampler in samplers):
+            time.sleep(0.1)
         for sampler in samplers:
             sampler.result()
     save_final_state(operator, directory)

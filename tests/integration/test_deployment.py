@@ -8,7 +8,7 @@ import shutil
 import nbd
 import pytest
 
-from cluster import MIB, REPOSITORY, Cluster, run_program, wait_until
+from cluster import MIB, REPOSITORY, Cluster, get_error_line, run_program, wait_until
 from test_images import write_block_with_qemu
 
 
@@ -153,8 +153,15 @@ def test_config_replica_moves_to_another_host(deployment, work_directory):
 
     # The old host still has the configuration and the data of the replica.
     for role in ("etcd", "config"):
-        error = deployment.run_failing(role, "--config", machines / "a/config-1/node.toml")
-        assert f"config-1 has moved to https://{deployment.subnet}.5:" in error
+        for _ in range(5):
+            result = deployment.run(role, "--config", machines / "a/config-1/node.toml",
+                                    check=False)
+            assert result.returncode == 1
+            assert f"config-1 has moved to https://{deployment.subnet}.5:" in result.stderr
+            # If no member answers within 500 ms, the replica starts and exits at a later check.
+            if "config-1 listens" not in result.stderr:
+                break
+        assert f"config-1 has moved to https://{deployment.subnet}.5:" in get_error_line(result)
 
     # A quorum now needs the new replica.
     deployment.run("host", "stop", "--force", "--dir", machines / "b", "config-2", "etcd-2")

@@ -15,7 +15,10 @@ any ids. `qemu-args` puts the Unix time in the upper half of an id, so that new 
 | Fence every unknown id once the list has overflowed | Rejected: one crash loop would make every later start need `volume attach`. |
 | A Bloom filter | Rejected: it ends in the same state, at random. |
 
-**Cost.** After an overflow, arguments that were printed before it start fenced, also for the target of a migration. If a killed client had an id from
+**A regression,** found by an independent tester of the change (a model): the only writer was fenced when its address changed, because the rule
+also applied to a start id that still had a session. Such a client again inherits that session's fence.
+
+**Cost.** After an overflow, arguments that were printed before it start fenced, also for a migration of QEMU up to 8.0. If a killed client had an id from
 the future, because of a wrong clock or another generator, newly printed ones do too, until the credential is replaced.
 
 **Open.** Cookie bases have no order, so without start ids a bounded list must either forget a client or refuse all new ones for good. New

@@ -21,7 +21,7 @@ class RetiredClientTest : public ScenarioTest {
 
   std::unique_ptr<Attachment> connect_client(std::uint64_t start_id, std::uint64_t cookie_base) {
     proto::ClientIdentity identity;
-    identity.set_program("credential and address");
+    identity.set_program("credential " + address_);
     identity.set_credential("credential");
     identity.set_implementation(proto::ClientIdentity::QEMU);
     identity.set_pinned_volume_id(1);
@@ -61,6 +61,8 @@ class RetiredClientTest : public ScenarioTest {
     cluster_->start_node(kFirstGateway);
     world_.run_for(2s);
   }
+
+  std::string address_ = "first";
 };
 
 TEST_F(RetiredClientTest, ClientWithAForgottenStartIdStaysFenced) {
@@ -79,6 +81,22 @@ TEST_F(RetiredClientTest, ClientWithAStartIdAndAForgottenCookieBaseStaysFenced) 
   EXPECT_EQ(write_and_close_socket(kFirstStartId, kCookieBaseOffset + kFirstStartId),
             IoStatus::kFenced);
   EXPECT_EQ(write_and_close_socket(kEndStartId, kCookieBaseOffset + kEndStartId), IoStatus::kOk);
+}
+
+TEST_F(RetiredClientTest, OnlyWriterChangesItsAddressAfterReadersWereForgotten) {
+  ASSERT_EQ(write_and_close_socket(kFirstStartId - 1), IoStatus::kOk);
+  for (std::uint64_t start_id = kFirstStartId; start_id < kEndStartId; ++start_id) {
+    const auto reader = connect_client(start_id, 0);
+    bool has_read = false;
+    reader->read(0, kSectorSize, [&](const IoResult&) { has_read = true; });
+    ASSERT_TRUE(world_.run_until([&] { return has_read; }, 60s));
+    reader->mark_socket_closed();
+  }
+  for (const char* address : {"second", "third"}) {
+    address_ = address;
+    EXPECT_EQ(write_and_close_socket(kFirstStartId), IoStatus::kFenced);
+    EXPECT_EQ(write_and_close_socket(kFirstStartId - 1), IoStatus::kOk);
+  }
 }
 
 TEST_F(RetiredClientTest, KnownIssueNewClientWithAnEarlierStartIdIsFenced) {

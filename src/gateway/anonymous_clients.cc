@@ -99,7 +99,9 @@ ClientSession& ClientTable::connect_anonymous_client(const ClientIdentity& ident
     if (moved == nullptr && !released.empty()) {
       return resume_session(*released.front(), identity);
     }
-    if (const bool is_retired = has_retired_start_id(identity); is_retired || moved == nullptr) {
+    const bool is_retired =
+        has_retired_start_id(identity) || (moved == nullptr && may_be_forgotten(identity));
+    if (is_retired || moved == nullptr) {
       ClientSession& session = add_session(identity, 0, is_retired);
       session.anonymous_connection = {.is_first_owner = true,
                                       .has_only_counter_predecessors = !is_retired};
@@ -481,12 +483,14 @@ void ClientTable::limit_absent_start_ids(const ClientIdentity& identity) {
 }
 
 bool ClientTable::has_retired_start_id(const ClientIdentity& identity) const {
-  const auto may_have_forgotten = [&](const ClientSession& list) {
-    return is_session_of(list, identity) &&
-           identity.start_id() <= list.record.max_forgotten_start_id();
-  };
-  return identity.start_id() != 0 && (list_cookie_bases(identity).contains(identity.start_id()) ||
-                                      std::ranges::any_of(sessions_, may_have_forgotten));
+  return identity.start_id() != 0 && list_cookie_bases(identity).contains(identity.start_id());
+}
+
+bool ClientTable::may_be_forgotten(const ClientIdentity& identity) const {
+  return identity.start_id() != 0 && std::ranges::any_of(sessions_, [&](const ClientSession& list) {
+           return is_session_of(list, identity) &&
+                  identity.start_id() <= list.record.max_forgotten_start_id();
+         });
 }
 
 // Unlike a cookie base, a start id can return with a later start of the machine.

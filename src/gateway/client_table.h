@@ -101,6 +101,7 @@ class ClientTable {
   void limit_absent_addresses(const proto::ClientIdentity& identity);
   void limit_absent_start_ids(const proto::ClientIdentity& identity);
   [[nodiscard]] bool has_retired_start_id(const proto::ClientIdentity& identity) const;
+  [[nodiscard]] bool may_be_forgotten(const proto::ClientIdentity& identity) const;
   void reinstate_start_id(const proto::ClientIdentity& identity);
   void remove_user(ClientSession& session, std::uint64_t cookie_base);
   void retire_users(ClientSession& session, std::uint64_t kept_cookie_base);

@@ -27,6 +27,8 @@ def test_vm_that_starts_in_failover_writes_beside_older_reader(start_cluster):
     arguments = cluster.get_qemu_arguments("v")
     cluster.start_qemu(arguments).quit_process()
     time.sleep(1)
+    # The leader must not hear of the reader's session, or it would tell gateway-1.
+    start_partition(list_hosts(cluster, "config"), list_hosts(cluster, "storage"))
     cluster.connect_client("v", "gateway-2").read_data(0)
     time.sleep(2)
     head = cluster.get_chain("v")[0]

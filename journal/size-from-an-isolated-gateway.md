@@ -23,7 +23,15 @@ its session still has not reached the chain. `CachedNameIsRefusedUnlessItsChainA
 outage a healthy volume at its limit could not be opened. Plain names had always had that fault. The question now goes first and is
 not charged (`LookupInAnOutageDoesNotWaitForTheRateLimits`).
 
-**Open.** A remote client without a start id, or with a reused one, cannot be told from a reconnecting VM during the handshake.
+**A second regression.** Refused writes use the same question, and then sent 30,000 packets a second at a limit of 20 requests.
+Only a question that a lookup waits for is free now (`RefusedWritesAskTheChainWithinTheRateLimits`).
+
+**The chain can be outdated too.** With the gateway and the chain both cut off from the config service, `volume resize` succeeded
+after 1 s, and the chain confirmed the old size. The command now needs the chain, as `--read-only` does, and fails after 8 s
+(`test_chain_that_missed_a_resize`). The new size is committed by then, so other gateways export it, and members accept writes beyond
+the size that they know. Holding those writes at the head would close that rest. It changes the write path, and was not built.
+
+**Open.** The failed resize above. A tail of 0.2.0 answers without its record, which has no test. A remote client without a start id, or with a reused one, cannot be told from a reconnecting VM during the handshake.
 
 **Tests.** `test_isolated_gateway_gives_no_new_client_the_old_size`, `NewClientOfAPinnedNameWaitsForTheChain` and
 `OnlyAClientWithASessionGetsAnUnconfirmedSize`.

@@ -449,10 +449,10 @@ Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector
   }
   record_updated_settings(volume->record, request);
   zone.write_volume_for_members(*volume);
-  // The head enforces the read-only flag, so a gateway that is cut off cannot ignore it.
-  const auto is_updated = [&zone, &detector, needs_chain = request.has_read_only(),
-                           start_time =
-                               zone.get_time()](const VolumeState& current) -> Result<bool> {
+  // A gateway that is cut off gets the read-only flag and the size from the chain.
+  const auto is_updated =
+      [&zone, &detector, needs_chain = request.has_read_only() || request.has_size_bytes(),
+       start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
     if (is_delivered(zone, current)) {
       return true;
     }

@@ -166,6 +166,9 @@ void VolumeClient::start_probe() {
   if (probe_callbacks_.empty() || is_deleted() || std::exchange(is_probing_, true)) {
     return;
   }
+  // A probe passes the guest's reads, and also its rate limits if a lookup waits for it.
+  const bool is_awaited = !std::ranges::all_of(
+      probe_callbacks_, [](const auto& callback) { return callback.expired(); });
   auto finish_probe = [this, callbacks = std::exchange(probe_callbacks_, {})](const IoResult&) {
     is_probing_ = false;
     for (const auto& weak_callback : callbacks) {
@@ -175,12 +178,11 @@ void VolumeClient::start_probe() {
     }
     start_probe();
   };
-  // A lookup may wait for it, so it passes the guest's reads and rate limits.
   waiting_reads_.push_front({.kind = RequestKind::kQueryAllocation,
                              .remaining_range = {0, kSectorSize},
                              .max_range_count = kRecordQuery,
                              .is_probe = true,
-                             .is_prepaid = true,
+                             .is_prepaid = is_awaited,
                              .completion = std::move(finish_probe)});
   dispatch_requests();
 }

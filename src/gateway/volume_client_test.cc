@@ -276,6 +276,22 @@ TEST_F(VolumeClientTest, LookupInAnOutageDoesNotWaitForTheRateLimits) {
   EXPECT_TRUE(find_volume("disk"));
 }
 
+TEST_F(VolumeClientTest, RefusedWritesAskTheChainWithinTheRateLimits) {
+  record_.mutable_spec()->set_iops_limit(1);
+  record_.mutable_spec()->set_is_read_only(true);
+  const auto attachment = attach_volume();
+  std::size_t probe_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    write_blocks(*attachment, 1);
+    run_for(1ms);
+    for (const auto& read : take_reads()) {
+      reply_to(read, ReplyStatus::kOk);
+      ++probe_count;
+    }
+  }
+  EXPECT_THAT(probe_count, testing::AllOf(testing::Ge(1), testing::Le(2)));
+}
+
 TEST_F(VolumeClientTest, ReadsAndWritesShareTheBandwidthLimit) {
   record_.mutable_spec()->set_bandwidth_limit(100 * kBlockSize);
   const auto attachment = attach_with_session();

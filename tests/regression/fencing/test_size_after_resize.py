@@ -33,3 +33,20 @@ def test_isolated_gateway_gives_no_new_client_the_old_size(cluster, client):
         assert "32 MiB" in machine.output
     else:
         assert "is unavailable" in machine.output
+
+
+@pytest.mark.open_bug("failed_resize")
+@pytest.mark.parametrize("case", ["exit_status", "failed_resize"])
+def test_chain_that_missed_a_resize(start_cluster, case):
+    cluster = start_cluster(server_count=6)
+    cluster.run_command("volume", "create", "v", "--size", "1M")
+    cluster.connect_client("v").close_connection()
+    start_partition(list_hosts(cluster, "gateway-1", *cluster.get_chain("v")),
+                    list_hosts(cluster, "config"))
+    is_resized = cluster.try_command("volume", "resize", "v", "--size", "2M")
+    if case == "exit_status":
+        assert not is_resized
+    else:
+        sizes = [cluster.connect_client("v", gateway).handle.get_size()
+                 for gateway in ("gateway-2", "gateway-1")]
+        assert sizes[0] <= sizes[1]

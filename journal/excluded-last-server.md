@@ -15,4 +15,9 @@ reproduces the refusal.
 servers were at the reserve or beyond, which is a known issue. One of those also had writes of up to 23 s on a chain of two full members, one of them over
 99% full, for 15 s after the read errors had ended. That chain still completed about 100 writes a second, and the delay is not diagnosed.
 
+**Cost, found by an independent tester (a model).** If that server's fault lasts, a write waited 5.7 to 9.7 s after a healthy member had
+returned, against 0.1 s before. The cause was not traced. If the fault has ended, it waited 0.0 s against 28.5 s, so the fix stays.
+`test_write_completes_when_a_healthy_member_returns` shows the cost in 5 of 10 runs. A strict version, which waited until the faulty
+server had joined, timed out in its setup in 4 of 10.
+
 **Test.** `ReplicaWhoseCopyKeptFailingTakesTheWritesIfNoOtherServerCan`.

@@ -7,5 +7,6 @@
 **Cause.** Both output streams of qemu-img are captured together, and its warning preceded the JSON. The hint after that warning would also have failed the copy.
 
 **Fix.** Warnings and that hint are removed from the output. Any other text still fails the copy, because qemu-img exits with 0 after some errors.
+The first version also matched within a file name, as the next tester (a model) found.
 
-**Test.** `test_intact_image_is_imported_despite_a_warning_of_qemu_img`.
+**Tests.** `test_intact_image_is_imported_despite_a_warning_of_qemu_img` and `test_file_name_is_not_taken_for_a_warning`.

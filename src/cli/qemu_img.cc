@@ -36,6 +36,12 @@ void erase_warnings(std::string& output) {
       "Some clusters may be leaked, run 'qemu-img check -r' on the image file to fix.";
   for (std::size_t begin = 0;
        (begin = output.find("qemu-img: warning: ", begin)) != std::string::npos;) {
+    // A progress report leaves spaces at the start of its line.
+    const std::size_t previous = std::string_view(output).substr(0, begin).find_last_not_of(' ');
+    if (previous != std::string::npos && output[previous] != '\n') {
+      ++begin;  // It is part of a file name.
+      continue;
+    }
     output.erase(begin, std::min(output.find('\n', begin), output.size()) + 1 - begin);
     if (std::string_view(output).substr(begin).starts_with(kLeakHint)) {
       output.erase(begin, kLeakHint.size());

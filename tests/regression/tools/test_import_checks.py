@@ -239,3 +239,9 @@ def test_intact_image_is_imported_despite_a_warning_of_qemu_img(cluster, tmp_pat
 
     assert try_import(cluster, image_path)
     assert export_content(cluster, tmp_path) == content
+
+
+def test_file_name_is_not_taken_for_a_warning(cluster, tmp_path):
+    image_path = tmp_path / "qemu-img: warning: disk.raw"
+    image_path.write_bytes(b"a" * MIB)
+    assert try_import(cluster, image_path)

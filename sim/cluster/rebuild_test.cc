@@ -426,6 +426,25 @@ TEST_F(MissedSpecTest, AttachmentAfterTheRebuildSupersedesALostOne) {
   EXPECT_GT(get_spec(1).attachment_sequence(), 2);
 }
 
+TEST_F(RebuildTest, ReplicaWithAPendingDeleteOrderIsRetainedAgain) {
+  const NodeId former_member = start_with_volume({.replace_delay = 2s}).back();
+  const auto get_record = [this] { return cluster_->get_metadata().find_volume(1)->volume(); };
+  stop_nodes({former_member});
+  complete_write(kFirstBlock);
+  ASSERT_TRUE(world_.run_until([&] { return get_record().delete_orders_size() == 1; }, 60s));
+  const MetadataBatch backup = save_store();
+  ASSERT_TRUE(execute_request("create_volume { name: 'other' size_bytes: 4096 }"));
+  restore_store(backup);
+  ASSERT_EQ(rebuild_store(true), "");
+
+  // The leader may have repeated the order, which then holds the entry.
+  const proto::Volume record = get_record();
+  ASSERT_EQ(record.retained_size() + record.delete_orders_size(), 1);
+  const proto::RetainedReplica& retained =
+      record.retained().empty() ? record.delete_orders(0).retained() : record.retained(0);
+  EXPECT_EQ(NodeId{retained.server()}, former_member);
+}
+
 TEST_F(RebuildTest, SalvageWaitsForRetainedReplicasOnMissingServers) {
   const std::vector<NodeId> chain = start_with_volume(kSixServers);
   ASSERT_TRUE(execute_request("pause_recovery {}"));

@@ -287,7 +287,7 @@ void Rebuild::write_gateways() {
 // `names` are those of the newer volumes, which keep a name that was reused.
 void Rebuild::restore_volume(proto::VolumeRecord& record, std::set<std::string>& names) {
   proto::Volume& volume = *record.mutable_volume();
-  volume.clear_delete_orders();
+  withdraw_delete_orders(volume);
   // The members are not told when the server of a retained replica is removed.
   erase_elements(*volume.mutable_retained(), [&](const proto::RetainedReplica& retained) {
     return !zone_.servers.contains(NodeId{retained.server()});

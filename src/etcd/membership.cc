@@ -195,6 +195,15 @@ Result<JoinPlan> try_join(EtcdClient& client, const NodeConfig& config) {
     plan.members.push_back(
         fmt::format("{}={}", get_member_name(member, config.id), member.peer_url));
   }
+  // A joining etcd opens its peer port and then waits for every peer's version without a timeout,
+  // so two late founders would wait for each other. A founding one asks for no version.
+  const std::string suffix = get_name_suffix(self->name);
+  if (JoinPlan founding = plan_new_cluster(config, suffix);
+      suffix.starts_with(".founder") &&
+      std::ranges::is_permutation(founding.members, plan.members)) {
+    spdlog::info("the other etcd members have founded the cluster; starting as a late founder");
+    return founding;
+  }
   return plan;
 }
 

@@ -55,10 +55,14 @@ def assert_replicas_converge(cluster, expected):
     wait_until(lambda: cluster.get_status()["servers"]["up"] == 4, "every server is up")
     cluster.wait_until_healthy()
     assert read_data(cluster) == expected
-    chain = cluster.get_chain("disk")
-    # Each member in turn is the only copy.
-    for server in chain:
-        others = set(cluster.get_chain("disk")) - {server}
+    # Each member in turn is the only copy. A round may replace the members that it stops.
+    checked_servers = set()
+    for _ in range(3):
+        chain = cluster.run_json("volume", "show", "disk")["chain"]
+        server = next(member["server"] for member in chain
+                      if member["state"] == "full" and member["server"] not in checked_servers)
+        checked_servers.add(server)
+        others = {member["server"] for member in chain} - {server}
         cluster.kill(*others)
         assert read_data(cluster) == expected
         cluster.start(*others)
@@ -234,9 +238,8 @@ def test_deleted_volume_stays_deleted_after_a_rebuild(cluster, work_directory, i
                f"{holder} has deleted its replica")
 
 
-def test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name(make_cluster,
-                                                                           work_directory):
-    cluster = make_cluster(servers=6, racks=6)
+def rebuild_after_reuse_of_tenant_name(cluster, work_directory):
+    """Returns the tenant of each volume."""
     save_metadata_store(cluster, work_directory)
     cluster.run("tenant", "create", "acme")
     cluster.create_volume("secret", "1M", "--tenant", "acme")
@@ -248,7 +251,6 @@ def test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name(make_
     cluster.kill("gateway-1")
     cluster.pause(*servers)
     cluster.kill(*servers)
-    cluster.start("gateway-1")
     wait_until(lambda: cluster.get_status()["servers"]["up"] == 0, "no server is up")
     cluster.run("volume", "delete", "secret", "--force")
     cluster.start(*(server for server in servers if server not in holders))
@@ -257,8 +259,20 @@ def test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name(make_
     cluster.run("tenant", "create", "acme")
     cluster.create_volume("disk", "1M", "--tenant", "acme")
     restore_metadata_store(cluster, work_directory)
-    cluster.start(*holders)
+    cluster.start(*holders, "gateway-1")
     wait_until_accepted(cluster, "config", "rebuild")
+    return {volume["name"]: volume["tenant"] for volume in cluster.run_json("volume", "list")}
 
-    tenants = {volume["name"]: volume["tenant"] for volume in cluster.run_json("volume", "list")}
+
+def test_deleted_volume_does_not_return_to_a_later_tenant_of_the_same_name(make_cluster,
+                                                                           work_directory):
+    for attempt in range(4):
+        cluster = make_cluster(servers=6, racks=6)
+        (backup_directory := work_directory / f"backup{attempt}").mkdir()
+        tenants = rebuild_after_reuse_of_tenant_name(cluster, backup_directory)
+        if "secret" in tenants:
+            break
+        # The end of a holder's hold-down also announces the deletion, which leaves nothing to test.
+        assert tenants == {"disk": "acme"}
+        cluster.kill()
     assert tenants["disk"] == "acme" and tenants["secret"].startswith("acme-")

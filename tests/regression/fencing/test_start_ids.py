@@ -334,8 +334,9 @@ def test_gateway_of_version_0_2_0_accepts_arguments_printed_while_it_was_stopped
     cluster.stop("gateway-1", "gateway-2", *config_nodes)
     cluster.binary = CATENA_BINARY
     cluster.start("gateway-2", *config_nodes)
-    require_condition(wait_until(lambda: cluster.try_command("volume", "show", "v"), 60),
-                      "the config service has no current answer")
+    require_condition(
+        wait_until(lambda: cluster.run_process("volume", "show", "v").returncode == 0, 60),
+        "the config service has no current answer")
     arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
     cluster.binary = CATENA_PREVIOUS_BINARY
     cluster.start("gateway-1")

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness import CONFIG_NODES, HELD_REQUEST_TIMEOUT, require_condition, wait_until
+from metadata_support import require_status
 
 BLOCK_COUNT = 16
 
@@ -112,6 +113,7 @@ def test_three_old_disks_are_not_accepted_automatically(cluster):
     for server in chain:
         restore_old_image(cluster, server)
     cluster.start(*CONFIG_NODES, *chain, "gateway-1", "gateway-2")
+    require_status(cluster, bool, "a leader answers")
     assert not wait_until(lambda: read_first_character(cluster) == "A", 60)
 
 

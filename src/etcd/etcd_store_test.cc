@@ -48,6 +48,12 @@ class EtcdStoreTest : public testing::Test {
     replica.store->start(&replica);
   }
 
+  // No message shows it that the leader runs, so it would campaign whenever etcd stalls for 800 ms.
+  void start_passive_replica(Replica& replica, std::uint32_t number) {
+    start_replica(replica, number);
+    replica.store->resign(1h);
+  }
+
   [[nodiscard]] bool wait_until_leader(const Replica& replica) {
     return run_until(*loop_, [&] { return replica.is_leader; });
   }
@@ -129,7 +135,7 @@ TEST_F(EtcdStoreTest, AcceptsTheLargestCommitAndLoadsManyPages) {
 TEST_F(EtcdStoreTest, CheckpointsBoundTheSizeAndInterruptNoWatch) {
   start_replica(first_, 1);
   ASSERT_TRUE(wait_until_leader(first_));
-  start_replica(second_, 2);
+  start_passive_replica(second_, 2);
   ASSERT_TRUE(run_until(*loop_, [&] { return second_.snapshot_count == 1; }));
   for (int number = 0; number < 100; ++number) {
     ASSERT_TRUE(commit_random_values(first_, 200, 1000));  // 0.2 MB, of 0.6 MB that exist.
@@ -139,7 +145,7 @@ TEST_F(EtcdStoreTest, CheckpointsBoundTheSizeAndInterruptNoWatch) {
   EXPECT_TRUE(run_until(*loop_, [&] { return get_stored_bytes() < 2 * kMinLogBytes; }));
 
   second_ = {};
-  start_replica(second_, 2);
+  start_passive_replica(second_, 2);
   ASSERT_TRUE(run_until(*loop_, [&] { return second_.snapshot_count == 1; }));
   EXPECT_TRUE(second_.content == expected_);
 }
@@ -147,7 +153,7 @@ TEST_F(EtcdStoreTest, CheckpointsBoundTheSizeAndInterruptNoWatch) {
 TEST_F(EtcdStoreTest, FollowerLoadsASnapshotOnlyIfItsWatchLacksAChange) {
   start_replica(first_, 1);
   ASSERT_TRUE(wait_until_leader(first_));
-  start_replica(second_, 2);
+  start_passive_replica(second_, 2);
   ASSERT_TRUE(run_until(*loop_, [&] { return second_.snapshot_count == 1; }));
   ASSERT_TRUE(commit(first_, {{"deleted", "1"}}));
   ASSERT_TRUE(commit(first_, {{"deleted", std::nullopt}, {"first", "1"}}));

@@ -23,4 +23,6 @@ repetitions.
 server whose heartbeat was late attracted them.
 
 **Fix.** The drill first waits until the servers have reported the prefill. In 23 runs the lowest free space was then 9.7 to 10.9%.
-A 24th got ENOSPC in the first prefill, during a peak of the load; that is unexplained.
+A 24th got ENOSPC in the first prefill, during a peak of the load. That is open. Its logs were not kept, but a pause of two
+servers for 1.5 s around the creation of the volumes left 0.0 to 5.1% free in five of six runs without a fault: servers that are
+unreachable or held down get no replicas, and the others then fill up. The drill does not check the spread before its prefill.

@@ -122,3 +122,24 @@ it does not apply if the draw has loaded every storage server. Refusing it when 
 phase alone. In each, three of five hosts were up to 200 ms late, and one of them was judged slow with a lag of 470 to 654 ms. That
 server was slower than two others, so the check allows it. The factor of four stays out for the same reason: a verdict follows the
 measured lag, and that was 284 ms in seed 10502344.
+
+## Changes from `0220cde` to `016a3b7`
+
+An independent reader (a model) compared each changed check with its predecessor. Those not listed are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `test_vm_that_starts_in_failover_writes_beside_older_reader` starts its VM before the failover | **Was weaker, and is restored.** The old order needed a start that the gateway now refuses. But the leader then told the gateway of the reader: with the members' history disabled, the old test failed 3 of 3 runs and the new one none. With the leader cut off from the servers (`e02382d`), it fails 6 of 6. |
+| `test_attach_fences_vm_on_unreachable_host` restarts its VM before the config service is cut off | As strict. Both versions fail if no late session counts as superseded. |
+| `CachedNameIsRefusedUnlessItsChainAnswers`, and the known issue of a forgotten start id | They asserted faults that are now fixed. A new test keeps the case of a client that reconnects. |
+| `test_damage.py` removes with `--force` | The old setup was wrong. Another test of that file still removes without it, beside damaged map pages. |
+| `test_rollbacks.py` accepts `credentials_lost`; 256 MiB more under AddressSanitizer | Wider, each in one case in which the old check was wrong. |
+| `test_config_replica_moves_to_another_host` | Slightly weaker: one of five starts must be refused before the replica listens, instead of the first. The product does not promise the first. |
+| Repeated setups of the sub-block write and the reused tenant name | As strict, since a missed precondition still fails in the end. A crash in a discarded attempt of the former goes unseen. |
+| `test_damaged_uncommitted_record.py` sends its writes together | As strict. Both triggers still fail with 0.2.0. |
+| The damage oracle | Stricter. It takes the required number of copies from the order itself, so only scripted tests would notice a wrong one. |
+| I9 | The old check misread a flag. The excuse is narrower, but a verdict on any server enables it, so it can still cover another loaded host's eviction for silence. |
+
+Two new expected failures could end in a setup error, and now wait for a leader. Two risks remain. By reading,
+`test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes` fails if a merge takes over 8 s, and one drill's
+[ENOSPC](uneven-drill-prefill.md) is unexplained. The fix for [late etcd founders](late-etcd-founders-wait-for-each-other.md) has no test that forces its order.

@@ -142,4 +142,4 @@ An independent reader (a model) compared each changed check with its predecessor
 
 Two new expected failures could end in a setup error, and now wait for a leader. Two risks remain. By reading,
 `test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes` fails if a merge takes over 8 s, and one drill's
-[ENOSPC](uneven-drill-prefill.md) is unexplained. The fix for [late etcd founders](late-etcd-founders-wait-for-each-other.md) has no test that forces its order.
+[ENOSPC](uneven-drill-prefill.md) is open. The fix for [late etcd founders](late-etcd-founders-wait-for-each-other.md) has no test that forces its order.

@@ -24,7 +24,8 @@ outage a healthy volume at its limit could not be opened. Plain names had always
 not charged (`LookupInAnOutageDoesNotWaitForTheRateLimits`).
 
 **A second regression.** Refused writes use the same question, and then sent 30,000 packets a second at a limit of 20 requests.
-Only a question that a lookup waits for is free now (`RefusedWritesAskTheChainWithinTheRateLimits`).
+Charging those questions was wrong too: they still went first, and a third tester got 2 reads in 8 s instead of 162. They are now free,
+and at most one a second (`RefusedWritesAskTheChainWithinTheRateLimits`, `RefusedWritesLeaveTheRateLimitToReads`).
 
 **The chain can be outdated too.** With the gateway and the chain both cut off from the config service, `volume resize` succeeded
 after 1 s, and the chain confirmed the old size. The command now needs the chain, as `--read-only` does, and fails after 8 s

@@ -18,6 +18,7 @@ constexpr Duration kSilentChainAge = 1s;
 constexpr Duration kDelayedRequestAge = 2s;
 // If the config service has not replaced a restored record by then, the chain is asked for its own.
 constexpr Duration kRecordQueryDelay = 500ms;
+constexpr Duration kFlagQueryInterval = 1s;  // While writes are refused as read-only.
 constexpr std::uint64_t kPromptTransfersPerSecond = 10;
 
 }  // namespace
@@ -166,9 +167,6 @@ void VolumeClient::start_probe() {
   if (probe_callbacks_.empty() || is_deleted() || std::exchange(is_probing_, true)) {
     return;
   }
-  // A probe passes the guest's reads, and also its rate limits if a lookup waits for it.
-  const bool is_awaited = !std::ranges::all_of(
-      probe_callbacks_, [](const auto& callback) { return callback.expired(); });
   auto finish_probe = [this, callbacks = std::exchange(probe_callbacks_, {})](const IoResult&) {
     is_probing_ = false;
     for (const auto& weak_callback : callbacks) {
@@ -178,11 +176,12 @@ void VolumeClient::start_probe() {
     }
     start_probe();
   };
+  // A lookup may wait for it, so it passes the guest's reads and rate limits.
   waiting_reads_.push_front({.kind = RequestKind::kQueryAllocation,
                              .remaining_range = {0, kSectorSize},
                              .max_range_count = kRecordQuery,
                              .is_probe = true,
-                             .is_prepaid = is_awaited,
+                             .is_prepaid = true,
                              .completion = std::move(finish_probe)});
   dispatch_requests();
 }
@@ -298,7 +297,8 @@ void VolumeClient::submit_request(GuestRequest request) {
   } else {
     cancel_request(waiting, position, status);
   }
-  if (status == IoStatus::kReadOnly) {
+  if (status == IoStatus::kReadOnly && context_.loop.get_time() >= next_flag_query_time_) {
+    next_flag_query_time_ = context_.loop.get_time() + kFlagQueryInterval;
     probe_chain(nullptr);  // The flag is outdated if the config service is unreachable.
   }
 }

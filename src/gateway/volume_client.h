@@ -121,6 +121,7 @@ class VolumeClient final : private RequestWindow::Handler {
 
   std::vector<std::weak_ptr<ConfigClient::LookupCallback>> probe_callbacks_;  // For the next probe.
   bool is_probing_ = false;
+  TimePoint next_flag_query_time_ = TimePoint::min();
 
   RateLimiter rate_limiter_;
   Timer rate_timer_;

@@ -292,6 +292,24 @@ TEST_F(VolumeClientTest, RefusedWritesAskTheChainWithinTheRateLimits) {
   EXPECT_THAT(probe_count, testing::AllOf(testing::Ge(1), testing::Le(2)));
 }
 
+TEST_F(VolumeClientTest, RefusedWritesLeaveTheRateLimitToReads) {
+  record_.mutable_spec()->set_iops_limit(10);
+  record_.mutable_spec()->set_is_read_only(true);
+  const auto attachment = attach_volume();
+  int read_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    attachment->read(0, kBlockSize, [&](const IoResult&) { ++read_count; });
+  }
+  for (int step = 0; step < 500; ++step) {
+    write_blocks(*attachment, 1);
+    run_for(10ms);
+    for (const auto& read : take_reads()) {
+      reply_to(read, ReplyStatus::kOk);
+    }
+  }
+  EXPECT_GE(read_count, 50);
+}
+
 TEST_F(VolumeClientTest, ReadsAndWritesShareTheBandwidthLimit) {
   record_.mutable_spec()->set_bandwidth_limit(100 * kBlockSize);
   const auto attachment = attach_with_session();

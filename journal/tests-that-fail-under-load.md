@@ -14,7 +14,7 @@
 | `test_config_replica_moves_to_another_host` | The old host's replica started before it exited with the expected error | No etcd member answered its first check within 500 ms | Up to five starts. Each must fail with that error, and one before it listens |
 | `assert_replicas_converge` in `test_rollbacks.py` | A read never ended | A member of the first chain had been replaced, so its round stopped all three copies | Each round takes an unchecked member of the current chain |
 | Two expected failures that read after a restart of all config replicas | None yet; found by a reader (a model) | A read without a leader exits with 3 after 1.5 s, which is a setup error | They wait for a leader |
-| `EtcdStoreTest.CheckpointsBoundTheSizeAndInterruptNoWatch` | Failed once; its log was not read | Probably the follower, which gets no messages from the leader in this test, campaigned while etcd stalled. A pause of etcd for 1.5 s failed 7 of 8 runs that way | The follower does not campaign, here and in the next test. 12 of 12 runs pass with the pause |
+| `EtcdStoreTest.CheckpointsBoundTheSizeAndInterruptNoWatch` | Failed once; its log was not read | A [bug of the product](commits-during-a-checkpoint.md). We first blamed the follower, which gets no messages from the leader in this test, campaigned while etcd stalled. A pause of etcd for 1.5 s failed 7 of 8 runs that way | The follower does not campaign, here and in the next test. 12 of 12 runs pass with the pause |
 | `test_client_that_reads_no_replies_costs_bounded_memory` | 572 MiB against a limit of 500, in `make test-asan` | AddressSanitizer keeps 256 MiB of freed memory | That build's limit includes the quarantine |
 
 The tests of export names, uncommitted records and sub-block writes still fail with the program of 0.2.0, the last one in one

@@ -124,6 +124,16 @@ TEST_F(RebuildTest, ServerOfAMissedVolumeIsRetiredOnlyAfterTheNextRebuild) {
   EXPECT_TRUE(execute_request(fmt::format("drain_server {{ server: '{}' }}", chain[0])));
 }
 
+TEST_F(RebuildTest, KnownIssueServerThatStayedDownIsRemovedWithAMissedVolume) {
+  const std::vector<NodeId> chain = start_with_volume(kSixServers);
+  stop_nodes(chain);
+  restore_store({});
+  ASSERT_EQ(rebuild_store(true), "");
+  for (const NodeId server : chain) {
+    EXPECT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", server)));
+  }
+}
+
 TEST_F(RebuildTest, ServerOfAMissedEpochIsRetiredOnlyByForce) {
   const std::vector<NodeId> old_chain = start_with_volume(kSixServers);
   const MetadataBatch backup = save_store();

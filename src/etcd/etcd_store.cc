@@ -197,6 +197,9 @@ class EtcdStore::Implementation {
         changed_.wait(lock);
         continue;
       }
+      if (phase == Phase::kLeading) {
+        attempt->log_budget.start_checkpoint();
+      }
       lock.unlock();
       const Revision old_revision = revision_;
       const auto start_time = Clock::now();

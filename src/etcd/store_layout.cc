@@ -7,6 +7,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assign_or_return.h"
 #include "base/check.h"
@@ -186,8 +187,12 @@ void unpack_changes(const EtcdEntry& entry, MetadataBatch& changes) {
 
 void LogBudget::record_value(std::string_view key, std::string_view value) {
   if (key == kLimitKey) {
+    const std::int64_t previous_bytes = remaining_bytes_;
     CATENA_CHECK(absl::SimpleAtoi(std::string(value), &remaining_bytes_), "etcd key={} is corrupt",
                  key);
+    if (const auto start_bytes = std::exchange(remaining_bytes_at_checkpoint_, std::nullopt)) {
+      remaining_bytes_ -= *start_bytes - previous_bytes;
+    }
   } else if (key.starts_with(kLogPrefix) && !value.empty()) {
     remaining_bytes_ -= std::ssize(value) + kBytesPerLogKey;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -50,10 +51,13 @@ void unpack_changes(const EtcdEntry& entry, MetadataBatch& changes);
 class LogBudget {
  public:
   void record_value(std::string_view key, std::string_view value);
+  // The commits from now on remain in the log, so they count against the checkpoint's limit.
+  void start_checkpoint() { remaining_bytes_at_checkpoint_ = remaining_bytes_; }
   [[nodiscard]] bool is_exhausted() const { return remaining_bytes_ < 0; }
 
  private:
   std::int64_t remaining_bytes_ = kMinLogBytes;
+  std::optional<std::int64_t> remaining_bytes_at_checkpoint_;
 };
 
 // Returns whether followers see `write` as an event. They do not watch deletions.

@@ -74,6 +74,27 @@ TEST_F(StoreLayoutTest, CheckpointMayBeInterruptedAfterAnyStep) {
   }
 }
 
+TEST(LogBudgetTest, CountsTheCommitsDuringACheckpoint) {
+  LogBudget budget;
+  const auto record_checkpoint = [&] {
+    for (const CheckpointStep& step : plan_checkpoint({})) {
+      for (const EtcdWrite& write : step) {
+        budget.record_value(write.key, write.value);
+      }
+    }
+  };
+  const EtcdWrite write = make_log_write(1, "");
+  budget.start_checkpoint();
+  for (int count = 0; count < 10'000; ++count) {
+    budget.record_value(write.key, write.value);
+  }
+  record_checkpoint();
+  EXPECT_TRUE(budget.is_exhausted());
+  budget.start_checkpoint();
+  record_checkpoint();
+  EXPECT_FALSE(budget.is_exhausted());
+}
+
 TEST(LogBudgetTest, IsExhaustedByManySmallCommitsAndRenewedByACheckpoint) {
   LogBudget budget;
   const EtcdWrite write = make_log_write(1, "");

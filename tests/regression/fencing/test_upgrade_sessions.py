@@ -89,6 +89,21 @@ def test_older_machine_of_a_shared_format_1_session_is_fenced(start_cluster):
     assert not older_machine.try_write("X")
 
 
+@pytest.mark.open_bug
+def test_idle_tls_machine_stays_fenced_through_the_upgrade(start_cluster):
+    """Its reconnect looks like the new client of test_new_tls_machine_writes_after_upgrade."""
+    cluster = start_cluster(binary=CATENA_OLD_BINARY)
+    tls_directory = create_tenant_volume(cluster)
+    older_machine = cluster.start_vm("v", "gateway-1", "--tls-dir", tls_directory)
+    older_machine.write_block("A")
+    newer_machine = cluster.start_vm("v", "gateway-2", "--tls-dir", tls_directory)
+    newer_machine.write_block("B")
+    newer_machine.quit_process()
+    time.sleep(1)
+    cluster.restart_with_binary(CATENA_BINARY)
+    assert not older_machine.try_write("X")
+
+
 @pytest.mark.parametrize("arguments", ["start_id", "no_start_id"])
 @pytest.mark.open_bug("no_start_id")
 def test_tls_machine_migrates_to_the_gateway_of_a_format_1_session(start_cluster, arguments):

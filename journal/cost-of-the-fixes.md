@@ -48,3 +48,18 @@ fix the sandbox's processors waited 66 s for their host, against under 0.5 s in 
 
 On loopback a read takes 25 to 45 µs longer. Between machines it should take the longer of the disk read and one round trip;
 that was not measured.
+
+## Drills beside 0.2.0
+
+One run each on one machine that other jobs also loaded, so the latencies say little. All four had no wrong read, lost write or leak,
+kept the budgets and the reserve, and missed the target for untouched volumes' p99. Both cuts missed the target for resuming.
+
+| | 0.2.0 | `f965271` |
+|---|---|---|
+| 44 of 100 servers restart, 2,800 requests/s: three copies after | 12.3 s | 10.5 s |
+| 30% of 200 servers cut off for 90 s, 4,000 requests/s: resume p99 | 0.91 s | 1.04 s |
+| The same: three copies after | 83 s | 139 s |
+| The same: peak use of the zone's 3.65 MiB/s | 93% | 53% |
+
+The slower heal fits the [share for repairs](ungranted-repair.md): its floor of 8 KiB/s for each of 200 servers is 43% of so small a
+budget. We did not repeat the run with a larger one.

@@ -2,6 +2,8 @@
 
 import errno
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -112,6 +114,22 @@ def test_zone_that_fills_evenly_has_no_write_error(make_cluster, volume_bandwidt
                               "--uri", cluster.get_node("gateway-1")["nbd_uri"],
                               "--duration", "10ms", "--rate", 10)
     assert report["no_space_errors"] == 0
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="depends on the progress of the fill when the servers pause")
+def test_zone_that_fills_during_a_pause_has_no_write_error(make_cluster):
+    cluster = make_cluster(servers=20, racks=10, capacity="16M")
+    cluster.run("volume", "create", "v", "--size", "1G", "--count", 400)
+    servers = [node["id"] for node in cluster.ps("storage")][:10]
+    with ThreadPoolExecutor() as executor:
+        report = executor.submit(
+            cluster.run_json, "bench", "v", "--count", 400, "--working-set", "232K", "--prefill",
+            "--uri", cluster.get_node("gateway-1")["nbd_uri"], "--duration", "10ms", "--rate", 10)
+        cluster.pause(*servers)
+        time.sleep(2.5)
+        cluster.resume(*servers)
+    assert report.result()["no_space_errors"] == 0
 
 
 def test_batches_of_new_volumes_spread_while_earlier_ones_grow(make_cluster):

@@ -9,16 +9,23 @@ function(catena_add_subdirectories)
   endforeach()
 endfunction()
 
-# catena_add_component(NAME [DEPENDS target...] [TEST_DEPENDS target...])
+# catena_add_component(NAME [SUBDIRECTORIES directory...] [DEPENDS target...]
+#                      [TEST_DEPENDS target...])
 #
-# Builds the *.cc and *.proto files of the current directory as the library catena_NAME, and its
-# *_test.cc files as the test program NAME_test. Files named *_main.cc belong to neither.
+# Builds the *.cc and *.proto files of the current directory and of SUBDIRECTORIES as the library
+# catena_NAME, and their *_test.cc files as the test program NAME_test. Files named *_main.cc belong
+# to neither.
 function(catena_add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 COMPONENT "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  cmake_parse_arguments(PARSE_ARGV 1 COMPONENT "" "" "SUBDIRECTORIES;DEPENDS;TEST_DEPENDS")
+  list(TRANSFORM COMPONENT_SUBDIRECTORIES APPEND /* OUTPUT_VARIABLE patterns)
+  file(GLOB files LIST_DIRECTORIES false CONFIGURE_DEPENDS * ${patterns})
+  set(sources ${files})
+  set(test_sources ${files})
+  set(schemas ${files})
+  list(FILTER sources INCLUDE REGEX "\\.(cc|h)$")
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
+  list(FILTER schemas INCLUDE REGEX "\\.proto$")
 
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})

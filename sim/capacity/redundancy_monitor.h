@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "config/metadata_state.h"
+#include "config/metadata/metadata_state.h"
 #include "sim/capacity/capacity_zone.h"
 
 namespace catena::sim {

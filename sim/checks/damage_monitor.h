@@ -5,7 +5,7 @@
 
 #include "base/ids.h"
 #include "base/interval_set.h"
-#include "config/metadata_state.h"
+#include "config/metadata/metadata_state.h"
 #include "sim/checks/volume_checker.h"
 #include "sim/runtime/network.h"
 

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "chain/record.h"
-#include "config/metadata_state.h"
+#include "config/metadata/metadata_state.h"
 #include "sim/checks/damage_monitor.h"
 #include "sim/runtime/network.h"
 #include "wire/chain.pb.h"

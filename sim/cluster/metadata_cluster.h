@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "config/metadata_store.h"
+#include "config/metadata/metadata_store.h"
 #include "sim/runtime/network.h"
 
 namespace catena::sim {

@@ -1,7 +1,7 @@
 // Operator requests that are repeated after their answer was lost.
 
 #include "base/checksum.h"
-#include "config/request_log.h"
+#include "config/api/request_log.h"
 #include "sim/cluster/scenario_fixture.h"
 
 namespace catena::sim {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "config/zone.h"
+#include "config/catalog/zone.h"
 #include "wire/grant.h"
 
 namespace catena::sim {

@@ -4,7 +4,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "config/records.pb.h"
+#include "config/metadata/records.pb.h"
 #include "sim/checks/message_body.h"
 #include "wire/chain.pb.h"
 #include "wire/chain_messages.h"

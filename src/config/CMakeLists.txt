@@ -1,5 +1,7 @@
-catena_add_component(config DEPENDS catena_change catena_recovery catena_wire spdlog::spdlog absl::btree
-                                    absl::flat_hash_map absl::node_hash_map absl::strings
+catena_add_component(config
+                     SUBDIRECTORIES api catalog chains gateways liveness metadata rebuild status
+                     DEPENDS catena_change catena_recovery catena_wire spdlog::spdlog absl::btree
+                             absl::flat_hash_map absl::node_hash_map absl::strings
                      TEST_DEPENDS catena_sim_cluster)
 if(CATENA_BUILD_TESTS)
   add_subdirectory(benchmark)

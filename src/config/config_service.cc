@@ -6,10 +6,10 @@
 #include <array>
 
 #include "base/probe.h"
-#include "config/admin_committed.h"
-#include "config/gateway_directory.h"
+#include "config/api/admin_committed.h"
+#include "config/gateways/gateway_directory.h"
 #include "config/leader.h"
-#include "config/reachability_monitor.h"
+#include "config/liveness/reachability_monitor.h"
 #include "config/request_lane.h"
 #include "health/probe_messages.h"
 #include "wire/codec.h"

@@ -4,10 +4,10 @@
 #include <memory>
 
 #include "base/error.h"
-#include "config/admin_operation.h"
+#include "config/api/admin_operation.h"
 #include "config/config_options.h"
-#include "config/metadata_store.h"
-#include "config/records.pb.h"
+#include "config/metadata/metadata_store.h"
+#include "config/metadata/records.pb.h"
 #include "io/event_loop.h"
 #include "io/transport.h"
 

@@ -6,13 +6,13 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "config/chain_change.h"
-#include "config/chain_planner.h"
-#include "config/dropped_replicas.h"
-#include "config/inventory.h"
-#include "config/missed_specs.h"
-#include "config/volume_controller.h"
-#include "config/volume_prefetch.h"
+#include "config/catalog/volume_prefetch.h"
+#include "config/chains/chain_change.h"
+#include "config/chains/chain_planner.h"
+#include "config/chains/dropped_replicas.h"
+#include "config/chains/inventory.h"
+#include "config/chains/volume_controller.h"
+#include "config/rebuild/missed_specs.h"
 
 namespace catena::config {
 namespace {

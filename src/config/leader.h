@@ -2,16 +2,16 @@
 
 #include <memory>
 
-#include "config/admin_dispatcher.h"
-#include "config/automatic_drain.h"
-#include "config/chain_planner.h"
-#include "config/commit_query.h"
-#include "config/commit_recorder.h"
-#include "config/failure_detector.h"
-#include "config/guest_accounting.h"
-#include "config/rebuild.h"
-#include "config/recovery_executor.h"
-#include "config/zone.h"
+#include "config/api/admin_dispatcher.h"
+#include "config/catalog/zone.h"
+#include "config/chains/chain_planner.h"
+#include "config/chains/commit_query.h"
+#include "config/chains/commit_recorder.h"
+#include "config/chains/recovery_executor.h"
+#include "config/gateways/guest_accounting.h"
+#include "config/liveness/automatic_drain.h"
+#include "config/liveness/failure_detector.h"
+#include "config/rebuild/rebuild.h"
 
 namespace catena::config {
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "config/metadata_store.h"
+#include "config/metadata/metadata_store.h"
 #include "io/event_loop.h"
 #include "settings/node_config.h"
 

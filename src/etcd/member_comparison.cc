@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "base/assign_or_return.h"
-#include "config/metadata_state.h"
+#include "config/metadata/metadata_state.h"
 #include "etcd/leader_key.h"
 #include "etcd/membership.h"
 #include "etcd/store_layout.h"

@@ -14,7 +14,7 @@
 
 #include "base/assign_or_return.h"
 #include "base/file.h"
-#include "config/metadata_store.h"
+#include "config/metadata/metadata_store.h"
 #include "etcd/etcd_client.h"
 #include "etcd/leader_key.h"
 #include "etcd/membership.h"

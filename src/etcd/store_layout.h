@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "config/metadata_store.h"
+#include "config/metadata/metadata_store.h"
 #include "etcd/etcd_client.h"
 
 // How the records are stored in etcd: each commit is one compressed value of a log, and a

@@ -10,8 +10,8 @@
 
 #include "base/background_thread.h"
 #include "bench/histogram.h"
-#include "config/committer.h"
-#include "config/metadata_state.h"
+#include "config/metadata/committer.h"
+#include "config/metadata/metadata_state.h"
 #include "etcd/etcd_store.h"
 #include "etcd/test_etcd.h"
 #include "io/test_loop.h"

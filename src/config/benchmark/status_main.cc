@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <chrono>
 
-#include "config/admin_reports.h"
-#include "config/admin_top.h"
-#include "config/guest_fixture.h"
+#include "config/api/admin_reports.h"
+#include "config/api/admin_top.h"
+#include "config/gateways/guest_fixture.h"
 #include "nbd/authenticator.h"
 
 namespace catena::config {

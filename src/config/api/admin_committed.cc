@@ -1,0 +1,111 @@
+#include "config/api/admin_committed.h"
+
+#include "base/assign_or_return.h"
+#include "config/api/admin_reports.h"
+#include "config/api/admin_servers.h"
+#include "config/api/admin_tenants.h"
+#include "config/gateways/guest_accounting.h"
+
+namespace catena::config {
+namespace {
+
+AdminResult show_committed_volume(const ReplicaContext& replica, const std::string& name,
+                                  bool is_explanation) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
+                          find_volume_id(replica.committed.get_volume_names(), name));
+  admin::Response response;
+  if (is_explanation) {
+    *response.mutable_explanation()->mutable_volume() = describe_committed_volume(replica, id);
+    response.mutable_explanation()->set_reason("only the config leader knows the volume's health");
+  } else {
+    *response.mutable_volume() = describe_committed_volume(replica, id);
+  }
+  return response;
+}
+
+admin::Response list_committed_volumes(const ReplicaContext& replica,
+                                       const admin::ListVolumesRequest& request) {
+  return list_volume_page(
+      replica.committed.get_volume_names(), request,
+      [&](VolumeId id) { return &replica.committed.find_volume(id)->volume().spec(); },
+      [&](VolumeId id) { return describe_committed_volume(replica, id); });
+}
+
+admin::Response list_committed_servers(const MetadataState& state) {
+  admin::Response response;
+  admin::ServerList& list = *response.mutable_server_list();
+  for (const auto& [id, record] : state.get_servers()) {
+    (*list.add_servers() = describe_server_record(record)).set_state(kUnknownState);
+  }
+  return response;
+}
+
+admin::Response list_committed_tenants(const MetadataState& state) {
+  TenantStates tenants = load_tenants(state);
+  for (const auto& [name, usage] : state.get_tenant_usages()) {
+    tenants[name].provisioned_bytes = usage.provisioned_bytes;
+    tenants[name].volume_count = usage.volume_count;
+  }
+  return list_tenants(tenants);
+}
+
+admin::Response get_committed_status(const ReplicaContext& replica,
+                                     const admin::StatusRequest& request) {
+  const MetadataState& state = replica.committed;
+  admin::Response response;
+  admin::ClusterStatus& status = *response.mutable_status();
+  status.set_time(replica.options.get_unix_time());
+  status.mutable_volumes()->set_total(state.get_volume_names().size());
+  status.mutable_volumes()->set_unknown(status.volumes().total());
+  for (const auto& [id, record] : state.get_servers()) {
+    if (record.mode() != proto::ServerRecord::REMOVED) {
+      count_server_record(record, status);
+    }
+  }
+  status.mutable_servers()->set_unknown(status.servers().total());
+  describe_recovery_settings(merge_settings(replica.options, state.get_cluster()),
+                             state.get_cluster(), *status.mutable_recovery());
+  status.mutable_config()->set_term(state.get_cluster().term());
+  status.mutable_config()->set_revision(state.get_cluster().revision());
+  status.mutable_config()->set_rolled_back(state.get_cluster().is_rolled_back());
+  if (request.include_servers()) {
+    *status.mutable_server_list() = list_committed_servers(state).server_list().servers();
+  }
+  return response;
+}
+
+}  // namespace
+
+AdminResult answer_from_committed_state(const ReplicaContext& replica,
+                                        const admin::Request& request) {
+  switch (request.operation_case()) {
+    case admin::Request::kListVolumes:
+      return list_committed_volumes(replica, request.list_volumes());
+    case admin::Request::kShowVolume:
+      return show_committed_volume(replica, request.show_volume().name(), false);
+    case admin::Request::kExplainVolume:
+      return show_committed_volume(replica, request.explain_volume().name(), true);
+    case admin::Request::kListServers:
+      return list_committed_servers(replica.committed);
+    case admin::Request::kListTenants:
+      return list_committed_tenants(replica.committed);
+    case admin::Request::kListUsage:
+      return list_usage(replica);
+    case admin::Request::kListTop: {
+      admin::Response response;
+      response.mutable_top_list();  // Only a leader knows the load.
+      return response;
+    }
+    case admin::Request::kGetWritePosition:
+      return make_error(ErrorCode::kUnavailable, "only the config leader can ask the chain");
+    case admin::Request::kGetSettings:
+      return list_settings(merge_settings(replica.options, replica.committed.get_cluster()));
+    case admin::Request::kGetStatus:
+      return get_committed_status(replica, request.get_status());
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "operation={} does not only read",
+                        std::to_underlying(request.operation_case()));
+  }
+}
+
+}  // namespace catena::config

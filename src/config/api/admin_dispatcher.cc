@@ -1,0 +1,198 @@
+#include "config/api/admin_dispatcher.h"
+
+#include "base/checksum.h"
+#include "config/api/admin_committed.h"
+#include "config/api/admin_reports.h"
+#include "config/api/admin_servers.h"
+#include "config/api/admin_tenants.h"
+#include "config/api/admin_top.h"
+#include "config/api/admin_volumes.h"
+#include "config/catalog/incomplete_volumes.h"
+#include "config/chains/salvage.h"
+#include "config/chains/write_position.h"
+#include "config/gateways/guest_accounting.h"
+#include "config/gateways/revocation_delivery.h"
+
+namespace catena::config {
+namespace {
+
+constexpr std::size_t kMaxPendingRequestCount = 1024;
+constexpr Duration kPollInterval = 5ms;
+
+// The request_id lets a repetition recognize the volumes of an interrupted attempt.
+admin::CreateVolumeRequest add_request_id(const admin::Request& request) {
+  admin::CreateVolumeRequest creation = request.create_volume();
+  if (creation.request_id() == 0 && !request.idempotency_key().empty()) {
+    const std::string bytes = request.SerializeAsString();
+    creation.set_request_id(std::uint64_t{compute_crc32c(to_bytes(bytes))} << 32U |
+                            compute_block_checksum(to_bytes(bytes)));
+  }
+  return creation;
+}
+
+}  // namespace
+
+void AdminDispatcher::abort_requests() {
+  for (PendingRequest& request : std::exchange(requests_, {})) {
+    request.callback(make_error(ErrorCode::kTimeout,
+                                "{} lost the leadership; the request may have taken effect",
+                                zone_.options.self));
+  }
+}
+
+void AdminDispatcher::handle_request(const admin::Request& request, AdminCallback callback) {
+  if (std::optional<AdminResult> result = answer_query(request)) {
+    callback(std::move(*result));
+  } else if (Status status = admit_change(); !status) {
+    callback(std::unexpected(std::move(status.error())));
+  } else if (request.has_get_write_position()) {
+    run_operation(start_write_position_query(zone_, request.get_write_position()),
+                  std::move(callback));
+  } else {
+    const auto start_operation = [&] {
+      Result<AdminOperation> operation = start_change(request);
+      return operation ? std::move(*operation)
+                       : make_finished_operation(std::unexpected(operation.error()));
+    };
+    run_operation(request_log_.start_attempt(request, start_operation), std::move(callback));
+  }
+}
+
+void AdminDispatcher::run_operation(AdminOperation operation, AdminCallback callback) {
+  poll_request(requests_.insert(requests_.end(), {std::move(operation), std::move(callback)}));
+}
+
+std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& request) {
+  switch (request.operation_case()) {
+    case admin::Request::kListVolumes:
+      return list_volumes(zone_, request.list_volumes());
+    case admin::Request::kShowVolume:
+      return show_volume(zone_, request.show_volume());
+    case admin::Request::kExplainVolume:
+      return explain_volume(zone_, request.explain_volume());
+    case admin::Request::kListServers:
+      return list_servers(zone_);
+    case admin::Request::kListTop:
+      return list_top(zone_, request.list_top());
+    case admin::Request::kListUsage:
+      return list_usage(zone_, &zone_.guests);
+    case admin::Request::kListTenants:
+    case admin::Request::kGetSettings:
+      return answer_from_committed_state(zone_, request);
+    case admin::Request::kGetStatus:
+      return get_status(zone_, request.get_status());
+    default:
+      return std::nullopt;
+  }
+}
+
+Status AdminDispatcher::admit_change() {
+  if (zone_.phase == LeaderPhase::kRolledBack) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the config store was lost or rolled back; run `catena config rebuild`");
+  }
+  if (zone_.phase != LeaderPhase::kActive) {
+    return make_error(ErrorCode::kUnavailable, "{} is starting as the leader; see `catena status`",
+                      zone_.options.self);
+  }
+  if (requests_.size() >= kMaxPendingRequestCount) {
+    ++zone_.counters.shed_request_count;
+    return make_error(ErrorCode::kUnavailable, "{} operator requests are already in progress",
+                      requests_.size());
+  }
+  return {};
+}
+
+Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
+  switch (request.operation_case()) {
+    case admin::Request::kCreateVolume:
+      return start_volume_creation(zone_, add_request_id(request));
+    case admin::Request::kUpdateVolume:
+      return start_volume_update(zone_, detector_, request.update_volume());
+    case admin::Request::kDeleteVolume:
+      return start_volume_deletion(zone_, request.delete_volume());
+    case admin::Request::kAttachVolume:
+      return start_volume_attachment(zone_, detector_, request.attach_volume());
+    case admin::Request::kConfirmWitness:
+      return confirm_witness(zone_, detector_, request.confirm_witness());
+    case admin::Request::kSalvageVolume:
+      return start_salvage(zone_, request.salvage_volume());
+    case admin::Request::kRevokeCredential:
+      return wait_for_revocation(zone_, detector_.get_lag_judge(),
+                                 request.revoke_credential().identity(), apply_change(request));
+    case admin::Request::kDeleteTenant:
+      return wait_for_tenant_revocations(zone_, detector_.get_lag_judge(),
+                                         request.delete_tenant().name(), apply_change(request));
+    default:
+      return make_finished_operation(apply_change(request));
+  }
+}
+
+AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
+  switch (request.operation_case()) {
+    case admin::Request::kCompleteVolume:
+      return complete_volume(zone_, request.complete_volume());
+    case admin::Request::kAddServer:
+      return add_server(zone_, request.add_server());
+    case admin::Request::kDrainServer:
+      return drain_server(zone_, request.drain_server());
+    case admin::Request::kRemoveServer:
+      return remove_server(zone_, request.remove_server());
+    case admin::Request::kRemoveGateway:
+      return remove_gateway(zone_, request.remove_gateway());
+    case admin::Request::kSetMaintenance:
+      return set_maintenance(zone_, request.set_maintenance());
+    case admin::Request::kSetTenant:
+      return set_tenant(zone_, request.set_tenant());
+    case admin::Request::kDeleteTenant:
+      return delete_tenant(zone_, request.delete_tenant());
+    case admin::Request::kAddCredential:
+      return add_credential(zone_, request.add_credential());
+    case admin::Request::kRevokeCredential:
+      return revoke_credential(zone_, request.revoke_credential());
+    case admin::Request::kResumeCredentials:
+      return resume_credentials(zone_, request.resume_credentials());
+    case admin::Request::kSetSetting:
+      return set_setting(zone_, request.set_setting().key(), request.set_setting().value());
+    case admin::Request::kPauseRecovery:
+      return set_recovery_paused(zone_, true);
+    case admin::Request::kResumeRecovery:
+      return set_recovery_paused(zone_, false);
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "request has unknown operation={}",
+                        std::to_underlying(request.operation_case()));
+  }
+}
+
+void AdminDispatcher::poll_request(std::list<PendingRequest>::iterator request) {
+  std::optional<AdminResult> result = request->operation();
+  if (!result) {
+    if (!poll_timer_.is_running()) {
+      poll_timer_.start(kPollInterval, [this] { poll_requests(); });
+    }
+    return;
+  }
+  request->operation = nullptr;
+  // An error may be caused by an earlier change, which is lost unless it is committed.
+  const bool needs_commit = !is_retryable(*result);
+  Callback answer = [this, request, result = std::move(*result)]() mutable {
+    AdminCallback callback = std::move(request->callback);
+    requests_.erase(request);
+    callback(std::move(result));
+  };
+  if (needs_commit) {
+    zone_.committer.call_after_commit(std::move(answer));
+  } else {
+    answer();
+  }
+}
+
+void AdminDispatcher::poll_requests() {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    if (const auto request = next++; request->operation) {
+      poll_request(request);
+    }
+  }
+}
+
+}  // namespace catena::config

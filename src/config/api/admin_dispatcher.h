@@ -1,0 +1,45 @@
+#pragma once
+
+#include <list>
+
+#include "config/api/admin_operation.h"
+#include "config/api/request_log.h"
+#include "config/catalog/zone.h"
+#include "config/liveness/failure_detector.h"
+
+namespace catena::config {
+
+// Runs the operator requests of one leadership, and answers a change once it is committed.
+class AdminDispatcher {
+ public:
+  AdminDispatcher(Zone& zone, FailureDetector& detector)
+      : zone_(zone), detector_(detector), request_log_(zone), poll_timer_(zone.loop) {}
+  ~AdminDispatcher() { abort_requests(); }
+
+  void handle_request(const admin::Request& request, AdminCallback callback);
+  // Polls `operation` until it ends, and answers once its changes are committed.
+  void run_operation(AdminOperation operation, AdminCallback callback);
+  // Fails the unanswered requests with kTimeout. Their commit callbacks must not run afterwards.
+  void abort_requests();
+
+ private:
+  struct PendingRequest {
+    AdminOperation operation;  // Empty once it only waits for its commit.
+    AdminCallback callback;
+  };
+
+  std::optional<AdminResult> answer_query(const admin::Request& request);
+  Status admit_change();
+  Result<AdminOperation> start_change(const admin::Request& request);
+  AdminResult apply_change(const admin::Request& request);
+  void poll_request(std::list<PendingRequest>::iterator request);
+  void poll_requests();
+
+  Zone& zone_;
+  FailureDetector& detector_;
+  RequestLog request_log_;
+  std::list<PendingRequest> requests_;
+  Timer poll_timer_;
+};
+
+}  // namespace catena::config

@@ -1,0 +1,36 @@
+#include "config/api/admin_operation.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+
+namespace catena {
+namespace {
+
+constexpr std::size_t kMaxNameLength = 128;
+
+}  // namespace
+
+Status validate_name(std::string_view kind, std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || character == '.' || character == '_' ||
+           character == '-';
+  };
+  if (name.empty() || name.size() > kMaxNameLength || !absl::ascii_isalnum(name.front()) ||
+      !std::ranges::all_of(name, is_allowed)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid {} name {}: expected 1 to {} letters, digits, '.', '_' or '-', "
+                      "starting with a letter or digit",
+                      kind, quote_text(name), kMaxNameLength);
+  }
+  return {};
+}
+
+std::string quote_text(std::string_view text) {
+  constexpr std::size_t kMaxLength = 2 * kMaxNameLength;
+  return fmt::format("'{}{}'", absl::Utf8SafeCEscape(std::string(text.substr(0, kMaxLength))),
+                     text.size() > kMaxLength ? "..." : "");
+}
+
+}  // namespace catena

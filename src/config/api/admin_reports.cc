@@ -1,0 +1,442 @@
+#include "config/api/admin_reports.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/arithmetic.h"
+#include "base/assign_or_return.h"
+#include "config/catalog/incomplete_volumes.h"
+#include "config/chains/chain_planner.h"
+#include "config/chains/rollback_policy.h"
+#include "config/gateways/attachments.h"
+#include "config/status/damage_report.h"
+#include "config/status/server_problems.h"
+#include "config/status/status_problems.h"
+
+namespace catena::config {
+namespace {
+
+constexpr std::uint64_t kMaxPageSize = 2000;
+constexpr std::size_t kMaxScannedPerPage = 20'000;
+
+std::string_view get_health(Zone& zone, const VolumeState& volume) {
+  if (volume.record.volume().epoch() == 0) {
+    return "creating";
+  }
+  if (is_incomplete_name(volume.record.volume().spec().name())) {
+    return "incomplete";
+  }
+  if (zone.scheduler.is_healthy(volume.id)) {
+    return "healthy";
+  }
+  return count_copies(zone, volume) == 0 || zone.blockers.contains(volume.id) ? "unavailable"
+                                                                              : "degraded";
+}
+
+std::string_view get_server_state(const ServerState& server) {
+  if (server.heartbeat.is_disk_failed()) {
+    return "disk_failed";
+  }
+  if (server.liveness != Liveness::kReachable) {
+    return "unreachable";
+  }
+  if (server.heartbeat.is_stopping()) {
+    return "stopping";
+  }
+  return server.is_held_down ? "held_down" : "up";
+}
+
+// A server that is down confirms no deletion, which must not keep its drain from ending.
+std::uint64_t count_replicas(Zone& zone, const ServerState& server) {
+  if (server.record.mode() != proto::ServerRecord::DRAINING || is_commandable(server)) {
+    return server.volumes.size();
+  }
+  return std::ranges::count_if(server.volumes, [&](VolumeId id) {
+    return !zone.get_volume(id).record.volume().is_deleted() && !zone.scheduler.is_healthy(id);
+  });
+}
+
+// Returns null for a server that an uncommitted request has added. One that has registered is
+// reported without a committed record too, since a rolled-back store takes none.
+const proto::ServerRecord* find_reported_record(const Zone& zone, const ServerState& server) {
+  const auto entry = zone.committed.get_servers().find(server.id);
+  if (entry != zone.committed.get_servers().end()) {
+    return &entry->second;
+  }
+  return server.heartbeat.incarnation() != 0 ? &server.record : nullptr;
+}
+
+void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
+  admin::ClusterStatus::Servers& counts = *status.mutable_servers();
+  admin::ClusterStatus::Space& space = *status.mutable_space();
+  space.set_lowest_free_fraction(1);
+  const auto add_space = [](auto& total, const ServerState& server) {
+    total.set_used_bytes(total.used_bytes() + server.heartbeat.space().used_bytes());
+    total.set_reserved_bytes(total.reserved_bytes() + server.heartbeat.space().reserved_bytes());
+  };
+  std::map<std::string_view, admin::ClusterStatus::Rack> racks;
+  for (const auto& [id, server] : zone.servers) {
+    const proto::ServerRecord* record = find_reported_record(zone, server);
+    if (record == nullptr || record->mode() == proto::ServerRecord::REMOVED) {
+      continue;
+    }
+    const bool is_up = is_commandable(server);
+    count_server_record(*record, status);
+    counts.set_up(counts.up() + (is_up ? 1 : 0));
+    counts.set_disk_failed(counts.disk_failed() + (server.heartbeat.is_disk_failed() ? 1 : 0));
+    add_space(space, server);
+    if (is_up && server.record.capacity_bytes() != 0) {
+      const std::uint64_t capacity_bytes = server.record.capacity_bytes();
+      space.set_reachable_capacity_bytes(space.reachable_capacity_bytes() + capacity_bytes);
+      space.set_free_bytes(
+          space.free_bytes() +
+          subtract_saturating(capacity_bytes, server.heartbeat.space().used_bytes()));
+      const double used = static_cast<double>(server.heartbeat.space().used_bytes()) /
+                          static_cast<double>(server.record.capacity_bytes());
+      space.set_lowest_free_fraction(std::clamp(1 - used, 0.0, space.lowest_free_fraction()));
+      if (zone.scheduler.is_server_full(id)) {
+        space.add_full_servers(format_node_id(id));
+      }
+    }
+    admin::ClusterStatus::Rack& rack = racks[server.record.rack()];
+    rack.set_name(server.record.rack());
+    rack.set_server_count(rack.server_count() + 1);
+    rack.set_unreachable_count(rack.unreachable_count() + (is_up ? 0 : 1));
+    rack.set_capacity_bytes(rack.capacity_bytes() + server.record.capacity_bytes());
+    add_space(rack, server);
+    rack.set_sent_recovery_bytes(rack.sent_recovery_bytes() +
+                                 server.heartbeat.sent_recovery_bytes());
+    rack.set_received_recovery_bytes(rack.received_recovery_bytes() +
+                                     server.heartbeat.received_recovery_bytes());
+  }
+  counts.set_unreachable(counts.total() - counts.up() - counts.disk_failed());
+  for (auto& [name, rack] : racks) {
+    *status.add_racks() = std::move(rack);
+  }
+}
+
+void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
+                       admin::ClusterStatus::Volumes& volumes) {
+  const std::uint64_t active_count = zone.volume_names.size() - zone.creating_volumes.size();
+  std::uint64_t without_copy_count = active_count;
+  for (std::size_t copy_count = 1; copy_count <= kCopyCount; ++copy_count) {
+    without_copy_count -=
+        std::min(without_copy_count, recovery.volume_counts_by_copies[copy_count]);
+  }
+  volumes.add_by_copy_count(without_copy_count);
+  for (std::size_t copy_count = 1; copy_count <= kCopyCount; ++copy_count) {
+    volumes.add_by_copy_count(recovery.volume_counts_by_copies[copy_count]);
+  }
+  const auto blocked_count = std::ranges::count_if(zone.blockers, [&](const auto& entry) {
+    return count_copies(zone, zone.get_volume(entry.first)) != 0;
+  });
+  volumes.set_total(zone.volume_names.size());
+  volumes.set_creating(zone.creating_volumes.size());
+  volumes.set_healthy(recovery.healthy_volume_count);
+  volumes.set_unavailable(without_copy_count + blocked_count);
+  volumes.set_degraded(active_count -
+                       std::min(active_count, volumes.healthy() + volumes.unavailable()));
+  volumes.set_temporary_members(recovery.temporary_member_count);
+  volumes.set_retained_replicas(zone.retained_replica_count);
+  volumes.set_pending_deletions(zone.delete_order_count);
+  count_damaged_volumes(zone, volumes);
+  volumes.set_underspread(recovery.spread.underspread_volume_count);
+  volumes.set_on_one_host(recovery.spread.single_host_volume_count);
+}
+
+void add_survivable_losses(const SpreadStatus& spread, admin::ClusterStatus::Survives& survives) {
+  survives.set_rows(spread.survivable_row_count);
+  survives.set_racks(spread.survivable_rack_count);
+  survives.set_hosts(spread.survivable_host_count);
+  survives.set_servers(spread.survivable_server_count);
+}
+
+void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus& status) {
+  admin::ClusterStatus::Recovery& recovery = *status.mutable_recovery();
+  describe_recovery_settings(merge_settings(zone.options, zone.committed.get_cluster()),
+                             zone.committer.get_cluster(), recovery);
+  if (source.heal_deadline) {
+    // Rounded so that clock jitter does not make a fixed deadline appear to move.
+    recovery.set_heal_deadline(
+        std::round(status.time() + to_seconds(*source.heal_deadline - zone.get_time())));
+  }
+  recovery.set_correlated_fault(source.is_correlated_fault);
+  recovery.set_remaining_bytes(source.remaining_bytes);
+  recovery.set_volumes_without_source(source.sourceless_volume_count);
+  recovery.set_awaited_servers(source.awaited_server_count);
+  recovery.set_active_grants(source.running_grant_count);
+  recovery.set_granted_bandwidth(source.granted_bytes_per_second);
+  recovery.set_volumes_blocked_on_space(source.blocked_volume_count);
+  recovery.set_needed_capacity_bytes(source.blocked_bytes);
+}
+
+void add_config(const Zone& zone, admin::ClusterStatus::Config& config) {
+  config.set_leader(format_node_id(zone.options.self));
+  config.set_term(zone.term);
+  config.set_revision(zone.committed.get_cluster().revision());
+  config.set_rolled_back(zone.phase == LeaderPhase::kRolledBack);
+  config.set_running_chain_changes(zone.count_volumes(VolumePhase::kChanging) +
+                                   zone.count_volumes(VolumePhase::kCommitting));
+  config.set_queued_chain_changes(zone.queue.get_stalled_count());
+  config.set_completed_chain_changes(zone.counters.completed_chain_change_count);
+  config.set_requests(zone.counters.request_count);
+  config.set_shed_requests(zone.counters.shed_request_count);
+}
+
+admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
+                                         const proto::VolumeSpec& spec,
+                                         const proto::Volume& record) {
+  admin::VolumeInfo info;
+  info.set_name(spec.name());
+  info.set_id(spec.id());
+  info.set_tenant(spec.tenant());
+  info.set_size_bytes(spec.size_bytes());
+  info.set_epoch(record.epoch());
+  info.set_read_only(spec.is_read_only());
+  info.set_iops_limit(spec.iops_limit());
+  info.set_bandwidth_limit(spec.bandwidth_limit());
+  info.set_burst_seconds(spec.burst_seconds());
+  if (record.has_data_loss()) {
+    info.set_data_loss(describe_data_loss(record.data_loss()));
+  }
+  for (const proto::Member& member : record.members()) {
+    admin::ChainMemberInfo& entry = *info.add_chain();
+    entry.set_server(format_node_id(NodeId{member.server()}));
+    entry.set_state(member.is_full() ? "full" : "partial");
+    entry.set_temporary(member.is_temporary());
+  }
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    info.add_retained(format_node_id(NodeId{retained.server()}));
+  }
+  for (const NodeId gateway : replica.gateways.get_attached_gateways(info.id())) {
+    info.add_attached_gateways(format_node_id(gateway));
+  }
+  return info;
+}
+
+admin::VolumeInfo describe_live_volume(Zone& zone, const proto::VolumeSpec& spec,
+                                       const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  admin::VolumeInfo info = describe_volume_record(zone, spec, record);
+  info.clear_attached_gateways();
+  for (const NodeId gateway : list_attached_gateways(zone, volume)) {
+    info.add_attached_gateways(format_node_id(gateway));
+  }
+  info.set_health(std::string(get_health(zone, volume)));
+  info.set_copy_count(count_copies(zone, volume));
+  add_damaged_ranges(zone, volume, info);
+  for (int index = 0; index < record.members_size(); ++index) {
+    const ServerState& server = zone.get_server(NodeId{record.members(index).server()});
+    admin::ChainMemberInfo& entry = *info.mutable_chain(index);
+    entry.set_rack(server.record.rack());
+    entry.set_reachable(is_commandable(server));
+    entry.set_condition(
+        std::string(get_replica_condition(server, record.members(index).disk_id())));
+    if (const auto times = zone.scheduler.find_rejoin_times(volume.id, server.id)) {
+      const auto to_unix_time = [&](TimePoint time) {
+        return zone.options.get_unix_time() - to_seconds(zone.get_time() - time);
+      };
+      entry.set_rejoin_time(to_unix_time(times->rejoin_time));
+      entry.set_catch_up_time(times->catch_up_time.transform(to_unix_time).value_or(0));
+    }
+    if (const ReplicaState* replica = find_replica(volume, server.id)) {
+      entry.set_used_bytes(replica->used_bytes);
+      entry.set_missing_bytes(replica->missing_bytes);
+      info.set_used_bytes(std::max(info.used_bytes(), replica->used_bytes));
+    }
+  }
+  return info;
+}
+
+// Returns null if the volume's deletion is being committed.
+const VolumeState* find_live_volume(Zone& zone, VolumeId id) {
+  const VolumeState* volume = zone.find_volume(id);
+  return volume != nullptr && !volume->record.volume().is_deleted() ? volume : nullptr;
+}
+
+admin::VolumeInfo report_volume(Zone& zone, VolumeId id) {
+  const VolumeState* volume = find_live_volume(zone, id);
+  return volume != nullptr
+             ? describe_live_volume(zone, zone.committed.find_volume(id)->volume().spec(), *volume)
+             : describe_committed_volume(zone, id);
+}
+
+}  // namespace
+
+Result<VolumeId> find_volume_id(const VolumeNames& names, const std::string& name) {
+  const auto named = names.find(name);
+  if (named == names.end()) {
+    return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(name));
+  }
+  return named->second;
+}
+
+Result<VolumeState*> find_named_volume(Zone& zone, const std::string& name) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeId id, find_volume_id(zone.volume_names, name));
+  return zone.find_volume(id);
+}
+
+void count_server_record(const proto::ServerRecord& record, admin::ClusterStatus& status) {
+  admin::ClusterStatus::Servers& counts = *status.mutable_servers();
+  counts.set_total(counts.total() + 1);
+  counts.set_draining(counts.draining() + (record.mode() == proto::ServerRecord::DRAINING ? 1 : 0));
+  counts.set_maintenance(counts.maintenance() +
+                         (record.mode() == proto::ServerRecord::MAINTENANCE ? 1 : 0));
+  status.mutable_space()->set_capacity_bytes(status.space().capacity_bytes() +
+                                             record.capacity_bytes());
+}
+
+void describe_recovery_settings(const RecoverySettings& settings,
+                                const proto::ClusterRecord& cluster,
+                                admin::ClusterStatus::Recovery& recovery) {
+  recovery.set_copied_bytes(cluster.copied_bytes());
+  recovery.set_new_copies_started(cluster.new_copies_started());
+  recovery.set_paused(settings.is_paused);
+  for (const std::string& key : list_disabled_guards(settings)) {
+    recovery.add_disabled_guards(fmt::format("{}={}", key, *get_recovery_setting(settings, key)));
+  }
+  recovery.set_zone_bandwidth(settings.zone_bandwidth);
+  recovery.set_rack_bandwidth(settings.rack_bandwidth);
+  recovery.set_server_bandwidth(settings.server_bandwidth);
+}
+
+std::size_t count_copies(Zone& zone, const VolumeState& volume) {
+  return std::ranges::count_if(volume.record.volume().members(), [&](const proto::Member& member) {
+    return member.is_full() && get_member_state(zone, volume, member) >= MemberState::kInactive;
+  });
+}
+
+admin::VolumeInfo describe_committed_volume(const ReplicaContext& replica, VolumeId id) {
+  const proto::Volume& record = replica.committed.find_volume(id)->volume();
+  admin::VolumeInfo info = describe_volume_record(replica, record.spec(), record);
+  info.set_health(kUnknownState);
+  return info;
+}
+
+admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume) {
+  return describe_live_volume(zone, volume.record.volume().spec(), volume);
+}
+
+admin::ServerInfo describe_server_record(const proto::ServerRecord& record) {
+  admin::ServerInfo info;
+  info.set_id(format_node_id(NodeId{record.id()}));
+  info.set_address(record.address());
+  info.set_row(record.row());
+  info.set_rack(record.rack());
+  info.set_mode(absl::AsciiStrToLower(proto::ServerRecord::Mode_Name(record.mode())));
+  info.set_capacity_bytes(record.capacity_bytes());
+  return info;
+}
+
+admin::ServerInfo describe_server(Zone& zone, const proto::ServerRecord& record,
+                                  const ServerState& server) {
+  const proto::Heartbeat& heartbeat = server.heartbeat;
+  admin::ServerInfo info = describe_server_record(record);
+  info.set_state(std::string(get_server_state(server)));
+  info.set_used_bytes(heartbeat.space().used_bytes());
+  info.set_reserved_bytes(heartbeat.space().reserved_bytes());
+  info.set_replica_count(count_replicas(zone, server));
+  info.set_sent_recovery_bytes(heartbeat.sent_recovery_bytes());
+  info.set_received_recovery_bytes(heartbeat.received_recovery_bytes());
+  info.set_clock_ns(heartbeat.clock_ns());
+  info.set_repaired_block_count(heartbeat.repaired_block_count());
+  info.set_inactive_chain_count(server.inactive_chain_count);
+  if (server.liveness != Liveness::kReachable) {
+    info.set_unreachable_seconds(to_seconds(zone.get_time() - server.liveness_time));
+  }
+  return info;
+}
+
+AdminResult show_volume(Zone& zone, const admin::VolumeName& request) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
+                          find_volume_id(zone.committed.get_volume_names(), request.name()));
+  admin::Response response;
+  *response.mutable_volume() = report_volume(zone, id);
+  response.set_accepts_start_ids(!zone.gateways.has_outdated_gateway());
+  return response;
+}
+
+AdminResult explain_volume(Zone& zone, const admin::VolumeName& request) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeId id,
+                          find_volume_id(zone.committed.get_volume_names(), request.name()));
+  admin::Response response;
+  admin::VolumeExplanation& explanation = *response.mutable_explanation();
+  *explanation.mutable_volume() = report_volume(zone, id);
+  if (const VolumeState* volume = find_live_volume(zone, id)) {
+    explain_volume_state(zone, *volume, explanation);
+  } else {
+    explanation.set_reason("the volume's deletion is being committed");
+  }
+  return response;
+}
+
+admin::Response list_volume_page(
+    const VolumeNames& names, const admin::ListVolumesRequest& request,
+    const std::function<const proto::VolumeSpec*(VolumeId)>& select_spec,
+    const std::function<admin::VolumeInfo(VolumeId)>& describe_entry) {
+  const std::uint64_t limit =
+      request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize);
+  admin::Response response;
+  admin::VolumeList& list = *response.mutable_volume_list();
+  auto named = names.upper_bound(request.after_name());
+  for (std::size_t scanned_count = 0; named != names.end(); ++named, ++scanned_count) {
+    if (scanned_count == kMaxScannedPerPage || std::cmp_equal(list.volumes_size(), limit)) {
+      list.set_next_after_name(std::prev(named)->first);
+      break;
+    }
+    const proto::VolumeSpec* spec = select_spec(named->second);
+    if (spec != nullptr && (request.tenant().empty() || request.tenant() == spec->tenant()) &&
+        (named->first.contains(request.search()) || spec->tenant().contains(request.search()))) {
+      *list.add_volumes() = describe_entry(named->second);
+    }
+  }
+  return response;
+}
+
+admin::Response list_volumes(Zone& zone, const admin::ListVolumesRequest& request) {
+  return list_volume_page(
+      zone.committed.get_volume_names(), request,
+      [&](VolumeId id) {
+        return request.unhealthy_only() && zone.scheduler.is_healthy(id)
+                   ? nullptr
+                   : &zone.committed.find_volume(id)->volume().spec();
+      },
+      [&](VolumeId id) { return report_volume(zone, id); });
+}
+
+admin::Response list_servers(Zone& zone) {
+  admin::Response response;
+  admin::ServerList& list = *response.mutable_server_list();
+  for (const auto& [id, server] : zone.servers) {
+    if (const proto::ServerRecord* record = find_reported_record(zone, server)) {
+      *list.add_servers() = describe_server(zone, *record, server);
+    }
+  }
+  return response;
+}
+
+admin::Response get_status(Zone& zone, const admin::StatusRequest& request) {
+  admin::Response response;
+  admin::ClusterStatus& status = *response.mutable_status();
+  status.set_time(zone.options.get_unix_time());
+  const RecoveryStatus recovery = zone.scheduler.get_status();
+  add_volume_totals(zone, recovery, *status.mutable_volumes());
+  add_survivable_losses(recovery.spread, *status.mutable_survives());
+  add_server_totals(zone, status);
+  add_recovery(zone, recovery, status);
+  add_config(zone, *status.mutable_config());
+  add_problems(zone, status);
+  *status.mutable_guests() = zone.guests.zone.describe();
+  const std::deque<admin::ActivitySample>& history = zone.guests.history;
+  const auto sample_count = static_cast<std::ptrdiff_t>(
+      std::min<std::uint64_t>(history.size(), request.history_seconds()));
+  status.mutable_history()->Add(history.end() - sample_count, history.end());
+  if (request.include_servers()) {
+    status.mutable_server_list()->Swap(list_servers(zone).mutable_server_list()->mutable_servers());
+  }
+  return response;
+}
+
+}  // namespace catena::config

@@ -1,0 +1,515 @@
+#include "config/api/admin_volumes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/assign_or_return.h"
+#include "base/units.h"
+#include "config/api/admin_reports.h"
+#include "config/api/admin_tenants.h"
+#include "config/catalog/incomplete_volumes.h"
+#include "config/catalog/volume_ids.h"
+#include "config/chains/chain_planner.h"
+#include "config/chains/rollback_policy.h"
+#include "config/chains/urgent_change.h"
+#include "config/chains/volume_controller.h"
+#include "config/gateways/attachments.h"
+#include "config/rebuild/missed_specs.h"
+#include "config/rebuild/rebuild_blocker.h"
+
+namespace catena::config {
+namespace {
+
+constexpr std::uint64_t kMaxVolumesPerRequest = 100'000;
+// Bounds the work of one step, and the commits that an urgent chain change may wait behind.
+constexpr std::size_t kMaxVolumesInProgress = 4096;
+constexpr Duration kProgressTimeout = 8s;
+// A longer creation is answered with kTimeout, and continues when the client repeats it.
+constexpr Duration kAttemptTimeout = 10s;
+constexpr Duration kGatewayDiscoveryTime = 2s;  // After its start or an election.
+constexpr Duration kDeliveryTimeout = 1s;       // For members and gateways to catch up.
+
+// The names that a request with `name` and `count` refers to.
+struct NameRange {
+  std::string name;
+  std::uint64_t count = 0;
+
+  [[nodiscard]] std::uint64_t get_size() const { return std::max<std::uint64_t>(count, 1); }
+  [[nodiscard]] std::string get_name(std::uint64_t index) const {
+    return count == 0 ? name : fmt::format("{}{}", name, index);
+  }
+};
+
+Result<NameRange> make_name_range(const std::string& name, std::uint64_t count) {
+  if (count > kMaxVolumesPerRequest) {
+    return make_error(ErrorCode::kInvalidArgument, "count={} exceeds the limit of {}", count,
+                      kMaxVolumesPerRequest);
+  }
+  if (name.empty() && count != 0) {
+    return std::unexpected(validate_name("volume", name).error());
+  }
+  return NameRange{name, count};
+}
+
+std::vector<VolumeId> list_named_volumes(const Zone& zone, const NameRange& names) {
+  std::vector<VolumeId> ids;
+  for (std::uint64_t index = 0; index < names.get_size(); ++index) {
+    if (const auto named = zone.volume_names.find(names.get_name(index));
+        named != zone.volume_names.end()) {
+      ids.push_back(named->second);
+    }
+  }
+  return ids;
+}
+
+Status validate_size(std::uint64_t size_bytes) {
+  if (size_bytes == 0 || size_bytes % kSectorSize != 0 || size_bytes > kMaxVolumeSize) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "invalid volume size {}: expected a positive multiple of {} bytes, at most {}", size_bytes,
+        kSectorSize, format_size(kMaxVolumeSize));
+  }
+  return {};
+}
+
+class VolumeCreation {
+ public:
+  VolumeCreation(Zone& zone, admin::CreateVolumeRequest request, NameRange names)
+      : zone_(zone),
+        request_(std::move(request)),
+        names_(std::move(names)),
+        start_time_(zone.get_time()) {}
+
+  // Refuses a request that would fail halfway.
+  Status validate() {
+    std::uint64_t new_count = 0;
+    for (std::uint64_t index = 0; index < names_.get_size(); ++index) {
+      CATENA_ASSIGN_OR_RETURN(const VolumeId id, find_own_volume(names_.get_name(index)));
+      new_count += id == 0 ? 1 : 0;
+    }
+    return check_quota(zone_, request_.tenant(), new_count * request_.size_bytes());
+  }
+
+  std::optional<AdminResult> operator()() {
+    if (!are_names_released_) {
+      CATENA_ASSIGN_OR_RETURN(are_names_released_, check_reserved_names());
+      progress_time_ = zone_.get_time();
+      if (!are_names_released_) {
+        return std::nullopt;
+      }
+    }
+    while (!pending_.empty() && is_finished(pending_.front())) {
+      pending_.pop_front();
+      progress_time_ = zone_.get_time();
+    }
+    for (; next_index_ < names_.get_size() && pending_.size() < kMaxVolumesInProgress;
+         ++next_index_) {
+      Result<VolumeId> id = create_volume(names_.get_name(next_index_));
+      if (!id) {
+        return std::unexpected(describe_failure(std::move(id.error())));
+      }
+      pending_.push_back(*id);
+    }
+    if (pending_.empty()) {
+      admin::Response response;
+      response.mutable_created()->set_created_count(names_.get_size());
+      response.mutable_created()->set_incomplete_name(request_.incomplete() ? names_.name : "");
+      return response;
+    }
+    // Behind the creations of other requests, waiting is no failure.
+    const std::size_t creating_count = zone_.creating_volumes.size();
+    if (std::exchange(creating_count_, creating_count) > creating_count &&
+        !zone_.blockers.contains(pending_.front())) {
+      progress_time_ = zone_.get_time();
+    }
+    if (zone_.get_time() - progress_time_ > kProgressTimeout) {
+      const std::string& name = zone_.get_volume(pending_.front()).record.volume().spec().name();
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "volume {0} was created, but is not active after {1}; see `catena volume explain {0}`",
+          name, format_duration(kProgressTimeout));
+    }
+    if (zone_.get_time() - start_time_ > kAttemptTimeout) {
+      return make_error(ErrorCode::kTimeout, "{} of {} volumes are created so far", next_index_,
+                        names_.get_size());
+    }
+    return std::nullopt;
+  }
+
+ private:
+  // Asks about every name, so that their waits overlap.
+  Result<bool> check_reserved_names() {
+    bool are_released = true;
+    for (std::uint64_t index = 0; index < names_.get_size(); ++index) {
+      const std::string name = request_.incomplete() ? request_.name() : names_.get_name(index);
+      CATENA_ASSIGN_OR_RETURN(const bool is_released, is_name_released(zone_, name, start_time_));
+      are_released = are_released && is_released;
+    }
+    return are_released;
+  }
+
+  // Returns the volume that an earlier attempt of this request created, or 0 if `name` is free.
+  Result<VolumeId> find_own_volume(const std::string& name) {
+    const auto named = zone_.volume_names.find(name);
+    if (named == zone_.volume_names.end()) {
+      return 0;
+    }
+    if (request_.request_id() == 0 ||
+        zone_.get_volume(named->second).record.create_request_id() != request_.request_id()) {
+      return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_text(name));
+    }
+    return named->second;
+  }
+
+  Result<VolumeId> create_volume(const std::string& name) {
+    if (Result<VolumeId> own = find_own_volume(name); !own || *own != 0) {
+      return own;
+    }
+    CATENA_RETURN_IF_ERROR(check_quota(zone_, request_.tenant(), request_.size_bytes()));
+    proto::Volume record;
+    CATENA_RETURN_IF_ERROR(place_new_volume(zone_, record));
+    proto::VolumeSpec& spec = *record.mutable_spec();
+    spec.set_id(allocate_volume_id(zone_));
+    spec.set_name(name);
+    spec.set_tenant(request_.tenant());
+    spec.set_tenant_id(zone_.tenants[request_.tenant()].record.id());
+    spec.set_size_bytes(request_.size_bytes());
+    spec.set_is_read_only(request_.read_only());
+    spec.set_iops_limit(request_.iops_limit());
+    spec.set_bandwidth_limit(request_.bandwidth_limit());
+    spec.set_burst_seconds(request_.burst_seconds());
+    take_name_history(zone_, spec);
+    VolumeState& volume = zone_.add_volume(spec.id());
+    *volume.record.mutable_volume() = std::move(record);
+    volume.record.set_create_request_id(request_.request_id());
+    zone_.list_volume(volume);
+    zone_.write_volume(volume);
+    return volume.id;
+  }
+
+  // A chain that lost a member right after its activation counts as created.
+  bool is_finished(VolumeId id) {
+    const VolumeState* volume = zone_.find_volume(id);
+    return volume == nullptr || volume->record.volume().is_deleted() ||
+           is_delivered(zone_, *volume) ||
+           (volume->record.volume().epoch() != 0 &&
+            zone_.get_time() - volume->activation_time > 2 * kDeliveryTimeout);
+  }
+
+  [[nodiscard]] Error describe_failure(Error error) const {
+    if (next_index_ == 0) {
+      return error;
+    }
+    return {error.code == ErrorCode::kUnavailable ? ErrorCode::kTimeout : error.code,
+            fmt::format("{} (after creating {} of {} volumes)", error.message, next_index_,
+                        names_.get_size())};
+  }
+
+  Zone& zone_;
+  admin::CreateVolumeRequest request_;
+  NameRange names_;
+  bool are_names_released_ = false;
+  std::uint64_t next_index_ = 0;
+  std::deque<VolumeId> pending_;
+  TimePoint start_time_;
+  std::size_t creating_count_ = 0;  // In the zone, at the previous call.
+  TimePoint progress_time_ = start_time_;
+};
+
+Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
+  for (const VolumeId id : ids) {
+    const VolumeState* volume = zone.find_volume(id);
+    if (volume == nullptr) {
+      continue;
+    }
+    if (const std::vector<NodeId> gateways = list_attached_gateways(zone, *volume);
+        !gateways.empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "volume {} is attached on {}; use --force to delete it anyway",
+                        quote_text(volume->record.volume().spec().name()),
+                        fmt::join(gateways, ", "));
+    }
+    CATENA_RETURN_IF_ERROR(check_unreported_clients(zone, *volume));
+    const proto::Volume& record = volume->record.volume();
+    if (!record.is_deleted() && volume->session_position.first < record.epoch()) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "volume {} may be attached, because no server of its chain has reported its "
+          "sessions; use --force to delete it anyway",
+          quote_text(record.spec().name()));
+    }
+  }
+  return {};
+}
+
+// Returns an operation that ends when `is_finished` holds for the volume, and then describes it.
+template <typename Predicate>
+AdminOperation wait_for_volume(Zone& zone, VolumeId id, Predicate is_finished) {
+  return [&zone, id, is_finished]() -> std::optional<AdminResult> {
+    const VolumeState* volume = zone.find_volume(id);
+    if (volume == nullptr || volume->record.volume().is_deleted()) {
+      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+    }
+    CATENA_ASSIGN_OR_RETURN(const bool has_finished, is_finished(*volume));
+    if (!has_finished) {
+      return std::nullopt;
+    }
+    admin::Response response;
+    *response.mutable_volume() = describe_volume(zone, *volume);
+    return response;
+  };
+}
+
+// Returns false until kProgressTimeout after `start_time`, and then an error that names `effect`.
+Result<bool> wait_for_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+                            TimePoint start_time, std::string_view effect) {
+  if (zone.get_time() - start_time > kProgressTimeout) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {0} is {1} once its chain works; see `catena volume explain {0}`",
+                      volume.record.volume().spec().name(), effect);
+  }
+  request_working_chain(zone, detector, volume, start_time);
+  return false;
+}
+
+Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, const std::string& name,
+                                     VolumeId id, NodeId gateway) {
+  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, name));
+  if (volume->id != id) {
+    return make_error(ErrorCode::kNotFound, "volume {} has id={}, expected id={}", quote_text(name),
+                      volume->id, id);
+  }
+  proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
+  spec.set_attached_gateway(std::to_underlying(gateway));
+  spec.set_attachment_sequence(allocate_sequence(zone, volume->record, spec.attachment_sequence()));
+  spec.set_attachment_time(zone.options.get_unix_time());
+  zone.write_volume_for_members(*volume);
+  const auto is_attached = [&zone, &detector, sequence = spec.attachment_sequence(),
+                            start_time =
+                                zone.get_time()](const VolumeState& current) -> Result<bool> {
+    if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
+          return replica.attachment_sequence >= sequence;
+        })) {
+      return true;
+    }
+    return wait_for_chain(zone, detector, current, start_time, "attached");
+  };
+  return wait_for_volume(zone, volume->id, is_attached);
+}
+
+// Returns an operation that ends once a new epoch serves the whole volume after the confirmation of
+// `server`. Unless `is_confirmation_stored`, only that epoch makes it outlast this leader.
+AdminOperation wait_until_resumed(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+                                  NodeId server, bool is_confirmation_stored) {
+  return [&zone, &detector, server, is_confirmation_stored, id = volume.id,
+          epoch = volume.record.volume().epoch(),
+          start_time = zone.get_time()]() -> std::optional<AdminResult> {
+    const VolumeState* current = zone.find_volume(id);
+    if (current == nullptr || current->record.volume().is_deleted()) {
+      return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
+    }
+    const bool has_changed = current->record.volume().epoch() != epoch;
+    if (has_changed && count_copies(zone, *current) != 0) {
+      return make_empty_response();
+    }
+    if (zone.get_time() - start_time < kProgressTimeout) {
+      // An idle volume has nobody else who asks for a change, or repeats one that has failed.
+      if (!has_changed) {
+        request_working_chain(zone, detector, *current, start_time);
+      }
+      return std::nullopt;
+    }
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{1} is confirmed{2}, but volume {0} has not resumed after {3}; see `catena "
+        "volume explain {0}`",
+        current->record.volume().spec().name(), server,
+        has_changed || is_confirmation_stored ? "" : " until the config leader changes",
+        format_duration(kProgressTimeout));
+  };
+}
+
+}  // namespace
+
+void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+                           TimePoint start_time) {
+  proto::StalledVolume stall;
+  stall.set_volume_id(volume.id);
+  stall.set_epoch(volume.record.volume().epoch());
+  stall.set_stalled_ns((zone.get_time() - start_time).count());
+  detector.handle_stall_report(NodeId::kNone, zone.get_volume(volume.id), stall);
+}
+
+std::vector<VolumeId> list_target_volumes(const Zone& zone, const admin::Request& request) {
+  switch (request.operation_case()) {
+    case admin::Request::kDeleteVolume:
+      return list_named_volumes(zone,
+                                {request.delete_volume().name(),
+                                 std::min(request.delete_volume().count(), kMaxVolumesPerRequest)});
+    case admin::Request::kUpdateVolume:
+      return list_named_volumes(zone, {request.update_volume().name()});
+    case admin::Request::kAttachVolume:
+      return list_named_volumes(zone, {request.attach_volume().name()});
+    case admin::Request::kConfirmWitness:
+      return list_named_volumes(zone, {request.confirm_witness().name()});
+    case admin::Request::kSalvageVolume:
+      return list_named_volumes(zone, {request.salvage_volume().name()});
+    default:
+      return {};
+  }
+}
+
+Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request) {
+  CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
+  CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
+  CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
+  CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
+  if (request.tenant().empty()) {
+    request.set_tenant(std::string(kDefaultTenant));
+  }
+  if (request.incomplete()) {
+    if (request.count() != 0 || request.request_id() == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "incomplete=true has count={} request_id={}, expected 0 and nonzero",
+                        request.count(), request.request_id());
+    }
+    CATENA_RETURN_IF_ERROR(prepare_incomplete_volume(zone, request.name(), request.request_id()));
+    names.name = make_incomplete_name(request.name(), request.request_id());
+  }
+  VolumeCreation creation(zone, std::move(request), std::move(names));
+  CATENA_RETURN_IF_ERROR(creation.validate());
+  return creation;
+}
+
+Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request) {
+  CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
+  if (!request.force() && zone.term > 1 &&
+      zone.get_time() - zone.start_time < kGatewayDiscoveryTime) {
+    return make_error(ErrorCode::kUnavailable, "{} does not know yet which volumes are attached",
+                      zone.options.self);
+  }
+  // Missing names are skipped, so that an interrupted request can be repeated.
+  std::vector<VolumeId> ids = list_named_volumes(zone, names);
+  if (ids.empty()) {
+    return std::unexpected(find_named_volume(zone, names.get_name(0)).error());
+  }
+  admin::Response response;
+  response.mutable_deleted()->set_deleted_count(ids.size());
+  return [&zone, ids = std::move(ids), response, is_allowed = request.force(),
+          deadline = zone.get_time() + kDeliveryTimeout]() mutable -> std::optional<AdminResult> {
+    // A gateway may not have reported yet that its client has just disconnected.
+    if (Status status = is_allowed ? Status() : check_detached(zone, ids); !status) {
+      return zone.get_time() < deadline ? std::optional<AdminResult>()
+                                        : std::unexpected(std::move(status.error()));
+    }
+    is_allowed = true;
+    while (!ids.empty() && zone.committer.get_queue_length() < kMaxVolumesInProgress) {
+      VolumeState* volume = zone.find_volume(ids.back());
+      ids.pop_back();
+      if (volume != nullptr && !volume->record.volume().is_deleted()) {
+        reserve_name(zone, *volume);
+        delete_volume(zone, *volume);
+      }
+    }
+    return ids.empty() ? std::optional<AdminResult>(response) : std::nullopt;
+  };
+}
+
+Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector,
+                                           const admin::UpdateVolumeRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
+  proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
+  if (request.has_size_bytes()) {
+    CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
+    if (request.size_bytes() < spec.size_bytes()) {
+      return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes",
+                        quote_text(spec.name()), spec.size_bytes(), request.size_bytes());
+    }
+    const std::uint64_t growth = request.size_bytes() - spec.size_bytes();
+    CATENA_RETURN_IF_ERROR(check_quota(zone, spec.tenant(), growth));
+    zone.tenants[spec.tenant()].provisioned_bytes += growth;
+    spec.set_size_bytes(request.size_bytes());
+  }
+  if (request.has_read_only()) {
+    spec.set_is_read_only(request.read_only());
+  }
+  if (request.has_iops_limit()) {
+    spec.set_iops_limit(request.iops_limit());
+  }
+  if (request.has_bandwidth_limit()) {
+    spec.set_bandwidth_limit(request.bandwidth_limit());
+  }
+  if (request.has_burst_seconds()) {
+    spec.set_burst_seconds(request.burst_seconds());
+  }
+  if (request.reconnect_clients()) {
+    spec.set_reconnect_sequence(allocate_sequence(zone, volume->record, spec.reconnect_sequence()));
+  }
+  record_updated_settings(volume->record, request);
+  zone.write_volume_for_members(*volume);
+  // A gateway that is cut off gets the read-only flag and the size from the chain.
+  const auto is_updated =
+      [&zone, &detector, needs_chain = request.has_read_only() || request.has_size_bytes(),
+       start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
+    if (is_delivered(zone, current)) {
+      return true;
+    }
+    if (zone.get_time() - start_time < kDeliveryTimeout) {
+      return false;
+    }
+    return needs_chain ? wait_for_chain(zone, detector, current, start_time, "updated") : true;
+  };
+  return wait_for_volume(zone, volume->id, is_updated);
+}
+
+Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,
+                                               const admin::AttachVolumeRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
+  // The name may be reused while this request waits for the gateway.
+  const VolumeId id = request.volume_id() == 0 ? volume->id : request.volume_id();
+  CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(request.gateway()));
+  if (get_role(gateway) != Role::kGateway) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
+  }
+  return [&zone, &detector, name = request.name(), id, gateway,
+          deadline = zone.get_time() + kGatewayDiscoveryTime,
+          attachment = AdminOperation()]() mutable -> std::optional<AdminResult> {
+    // A mistyped name would fence the volume's writer in favor of nobody.
+    if (!zone.gateways.is_known(gateway)) {
+      if (zone.get_time() < deadline) {
+        return std::nullopt;
+      }
+      return make_error(ErrorCode::kNotFound, "{} has not connected to the config leader", gateway);
+    }
+    if (!attachment) {
+      CATENA_ASSIGN_OR_RETURN(attachment, attach_volume(zone, detector, name, id, gateway));
+    }
+    return attachment();
+  };
+}
+
+Result<AdminOperation> confirm_witness(Zone& zone, FailureDetector& detector,
+                                       const admin::ConfirmWitnessRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
+  CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
+  if (server == find_unverified_replica(*volume)) {
+    confirm_unverified_replica(zone, *volume, server);
+    return wait_until_resumed(zone, detector, *volume, server, /*is_confirmation_stored=*/true);
+  }
+  const proto::Member* member = find_member(volume->record.volume(), server);
+  const MemberState state =
+      member == nullptr ? MemberState::kLost : get_member_state(zone, *volume, *member);
+  if (state != MemberState::kInactive &&
+      (state != MemberState::kActive || !find_rebuild_blocker(zone, *volume))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is not a reachable, restarted member of volume {}", server,
+                      quote_text(request.name()));
+  }
+  volume->confirmed_witness = server;
+  volume->retry_time = kDistantPast;
+  return wait_until_resumed(zone, detector, *volume, server, /*is_confirmation_stored=*/false);
+}
+
+}  // namespace catena::config

@@ -1,0 +1,62 @@
+#include "config/catalog/volume_ids.h"
+
+#include <utility>
+
+namespace catena::config {
+namespace {
+
+constexpr std::uint64_t kRandomSkipCount = 16 * kVolumeIdsPerSecond;
+
+Interval get_open_range(const proto::ClusterRecord& cluster) {
+  return {cluster.last_rebuilt_volume_id() + 1, cluster.last_volume_id() + 1};
+}
+
+void start_id_range(Zone& zone) {
+  proto::ClusterRecord& cluster = zone.committer.get_cluster();
+  if (const Interval range = get_open_range(cluster); range.begin < range.end) {
+    write_id_range(zone, range);
+  }
+  VolumeId base_id = get_clock_id(zone);
+  if (base_id < cluster.last_volume_id()) {
+    // The clock is behind, and commits that the store has lost may have used the next ids.
+    base_id = cluster.last_volume_id() + kVolumeIdsPerSecond +
+              (zone.loop.get_random() % kRandomSkipCount);
+  }
+  cluster.set_last_rebuilt_volume_id(base_id);
+  cluster.set_last_volume_id(base_id);
+}
+
+}  // namespace
+
+std::uint64_t get_clock_id(const Zone& zone) {
+  return static_cast<std::uint64_t>(zone.options.get_unix_time() * kVolumeIdsPerSecond);
+}
+
+VolumeId allocate_volume_id(Zone& zone) {
+  if (!std::exchange(zone.has_id_range, true)) {
+    start_id_range(zone);
+  }
+  proto::ClusterRecord& cluster = zone.committer.get_cluster();
+  cluster.set_last_volume_id(cluster.last_volume_id() + 1);
+  return cluster.last_volume_id();
+}
+
+IntervalSet list_tracked_ids(const MetadataState& state) {
+  IntervalSet ids;
+  for (const auto& [first_id, range] : state.get_id_ranges()) {
+    if (state.is_tracked_id(first_id)) {
+      ids.add({first_id, range.last_id() + 1});
+    }
+  }
+  ids.add(get_open_range(state.get_cluster()));
+  return ids;
+}
+
+void write_id_range(Zone& zone, Interval ids) {
+  proto::IdRangeRecord range;
+  range.set_last_id(ids.end - 1);
+  range.set_rebuild_time(zone.committer.get_cluster().rebuild_time());
+  zone.committer.write(make_id_range_key(ids.begin), range);
+}
+
+}  // namespace catena::config

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <span>
+
+#include "config/catalog/record_prefetch.h"
+#include "config/catalog/zone.h"
+
+namespace catena::config {
+
+// What is about to be done with the volumes, and so which of their objects are loaded.
+enum class PrefetchPurpose : std::uint8_t { kQueueing, kStallReport, kServerReport, kEvaluation };
+
+// Returns a function that prefetches the leader's state of the volumes with the given ids.
+std::function<void(std::span<const VolumeId>)> make_prefetcher(Zone& zone, PrefetchPurpose purpose);
+
+}  // namespace catena::config

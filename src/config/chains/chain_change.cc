@@ -1,0 +1,440 @@
+#include "config/chains/chain_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "base/probe.h"
+#include "config/chains/chain_planner.h"
+#include "config/chains/commit_query.h"
+#include "config/chains/retry_policy.h"
+#include "config/chains/rollback_policy.h"
+#include "config/chains/salvage.h"
+#include "config/gateways/gateway_fences.h"
+#include "config/liveness/penalty.h"
+#include "wire/message_type.h"
+#include "wire/volume_record.h"
+
+namespace catena::config {
+namespace {
+
+// In failure timeouts, per phase.
+constexpr int kUnresponsiveFactor = 3;
+constexpr int kAbandonFactor = 20;
+
+constexpr Duration kWitnessRetryDelay = 2s;
+constexpr Duration kJoinFailureMemory = 180s;
+
+// Returns `server` if a report of its current process for `epoch` is expected.
+Participant* find_reporter(VolumeState& volume, const ServerState& server, Epoch epoch) {
+  if (!volume.change || volume.change->coordinator.get_epoch() != epoch) {
+    return nullptr;
+  }
+  Participant* participant = volume.change->coordinator.find_participant(server.id);
+  return participant != nullptr && participant->incarnation == server.heartbeat.incarnation()
+             ? participant
+             : nullptr;
+}
+
+proto::Member make_member(const ServerState& server, bool is_temporary) {
+  proto::Member member;
+  member.set_server(server.record.id());
+  member.set_address(server.record.address());
+  member.set_disk_id(server.record.disk_id());
+  member.set_is_temporary(is_temporary);
+  return member;
+}
+
+void abandon_change_with_backoff(Zone& zone, VolumeState& volume) {
+  abandon_change(zone, volume, volume.retry_backoff.take_delay(zone.loop.get_random()));
+}
+
+// Returns false if a server that the change depends on has failed or restarted. Members that leave
+// the chain may come and go.
+bool bind_participants(Zone& zone, VolumeState& volume) {
+  ChangeCoordinator& coordinator = volume.change->coordinator;
+  for (Participant& participant : coordinator.get_participants()) {
+    const ServerState& server = zone.get_server(participant.server);
+    const std::uint64_t incarnation = is_commandable(server) ? server.heartbeat.incarnation() : 0;
+    const bool is_source = coordinator.get_log() && coordinator.get_log()->source == server.id;
+    if (incarnation != participant.incarnation &&
+        (coordinator.is_member(participant) || is_source)) {
+      return false;
+    }
+    if (participant.report) {
+      continue;
+    }
+    if (participant.was_member) {
+      participant.is_disk_lost =
+          is_disk_gone(server, find_member(volume.record.volume(), server.id)->disk_id());
+    }
+    if (std::exchange(participant.incarnation, incarnation) != incarnation && incarnation != 0) {
+      volume.resend_time = kDistantPast;
+    }
+  }
+  return true;
+}
+
+bool awaits_member(const ChangeCoordinator& coordinator) {
+  return coordinator.is_any_awaited(coordinator.get_members());
+}
+
+void handle_progress(Zone& zone, VolumeState& volume) {
+  if (!awaits_member(volume.change->coordinator)) {
+    zone.queue.push(volume);
+  }
+}
+
+// Returns whether the old chain may still work, and its members would reach the leader's decision.
+// A full head makes the order independent of which other members become full during the change.
+bool can_members_finish(const Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  const proto::Member* head = find_member(record, volume.change->members.front().server);
+  const auto may_be_active = [&](const proto::Member& member) {
+    const MemberState state = get_member_state(zone, volume, member);
+    return state != MemberState::kInactive && state != MemberState::kLost;
+  };
+  return record.epoch() != 0 && !volume.record.is_rebuilt() && !volume.change->is_salvage &&
+         std::ranges::all_of(record.members(), may_be_active) && head != nullptr && head->is_full();
+}
+
+void send_phase_commands(Zone& zone, VolumeState& volume) {
+  if (!check_resend_timer(zone, volume)) {
+    return;
+  }
+  const ChangeCoordinator& coordinator = volume.change->coordinator;
+  std::optional<proto::Prepare> prepare =
+      coordinator.get_log() ? std::optional(coordinator.make_prepare()) : std::nullopt;
+  if (prepare && volume.session_version && !coordinator.get_rollback()) {
+    prepare->set_session_version(*volume.session_version);
+    prepare->set_session_version_age_ns((zone.get_time() - volume.session_version_time).count());
+  }
+  const bool has_standby = !prepare && can_members_finish(zone, volume);
+  for (const Participant& participant : coordinator.get_participants()) {
+    if (!coordinator.is_awaited(participant)) {
+      continue;
+    }
+    ServerState& server = zone.get_server(participant.server);
+    if (prepare) {
+      zone.queue_command(server, proto::ServerCommands::kPreparesFieldNumber, *prepare);
+    } else {
+      proto::Seal seal = coordinator.make_seal(participant);
+      if (has_standby && participant.was_member && coordinator.is_member(participant)) {
+        *seal.mutable_standby_change() = make_delegation(zone, volume);
+      }
+      zone.queue_command(server, proto::ServerCommands::kSealsFieldNumber, seal);
+    }
+  }
+}
+
+// The replies arrive while the members prepare. Without one, the change waits for the expiry.
+void revoke_leases(Zone& zone, const VolumeState& volume) {
+  std::set<std::tuple<NodeId, std::uint64_t, Epoch>> clients;
+  for (const proto::LeaseExpiry& lease : list_unsealed_leases(
+           volume.change->coordinator.get_participants(), volume.record.volume().epoch())) {
+    clients.emplace(NodeId{lease.gateway()}, lease.client_id(), lease.epoch());
+  }
+  for (const auto& [gateway, client_id, epoch] : clients) {
+    const LeaseRevocation revocation{volume.id, epoch, client_id};
+    zone.transport.send(gateway, Lane::kBulk, MessageType::kLeaseRevocation,
+                        get_object_bytes(revocation));
+  }
+}
+
+// Returns false if it abandoned the change.
+bool advance_seal_phase(Zone& zone, VolumeState& volume) {
+  ChainChange& change = *volume.change;
+  ChangeCoordinator& coordinator = change.coordinator;
+  if (awaits_member(coordinator)) {
+    return true;
+  }
+  if (change.is_salvage) {
+    reconcile_salvage(zone, volume);
+  } else if (query_gateway_commits(zone, volume, kUnresponsiveFactor * zone.failure_timeout)) {
+    return true;
+  } else if (coordinator.reconcile(get_known_commit_index(volume))) {
+    change.data_loss = find_possible_data_loss(zone, volume);
+  }
+  if (coordinator.get_log()) {
+    change.phase_start_time = zone.get_time();
+    reset_resend_timer(volume);
+    revoke_leases(zone, volume);
+  } else if (!coordinator.is_any_awaited(coordinator.get_participants())) {
+    count_probe("config.witness_check_failed");
+    zone.blockers[volume.id] = describe_missing_witness(volume);
+    abandon_change(zone, volume, kWitnessRetryDelay);
+    return false;
+  } else if (zone.get_time() - change.phase_start_time >
+             kUnresponsiveFactor * zone.failure_timeout) {
+    // A leaving member sends heartbeats, but no report.
+    zone.blockers[volume.id] = describe_missing_witness(volume);
+  }
+  return true;
+}
+
+// Returns whether the change waits for a server that sends heartbeats but makes no progress while
+// another one does, and then avoids that server.
+bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  const ChainChange& change = *volume.change;
+  const TimePoint now = zone.get_time();
+  const Duration timeout =
+      (kUnresponsiveFactor * zone.failure_timeout) + detector.get_noise_delay();
+  if (now - change.phase_start_time < timeout) {
+    return false;
+  }
+  ServerList unresponsive;
+  for (const Participant& member : change.coordinator.get_members()) {
+    const ServerState& server = zone.get_server(member.server);
+    if (change.coordinator.is_awaited(member) && now - server.report_time > timeout) {
+      unresponsive.push_back(server.id);
+    }
+  }
+  if (unresponsive.empty() || unresponsive.size() == change.members.size()) {
+    return false;
+  }
+  for (const NodeId server : unresponsive) {
+    avoid_server(zone, volume, server);
+    detector.evict_server(zone.get_server(server), "it does not answer commands");
+  }
+  return true;
+}
+
+// Without a verdict, each attempt to add `joining` would stall a working chain again. A drain
+// suggests that `source` is the faulty one.
+void evict_link_end(Zone& zone, FailureDetector& detector, VolumeState& volume,
+                    ServerState& joining, ServerState& source) {
+  const auto get_rank = [&](const ServerState& server) {
+    return std::pair(detector.count_reported_links(server),
+                     server.record.mode() == proto::ServerRecord::DRAINING);
+  };
+  ServerState& faulty = get_rank(source) > get_rank(joining) ? source : joining;
+  const TimePoint now = zone.get_time();
+  if (now - std::exchange(faulty.last_join_failure_time, now) > kJoinFailureMemory) {
+    faulty.first_join_failure_time = now;
+  }
+  // Retries that have backed off are too far apart to confirm the failure of a link.
+  const bool is_repeated =
+      now - faulty.first_join_failure_time > kUnresponsiveFactor * zone.failure_timeout &&
+      faulty.penalty > kEvictionPenalty && is_commandable(joining) && is_commandable(source);
+  if (is_repeated ||
+      std::ranges::count(detector.list_unlinked_servers(joining.id), source.id) != 0) {
+    detector.evict_server(faulty, "it cannot reach its chain neighbors");
+  }
+  if (faulty.is_held_down) {
+    avoid_server(zone, volume, faulty.id);
+  }
+}
+
+void commit_activation(Zone& zone, VolumeState& volume) {
+  const std::optional<proto::Rollback> rollback = volume.change->coordinator.get_rollback();
+  const std::optional<proto::DataLoss> data_loss = volume.change->data_loss;
+  const bool may_lack_writes = data_loss || !volume.change->coordinator.is_log_proven();
+  volume.is_sealed = false;
+  finish_change(zone, volume, volume.change->coordinator.make_decision());
+  if (rollback) {
+    record_rollback(volume, *rollback, may_lack_writes, data_loss);
+    advance_fence_recovery(zone, volume);
+  }
+  zone.write_volume_for_members(volume);
+}
+
+}  // namespace
+
+bool can_start_change(const Zone& zone, const VolumeState& volume) {
+  return is_between_changes(volume.phase) && !volume.decision &&
+         zone.get_time() >= volume.retry_time && !zone.needs_new_term &&
+         !zone.unknown_volumes.contains(volume.id);
+}
+
+void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
+  const proto::Volume& record = volume.record.volume();
+  CATENA_CHECK(members.size() >= kMinMemberCount && members.size() <= kMaxMemberCount,
+               "volume={} is planned with member_count={}", volume.id, members.size());
+  volume.change = std::make_unique<ChainChange>(
+      ChangeCoordinator(record, allocate_epoch(zone, volume), volume.record.is_rebuilt()), members,
+      zone.get_time());
+  ChangeCoordinator& coordinator = volume.change->coordinator;
+  for (const PlannedMember& member : members) {
+    const ServerState& server = zone.get_server(member.server);
+    coordinator.add_member(make_member(server, member.is_temporary),
+                           server.heartbeat.incarnation());
+  }
+  coordinator.add_leaving_members();
+  if (Participant* witness = coordinator.find_participant(volume.confirmed_witness)) {
+    witness->is_confirmed = true;
+  }
+  volume.is_sealed = true;
+  zone.set_phase(volume, VolumePhase::kChanging);
+  reset_resend_timer(volume);
+  zone.index_volume(volume);
+}
+
+void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  const ChainChange& change = *volume.change;
+  const ChangeCoordinator& coordinator = change.coordinator;
+  const TimePoint now = zone.get_time();
+  if (!bind_participants(zone, volume) || zone.unknown_volumes.contains(volume.id)) {
+    count_probe("config.change_lost_participant");
+    abandon_change(zone, volume, 0ns);
+    return;
+  }
+  if (!coordinator.get_log() && !advance_seal_phase(zone, volume)) {
+    return;
+  }
+  if (coordinator.get_log() && !awaits_member(coordinator)) {
+    const TimePoint lease_expiry =
+        get_lease_expiry(coordinator.get_participants(), volume.record.volume().epoch());
+    if (now >= lease_expiry) {
+      commit_activation(zone, volume);
+    } else {
+      count_probe("config.lease_wait");
+      zone.queue.push_at(volume, lease_expiry);
+    }
+  } else if (avoid_unresponsive_servers(zone, detector, volume) ||
+             has_phase_timed_out(zone, change, kAbandonFactor * zone.failure_timeout)) {
+    count_probe("config.change_timed_out");
+    abandon_change(zone, volume, take_restart_delay(zone, volume));
+  } else {
+    send_phase_commands(zone, volume);
+  }
+}
+
+void cancel_change(Zone& zone, VolumeState& volume) {
+  if (volume.change) {
+    volume.change.reset();
+    zone.set_phase(volume, VolumePhase::kRetrying);
+    zone.index_volume(volume);
+  }
+}
+
+void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay) {
+  cancel_change(zone, volume);
+  volume.retry_time = zone.get_time() + retry_delay;
+  zone.queue.push(volume);
+}
+
+void finish_change(Zone& zone, VolumeState& volume, proto::ChainDecision decision) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  apply_decision(record, std::move(decision));
+  if (!has_two_full_members(record)) {
+    withdraw_delete_orders(record);
+  }
+  volume.change.reset();
+  zone.set_phase(volume, VolumePhase::kCommitting);
+  zone.index_volume(volume);
+  volume.activation_time = zone.get_time();
+  volume.confirmed_witness = NodeId::kNone;
+  volume.stall = {};
+  volume.retry_backoff.reset();
+  zone.blockers.erase(volume.id);
+  zone.creating_volumes.erase(volume.id);
+  ++zone.counters.completed_chain_change_count;
+}
+
+void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,
+                           ServerState& server, NodeId unreachable_source, bool is_out_of_space) {
+  count_probe("config.prepare_failed");
+  const bool is_joining = find_member(volume.record.volume(), server.id) == nullptr;
+  if (unreachable_source != NodeId::kNone) {
+    detector.handle_link_failure(server.id, unreachable_source);
+    if (is_joining && !std::ranges::find(volume.change->members, server.id, &PlannedMember::server)
+                           ->is_temporary) {
+      evict_link_end(zone, detector, volume, server, zone.get_server(unreachable_source));
+    }
+  }
+  if (is_out_of_space) {
+    zone.blockers[volume.id] = {fmt::format("{} has no space for the replica", server.id),
+                                "catena server add"};
+  }
+  if (is_out_of_space || is_joining) {
+    avoid_server(zone, volume, server.id);
+  }
+  abandon_change_with_backoff(zone, volume);
+}
+
+Epoch allocate_epoch(Zone& zone, VolumeState& volume) {
+  volume.proposed_epoch = get_highest_epoch(zone, volume) + 1;
+  // A delegated change takes two epochs.
+  zone.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm >= kEpochsPerTerm - 2;
+  return volume.proposed_epoch;
+}
+
+proto::DelegatedChange make_delegation(const Zone& zone, const VolumeState& volume) {
+  const ChainChange& change = *volume.change;
+  const proto::Volume& record = volume.record.volume();
+  proto::DelegatedChange command;
+  command.set_volume_id(volume.id);
+  command.set_epoch(change.coordinator.get_epoch());
+  command.set_previous_epoch(record.epoch());
+  command.set_member_count(change.members.size());
+  *command.mutable_retained() = list_former_replicas(record);
+  for (const Participant& participant : change.coordinator.get_participants()) {
+    proto::DelegatedChange::Participant& identity = *command.add_participants();
+    identity.set_incarnation(zone.get_server(participant.server).heartbeat.incarnation());
+    *identity.mutable_member() = participant.member;
+  }
+  return command;
+}
+
+void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
+                        const proto::SealReport& report) {
+  Participant* participant = find_reporter(volume, server, report.epoch());
+  if (participant == nullptr) {
+    return;
+  }
+  if (volume.change->coordinator.handle_seal_report(*participant, report, zone.get_time())) {
+    handle_progress(zone, volume);
+  } else {
+    count_probe("config.seal_refused");
+    abandon_change_with_backoff(zone, volume);
+  }
+}
+
+void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
+                           ServerState& server, const proto::PrepareReport& report) {
+  Participant* participant = find_reporter(volume, server, report.epoch());
+  if (participant == nullptr) {
+    return;
+  }
+  const ChangeCoordinator& coordinator = volume.change->coordinator;
+  const std::optional<Reconciliation>& log = coordinator.get_log();
+  if (!log || !coordinator.is_awaited(*participant)) {
+    return;
+  }
+  if (report.status().prepared_epoch() == coordinator.get_epoch()) {
+    ChangeCoordinator::handle_prepared(*participant, report.status().gaps().empty());
+    handle_progress(zone, volume);
+  } else {
+    handle_member_failure(zone, detector, volume, server,
+                          report.is_source_unreachable() ? log->source : NodeId::kNone,
+                          report.is_out_of_space());
+  }
+}
+
+void handle_lease_revocation_reply(Zone& zone, const LeaseRevocation& revocation) {
+  if (VolumeState* volume = zone.find_volume(revocation.volume);
+      volume != nullptr && volume->change) {
+    count_probe("config.lease_revoked");
+    erase_revoked_leases(volume->change->coordinator.get_participants(), revocation);
+    handle_progress(zone, *volume);
+  }
+}
+
+bool check_resend_timer(Zone& zone, VolumeState& volume) {
+  const TimePoint now = zone.get_time();
+  const bool is_due = now >= volume.resend_time;
+  if (is_due) {
+    volume.resend_time = now + take_resend_delay(zone, volume);
+  }
+  zone.queue.push_at(volume, volume.resend_time);
+  return is_due;
+}
+
+void reset_resend_timer(VolumeState& volume) {
+  volume.resend_time = kDistantPast;
+  volume.resend_backoff.reset();
+}
+
+}  // namespace catena::config

@@ -1,0 +1,377 @@
+#include "config/chains/chain_planner.h"
+
+#include <algorithm>
+
+#include "base/arithmetic.h"
+#include "base/probe.h"
+#include "wire/grant.h"
+
+namespace catena::config {
+namespace {
+
+// In failure timeouts.
+constexpr int kStatusDelayFactor = 2;
+constexpr int kUnexplainedStallFactor = 10;
+constexpr int kHangFactor = 3;
+
+// On each of two links, a write may need a round trip for a new round, for credit and for itself.
+constexpr int kRoundTripsPerWrite = 6;
+
+// The members of the last active epoch, as a change would find them.
+struct ChainSurvey {
+  ServerList survivors;  // Commandable, with their disks, in chain order.
+  ServerList unreachable;
+  bool has_unknown_member = false;
+  bool is_broken = false;  // It serves no I/O until it changes.
+};
+
+ChainSurvey survey_chain(const Zone& zone, const VolumeState& volume) {
+  ChainSurvey survey{.is_broken = volume.is_sealed};
+  for (const proto::Member& member : volume.record.volume().members()) {
+    const MemberState state = get_member_state(zone, volume, member);
+    survey.has_unknown_member |= state == MemberState::kUnknown;
+    survey.is_broken |= state == MemberState::kInactive || state == MemberState::kLost;
+    if (state == MemberState::kUnreachable) {
+      survey.unreachable.push_back(NodeId{member.server()});
+    } else if (state >= MemberState::kInactive) {
+      survey.survivors.push_back(NodeId{member.server()});
+    }
+  }
+  return survey;
+}
+
+ServerList list_full_members(const VolumeState& volume, const ServerList& servers) {
+  ServerList full;
+  for (const NodeId server : servers) {
+    if (find_member(volume.record.volume(), server)->is_full()) {
+      full.push_back(server);
+    }
+  }
+  return full;
+}
+
+// Returns whether `server` was removed from `survivors`.
+bool drop_unless_required(const VolumeState& volume, ServerList& survivors, NodeId server) {
+  const auto* survivor = std::ranges::find(survivors, server);
+  if (survivor == survivors.end() || server == find_required_member(volume, survivors)) {
+    return false;
+  }
+  survivors.erase(survivor);
+  return true;
+}
+
+// Returns whether it dropped a member. It never makes a temporary member necessary.
+bool drop_stopping_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+  ServerList remaining;
+  std::ranges::copy_if(survivors, std::back_inserter(remaining), [&](NodeId server) {
+    return !zone.get_server(server).heartbeat.is_stopping();
+  });
+  if (remaining.size() == survivors.size() || remaining.size() < kMinMemberCount ||
+      list_full_members(volume, remaining).empty()) {
+    return false;
+  }
+  survivors = remaining;
+  return true;
+}
+
+bool has_two_other_copies(const VolumeState& volume, const ServerList& survivors, NodeId server) {
+  const ServerList full = list_full_members(volume, survivors);
+  return full.size() - std::ranges::count(full, server) >= kMinMemberCount;
+}
+
+bool is_avoidance_current(const Zone& zone, const AvoidedServer& avoided) {
+  return zone.get_time() < avoided.end_time;
+}
+
+// A member whose probe stays unfinished while the other members work has failed.
+bool is_hung(const Zone& zone, const ServerList& survivors, NodeId server) {
+  const Duration lag = zone.get_server(server).lag;
+  return lag >= kHangFactor * zone.failure_timeout &&
+         std::ranges::all_of(survivors, [&](NodeId other) {
+           return other == server || zone.get_server(other).lag < zone.failure_timeout;
+         });
+}
+
+// Drops the members that are reachable but keep the chain from working. Returns whether any.
+bool drop_faulty_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+  const std::size_t initial_count = survivors.size();
+  for (const AvoidedServer& avoided : volume.avoided_servers) {
+    if (is_avoidance_current(zone, avoided)) {
+      drop_unless_required(volume, survivors, avoided.server);
+    }
+  }
+  for (const NodeId id : ServerList(survivors)) {
+    if (zone.get_server(id).is_slow &&
+        (has_two_other_copies(volume, survivors, id) || is_hung(zone, survivors, id))) {
+      count_probe("config.slow_member_dropped");
+      drop_unless_required(volume, survivors, id);
+    }
+  }
+  return survivors.size() != initial_count;
+}
+
+// Keeps a member that has made a change fail from being the source of the next one, which is the
+// first of the members with the longest log.
+void demote_avoided_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+  for (const AvoidedServer& avoided : volume.avoided_servers) {
+    auto* survivor = std::ranges::find(survivors, avoided.server);
+    if (survivor != survivors.end() && is_avoidance_current(zone, avoided)) {
+      std::rotate(survivor, survivor + 1, survivors.end());
+    }
+  }
+}
+
+// A member that only the leader cannot hear stays for as long as the chain makes progress.
+bool is_stalled_by_unreachable_member(const Zone& zone, const VolumeState& volume,
+                                      const ChainSurvey& survey) {
+  return std::ranges::any_of(survey.unreachable, [&](NodeId server) {
+    return std::ranges::count(volume.stall.suspects, server) != 0 ||
+           (zone.get_server(server).is_slow &&
+            has_two_other_copies(volume, survey.survivors, server)) ||
+           volume.stall.report_time - volume.stall.start_time >= zone.options.failure_timeout / 3;
+  });
+}
+
+PlannedChain keep_members(const VolumeState& volume, const ServerList& servers) {
+  PlannedChain chain;
+  for (const NodeId server : servers) {
+    chain.push_back({server, find_member(volume.record.volume(), server)->is_temporary()});
+  }
+  return chain;
+}
+
+ChainPlan make_plan(Result<PlannedChain> chain) {
+  if (!chain) {
+    return {.blocker = std::move(chain.error().message)};
+  }
+  return {.members = std::move(*chain)};
+}
+
+ChainPlan plan_replacement(const Zone& zone, const FailureDetector& detector,
+                           const VolumeState& volume, const ServerList& survivors) {
+  ServerList excluded;
+  for (const proto::DeleteOrder& order : volume.record.volume().delete_orders()) {
+    excluded.push_back(NodeId{order.server()});
+  }
+  for (const AvoidedServer& avoided : volume.avoided_servers) {
+    if (is_avoidance_current(zone, avoided)) {
+      excluded.push_back(avoided.server);
+    }
+  }
+  for (const NodeId survivor : survivors) {
+    std::ranges::copy(detector.list_unlinked_servers(survivor), std::back_inserter(excluded));
+  }
+  return make_plan(zone.scheduler.plan_urgent_chain(volume.id, survivors, excluded));
+}
+
+// A partial member that cannot grant the head's whole window is avoided, but may have space for the
+// waiting write. If no server can replace such members, the one with the most free space stays, so
+// that the others no longer withhold credit. Returns nullopt unless that shortens the chain.
+std::optional<PlannedChain> keep_emptiest_partial_member(const Zone& zone,
+                                                         const VolumeState& volume,
+                                                         ServerList survivors) {
+  const proto::Volume& record = volume.record.volume();
+  ServerList candidates;
+  std::ranges::copy_if(survey_chain(zone, volume).survivors, std::back_inserter(candidates),
+                       [&](NodeId server) { return !find_member(record, server)->is_full(); });
+  if (candidates.empty() || list_full_members(volume, survivors).empty() ||
+      std::cmp_less_equal(record.members_size(), kMinMemberCount)) {
+    return std::nullopt;
+  }
+  count_probe("config.emptiest_partial_member_kept");
+  survivors.push_back(std::ranges::max(candidates, {}, [&](NodeId server) {
+    const proto::SpaceStatus& space = zone.get_server(server).heartbeat.space();
+    return subtract_saturating(space.capacity_bytes() * (100 - kSpaceReservePercent) / 100,
+                               space.used_bytes());
+  }));
+  return keep_members(volume, survivors);
+}
+
+// The servers of one fault return within a connection attempt of each other. Serving the first of
+// them at once would take a temporary member, and leave the volume with one copy. Returns the end
+// of the wait for the others.
+TimePoint get_return_deadline(const Zone& zone, const ChainSurvey& survey) {
+  if (survey.survivors.size() != 1 || survey.unreachable.empty()) {
+    return kDistantPast;
+  }
+  const ServerState& survivor = zone.get_server(survey.survivors.front());
+  return survivor.failure_time == kDistantPast
+             ? kDistantPast
+             : survivor.liveness_time + zone.options.failure_timeout;
+}
+
+// Plans for a stall of a chain from which no member has to leave.
+ChainPlan plan_intact_chain(const Zone& zone, const FailureDetector& detector,
+                            const VolumeState& volume, const ChainSurvey& survey) {
+  if (!survey.unreachable.empty()) {
+    return {};
+  }
+  if (list_full_members(volume, survey.survivors).empty()) {
+    // The members are merging. Another holder may have returned with indexes that all of them lack.
+    ChainPlan plan = plan_replacement(zone, detector, volume, survey.survivors);
+    if (plan.members && plan.members->size() <= survey.survivors.size()) {
+      plan.members.reset();
+    }
+    return plan;
+  }
+  // A new epoch restarts the wait for a verdict on a link, so that must be able to end first.
+  // It also voids the records that wait for a saturated link, and sends them again.
+  if (volume.stall.is_reported_by_member &&
+      volume.stall.report_time - volume.stall.start_time >
+          (kUnexplainedStallFactor * zone.failure_timeout) + detector.get_noise_delay() +
+              (kRoundTripsPerWrite * volume.stall.link_delay)) {
+    count_probe("config.unexplained_stall");
+    return {.members = keep_members(volume, survey.survivors)};
+  }
+  return {};
+}
+
+// A volume without a client keeps its chain, so that a restart of its server copies nothing.
+bool needs_handover(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+  return drop_stopping_members(zone, volume, survivors) &&
+         !zone.gateways.get_attached_gateways(volume.id).empty();
+}
+
+ChainPlan plan_stalled_chain(const Zone& zone, const FailureDetector& detector,
+                             const VolumeState& volume, ChainSurvey survey) {
+  if (const TimePoint deadline = get_return_deadline(zone, survey); zone.get_time() < deadline) {
+    count_probe("config.returning_members_awaited");
+    return {.wakeup_time = deadline};
+  }
+  const bool has_faulty_member = drop_faulty_members(zone, volume, survey.survivors);
+  if (has_faulty_member || survey.is_broken ||
+      is_stalled_by_unreachable_member(zone, volume, survey)) {
+    drop_stopping_members(zone, volume, survey.survivors);
+    ChainPlan plan = plan_replacement(zone, detector, volume, survey.survivors);
+    if (!plan.members) {
+      plan.members = keep_emptiest_partial_member(zone, volume, survey.survivors);
+    }
+    return plan;
+  }
+  ChainPlan plan = plan_intact_chain(zone, detector, volume, survey);
+  // The leader's statuses may be outdated, for example after a Seal of a deposed leader.
+  if (zone.get_time() - std::max(volume.stall.start_time, volume.status_request_time) >=
+      kStatusDelayFactor * zone.failure_timeout) {
+    plan.status_requests = survey.survivors;
+  }
+  // A stall report outlasts the stall.
+  if (!plan.members && survey.unreachable.empty() &&
+      needs_handover(zone, volume, survey.survivors)) {
+    plan.members = keep_members(volume, survey.survivors);
+  }
+  return plan;
+}
+
+ChainPlan plan_first_chain(const Zone& zone, const VolumeState& volume) {
+  PlannedChain chain;
+  for (const proto::Member& member : volume.record.volume().members()) {
+    chain.push_back({NodeId{member.server()}});
+  }
+  const auto is_usable = [&](const PlannedMember& member) {
+    return is_commandable(zone.get_server(member.server));
+  };
+  if (!chain.empty() && std::ranges::all_of(chain, is_usable) && volume.avoided_servers.empty()) {
+    return {.members = std::move(chain)};
+  }
+  ChainPlan plan = make_plan(zone.scheduler.place_volume());
+  plan.is_new_placement = plan.members.has_value();
+  return plan;
+}
+
+}  // namespace
+
+MemberState get_member_state(const Zone& zone, const VolumeState& volume,
+                             const proto::Member& member) {
+  const ServerState& server = zone.get_server(NodeId{member.server()});
+  if (is_disk_lost(server, member.disk_id())) {
+    return MemberState::kLost;
+  }
+  if (server.liveness != Liveness::kReachable) {
+    return server.liveness == Liveness::kUnknown ? MemberState::kUnknown
+                                                 : MemberState::kUnreachable;
+  }
+  const Epoch epoch = volume.record.volume().epoch();
+  const ReplicaState* replica = find_replica(volume, server.id);
+  // Every member prepared the epoch before its activation, but a delegated change does not wait
+  // until the leader has their statuses.
+  if ((replica == nullptr || replica->prepared_epoch < epoch) &&
+      zone.get_time() - volume.activation_time < kStatusDelayFactor * zone.failure_timeout) {
+    return MemberState::kPrepared;
+  }
+  // Only the process that was sealed for an epoch can have prepared it (I4).
+  if (replica == nullptr || replica->prepared_epoch != epoch || replica->sealed_epoch != epoch) {
+    return MemberState::kInactive;
+  }
+  return replica->active_epoch == epoch ? MemberState::kActive : MemberState::kPrepared;
+}
+
+NodeId find_required_member(const VolumeState& volume, const ServerList& servers) {
+  const ServerList full = list_full_members(volume, servers);
+  if (full.size() == 1) {
+    return full.front();
+  }
+  return servers.size() == 1 ? servers.front() : NodeId::kNone;
+}
+
+ServerList list_stall_suspects(const Zone& zone, const VolumeState& volume) {
+  if (volume.record.volume().epoch() == 0 || !is_stalled(volume, zone.get_time())) {
+    return {};
+  }
+  ChainSurvey survey = survey_chain(zone, volume);
+  if (survey.has_unknown_member || zone.get_time() < get_return_deadline(zone, survey)) {
+    return {};
+  }
+  drop_faulty_members(zone, volume, survey.survivors);
+  return survey.survivors;
+}
+
+ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
+                            const VolumeState& volume) {
+  if (volume.record.volume().epoch() == 0) {
+    return plan_first_chain(zone, volume);
+  }
+  ChainSurvey survey = survey_chain(zone, volume);
+  if (survey.has_unknown_member) {
+    return {};
+  }
+  if (is_stalled(volume, zone.get_time())) {
+    return plan_stalled_chain(zone, detector, volume, std::move(survey));
+  }
+  const bool is_complete = std::ssize(survey.survivors) == volume.record.volume().members_size();
+  if (is_complete && volume.is_sealed) {
+    count_probe("config.sealed_chain_repaired");
+    demote_avoided_members(zone, volume, survey.survivors);
+    return {.members = keep_members(volume, survey.survivors)};
+  }
+  ChainPlan plan{.is_unblocked = is_complete && !survey.is_broken};
+  if (needs_handover(zone, volume, survey.survivors)) {
+    count_probe("config.chain_handed_over");
+    plan.members = keep_members(volume, survey.survivors);
+  }
+  return plan;
+}
+
+bool has_pending_handover(const Zone& zone, const ServerState& server) {
+  return std::ranges::any_of(server.volumes, [&](VolumeId id) {
+    const VolumeState& volume = zone.get_volume(id);
+    if (volume.record.volume().is_deleted() ||
+        find_member(volume.record.volume(), server.id) == nullptr) {
+      return false;
+    }
+    ServerList survivors = survey_chain(zone, volume).survivors;
+    return volume.change || needs_handover(zone, volume, survivors);
+  });
+}
+
+bool has_unfinished_changes(const Zone& zone) {
+  return zone.count_volumes(VolumePhase::kChanging) != 0 ||
+         zone.count_volumes(VolumePhase::kCommitting) != 0 ||
+         zone.count_volumes(VolumePhase::kActivating) != 0 ||
+         std::ranges::any_of(zone.servers, [&](const auto& entry) {
+           const ServerState& server = entry.second;
+           return is_commandable(server) && server.heartbeat.is_stopping() &&
+                  has_pending_handover(zone, server);
+         });
+}
+
+}  // namespace catena::config

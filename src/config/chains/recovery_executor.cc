@@ -1,0 +1,161 @@
+#include "config/chains/recovery_executor.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/chains/chain_change.h"
+#include "config/chains/delegated_change.h"
+#include "config/chains/rollback_policy.h"
+#include "config/chains/volume_controller.h"
+#include "config/rebuild/rebuild_blocker.h"
+
+namespace catena::config {
+namespace {
+
+// An election loses at most this much of a hold-down.
+constexpr Duration kProgressSaveInterval = 10s;
+// Every server stores each new revision, so a zone without an outage commits less often.
+constexpr std::uint64_t kSavesPerIdleCommit = 60;
+
+}  // namespace
+
+RecoveryExecutor::RecoveryExecutor(Zone& zone)
+    : zone_(zone),
+      inherited_copied_bytes_(zone.committer.get_cluster().copied_bytes()),
+      inherited_new_copy_count_(zone.committer.get_cluster().new_copies_started()),
+      next_save_time_(zone.get_time() + kProgressSaveInterval),
+      reassignment_task_(zone.loop, [this] {
+        issue_grants(zone_.scheduler.reassign_bandwidth(zone_.get_time()));
+      }) {
+  const proto::ClusterRecord& cluster = zone.committer.get_cluster();
+  RecoveryProgress progress{.scrub_cursor = cluster.scrub_cursor(),
+                            .scrub_credit = cluster.scrub_credit()};
+  for (const proto::ClusterRecord::Outage& outage : cluster.outages()) {
+    progress.outage_durations.emplace_back(NodeId{outage.server()}, from_seconds(outage.seconds()));
+  }
+  if (cluster.has_correlation_age_seconds()) {
+    progress.correlation_age = from_seconds(cluster.correlation_age_seconds());
+  }
+  zone.scheduler.restore_progress(progress);
+}
+
+void RecoveryExecutor::save_progress() {
+  next_save_time_ = zone_.get_time() + kProgressSaveInterval;
+  const RecoveryProgress progress = zone_.scheduler.get_progress();
+  proto::ClusterRecord& cluster = zone_.committer.get_cluster();
+  cluster.set_scrub_cursor(progress.scrub_cursor);
+  cluster.set_scrub_credit(progress.scrub_credit);
+  if (progress.correlation_age) {
+    cluster.set_correlation_age_seconds(to_seconds(*progress.correlation_age));
+  }
+  const bool has_outage = !cluster.outages().empty() || !progress.outage_durations.empty();
+  cluster.clear_outages();
+  for (const auto& [server, duration] : progress.outage_durations) {
+    proto::ClusterRecord::Outage& outage = *cluster.add_outages();
+    outage.set_server(std::to_underlying(server));
+    outage.set_seconds(to_seconds(duration));
+  }
+  if (has_outage || ++save_count_ % kSavesPerIdleCommit == 0) {
+    zone_.committer.write_cluster();
+  }
+}
+
+void RecoveryExecutor::run_scheduler() {
+  RecoveryDecisions decisions =
+      zone_.scheduler.schedule(zone_.get_time(), zone_.queue.get_stalled_count() == 0);
+  for (const ReplicaDeletion& deletion : decisions.deletions) {
+    if (VolumeState* volume = zone_.find_volume(deletion.volume_id)) {
+      order_replica_deletion(zone_, *volume, deletion.server);
+    }
+  }
+  for (const ChainRequest& request : decisions.chain_requests) {
+    execute_chain_request(request);
+  }
+  for (const StatusRequest& request : decisions.status_requests) {
+    zone_.request_status(request.server, request.volume_id);
+  }
+  issue_grants(std::move(decisions.grants));
+
+  const RecoveryStatus status = zone_.scheduler.get_status();
+  proto::ClusterRecord& cluster = zone_.committer.get_cluster();
+  cluster.set_copied_bytes(inherited_copied_bytes_ + status.copied_bytes);
+  cluster.set_new_copies_started(inherited_new_copy_count_ + status.new_copies_started);
+  if (zone_.get_time() >= next_save_time_) {
+    save_progress();
+  }
+  // While copies run, the commits that confirm the leadership save the counters.
+  if (status.running_grant_count == 0 &&
+      std::exchange(saved_copied_bytes_, status.copied_bytes) != status.copied_bytes) {
+    zone_.committer.write_cluster();
+  }
+}
+
+void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {
+  VolumeState* volume = zone_.find_volume(request.volume_id);
+  if (volume == nullptr) {
+    return;
+  }
+  const bool are_members_usable =
+      std::ranges::all_of(request.members, [&](const PlannedMember& member) {
+        return is_commandable(zone_.get_server(member.server)) &&
+               !has_delete_order(volume->record.volume(), member.server);
+      });
+  if (are_members_usable && can_start_change(zone_, *volume) &&
+      !find_rebuild_blocker(zone_, *volume) && !has_undelivered_rollbacks(zone_, *volume)) {
+    start_background_change(zone_, *volume, request.members);
+  } else {
+    count_probe("config.chain_request_refused");
+    if (volume->phase == VolumePhase::kSettled) {
+      zone_.set_phase(*volume, VolumePhase::kRetrying);
+    }
+  }
+  zone_.queue.push(*volume);
+}
+
+void RecoveryExecutor::issue_grants(std::vector<proto::Grant> grants) {
+  for (proto::Grant& grant : grants) {
+    queue_grant(std::move(grant));
+  }
+  send_grants();
+}
+
+void RecoveryExecutor::queue_grant(proto::Grant grant) {
+  grant.set_source_address(zone_.get_server(NodeId{grant.source()}).record.address());
+  for (const std::uint32_t receiver : {grant.source(), grant.destination()}) {
+    const proto::Heartbeat& heartbeat = zone_.get_server(NodeId{receiver}).heartbeat;
+    grant.set_expiry_clock_ns(heartbeat.clock_ns() + kGrantDuration.count());
+    queued_grants_.push_back({NodeId{receiver}, heartbeat.incarnation(), grant});
+  }
+}
+
+void RecoveryExecutor::send_grants() {
+  if (queued_grants_.empty()) {
+    return;
+  }
+  const TimePoint now = zone_.get_time();
+  // A deposed leader may still reach servers, but it cannot commit.
+  if (now + kGrantAuthorityDuration / 2 > authority_end_ &&
+      !std::exchange(is_confirming_leadership_, true)) {
+    zone_.committer.call_after_commit([this, now] {
+      is_confirming_leadership_ = false;
+      authority_end_ = now + kGrantAuthorityDuration;
+      send_grants();
+    });
+  }
+  if (now >= authority_end_) {
+    // A grant that has expired in the queue is useless, which also bounds the queue.
+    std::erase_if(queued_grants_, [&](const AddressedGrant& queued) {
+      return queued.grant.expiry_clock_ns() <
+             zone_.get_server(queued.receiver).heartbeat.clock_ns();
+    });
+    return;
+  }
+  for (AddressedGrant& queued : std::exchange(queued_grants_, {})) {
+    ServerState& server = zone_.get_server(queued.receiver);
+    if (is_commandable(server) && server.heartbeat.incarnation() == queued.incarnation) {
+      zone_.queue_command(server, proto::ServerCommands::kGrantsFieldNumber, queued.grant);
+    }
+  }
+}
+
+}  // namespace catena::config

@@ -1,0 +1,292 @@
+#include "config/chains/rollback_policy.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "base/probe.h"
+#include "config/chains/chain_planner.h"
+#include "config/gateways/gateway_fences.h"
+#include "config/rebuild/rebuild_blocker.h"
+#include "wire/rollback.h"
+
+namespace catena::config {
+namespace {
+
+// Returns why the log of the restarted `witnesses` is known to be incomplete, or an empty string.
+std::string describe_incomplete_log(const VolumeState& volume,
+                                    std::span<const Participant* const> witnesses) {
+  const auto participants = volume.change->coordinator.get_participants();
+  const Epoch last_epoch = volume.record.volume().epoch();
+  const LogIndex last_index = find_longest_log(participants, last_epoch).last_index;
+  if (last_index < get_known_commit_index(volume)) {
+    return "the reachable members lack acknowledged writes, so they run on old or damaged disks";
+  }
+  const auto damaged = std::ranges::find_if(witnesses, [&](const Participant* witness) {
+    return has_dropped_records_above(*witness, last_index);
+  });
+  if (damaged == witnesses.end() ||
+      count_intact_witnesses(participants, last_epoch) >= kMinRestartedWitnessCount) {
+    return {};
+  }
+  return fmt::format("{} has found its last writes damaged, and no reachable member has them",
+                     (*damaged)->server);
+}
+
+// All `witnesses` have restarted. `reason` is empty unless their log is known to be incomplete.
+Blocker describe_witness_wait(const proto::Volume& record, std::span<const NodeId> witnesses,
+                              std::span<const NodeId> missing, std::string reason) {
+  const std::string awaited = missing.empty() ? "the original disk of another member"
+                                              : fmt::format("{}", fmt::join(missing, " and "));
+  if (witnesses.empty() && missing.empty()) {
+    return {"every member has lost its disk or runs on an old one; restore the disk of one member",
+            fmt::format("catena volume salvage {}", record.spec().name())};
+  }
+  if (witnesses.empty()) {
+    return {fmt::format("no reachable server holds the latest writes; waiting for {}", awaited)};
+  }
+  if (reason.empty() && std::ssize(witnesses) >= kMinRestartedWitnessCount && !missing.empty()) {
+    // It names no witness, so that `catena status` groups the volumes that await one server.
+    return {fmt::format("the other members have restarted and may hold old disks; waiting for {}",
+                        awaited),
+            fmt::format("catena server remove {}", missing.front())};
+  }
+  if (reason.empty()) {
+    reason = fmt::format("{} has restarted and may hold an old disk", witnesses.front());
+  }
+  return {fmt::format("{}; waiting for {}", reason, awaited),
+          fmt::format("catena volume confirm {} {}", record.spec().name(), witnesses.front())};
+}
+
+// Version 0.1.0 stored neither a name history nor the previous epoch of a Prepare.
+bool is_format_1_replica(const proto::Volume& record, const proto::ReplicaStatus& status) {
+  return !record.spec().has_name_history() && status.previous_epoch() == 0;
+}
+
+// Returns the index through which the retained replicas show the history of `epoch` to be valid.
+LogIndex get_highest_base_index(const proto::Volume& record, Epoch epoch) {
+  LogIndex index = 0;
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    if (retained.dropped_from_epoch() <= epoch) {
+      index = std::max(index, retained.base_index());
+    }
+  }
+  return index;
+}
+
+// Returns whether `rollback` only assumes that `replica` is divergent.
+bool is_assumed_for(const proto::Rollback& rollback, const ReplicaState& replica) {
+  return rollback.is_assumed() && rollback.previous_epoch() == replica.prepared_epoch;
+}
+
+// Version 0.1.0 recorded no rollback, so the indexes that a replica has committed beyond the base
+// index of the change that dropped it may have been reused. Returns whether it changed `record`.
+bool add_format_1_rollback(proto::Volume& record, NodeId server,
+                           const proto::ReplicaStatus& status) {
+  const Epoch epoch = status.prepared_epoch();
+  const proto::RetainedReplica* retained = find_retained(record, server);
+  const LogIndex valid_index =
+      retained == nullptr ? get_highest_base_index(record, epoch) : retained->base_index();
+  if (status.commit_index() <= valid_index || epoch >= record.epoch() ||
+      find_member(record, server) != nullptr ||
+      std::ranges::count(record.rollbacks(), epoch, &proto::Rollback::previous_epoch) != 0 ||
+      is_divergent(status, record)) {
+    return false;
+  }
+  proto::Rollback assumed_rollback;
+  assumed_rollback.set_epoch(epoch + 1);
+  assumed_rollback.set_previous_epoch(epoch);
+  assumed_rollback.set_last_index(valid_index);
+  assumed_rollback.set_is_assumed(true);
+  append_rollback(*record.mutable_rollbacks(), assumed_rollback, record.retained());
+  return true;
+}
+
+void set_data_loss(proto::Volume& record, const proto::DataLoss& loss) {
+  *record.mutable_data_loss() = loss;
+  spdlog::warn("volume {}: {}", record.spec().name(), describe_data_loss(loss));
+}
+
+proto::DataLoss make_confirmed_loss(const Zone& zone, NodeId server) {
+  proto::DataLoss loss = make_data_loss(zone, proto::DataLoss::CONFIRM, server);
+  loss.set_may_lack_last_writes(true);
+  return loss;
+}
+
+}  // namespace
+
+LogIndex get_known_commit_index(const VolumeState& volume) {
+  const auto [epoch, commit_index] =
+      std::max(volume.session_position,
+               std::pair(volume.record.commit_epoch(), volume.record.commit_index()));
+  return epoch == volume.record.volume().epoch() ? commit_index : 0;
+}
+
+Blocker describe_missing_witness(const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  std::vector<NodeId> missing;
+  std::vector<const Participant*> witnesses;
+  for (const Participant& participant : volume.change->coordinator.get_participants()) {
+    if (is_witness(participant, record.epoch())) {
+      witnesses.push_back(&participant);
+    } else if (is_missing_member(participant)) {
+      missing.push_back(participant.server);
+    }
+  }
+  std::vector<NodeId> servers;
+  std::ranges::transform(witnesses, std::back_inserter(servers), &Participant::server);
+  return describe_witness_wait(record, servers, missing,
+                               describe_incomplete_log(volume, witnesses));
+}
+
+std::optional<Blocker> predict_missing_witness(const Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  std::vector<NodeId> missing;
+  std::vector<NodeId> witnesses;
+  for (const proto::Member& member : record.members()) {
+    const ServerState& server = zone.get_server(NodeId{member.server()});
+    const ReplicaState* replica = find_replica(volume, server.id);
+    if (is_disk_gone(server, member.disk_id())) {
+      continue;
+    }
+    // Only a process that has been sealed can have prepared the epoch.
+    if (server.liveness == Liveness::kUnknown ||
+        (is_commandable(server) && replica != nullptr && replica->sealed_epoch != 0)) {
+      return std::nullopt;
+    }
+    if (!is_commandable(server)) {
+      missing.push_back(server.id);
+    } else if (replica != nullptr && replica->prepared_epoch >= record.epoch()) {
+      witnesses.push_back(server.id);
+    }
+  }
+  if (record.epoch() == 0 || witnesses.empty() || missing.empty()) {
+    return std::nullopt;
+  }
+  return describe_witness_wait(record, witnesses, missing, {});
+}
+
+std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone,
+                                                       const VolumeState& volume) {
+  const auto participants = volume.change->coordinator.get_participants();
+  const auto witness = std::ranges::find_if(participants, &Participant::is_confirmed);
+  // The servers that a rebuild has missed may hold a later chain.
+  const bool may_have_moved = witness != participants.end() && volume.record.is_rebuilt() &&
+                              !list_missed_servers(zone).empty();
+  if (!volume.change->coordinator.is_confirmation_used() && !may_have_moved) {
+    return std::nullopt;
+  }
+  count_probe("config.confirmation_used");
+  return make_confirmed_loss(zone, witness->server);
+}
+
+proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, NodeId server) {
+  proto::DataLoss loss;
+  loss.set_cause(cause);
+  loss.set_server(std::to_underlying(server));
+  loss.set_time(static_cast<std::uint64_t>(zone.options.get_unix_time()));
+  return loss;
+}
+
+void record_rollback(VolumeState& volume, const proto::Rollback& rollback, bool may_lack_writes,
+                     const std::optional<proto::DataLoss>& data_loss) {
+  count_probe("config.rollback_recorded");
+  proto::Volume& record = *volume.record.mutable_volume();
+  append_rollback(*record.mutable_rollbacks(), rollback, record.retained());
+  // A retained replica commits its records through this index, which may now be reused.
+  for (proto::RetainedReplica& retained : *record.mutable_retained()) {
+    retained.set_base_index(std::min(retained.base_index(), rollback.last_index()));
+  }
+  volume.record.clear_is_rebuilt();
+  start_fence_recovery(volume, may_lack_writes);
+  if (data_loss) {
+    set_data_loss(record, *data_loss);
+  }
+}
+
+void check_replica_history(Zone& zone, VolumeState& volume, NodeId server,
+                           const proto::ReplicaStatus& status) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  if (record.is_deleted()) {
+    return;
+  }
+  if (is_format_1_replica(record, status)) {
+    if (add_format_1_rollback(record, server, status)) {
+      zone.write_volume_for_members(volume);
+    }
+  } else if (!record.has_data_loss() &&
+             is_divergent(get_log_position(status), record.rollbacks())) {
+    count_probe("config.discarded_writes_found");
+    proto::DataLoss loss = make_data_loss(zone, proto::DataLoss::DIVERGENT_REPLICA, server);
+    loss.set_may_lack_last_writes(true);
+    set_data_loss(record, loss);
+    zone.write_volume_for_members(volume);
+  }
+}
+
+NodeId find_unverified_replica(const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  if (std::ranges::any_of(record.members(), &proto::Member::is_full)) {
+    return NodeId::kNone;
+  }
+  for (const proto::RetainedReplica& retained : record.retained()) {
+    const ReplicaState* replica = find_replica(volume, NodeId{retained.server()});
+    if (replica != nullptr &&
+        std::ranges::any_of(record.rollbacks(), [&](const proto::Rollback& rollback) {
+          return is_assumed_for(rollback, *replica);
+        })) {
+      return replica->server;
+    }
+  }
+  return NodeId::kNone;
+}
+
+// The rollback stays without an effect, so that it is not assumed again.
+void confirm_unverified_replica(Zone& zone, VolumeState& volume, NodeId server) {
+  for (proto::Rollback& rollback : *volume.record.mutable_volume()->mutable_rollbacks()) {
+    if (is_assumed_for(rollback, *find_replica(volume, server))) {
+      rollback.set_last_index(std::numeric_limits<LogIndex>::max());
+      rollback.clear_is_assumed();
+    }
+  }
+  set_data_loss(*volume.record.mutable_volume(), make_confirmed_loss(zone, server));
+  zone.write_volume_for_members(volume);
+}
+
+bool has_undelivered_rollbacks(const Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  if (record.rollbacks().empty() || record.members().empty() || volume.is_sealed) {
+    return false;
+  }
+  const proto::Member& head = record.members(0);
+  return get_member_state(zone, volume, head) == MemberState::kActive &&
+         find_replica(volume, NodeId{head.server()})->record_revision <
+             volume.record.activation_revision();
+}
+
+std::string describe_data_loss(const proto::DataLoss& loss) {
+  const std::string time =
+      fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<std::time_t>(loss.time())));
+  if (loss.cause() == proto::DataLoss::DIVERGENT_REPLICA) {
+    return fmt::format(
+        "{} returned at {} with a later state than the volume had continued from; the writes "
+        "between the two are lost",
+        NodeId{loss.server()}, time);
+  }
+  const std::string origin = fmt::format("from {} at {}", NodeId{loss.server()}, time);
+  if (loss.cause() != proto::DataLoss::SALVAGE) {
+    return fmt::format(
+        "resumed {} ({}); if that disk was an old copy, the later writes are lost", origin,
+        loss.cause() == proto::DataLoss::CONFIRM ? "confirmed by the operator"
+                                                 : "the other members had lost their disks");
+  }
+  return fmt::format(
+      "salvaged {}; lost_write_count={}{}, so blocks may hold older data or zeroes", origin,
+      loss.lost_record_count(),
+      loss.may_lack_last_writes() ? " and an unknown number of the last writes" : "");
+}
+
+}  // namespace catena::config

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "config/api/admin_operation.h"
+#include "config/catalog/zone.h"
+
+// `catena volume salvage`: continues a volume from what its replicas hold, when they lack
+// acknowledged writes.
+//
+// If one replica holds everything that the others do, it declares its gaps lost, and the others are
+// emptied and copied from it. Otherwise the replicas first become members, so that backfill merges
+// them.
+
+namespace catena::config {
+
+// Reports the loss, and with `accept_loss` runs the change.
+Result<AdminOperation> start_salvage(Zone& zone, const admin::SalvageVolumeRequest& request);
+
+// Decides the log and the rollback of the running change from its seal reports. Decides nothing if
+// they allow no salvage.
+void reconcile_salvage(Zone& zone, VolumeState& volume);
+
+}  // namespace catena::config

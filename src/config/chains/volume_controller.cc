@@ -1,0 +1,346 @@
+#include "config/chains/volume_controller.h"
+
+#include <algorithm>
+#include <functional>
+#include <ranges>
+
+#include "base/probe.h"
+#include "config/chains/chain_change.h"
+#include "config/chains/chain_planner.h"
+#include "config/chains/delegated_change.h"
+#include "config/chains/urgent_change.h"
+#include "config/gateways/gateway_fences.h"
+#include "config/rebuild/rebuild_blocker.h"
+
+namespace catena::config {
+namespace {
+
+constexpr int kDeletionCopyCount = 3;
+
+bool is_removed(Zone& zone, std::uint32_t server) {
+  return zone.get_server(NodeId{server}).record.mode() == proto::ServerRecord::REMOVED;
+}
+
+// Who must learn of a change of the record. A later value includes the earlier ones.
+enum class Audience : std::uint8_t { kNone, kGateways, kMembers };
+
+// The members are not told that one of them has become full: none of them acts on it, and the
+// messages would be a third of a catch-up's (journal/storm-latency.md).
+Audience update_member(Zone& zone, const VolumeState& volume, proto::Member& member) {
+  const ServerState& server = zone.get_server(NodeId{member.server()});
+  bool is_full = member.is_full();
+  if (is_disk_lost(server, member.disk_id())) {
+    is_full = false;
+  } else if (server.liveness == Liveness::kReachable) {
+    const ReplicaState* replica = find_replica(volume, server.id);
+    is_full = replica != nullptr && replica->is_full &&
+              replica->prepared_epoch >= volume.record.volume().epoch();
+  }
+  const bool has_same_address = server.record.address() == member.address();
+  if (is_full == member.is_full() && has_same_address) {
+    return Audience::kNone;
+  }
+  member.set_is_full(is_full);
+  member.set_is_temporary(member.is_temporary() && !is_full);
+  member.set_address(server.record.address());
+  return is_full && has_same_address ? Audience::kGateways : Audience::kMembers;
+}
+
+// A new leader knows of a member's damage only once it has registered.
+bool has_unknown_member(Zone& zone, const VolumeState& volume) {
+  return std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
+    return get_member_state(zone, volume, member) == MemberState::kUnknown;
+  });
+}
+
+// Includes the full members that a new leader has yet to hear.
+std::size_t count_copies(Zone& zone, const VolumeState& volume) {
+  return std::ranges::count_if(volume.record.volume().members(), [&](const proto::Member& member) {
+    return member.is_full() && get_member_state(zone, volume, member) != MemberState::kUnreachable;
+  });
+}
+
+// Returns whether the scheduler might no longer give `order`.
+bool is_outdated(Zone& zone, const VolumeState& volume, const proto::DeleteOrder& order) {
+  if (!order.has_retained()) {
+    return false;
+  }
+  const NodeId server{order.server()};
+  if (std::ranges::any_of(volume.replicas, &ReplicaState::has_damage) &&
+      zone.scheduler.is_needed_for_repair(volume.id, server)) {
+    return true;
+  }
+  return is_commandable(zone.get_server(server)) &&
+         count_copies(zone, volume) < std::max<std::size_t>(order.copy_count(), kMinMemberCount);
+}
+
+// An order may wait for its server for any time. Returns whether it changed the record.
+bool withdraw_outdated_orders(Zone& zone, VolumeState& volume) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  ServerList servers;
+  for (const proto::DeleteOrder& order : record.delete_orders()) {
+    if (is_outdated(zone, volume, order)) {
+      servers.push_back(NodeId{order.server()});
+    }
+  }
+  for (const NodeId server : servers) {
+    withdraw_delete_orders(record, server);
+  }
+  return !servers.empty();
+}
+
+// Returns whether it changed `record`.
+bool update_other_replicas(Zone& zone, proto::Volume& record) {
+  const auto is_gone = [&](const proto::RetainedReplica& retained) {
+    return is_disk_gone(zone.get_server(NodeId{retained.server()}), retained.disk_id());
+  };
+  if (!has_two_full_members(record)) {
+    const bool has_withdrawn_orders = withdraw_delete_orders(record);
+    if (std::ranges::is_partitioned(record.retained(), std::not_fn(is_gone))) {
+      return has_withdrawn_orders;
+    }
+    // Only the first entry of a server is used, so that must be the one of its current disk.
+    std::stable_partition(record.mutable_retained()->begin(), record.mutable_retained()->end(),
+                          std::not_fn(is_gone));
+    return true;
+  }
+  const bool has_erased_retained = erase_elements(*record.mutable_retained(), is_gone);
+  return erase_elements(
+             *record.mutable_delete_orders(),
+             [&](const proto::DeleteOrder& order) { return is_removed(zone, order.server()); }) ||
+         has_erased_retained;
+}
+
+void update_record(Zone& zone, VolumeState& volume) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  Audience audience = Audience::kNone;
+  for (proto::Member& member : *record.mutable_members()) {
+    audience = std::max(audience, update_member(zone, volume, member));
+  }
+  bool has_other_change = withdraw_outdated_orders(zone, volume);
+  has_other_change |= update_other_replicas(zone, record);
+  if (audience == Audience::kMembers) {
+    zone.write_volume_for_members(volume);
+  } else if (has_other_change || audience == Audience::kGateways) {
+    zone.write_volume(volume, CommitPriority::kBackground);
+  }
+}
+
+bool needs_activation(Zone& zone, const VolumeState& volume, const proto::Member& member) {
+  const MemberState state = get_member_state(zone, volume, member);
+  if (state != MemberState::kActive) {
+    return state == MemberState::kPrepared;
+  }
+  // A member holds the reads of a damaged block for as long as its record has a retained replica.
+  const ReplicaState& replica = *find_replica(volume, NodeId{member.server()});
+  return replica.record_revision < (replica.has_damage ? volume.record.volume().revision()
+                                                       : volume.record.activation_revision());
+}
+
+// Has other servers remember a deletion for a rebuild, if it has reached no member.
+void announce_deletion(Zone& zone, const VolumeState& volume) {
+  const auto is_unconfirmed = [&](std::uint32_t server) {
+    return has_delete_order(volume.record.volume(), NodeId{server});
+  };
+  if (volume.record.last_members().empty() ||
+      !std::ranges::all_of(volume.record.last_members(), is_unconfirmed)) {
+    return;
+  }
+  proto::ServerCommands notice;
+  notice.add_partly_deleted_volume_ids(volume.id);
+  for (ServerState& server : zone.servers | std::views::values |
+                                 std::views::filter(is_commandable) |
+                                 std::views::take(kDeletionCopyCount)) {
+    zone.queue_commands(server, notice);
+  }
+}
+
+// Sends what the record still requires of the servers, once it is committed.
+void deliver_record(Zone& zone, VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  if (record.revision() != volume.committed_revision) {
+    return;
+  }
+  ServerList members;
+  for (const proto::Member& member : record.members()) {
+    if (record.epoch() != 0 && !volume.is_sealed && needs_activation(zone, volume, member)) {
+      members.push_back(NodeId{member.server()});
+    }
+  }
+  // No order is withdrawn during a change, and this evaluation may have just abandoned one.
+  auto orders = record.delete_orders() | std::views::filter([&](const proto::DeleteOrder& order) {
+                  return is_commandable(zone.get_server(NodeId{order.server()})) &&
+                         !has_unknown_member(zone, volume) && !is_outdated(zone, volume, order);
+                });
+  if (members.empty() && orders.empty()) {
+    if (record.is_deleted()) {
+      announce_deletion(zone, volume);
+    }
+    zone.queue.cancel_wakeup(volume);
+    return;
+  }
+  if (!check_resend_timer(zone, volume)) {
+    return;
+  }
+  for (const NodeId member : members) {
+    zone.queue_command(zone.get_server(member), proto::ServerCommands::kActivationsFieldNumber,
+                       record);
+  }
+  proto::ServerCommands notice;
+  if (record.is_deleted() && std::ranges::distance(orders) < record.delete_orders_size()) {
+    notice.add_partly_deleted_volume_ids(volume.id);
+  }
+  for (const proto::DeleteOrder& order : orders) {
+    zone.queue_commands(zone.get_server(NodeId{order.server()}), notice);
+    zone.queue_command(zone.get_server(NodeId{order.server()}),
+                       proto::ServerCommands::kDeleteOrdersFieldNumber, order);
+  }
+}
+
+// Returns whether it changed the record.
+bool order_remaining_deletions(Zone& zone, VolumeState& volume) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  bool has_changed = erase_elements(
+      *record.mutable_delete_orders(),
+      [&](const proto::DeleteOrder& order) { return is_removed(zone, order.server()); });
+  for (const ReplicaState& replica : volume.replicas) {
+    if (replica.prepared_epoch != 0 && !has_delete_order(record, replica.server) &&
+        !is_removed(zone, std::to_underlying(replica.server))) {
+      add_delete_order(record, replica.server, kDeletedVolumeEpoch);
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
+void evaluate_deleted_volume(Zone& zone, VolumeState& volume) {
+  const bool has_changed = order_remaining_deletions(zone, volume);
+  if (volume.record.volume().delete_orders().empty()) {
+    zone.erase_volume(volume);
+  } else if (has_changed) {
+    zone.write_volume(volume);
+  } else {
+    deliver_record(zone, volume);
+  }
+}
+
+void count_inactive_members(Zone& zone, VolumeState& volume) {
+  for (const NodeId server : volume.inactive_members) {
+    --zone.get_server(server).inactive_chain_count;
+  }
+  volume.inactive_members.clear();
+  for (const proto::Member& member : volume.record.volume().members()) {
+    if (get_member_state(zone, volume, member) != MemberState::kActive) {
+      volume.inactive_members.push_back(NodeId{member.server()});
+      ++zone.get_server(NodeId{member.server()}).inactive_chain_count;
+    }
+  }
+}
+
+VolumePhase get_phase_between_changes(const Zone& zone, const VolumeState& volume) {
+  if (volume.is_sealed) {
+    return zone.get_time() < volume.retry_time ? VolumePhase::kRetrying : VolumePhase::kSettled;
+  }
+  const auto is_prepared = [&](const proto::Member& member) {
+    return get_member_state(zone, volume, member) == MemberState::kPrepared;
+  };
+  return std::ranges::any_of(volume.record.volume().members(), is_prepared)
+             ? VolumePhase::kActivating
+             : VolumePhase::kSettled;
+}
+
+void evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  if (volume.decision) {
+    adopt_decision(zone, volume);
+  }
+  if (!volume.change && volume.record.volume().epoch() != 0) {
+    update_record(zone, volume);
+  }
+  if (std::optional<Blocker> blocker = find_rebuild_blocker(zone, volume)) {
+    zone.blockers[volume.id] = *std::move(blocker);
+  } else if (can_start_change(zone, volume)) {
+    start_urgent_change(zone, detector, volume);
+  }
+  if (volume.change && volume.change->is_delegated) {
+    advance_delegated_change(zone, detector, volume);
+  } else if (volume.change) {
+    advance_change(zone, detector, volume);
+  }
+  if (!is_between_changes(volume.phase)) {
+    return;
+  }
+  deliver_record(zone, volume);
+  advance_fence_recovery(zone, volume);
+  if (zone.get_time() < volume.retry_time) {
+    zone.queue.push_at(volume, volume.retry_time);
+  }
+  zone.set_phase(volume, get_phase_between_changes(zone, volume));
+}
+
+}  // namespace
+
+void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
+  proto::DeleteOrder& order = *record.add_delete_orders();
+  order.set_server(std::to_underlying(server));
+  order.set_volume_id(record.spec().id());
+  order.set_epoch(epoch);
+  order.set_record_epoch(epoch == kDeletedVolumeEpoch ? epoch : record.epoch());
+}
+
+void evaluate_volume(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+  count_inactive_members(zone, volume);
+  if (volume.phase == VolumePhase::kDeleting) {
+    evaluate_deleted_volume(zone, volume);
+  } else {
+    evaluate_chain(zone, detector, volume);
+  }
+}
+
+bool is_delivered(Zone& zone, const VolumeState& volume) {
+  const proto::Volume& record = volume.record.volume();
+  return record.epoch() != 0 && !volume.is_sealed &&
+         std::ranges::all_of(record.members(), [&](const proto::Member& member) {
+           return get_member_state(zone, volume, member) == MemberState::kActive &&
+                  !needs_activation(zone, volume, member);
+         });
+}
+
+void order_replica_deletion(Zone& zone, VolumeState& volume, NodeId server) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  if (!record.is_deleted() && !volume.change) {
+    update_record(zone, volume);  // The scheduler may have learned first that a member is full.
+  }
+  if (record.is_deleted() || volume.change || !has_two_full_members(record) ||
+      find_member(record, server) != nullptr || has_delete_order(record, server)) {
+    count_probe("config.deletion_refused");
+    zone.scheduler.update_volume(record);
+    return;
+  }
+  add_delete_order(record, server, get_highest_epoch(zone, volume));
+  if (const proto::RetainedReplica* retained = find_retained(record, server)) {
+    proto::DeleteOrder& order = *record.mutable_delete_orders()->rbegin();
+    *order.mutable_retained() = *retained;
+    order.set_copy_count(std::min(count_copies(zone, volume), kCopyCount));
+  }
+  erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
+    return NodeId{retained.server()} == server;
+  });
+  zone.write_volume(volume, CommitPriority::kBackground);
+}
+
+void delete_volume(Zone& zone, VolumeState& volume) {
+  proto::Volume& record = *volume.record.mutable_volume();
+  record.clear_delete_orders();
+  for (const NodeId server : volume.indexed_servers) {
+    add_delete_order(record, server, kDeletedVolumeEpoch);
+  }
+  record.set_is_deleted(true);
+  record.clear_members();
+  record.clear_retained();
+  cancel_change(zone, volume);
+  zone.set_phase(volume, VolumePhase::kDeleting);
+  zone.unlist_volume(volume);
+  zone.write_volume(volume);
+}
+
+}  // namespace catena::config

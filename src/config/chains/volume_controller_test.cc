@@ -1,0 +1,125 @@
+// The leader's decisions about one volume, from states that a cluster reaches only in rare races.
+
+#include "config/chains/volume_controller.h"
+
+#include <gtest/gtest.h>
+
+#include "config/catalog/zone_fixture.h"
+#include "config/chains/chain_change.h"
+#include "config/chains/delegated_change.h"
+
+namespace catena::config {
+namespace {
+
+constexpr std::uint32_t kMemberCount = 3;
+constexpr Epoch kOldEpoch = 5;
+constexpr Epoch kNewEpoch = 6;
+
+// A leader whose only volume is active in kOldEpoch. It commits and sends nothing.
+class VolumeControllerTest : public ZoneFixture {
+ protected:
+  VolumeControllerTest() {
+    proto::Volume& record = *volume_.record.mutable_volume();
+    record.set_epoch(kOldEpoch);
+    for (std::uint32_t number = 0; number < kMemberCount; ++number) {
+      ServerState& server = zone_.get_server(make_node_id(Role::kStorage, number));
+      server.liveness = Liveness::kReachable;
+      server.heartbeat.set_incarnation(1);
+      zone_.publish_server(server);
+      record.add_members()->set_server(server.record.id());
+      volume_.replicas.push_back({.server = server.id,
+                                  .is_full = true,
+                                  .prepared_epoch = kOldEpoch,
+                                  .sealed_epoch = kOldEpoch,
+                                  .active_epoch = kOldEpoch});
+    }
+    zone_.write_volume(volume_);
+    confirm_commit();
+  }
+
+  void confirm_commit() {
+    volume_.committed_revision = volume_.record.volume().revision();
+    zone_.set_phase(volume_, VolumePhase::kActivating);
+  }
+
+  // The statuses of all members still describe kOldEpoch afterwards.
+  void report_decision() {
+    proto::ChainDecision decision;
+    decision.set_previous_epoch(kOldEpoch);
+    decision.set_epoch(kNewEpoch);
+    *decision.mutable_members() = volume_.record.volume().members();
+    handle_decision(zone_, volume_, decision);
+  }
+
+  NodeId get_member(int index) { return NodeId{volume_.record.volume().members(index).server()}; }
+
+  // A member reports that it is out of space. kNone stands for a gateway.
+  void report_stall(NodeId reporter) {
+    proto::StalledVolume stall;
+    stall.set_volume_id(volume_.id);
+    stall.set_epoch(volume_.record.volume().epoch());
+    stall.set_stalled_ns(options_.failure_timeout.count());
+    stall.set_is_out_of_space(reporter != NodeId::kNone);
+    detector_.handle_stall_report(reporter, volume_, stall);
+  }
+
+  void fill_partial_member(int index, std::uint64_t used_blocks) {
+    volume_.replicas.at(index).is_full = false;
+    proto::SpaceStatus& space = *zone_.get_server(get_member(index)).heartbeat.mutable_space();
+    space.set_capacity_bytes(100 * kBlockSize);
+    space.set_used_bytes(used_blocks * kBlockSize);
+    report_stall(get_member(index));
+  }
+
+  void expect_proposed_members(int first_index, int second_index) {
+    evaluate_volume(zone_, detector_, volume_);
+    ASSERT_TRUE(volume_.change);
+    ASSERT_EQ(volume_.change->members.size(), 2);
+    EXPECT_EQ(volume_.change->members[0].server, get_member(first_index));
+    EXPECT_EQ(volume_.change->members[1].server, get_member(second_index));
+  }
+
+  FailureDetector detector_{zone_};
+  VolumeState& volume_ = zone_.add_volume(1);
+};
+
+TEST_F(VolumeControllerTest, NoChangeStartsBetweenTheReportOfADecisionAndItsAdoption) {
+  ASSERT_TRUE(can_start_change(zone_, volume_));
+  report_decision();
+  EXPECT_FALSE(can_start_change(zone_, volume_));
+  evaluate_volume(zone_, detector_, volume_);
+  confirm_commit();
+  EXPECT_EQ(volume_.record.volume().epoch(), kNewEpoch);
+  EXPECT_TRUE(can_start_change(zone_, volume_));
+}
+
+TEST_F(VolumeControllerTest, StallAfterAnAdoptionSealsNothingUntilTheStatusesAreOverdue) {
+  report_decision();
+  evaluate_volume(zone_, detector_, volume_);
+  confirm_commit();
+  report_stall(NodeId::kNone);
+  evaluate_volume(zone_, detector_, volume_);
+  EXPECT_FALSE(volume_.is_sealed);
+
+  world_.run_for(3 * options_.failure_timeout);
+  report_stall(NodeId::kNone);
+  evaluate_volume(zone_, detector_, volume_);
+  EXPECT_TRUE(volume_.is_sealed);
+}
+
+TEST_F(VolumeControllerTest, EmptiestPartialMemberStaysWhenAllAreShortOfSpace) {
+  fill_partial_member(1, 95);
+  fill_partial_member(2, 90);
+  expect_proposed_members(0, 2);
+}
+
+TEST_F(VolumeControllerTest, MemberShortOfSpaceStaysWhenTheOtherIsUnreachable) {
+  fill_partial_member(1, 90);
+  ServerState& server = zone_.get_server(get_member(2));
+  server.liveness = Liveness::kUnreachable;
+  zone_.publish_server(server);
+  expect_proposed_members(0, 1);
+}
+
+}  // namespace
+}  // namespace catena::config

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "config/api/admin_operation.h"
+#include "config/catalog/zone.h"
+
+namespace catena::config {
+
+// Asks the reachable members of the volume's chain for its write position.
+AdminOperation start_write_position_query(Zone& zone, const admin::VolumeName& request);
+
+}  // namespace catena::config

@@ -1,0 +1,326 @@
+#include "config/gateways/gateway_directory.h"
+
+#include <algorithm>
+
+#include "config/catalog/record_prefetch.h"
+#include "wire/codec.h"
+
+namespace catena::config {
+namespace {
+
+// These limits and kMaxCredentialBytes keep an update within kMaxMessageSize.
+constexpr int kMaxVolumesPerUpdate = 1024;
+constexpr std::size_t kMaxListingScanCount = 4096;
+
+}  // namespace
+
+std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::GatewayRequest& request,
+                                             bool is_leadership_unconfirmed,
+                                             LookupAnnotator annotate_answer) {
+  Gateway& entry = gateways_[gateway];
+  if (entry.subscription_id == 0) {
+    entry.subscription_id = loop_.get_random() | 1U;
+    known_gateways_.insert(strip_shard(gateway));
+  }
+  Update update;
+  apply_subscriptions(gateway, request, update);
+  entry.shard_count = request.shard_count();
+  if (request.complete_subscription_id() == entry.subscription_id || request.shard_count() == 0) {
+    entry.report_time = loop_.get_time();
+  }
+  for (const std::string& name : request.lookup_names()) {
+    const auto named = state_.get_volume_names().find(name);
+    // A volume exists for gateways from its first activation.
+    if (named == state_.get_volume_names().end() ||
+        state_.find_volume(named->second)->volume().epoch() == 0) {
+      update.message.add_unknown_names(name);
+    } else {
+      add_volume(gateway, named->second, 0, update, annotate_answer);
+    }
+  }
+  const std::size_t listed_count =
+      request.has_listing() ? add_listing(request.listing(), update.message) : 0;
+  entry.credentials_revision = request.credentials_revision();
+  entry.reported_credentials_revision = request.credentials_revision();
+  add_credentials(entry, update.message);
+  update.message.set_request_id(request.request_id());
+  update.message.set_is_leadership_unconfirmed(is_leadership_unconfirmed);
+  send_update(gateway, update);
+  return listed_count + request.lookup_names_size() + request.subscriptions_size() +
+         update.message.credentials().credentials_size();
+}
+
+void GatewayDirectory::apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request,
+                                           Update& update) {
+  for (const VolumeId volume : request.detached_volume_ids()) {
+    if (gateways_[gateway].volumes.contains(volume)) {
+      subscribe(gateway, volume).is_attached = false;
+    }
+  }
+  for (const VolumeId volume : request.unsubscribed_volume_ids()) {
+    if (gateways_[gateway].volumes.erase(volume) != 0) {
+      unsubscribe(gateway, volume);
+    }
+  }
+  for (const auto& subscription : request.subscriptions()) {
+    Subscriber& subscriber = subscribe(gateway, subscription.volume_id());
+    subscriber.expects_client = subscription.expects_client();
+    subscriber.writer_generation = subscription.writer_generation();
+    add_volume(gateway, subscription.volume_id(), subscription.revision(), update);
+  }
+  for (const VolumeId volume : request.attached_volume_ids()) {
+    subscribe(gateway, volume).is_attached = true;
+  }
+}
+
+void GatewayDirectory::reject_request(NodeId gateway, std::uint64_t request_id,
+                                      Duration retry_after) {
+  Update update;
+  update.message.set_request_id(request_id);
+  update.message.set_retry_after_ns(retry_after.count());
+  send_update(gateway, update);
+}
+
+void GatewayDirectory::remove_gateway(NodeId gateway) {
+  if (const auto entry = gateways_.extract(gateway)) {
+    for (const VolumeId volume : entry.mapped().volumes) {
+      unsubscribe(gateway, volume);
+    }
+  }
+}
+
+void GatewayDirectory::publish_changes(std::span<const VolumeId> volumes) {
+  std::map<NodeId, Update> updates;
+  const auto prefetch = [this](std::span<const VolumeId> ids) {
+    for (const VolumeId volume : ids) {
+      subscribers_.prefetch(volume);
+    }
+    state_.prefetch_volumes(ids);
+  };
+  for_each_prefetched(volumes, std::identity(), prefetch, [&](VolumeId volume) {
+    if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+      for (const Subscriber& subscriber : entry->second) {
+        add_volume(subscriber.gateway, volume, 0, updates[subscriber.gateway]);
+      }
+    }
+  });
+  const std::uint64_t revision = state_.get_cluster().credentials_revision();
+  if (std::exchange(published_credentials_revision_, revision) != revision) {
+    for (auto& [id, gateway] : gateways_) {
+      add_credentials(gateway, updates[id].message);
+    }
+  }
+  for (auto& [gateway, update] : updates) {
+    send_update(gateway, update);
+  }
+}
+
+void GatewayDirectory::publish_missing_volumes() {
+  std::vector<VolumeId> missing;
+  for (const auto& [volume, subscribers] : subscribers_) {
+    if (state_.find_volume(volume) == nullptr) {
+      missing.push_back(volume);
+    }
+  }
+  std::ranges::sort(missing);
+  publish_changes(missing);
+}
+
+void GatewayDirectory::publish_leader(NodeId leader) {
+  if (std::exchange(leader_, leader) == leader) {
+    return;
+  }
+  for (const auto& [id, gateway] : gateways_) {
+    Update update;
+    send_update(id, update);
+  }
+}
+
+std::vector<NodeId> GatewayDirectory::get_attached_gateways(VolumeId volume) const {
+  return list_subscribers(volume, &Subscriber::is_attached);
+}
+
+std::vector<NodeId> GatewayDirectory::list_expecting_gateways(VolumeId volume) const {
+  return list_subscribers(volume, &Subscriber::expects_client);
+}
+
+std::vector<NodeId> GatewayDirectory::list_subscribers(VolumeId volume,
+                                                       bool Subscriber::* flag) const {
+  std::vector<NodeId> attached;
+  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+    for (const Subscriber& subscriber : entry->second) {
+      const NodeId gateway = strip_shard(subscriber.gateway);
+      if (subscriber.*flag && std::ranges::count(attached, gateway) == 0) {
+        attached.push_back(gateway);
+      }
+    }
+  }
+  return attached;
+}
+
+std::vector<NodeId> GatewayDirectory::list_queryable_subscribers(VolumeId volume) const {
+  std::vector<NodeId> shards;
+  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+    for (const Subscriber& subscriber : entry->second) {
+      if (gateways_.at(subscriber.gateway).shard_count != 0) {
+        shards.push_back(subscriber.gateway);
+      }
+    }
+  }
+  return shards;
+}
+
+std::uint32_t GatewayDirectory::count_shards(NodeId gateway) const {
+  std::uint32_t shard_count = 1;
+  for (std::uint32_t shard = 0; shard < kMaxShardCount; ++shard) {
+    if (const auto entry = gateways_.find(make_node_id(Role::kGateway, get_number(gateway), shard));
+        entry != gateways_.end()) {
+      shard_count = std::max({shard_count, shard + 1, entry->second.shard_count});
+    }
+  }
+  return shard_count;
+}
+
+bool GatewayDirectory::has_outdated_gateway() const {
+  return std::ranges::any_of(gateways_, [](const auto& entry) {
+    return entry.second.subscription_id != 0 && entry.second.shard_count == 0;
+  });
+}
+
+std::vector<NodeId> GatewayDirectory::list_unreported_gateways(TimePoint time) const {
+  return list_gateways_behind([time](const Gateway& shard) { return shard.report_time < time; });
+}
+
+std::vector<NodeId> GatewayDirectory::list_outdated_gateways(std::uint64_t revision) const {
+  return list_gateways_behind(
+      [revision](const Gateway& shard) { return shard.reported_credentials_revision < revision; });
+}
+
+std::vector<NodeId> GatewayDirectory::list_gateways_behind(
+    absl::FunctionRef<bool(const Gateway&)> is_behind) const {
+  std::vector<NodeId> unreported;
+  for (const auto& [id, record] : state_.get_gateways()) {
+    std::uint32_t shard_count = 1;
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+      const auto entry = gateways_.find(make_node_id(Role::kGateway, get_number(id), shard));
+      if (entry == gateways_.end() || is_behind(entry->second)) {
+        unreported.push_back(id);
+        break;
+      }
+      shard_count = entry->second.shard_count;
+    }
+  }
+  return unreported;
+}
+
+std::uint32_t GatewayDirectory::get_writer_generation(VolumeId volume, std::uint32_t limit) const {
+  std::uint32_t generation = 0;
+  if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
+    for (const Subscriber& subscriber : entry->second) {
+      if (subscriber.writer_generation < limit) {
+        generation = std::max(generation, subscriber.writer_generation);
+      }
+    }
+  }
+  return generation;
+}
+
+GatewayDirectory::Subscriber& GatewayDirectory::subscribe(NodeId gateway, VolumeId volume) {
+  auto& subscribers = subscribers_[volume];
+  if (gateways_[gateway].volumes.insert(volume).second) {
+    return subscribers.emplace_back(Subscriber{gateway});
+  }
+  return *std::ranges::find(subscribers, gateway, &Subscriber::gateway);
+}
+
+void GatewayDirectory::unsubscribe(NodeId gateway, VolumeId volume) {
+  auto& subscribers = subscribers_[volume];
+  subscribers.erase(std::ranges::find(subscribers, gateway, &Subscriber::gateway));
+  if (subscribers.empty()) {
+    subscribers_.erase(volume);
+  }
+}
+
+void GatewayDirectory::add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision,
+                                  Update& update, std::optional<LookupAnnotator> annotate_answer) {
+  if (update.volume_count >= kMaxVolumesPerUpdate) {
+    Update part{.volume_bytes = std::exchange(update.volume_bytes, {})};
+    update.volume_count = 0;
+    send_update(gateway, part);
+  }
+  const auto append_volume = [&](const proto::Volume& record) {
+    append_message_field(update.volume_bytes, proto::GatewayUpdate::kVolumesFieldNumber, record);
+    ++update.volume_count;
+  };
+  if (const proto::VolumeRecord* record = state_.find_volume(volume)) {
+    if (annotate_answer) {
+      proto::Volume answer = record->volume();
+      (*annotate_answer)(answer);
+      append_volume(answer);
+    } else if (record->volume().revision() > known_revision) {
+      append_volume(record->volume());
+    }
+  } else if (state_.is_purged(volume)) {
+    proto::Volume deleted;
+    deleted.mutable_spec()->set_id(volume);
+    deleted.set_is_deleted(true);
+    deleted.set_revision(state_.get_cluster().revision());
+    append_volume(deleted);
+  }
+}
+
+std::size_t GatewayDirectory::add_listing(const proto::GatewayRequest::Listing& listing,
+                                          proto::GatewayUpdate& update) const {
+  const auto& names = state_.get_volume_names();
+  auto named = names.upper_bound(listing.after_name());
+  std::size_t scan_count = 0;
+  // The gateway continues after the last name, so a page that is not the last has at least one.
+  for (; named != names.end() &&
+         (scan_count < kMaxListingScanCount || update.listed_volumes().empty());
+       ++named, ++scan_count) {
+    const proto::Volume& volume = state_.find_volume(named->second)->volume();
+    if (volume.epoch() != 0 &&
+        (listing.tenant().empty() || listing.tenant() == volume.spec().tenant())) {
+      *update.add_listed_volumes() = volume.spec();
+    }
+  }
+  update.set_is_listing_complete(named == names.end());
+  return scan_count;
+}
+
+void GatewayDirectory::add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const {
+  const std::uint64_t revision = state_.get_cluster().credentials_revision();
+  if (revision <= gateway.credentials_revision) {
+    return;
+  }
+  const std::uint64_t base_revision = std::exchange(gateway.credentials_revision, revision);
+  proto::GatewayUpdate::Credentials& message = *update.mutable_credentials();
+  message.set_revision(revision);
+  const auto changed_tenants = state_.list_changed_tenants(base_revision);
+  if (!changed_tenants) {
+    for (const auto& [name, tenant] : state_.get_tenants()) {
+      message.mutable_credentials()->MergeFrom(tenant.credentials());
+    }
+    return;
+  }
+  message.set_base_revision(base_revision);
+  for (const std::string& name : *changed_tenants) {
+    message.add_changed_tenants(name);
+    if (const auto tenant = state_.get_tenants().find(name); tenant != state_.get_tenants().end()) {
+      message.mutable_credentials()->MergeFrom(tenant->second.credentials());
+    }
+  }
+}
+
+void GatewayDirectory::send_update(NodeId gateway, Update& update) {
+  update.message.set_leader(std::to_underlying(leader_));
+  update.message.set_is_backlogged(is_backlogged_);
+  update.message.set_activity_interval_ns(activity_interval_.count());
+  if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) {
+    update.message.set_subscription_id(entry->second.subscription_id);
+  }
+  update.message.AppendToString(&update.volume_bytes);
+  transport_.send(gateway, Lane::kBulk, MessageType::kGatewayUpdate, to_bytes(update.volume_bytes));
+}
+
+}  // namespace catena::config

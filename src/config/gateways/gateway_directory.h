@@ -1,0 +1,114 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "config/metadata/metadata_state.h"
+#include "io/event_loop.h"
+#include "io/transport.h"
+#include "wire/gateway.pb.h"
+
+namespace catena::config {
+
+// Answers gateways from the committed state and sends them the changes to their volumes. It runs
+// on every config replica.
+class GatewayDirectory {
+ public:
+  GatewayDirectory(EventLoop& loop, Transport& transport, const MetadataState& state)
+      : loop_(loop), transport_(transport), state_(state) {}
+
+  // Adds the fields that only the answer to a lookup has.
+  using LookupAnnotator = absl::FunctionRef<void(proto::Volume&)>;
+
+  // Returns the number of records that it read.
+  std::size_t answer_request(NodeId gateway, const proto::GatewayRequest& request,
+                             bool is_leadership_unconfirmed, LookupAnnotator annotate_answer);
+  void reject_request(NodeId gateway, std::uint64_t request_id, Duration retry_after);
+  void remove_gateway(NodeId gateway);
+
+  // Sends the records of `volumes` to their subscribers, and changed credentials to all.
+  void publish_changes(std::span<const VolumeId> volumes);
+  // Tells subscribers about the deleted volumes whose records this replica never had.
+  void publish_missing_volumes();
+  void publish_leader(NodeId leader);
+  // Each gateway learns of it with its next update.
+  void set_backlogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
+  void set_activity_interval(Duration interval) { activity_interval_ = interval; }
+
+  // Returns whether `gateway` has ever sent this replica a request.
+  [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
+  // Returns at least 1. For version 0.2.0 it knows only the shards that have sent a request.
+  [[nodiscard]] std::uint32_t count_shards(NodeId gateway) const;
+  // Returns whether a gateway of version 0.2.0 is connected.
+  [[nodiscard]] bool has_outdated_gateway() const;
+  // Returns the gateways that have an NBD client of `volume`, without their shards.
+  [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
+  // The same for a client that has lost its connection and may return.
+  [[nodiscard]] std::vector<NodeId> list_expecting_gateways(VolumeId volume) const;
+  // Returns the shards that subscribe to `volume`, without those of version 0.2.0.
+  [[nodiscard]] std::vector<NodeId> list_queryable_subscribers(VolumeId volume) const;
+  // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
+  [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
+  // Returns those that have not reported credentials of `revision` or later.
+  [[nodiscard]] std::vector<NodeId> list_outdated_gateways(std::uint64_t revision) const;
+  // Returns the highest session generation below `limit` with which a connected gateway has last
+  // written `volume`.
+  [[nodiscard]] std::uint32_t get_writer_generation(VolumeId volume, std::uint32_t limit) const;
+
+ private:
+  struct Gateway {
+    std::uint64_t subscription_id = 0;
+    std::uint64_t credentials_revision = 0;  // The last that was sent.
+    std::uint64_t reported_credentials_revision = 0;
+    absl::btree_set<VolumeId> volumes;
+    std::uint32_t shard_count = 0;
+    std::optional<TimePoint> report_time;  // When `volumes` was last complete.
+  };
+  struct Subscriber {
+    NodeId gateway;
+    std::uint32_t writer_generation = 0;
+    bool is_attached = false;
+    bool expects_client = false;
+  };
+
+  // A GatewayUpdate whose `volumes` are serialized as they are added, which saves their copies.
+  struct Update {
+    proto::GatewayUpdate message;
+    std::string volume_bytes;
+    int volume_count = 0;
+  };
+
+  [[nodiscard]] std::vector<NodeId> list_subscribers(VolumeId volume,
+                                                     bool Subscriber::* flag) const;
+  // Returns the gateways of the cluster with a shard that is not connected or `is_behind`.
+  [[nodiscard]] std::vector<NodeId> list_gateways_behind(
+      absl::FunctionRef<bool(const Gateway&)> is_behind) const;
+  Subscriber& subscribe(NodeId gateway, VolumeId volume);
+  void unsubscribe(NodeId gateway, VolumeId volume);
+  void apply_subscriptions(NodeId gateway, const proto::GatewayRequest& request, Update& update);
+  void add_volume(NodeId gateway, VolumeId volume, std::uint64_t known_revision, Update& update,
+                  std::optional<LookupAnnotator> annotate_answer = std::nullopt);
+  std::size_t add_listing(const proto::GatewayRequest::Listing& listing,
+                          proto::GatewayUpdate& update) const;
+  void add_credentials(Gateway& gateway, proto::GatewayUpdate& update) const;
+  void send_update(NodeId gateway, Update& update);
+
+  EventLoop& loop_;
+  Transport& transport_;
+  const MetadataState& state_;
+  NodeId leader_ = NodeId::kNone;
+  bool is_backlogged_ = false;
+  Duration activity_interval_{};
+  std::uint64_t published_credentials_revision_ = 0;
+  std::map<NodeId, Gateway> gateways_;
+  absl::btree_set<NodeId> known_gateways_;
+  absl::flat_hash_map<VolumeId, absl::InlinedVector<Subscriber, 2>> subscribers_;
+};
+
+}  // namespace catena::config

@@ -1,0 +1,453 @@
+#include "config/liveness/lag_judge.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "base/median.h"
+#include "base/probe.h"
+#include "config/liveness/penalty.h"
+#include "wire/codec.h"
+
+namespace catena::config {
+namespace {
+
+// The tolerance is a multiple of the usual longest latency, within these fractions of the failure
+// timeout.
+constexpr int kUsualLatencyFactor = 3;
+constexpr int kMinToleranceDivisor = 25;
+constexpr int kMaxToleranceDivisor = 2;
+constexpr int kUnmeasuredToleranceDivisor = 4;  // For a zone with too few requests to measure.
+// In failure timeouts.
+constexpr int kUnmeasuredVerdictDelay = 3;
+constexpr int kMaxThreshold = 8;
+
+constexpr int kNoiseFactor = 3;
+constexpr Duration kNoiseMemory = 7s;
+// At most this share of the domains, or two of that many, can have slow servers.
+constexpr std::size_t kSlowDomainDivisor = 8;
+
+constexpr Duration kLagLifetime = 1s;
+constexpr Duration kObserverLifetime = 3s;
+constexpr Duration kSurveyInterval = 250ms;
+// Bounds the share of the leader's time that judging takes in a large fault.
+constexpr Duration kJudgmentDelayPerObserver = 50us;
+
+// Load explains a lag if the work exceeds the usual by this factor, and amounts to a queue.
+constexpr double kExcessWorkFactor = 1.5;
+constexpr double kMinQueuedWork = 32;
+// A lasting load becomes the usual. It still explains a lag at this multiple of the zone's median,
+// and this much work in one tolerance.
+constexpr double kHotServerFactor = 8;
+constexpr double kMinHotServerWork = 512;
+constexpr Duration kWorkRateMemory = 100ms;
+constexpr Duration kUsualWorkRateMemory = 1s;
+constexpr Duration kExcuseMemory = 10s;
+constexpr int kMaxExcuseAge = 8;  // In tolerances, of the heartbeat that reported the work.
+
+// See check_saturation.
+constexpr Duration kMaxBriefSlowness = 4s;
+constexpr Duration kVerdictMemory = 5min;
+constexpr Duration kSaturationMemory = 1s;
+constexpr double kSaturationMedianFactor = 1.1;
+constexpr double kSaturationUsualFactor = 0.9;
+
+constexpr std::size_t kTesterCount = 3;
+constexpr std::size_t kTesterStride = 7919;  // Spreads the tests of one rack over the zone.
+
+double get_decay(Duration elapsed, Duration memory) {
+  return std::exp(-to_seconds(elapsed) / to_seconds(memory));
+}
+
+Duration to_duration(std::uint64_t nanoseconds) {
+  return Duration(std::min<std::uint64_t>(nanoseconds, Duration(24h).count()));
+}
+
+void describe_server(const ServerState& server, proto::Member& member) {
+  member.set_server(server.record.id());
+  member.set_address(server.record.address());
+}
+
+}  // namespace
+
+void LagJudge::Evidence::add_accusation(const Accusation& accusation) {
+  if (get_role(accusation.observer) == Role::kGateway) {
+    gateway_lag = std::max(gateway_lag, accusation.lag);
+  }
+  if (accusation.lag > first.lag) {
+    if (accusation.domain != first.domain) {
+      second = first;
+    }
+    first = accusation;
+  } else if (accusation.lag > second.lag && accusation.domain != first.domain) {
+    second = accusation;
+  }
+}
+
+LagJudge::LagJudge(Zone& zone)
+    : zone_(zone),
+      tolerance_(zone.options.failure_timeout / kUnmeasuredToleranceDivisor),
+      noise_time_(zone.get_time()),
+      judgment_timer_(zone.loop) {}
+
+void LagJudge::handle_report(NodeId observer, proto::HealthReport report) {
+  const TimePoint now = zone_.get_time();
+  const bool has_lags = !report.peers().empty();
+  observations_[observer] = {std::move(report), now};
+  if (has_lags && !judgment_timer_.is_running()) {
+    judgment_timer_.start(std::max<Duration>(next_judgment_time_ - now, 0ns),
+                          [this] { judge_servers(); });
+  }
+  // A gateway learns of a verdict at once, and of everything else from this answer.
+  if (TimePoint& answer_time = answer_times_[observer];
+      get_role(observer) == Role::kGateway && now >= answer_time) {
+    answer_time = now + (kObserverLifetime / 6);
+    send_policy(observer);
+  }
+}
+
+void LagJudge::record_work(ServerState& server, const proto::Heartbeat& heartbeat) const {
+  const proto::Heartbeat& previous = server.heartbeat;
+  if (heartbeat.incarnation() != previous.incarnation() ||
+      heartbeat.clock_ns() <= previous.clock_ns() ||
+      heartbeat.work_count() < previous.work_count()) {
+    return;
+  }
+  const Duration elapsed = to_duration(heartbeat.clock_ns() - previous.clock_ns());
+  const double rate =
+      static_cast<double>(heartbeat.work_count() - previous.work_count()) / to_seconds(elapsed);
+  server.work_rate = std::lerp(rate, server.work_rate, get_decay(elapsed, kWorkRateMemory));
+  // Neither a load that makes the server lag nor the idleness of a hold-down becomes the usual.
+  if (zone_.get_time() - server.excuse_time > kExcuseMemory && !server.is_held_down) {
+    server.usual_work_rate =
+        std::lerp(rate, server.usual_work_rate, get_decay(elapsed, kUsualWorkRateMemory));
+  }
+}
+
+void LagJudge::forget_server(ServerState& server) {
+  if (!server.is_slow) {
+    return;
+  }
+  for (auto& [observer, observation] : observations_) {
+    erase_elements(*observation.report.mutable_peers(),
+                   [&](const proto::PeerLag& peer) { return NodeId{peer.server()} == server.id; });
+  }
+  set_slow(server, false);
+}
+
+void LagJudge::judge_servers() {
+  const TimePoint now = zone_.get_time();
+  judgment_timer_.cancel();
+  next_judgment_time_ = now + (kJudgmentDelayPerObserver * observations_.size());
+  const bool is_survey_due = now - survey_time_ >= kSurveyInterval;
+  if (is_survey_due) {
+    survey_time_ = now;
+    update_domains();
+    update_tolerance();
+  }
+  const EvidenceMap uncorrected_evidence = collect_evidence({});
+  const EvidenceMap evidence_map = collect_evidence(uncorrected_evidence);
+  update_domain_lags(evidence_map, now - noise_time_);
+  update_noise(uncorrected_evidence);
+  const bool may_name_unreachable_servers = !evidence_map.empty() && is_outage_small();
+  for (auto& [id, server] : zone_.servers) {
+    const auto entry = evidence_map.find(id);
+    const Evidence evidence = entry == evidence_map.end() ? Evidence() : entry->second;
+    server.lag = evidence.second.lag;
+    if (is_commandable(server)) {
+      judge_reachable_server(server, evidence);
+    } else if (server.liveness == Liveness::kUnreachable && may_name_unreachable_servers &&
+               (evidence.is_closed || evidence.first.lag >= tolerance_)) {
+      set_slow(server, true);  // The leader itself is the second observer.
+    }
+  }
+  if (is_survey_due || has_new_verdict_) {
+    assign_testers();
+  }
+  if (std::exchange(has_new_verdict_, false)) {
+    for (const auto& [observer, observation] : observations_) {
+      if (get_role(observer) == Role::kGateway) {
+        send_policy(observer);
+      }
+    }
+  }
+}
+
+proto::HealthPolicy LagJudge::make_policy(NodeId observer) const {
+  const auto order = test_orders_.find(observer);
+  proto::HealthPolicy policy = order == test_orders_.end() ? proto::HealthPolicy() : order->second;
+  policy.set_tolerance_ns(tolerance_.count());
+  if (get_role(observer) == Role::kGateway) {
+    for (const NodeId server : slow_servers_) {
+      policy.add_slow_servers(std::to_underlying(server));
+    }
+  }
+  return policy;
+}
+
+// A server answers it with a heartbeat, whose reply has the same policy.
+void LagJudge::send_policy(NodeId observer) {
+  send_protobuf(zone_.transport, observer,
+                get_role(observer) == Role::kGateway ? Lane::kBulk : Lane::kControl,
+                MessageType::kHealthPolicy, make_policy(observer));
+}
+
+void LagJudge::update_domains() {
+  std::map<std::string_view, NodeId> racks;
+  std::vector<double> work_rates;
+  domains_.clear();
+  for (const auto& [id, server] : zone_.servers) {
+    if (server.record.disk_id() != 0 && server.record.mode() != proto::ServerRecord::REMOVED) {
+      domains_[id] = racks.try_emplace(server.record.rack(), id).first->second;
+      work_rates.push_back(server.usual_work_rate);
+    }
+  }
+  median_work_rate_ = find_median(std::move(work_rates));
+  domain_count_ = racks.size() < kCopyCount ? domains_.size() : racks.size();
+  max_slow_domain_count_ = domain_count_ < kSlowDomainDivisor
+                               ? 1
+                               : std::max<std::size_t>(domain_count_ / kSlowDomainDivisor, 2);
+  if (racks.size() < kCopyCount) {
+    domains_.clear();
+  }
+}
+
+NodeId LagJudge::get_domain(NodeId node) const {
+  const auto entry = domains_.find(node);
+  return entry == domains_.end() ? strip_shard(node) : entry->second;
+}
+
+void LagJudge::update_tolerance() {
+  absl::erase_if(observations_, [this](const auto& entry) {
+    return zone_.get_time() - entry.second.time > kObserverLifetime;
+  });
+  std::vector<Duration> latencies;
+  for (const auto& [observer, observation] : observations_) {
+    if (observation.report.usual_latency_ns() != 0) {
+      latencies.push_back(to_duration(observation.report.usual_latency_ns()));
+    }
+  }
+  const Duration timeout = zone_.options.failure_timeout;
+  is_tolerance_measured_ = !latencies.empty();
+  const Duration measured_tolerance = kUsualLatencyFactor * find_median(std::move(latencies));
+  is_tolerance_capped_ = measured_tolerance > timeout / kMaxToleranceDivisor;
+  const Duration tolerance = is_tolerance_measured_
+                                 ? std::clamp(measured_tolerance, timeout / kMinToleranceDivisor,
+                                              timeout / kMaxToleranceDivisor)
+                                 : timeout / kUnmeasuredToleranceDivisor;
+  const Duration previous = std::exchange(tolerance_, tolerance);
+  if (tolerance > 2 * previous || previous > 2 * tolerance) {
+    spdlog::info("a server is slow from lag={:.0f}ms", 1000 * to_seconds(tolerance));
+    noise_ = std::min(noise_, tolerance);  // Observers limit a lag to a multiple of the tolerance.
+    has_new_verdict_ = true;
+  }
+}
+
+// An observer's own lag, by `observer_evidence`, is subtracted from the lags that it reports.
+LagJudge::EvidenceMap LagJudge::collect_evidence(const EvidenceMap& observer_evidence) const {
+  EvidenceMap evidence;
+  for (const auto& [observer, observation] : observations_) {
+    const auto server = zone_.servers.find(observer);
+    if (zone_.get_time() - observation.time > kLagLifetime ||
+        (server != zone_.servers.end() &&
+         (server->second.is_slow || !is_commandable(server->second)))) {
+      continue;
+    }
+    const auto own = observer_evidence.find(observer);
+    const Duration own_lag = own == observer_evidence.end() ? 0ns : own->second.second.lag;
+    // An observer learns of a lower tolerance only later, and its lags then shrink with it.
+    const Duration excess_tolerance =
+        std::max(to_duration(observation.report.tolerance_ns()) - tolerance_, 0ns);
+    for (const proto::PeerLag& peer : observation.report.peers()) {
+      Evidence& entry = evidence[NodeId{peer.server()}];
+      entry.is_closed |= peer.is_closed();
+      entry.add_accusation({observer, get_domain(observer),
+                            to_duration(peer.lag_ns()) - own_lag - excess_tolerance});
+    }
+  }
+  return evidence;
+}
+
+void LagJudge::update_noise(const EvidenceMap& evidence) {
+  absl::btree_map<NodeId, Duration> domain_lags;
+  for (const auto& [id, entry] : evidence) {
+    if (const auto server = zone_.servers.find(id);
+        server != zone_.servers.end() && is_commandable(server->second)) {
+      Duration& lag = domain_lags[get_domain(id)];
+      lag = std::max(lag, entry.second.lag);
+    }
+  }
+  const TimePoint now = zone_.get_time();
+  noise_ = from_seconds(to_seconds(noise_) *
+                        get_decay(now - std::exchange(noise_time_, now), kNoiseMemory));
+  if (domain_lags.size() > max_slow_domain_count_) {
+    std::vector<Duration> lags;
+    for (const auto& [domain, lag] : domain_lags) {
+      lags.push_back(lag);
+    }
+    std::ranges::sort(lags, std::greater());
+    noise_ = std::clamp(lags[max_slow_domain_count_], noise_,
+                        std::max(noise_, kMaxThreshold * zone_.failure_timeout / kNoiseFactor));
+  }
+}
+
+Duration LagJudge::get_threshold() const { return std::max(tolerance_, kNoiseFactor * noise_); }
+
+void LagJudge::update_domain_lags(const EvidenceMap& evidence, Duration elapsed) {
+  const double decay = get_decay(elapsed, kNoiseMemory);
+  for (auto& [domain, lag] : domain_lags_) {
+    lag = std::min(from_seconds(to_seconds(lag) * decay), tolerance_);
+  }
+  for (const auto& [id, entry] : evidence) {
+    Duration& lag = domain_lags_[get_domain(id)];
+    lag = std::clamp(entry.first.lag, lag, tolerance_);
+  }
+}
+
+// Returns the lag that half of the other domains have recently had for some observer.
+Duration LagJudge::get_common_lag(NodeId suspect) const {
+  std::vector<Duration> lags;
+  for (const auto& [domain, lag] : domain_lags_) {
+    lags.push_back(domain == get_domain(suspect) ? tolerance_ : lag);
+  }
+  lags.resize(std::max(lags.size(), domain_count_));
+  return find_median(std::move(lags));
+}
+
+// In a larger one, stall reports order the changes by their urgency.
+bool LagJudge::is_outage_small() const {
+  absl::btree_set<NodeId> domains;
+  for (const auto& [id, server] : zone_.servers) {
+    if (server.liveness == Liveness::kUnreachable &&
+        zone_.get_time() - server.liveness_time < kObserverLifetime) {
+      domains.insert(get_domain(id));
+    }
+  }
+  return domains.size() <= max_slow_domain_count_;
+}
+
+void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evidence) {
+  const TimePoint now = zone_.get_time();
+  const Duration threshold = get_threshold();
+  if (server.lag < threshold * 3 / 4 || has_replication_backlog(server, evidence)) {
+    server.lag_start_time = kNever;
+  }
+  if (server.lag < threshold / 2) {
+    set_slow(server, false);
+    return;
+  }
+  // A tested server is probed far more than others, so a lower threshold would keep it out.
+  if (server.is_slow || is_excused_by_load(server) || server.lag < threshold) {
+    return;
+  }
+  // Unless the lag is clearly unusual, only time shows whether the rest of the zone lags too.
+  server.lag_start_time = std::min(server.lag_start_time, now);
+  const bool is_marginal = server.lag < tolerance_ + get_common_lag(server.id);
+  if ((!is_tolerance_measured_ || is_tolerance_capped_ || is_marginal) &&
+      now - server.lag_start_time < kUnmeasuredVerdictDelay * zone_.failure_timeout) {
+    return;
+  }
+  count_probe("config.slow_server_found");
+  server.is_tested = true;
+  verdicts_[server.id] = {.time = now};
+  penalize_server(zone_, server, kSlownessPenalty,
+                  fmt::format("its answers to {} and {} were {:.0f} ms later than those of other "
+                              "servers, and {:.0f} ms are tolerated",
+                              evidence.first.observer, evidence.second.observer,
+                              1000 * to_seconds(server.lag), 1000 * to_seconds(threshold)));
+  set_slow(server, true);
+}
+
+// Large writes can fill the links between servers with too few requests to measure a tolerance.
+// The server then answers the gateways in time, and completes as much work as the others.
+bool LagJudge::has_replication_backlog(const ServerState& server, const Evidence& evidence) const {
+  return !is_tolerance_measured_ && evidence.gateway_lag < tolerance_ / 2 &&
+         server.work_rate >= median_work_rate_ &&
+         server.work_rate * to_seconds(tolerance_) >= kMinQueuedWork;
+}
+
+// Returns whether `server` lags only under load, and still completes its usual work and more than
+// most. Dropping it again would add a catch-up to that load, and so cause the next verdict.
+bool LagJudge::check_saturation(const ServerState& server) {
+  const TimePoint now = zone_.get_time();
+  Verdict& verdict = verdicts_[server.id];
+  if (is_tolerance_measured_ && verdict.was_brief && now - verdict.time < kVerdictMemory &&
+      server.work_rate > std::max(kSaturationMedianFactor * median_work_rate_,
+                                  kSaturationUsualFactor * server.usual_work_rate)) {
+    verdict.saturation_time = server.heartbeat_time;
+  }
+  return now - verdict.saturation_time < kSaturationMemory;
+}
+
+// Taking a busy server out of its chains would only move its load to the next.
+bool LagJudge::is_excused_by_load(ServerState& server) {
+  const TimePoint now = zone_.get_time();
+  if (now - std::max(server.heartbeat_time, server.heartbeat_request_time) > tolerance_ / 4) {
+    server.heartbeat_request_time = now;
+    send_policy(server.id);
+  }
+  const bool is_hot = server.work_rate > kHotServerFactor * median_work_rate_ &&
+                      server.work_rate * to_seconds(tolerance_) >= kMinHotServerWork;
+  const bool has_excess_work =
+      server.work_rate > kExcessWorkFactor * std::max(server.usual_work_rate, median_work_rate_) &&
+      server.work_rate * to_seconds(std::max(server.lag, tolerance_)) >= kMinQueuedWork;
+  const bool is_excused = now - server.heartbeat_time < kMaxExcuseAge * tolerance_ &&
+                          (check_saturation(server) || is_hot || has_excess_work);
+  if (is_excused) {
+    count_probe("config.lag_excused_by_load");
+    server.excuse_time = now;
+  }
+  return is_excused;
+}
+
+void LagJudge::set_slow(ServerState& server, bool is_slow) {
+  if (std::exchange(server.is_slow, is_slow) == is_slow) {
+    return;
+  }
+  has_new_verdict_ = true;
+  if (!is_slow) {
+    std::erase(slow_servers_, server.id);
+    Verdict& verdict = verdicts_[server.id];
+    verdict.was_brief = zone_.get_time() - verdict.time < kMaxBriefSlowness;
+    return;
+  }
+  slow_servers_.push_back(server.id);
+  zone_.handle_server_change(server);
+}
+
+// A server that has left its chains gets no requests, so others test it until it may return.
+void LagJudge::assign_testers() {
+  test_orders_.clear();
+  std::vector<const ServerState*> candidates;
+  std::vector<const ServerState*> tested_servers;
+  for (const auto& [id, server] : zone_.servers) {
+    if (is_commandable(server) && (server.is_tested || !server.is_held_down)) {
+      (server.is_tested ? tested_servers : candidates).push_back(&server);
+    }
+  }
+  for (const ServerState* tested : tested_servers) {
+    std::vector<const ServerState*> testers;
+    ServerList domains{get_domain(tested->id)};
+    for (std::size_t step = 0; step < candidates.size() && testers.size() < kTesterCount; ++step) {
+      const ServerState* candidate =
+          candidates[((get_number(tested->id) * kTesterStride) + step) % candidates.size()];
+      if (std::ranges::count(domains, get_domain(candidate->id)) == 0) {
+        domains.push_back(get_domain(candidate->id));
+        testers.push_back(candidate);
+      }
+    }
+    for (const ServerState* tester : testers) {
+      proto::HealthPolicy& order = test_orders_[tester->id];
+      describe_server(*tested, *order.add_tested_servers());
+      for (const ServerState* reference : testers) {
+        if (reference != tester) {
+          describe_server(*reference, *order.add_reference_servers());
+        }
+      }
+    }
+  }
+}
+
+}  // namespace catena::config

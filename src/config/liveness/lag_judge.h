@@ -1,0 +1,102 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "config/catalog/zone.h"
+#include "wire/health.pb.h"
+
+namespace catena::config {
+
+// Decides from the reports of gateways and servers which servers are slow, and tells the gateways.
+// A slow server lags for observers in two failure domains, and far more than the rest of the zone,
+// without having more work than usual. See journal/failure-detection.md.
+class LagJudge {
+ public:
+  explicit LagJudge(Zone& zone);
+
+  void handle_report(NodeId observer, proto::HealthReport report);
+  // Call it before `heartbeat` replaces that of `server`.
+  void record_work(ServerState& server, const proto::Heartbeat& heartbeat) const;
+  // Discards the evidence against a server whose outage has ended.
+  void forget_server(ServerState& server);
+  // Call it periodically; reports cause further calls.
+  void judge_servers();
+
+  [[nodiscard]] proto::HealthPolicy make_policy(NodeId observer) const;
+  // Returns how much the zone's recent lag adds to every verdict on a reachable server.
+  [[nodiscard]] Duration get_noise_delay() const { return get_threshold() - tolerance_; }
+
+ private:
+  struct Observation {
+    proto::HealthReport report;
+    TimePoint time;
+  };
+  // The two highest lags that different failure domains have reported for one server.
+  struct Evidence {
+    struct Accusation {
+      NodeId observer = NodeId::kNone;
+      NodeId domain = NodeId::kNone;
+      Duration lag{};
+    };
+    Accusation first;
+    Accusation second;
+    Duration gateway_lag{};  // The highest that a gateway has reported.
+    bool is_closed = false;
+
+    void add_accusation(const Accusation& accusation);
+  };
+  using EvidenceMap = absl::btree_map<NodeId, Evidence>;
+  // The last one on a reachable server.
+  struct Verdict {
+    TimePoint time = kDistantPast;
+    bool was_brief = false;  // The lag ended once the server had left its chains.
+    TimePoint saturation_time = kDistantPast;
+  };
+
+  void update_domains();
+  [[nodiscard]] NodeId get_domain(NodeId node) const;
+  void update_tolerance();
+  [[nodiscard]] EvidenceMap collect_evidence(const EvidenceMap& observer_evidence) const;
+  void update_noise(const EvidenceMap& evidence);
+  [[nodiscard]] Duration get_threshold() const;
+  void update_domain_lags(const EvidenceMap& evidence, Duration elapsed);
+  [[nodiscard]] Duration get_common_lag(NodeId suspect) const;
+  [[nodiscard]] bool is_outage_small() const;
+  void judge_reachable_server(ServerState& server, const Evidence& evidence);
+  [[nodiscard]] bool has_replication_backlog(const ServerState& server,
+                                             const Evidence& evidence) const;
+  bool check_saturation(const ServerState& server);
+  bool is_excused_by_load(ServerState& server);
+  void set_slow(ServerState& server, bool is_slow);
+  void assign_testers();
+  void send_policy(NodeId observer);
+
+  Zone& zone_;
+  absl::btree_map<NodeId, Observation> observations_;
+  absl::btree_map<NodeId, TimePoint> answer_times_;  // No report is answered earlier.
+  // Maps each server to the first of its rack, or to itself in a zone of fewer than three racks.
+  absl::btree_map<NodeId, NodeId> domains_;
+  std::size_t domain_count_ = 0;
+  std::size_t max_slow_domain_count_ = 1;
+  double median_work_rate_ = 0;
+  TimePoint survey_time_ = kDistantPast;
+
+  Duration tolerance_;
+  bool is_tolerance_measured_ = false;
+  bool is_tolerance_capped_ = false;  // Usual delays may then add up to it.
+  Duration noise_{};  // The decaying peak of the lag that too many domains have for a verdict.
+  TimePoint noise_time_;
+  // The decaying peak of the lag that any one observer has reported, up to the tolerance.
+  absl::btree_map<NodeId, Duration> domain_lags_;
+
+  absl::btree_map<NodeId, Verdict> verdicts_;
+  std::vector<NodeId> slow_servers_;
+  bool has_new_verdict_ = false;
+  absl::btree_map<NodeId, proto::HealthPolicy> test_orders_;  // By the server that probes.
+  TimePoint next_judgment_time_ = kDistantPast;
+  Timer judgment_timer_;
+};
+
+}  // namespace catena::config

@@ -1,0 +1,128 @@
+#include "config/liveness/lag_judge.h"
+
+#include "config/catalog/zone_fixture.h"
+
+namespace catena::config {
+namespace {
+
+constexpr Duration kInterval = 10ms;
+constexpr std::uint64_t kMedianWork = 10;  // In each interval.
+constexpr std::uint64_t kBusyWork = 14;
+
+class FirstVerdictTest : public ZoneFixture {
+ protected:
+  void run_zone(Duration duration, Duration busy_lag, std::uint64_t busy_work) {
+    for (; duration > 0ns; duration -= kInterval) {
+      world_.run_for(kInterval);
+      for (std::uint32_t number = 1; number <= 5; ++number) {
+        ServerState& server = zone_.get_server(make_node_id(Role::kStorage, number));
+        proto::Heartbeat heartbeat = server.heartbeat;
+        heartbeat.set_clock_ns(heartbeat.clock_ns() + kInterval.count());
+        heartbeat.set_work_count(heartbeat.work_count() + (number == 1 ? busy_work : kMedianWork));
+        judge_.record_work(server, heartbeat);
+        server.heartbeat = heartbeat;
+        server.heartbeat_time = zone_.get_time();
+        server.liveness = Liveness::kReachable;
+        server.record.set_disk_id(number);
+      }
+      proto::HealthReport report;
+      report.set_usual_latency_ns(usual_latency_.count());
+      report.set_tolerance_ns(observer_tolerance_.count());
+      proto::PeerLag& peer = *report.add_peers();
+      peer.set_server(std::to_underlying(busy_server_.id));
+      peer.set_lag_ns(busy_lag.count());
+      judge_.handle_report(make_node_id(observer_role_, 4), report);
+      for (const std::uint32_t number : {2, 3}) {
+        proto::PeerLag& other = *report.add_peers();
+        other.set_server(std::to_underlying(make_node_id(Role::kStorage, number)));
+        other.set_lag_ns(other_lag_.count());
+      }
+      judge_.handle_report(make_node_id(observer_role_, 5), report);
+      judge_.judge_servers();
+    }
+  }
+
+  LagJudge judge_{zone_};
+  ServerState& busy_server_ = zone_.get_server(make_node_id(Role::kStorage, 1));
+  Duration usual_latency_ = 1ms;  // The tolerance is then 40 ms.
+  Role observer_role_ = Role::kGateway;
+  Duration observer_tolerance_{};
+  Duration other_lag_{};  // Of two other servers, for one observer.
+};
+
+TEST_F(FirstVerdictTest, LagThatIsCloseToTheUsualLatencyMustLast) {
+  usual_latency_ = 600ms;
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(2s, 700ms, kMedianWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+  run_zone(2s, 700ms, kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+TEST_F(FirstVerdictTest, LagThatIsCloseToThatOfOtherServersMustLast) {
+  other_lag_ = 30ms;
+  run_zone(10s, 0ms, kMedianWork);
+  run_zone(2s, 50ms, kMedianWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+  run_zone(kInterval, 80ms, kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+TEST_F(FirstVerdictTest, LagWithinTheObserversEarlierToleranceIsNoEvidence) {
+  observer_tolerance_ = 250ms;
+  run_zone(10s, 100ms, kMedianWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+  run_zone(kInterval, 300ms, kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+TEST_F(FirstVerdictTest, LagBetweenServersUnderBulkLoadCountsOnlyIfLessWorkIsCompleted) {
+  usual_latency_ = 0ms;
+  observer_role_ = Role::kStorage;
+  run_zone(10s, 0ms, kBusyWork);
+  run_zone(10s, 800ms, kBusyWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+  run_zone(4s, 800ms, kMedianWork / 2);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+TEST_F(FirstVerdictTest, LagThatGatewaysSeeUnderBulkLoadCounts) {
+  usual_latency_ = 0ms;
+  run_zone(10s, 0ms, kBusyWork);
+  run_zone(4s, 800ms, kBusyWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+// An open bug: the usual work follows the load, which then excuses no lag.
+TEST_F(FirstVerdictTest, ExpectedFailureSlowlyRisingLoadCausesAVerdict) {
+  for (std::uint64_t work = kMedianWork; work <= 4 * kMedianWork; ++work) {
+    run_zone(1s, 0ms, work);
+  }
+  run_zone(1s, 100ms, 4 * kMedianWork);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+// The busiest server has just had a brief verdict.
+class LagJudgeTest : public FirstVerdictTest {
+ protected:
+  LagJudgeTest() {
+    run_zone(10s, 0ms, kBusyWork);
+    run_zone(1s, 100ms, kBusyWork);
+    EXPECT_TRUE(busy_server_.is_slow);
+    run_zone(1s, 0ms, kBusyWork);
+    EXPECT_FALSE(busy_server_.is_slow);
+  }
+};
+
+TEST_F(LagJudgeTest, ServerThatLagsAgainAtItsUsualWorkStays) {
+  run_zone(10s, 100ms, kBusyWork);
+  EXPECT_FALSE(busy_server_.is_slow);
+}
+
+TEST_F(LagJudgeTest, ServerThatLagsAgainAndCompletesLessWorkIsSlow) {
+  run_zone(2s, 100ms, kBusyWork * 3 / 4);
+  EXPECT_TRUE(busy_server_.is_slow);
+}
+
+}  // namespace
+}  // namespace catena::config

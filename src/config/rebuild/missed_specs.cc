@@ -1,0 +1,131 @@
+#include "config/rebuild/missed_specs.h"
+
+#include <algorithm>
+
+#include "config/catalog/incomplete_volumes.h"
+
+namespace catena::config {
+namespace {
+
+// Copies the fields that may change in both directions.
+void copy_settings(const proto::Volume& volume, proto::AdoptedSpec& adopted) {
+  adopted.set_revision(volume.revision());
+  adopted.set_is_read_only(volume.spec().is_read_only());
+  adopted.set_iops_limit(volume.spec().iops_limit());
+  adopted.set_bandwidth_limit(volume.spec().bandwidth_limit());
+  adopted.set_burst_seconds(volume.spec().burst_seconds());
+}
+
+// A leader of version 0.2.0 records no update, which then shows only in the value.
+void merge_settings(const proto::AdoptedSpec& adopted, const proto::VolumeSpec& missed,
+                    proto::VolumeSpec& spec) {
+  if (!adopted.is_read_only_updated() && spec.is_read_only() == adopted.is_read_only()) {
+    spec.set_is_read_only(missed.is_read_only());
+  }
+  if (!adopted.is_iops_limit_updated() && spec.iops_limit() == adopted.iops_limit()) {
+    spec.set_iops_limit(missed.iops_limit());
+  }
+  if (!adopted.is_bandwidth_limit_updated() &&
+      spec.bandwidth_limit() == adopted.bandwidth_limit()) {
+    spec.set_bandwidth_limit(missed.bandwidth_limit());
+  }
+  if (!adopted.is_burst_seconds_updated() && spec.burst_seconds() == adopted.burst_seconds()) {
+    spec.set_burst_seconds(missed.burst_seconds());
+  }
+}
+
+void merge_counters(const proto::VolumeSpec& missed, proto::VolumeSpec& spec) {
+  spec.set_size_bytes(std::max(spec.size_bytes(), missed.size_bytes()));
+  spec.set_reconnect_sequence(std::max(spec.reconnect_sequence(), missed.reconnect_sequence()));
+  if (missed.attachment_sequence() > spec.attachment_sequence()) {
+    spec.set_attachment_sequence(missed.attachment_sequence());
+    spec.set_attached_gateway(missed.attached_gateway());
+    spec.set_attachment_time(missed.attachment_time());
+  }
+}
+
+void merge_values(proto::VolumeRecord& record, const proto::Volume& activation) {
+  proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+  merge_counters(activation.spec(), spec);
+  if (proto::AdoptedSpec& adopted = *record.mutable_adopted_spec();
+      activation.revision() > adopted.revision() &&
+      activation.revision() < adopted.rebuild_revision()) {
+    merge_settings(adopted, activation.spec(), spec);
+    copy_settings(activation, adopted);
+  }
+}
+
+void merge_missed_spec(Zone& zone, VolumeState& volume, const proto::Volume& activation) {
+  const std::string previous_record = volume.record.SerializeAsString();
+  proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
+  const proto::VolumeSpec& missed = activation.spec();
+  const std::uint64_t previous_size_bytes = spec.size_bytes();
+  merge_values(volume.record, activation);
+  zone.tenants[spec.tenant()].provisioned_bytes += spec.size_bytes() - previous_size_bytes;
+  if (is_incomplete_name(spec.name()) && !is_incomplete_name(missed.name())) {
+    std::string name = missed.name();
+    while (zone.volume_names.contains(name)) {
+      name = fmt::format("{}-{}", name, volume.id);
+    }
+    set_final_name(zone, volume, name);
+  }
+  if (volume.record.SerializeAsString() != previous_record) {
+    zone.write_volume_for_members(volume);
+  }
+}
+
+}  // namespace
+
+void record_adopted_spec(proto::VolumeRecord& record, std::uint64_t rebuild_revision) {
+  record.clear_adopted_spec();
+  record.mutable_adopted_spec()->set_rebuild_revision(rebuild_revision);
+  copy_settings(record.volume(), *record.mutable_adopted_spec());
+}
+
+void record_updated_settings(proto::VolumeRecord& record,
+                             const admin::UpdateVolumeRequest& request) {
+  if (!record.has_adopted_spec()) {
+    return;
+  }
+  proto::AdoptedSpec updates;
+  updates.set_is_read_only_updated(request.has_read_only());
+  updates.set_is_iops_limit_updated(request.has_iops_limit());
+  updates.set_is_bandwidth_limit_updated(request.has_bandwidth_limit());
+  updates.set_is_burst_seconds_updated(request.has_burst_seconds());
+  record.mutable_adopted_spec()->MergeFrom(updates);  // False values replace nothing.
+}
+
+std::uint64_t allocate_sequence(Zone& zone, const proto::VolumeRecord& record,
+                                std::uint64_t previous_sequence) {
+  // Missed servers may know higher sequences, but none above the rebuild's revision.
+  return std::max(previous_sequence + 1,
+                  record.has_adopted_spec() ? zone.committer.allocate_revision() : 0);
+}
+
+proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume activation) {
+  if (!record.has_adopted_spec() || activation.revision() > record.volume().revision()) {
+    return activation;
+  }
+  merge_values(record, activation);
+  activation.set_revision(record.volume().revision());
+  const proto::VolumeSpec& merged = record.volume().spec();
+  proto::VolumeSpec& spec = *activation.mutable_spec();
+  merge_counters(merged, spec);
+  spec.set_is_read_only(merged.is_read_only());
+  spec.set_iops_limit(merged.iops_limit());
+  spec.set_bandwidth_limit(merged.bandwidth_limit());
+  spec.set_burst_seconds(merged.burst_seconds());
+  return activation;
+}
+
+void merge_missed_specs(Zone& zone, const proto::Registration& registration) {
+  for (const proto::Volume& activation : registration.activations()) {
+    VolumeState* volume = zone.find_volume(activation.spec().id());
+    if (volume != nullptr && !volume->record.volume().is_deleted() &&
+        volume->record.has_adopted_spec()) {
+      merge_missed_spec(zone, *volume, activation);
+    }
+  }
+}
+
+}  // namespace catena::config

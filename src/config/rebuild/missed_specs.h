@@ -1,0 +1,28 @@
+#pragma once
+
+#include "config/catalog/zone.h"
+
+// A forced rebuild takes a volume's spec from the restored store or from a member that was behind.
+// A server that it has missed may hold a later spec of the same epoch.
+namespace catena::config {
+
+// Notes in `record` which spec a rebuild has adopted, before it gets `rebuild_revision`.
+void record_adopted_spec(proto::VolumeRecord& record, std::uint64_t rebuild_revision);
+
+// Keeps missed servers from replacing the settings that `request` has.
+void record_updated_settings(proto::VolumeRecord& record,
+                             const admin::UpdateVolumeRequest& request);
+
+// Returns the next value of a sequence in the spec of `record`.
+std::uint64_t allocate_sequence(Zone& zone, const proto::VolumeRecord& record,
+                                std::uint64_t previous_sequence);
+
+// For a further rebuild. Returns `activation` with what the operator has changed in `record` since
+// the earlier rebuild, unless `activation` is later than `record`.
+proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume activation);
+
+// Takes from the activations of a missed server what has changed since the adopted specs, unless
+// the operator has changed it again after the rebuild.
+void merge_missed_specs(Zone& zone, const proto::Registration& registration);
+
+}  // namespace catena::config

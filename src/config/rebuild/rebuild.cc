@@ -1,0 +1,387 @@
+#include "config/rebuild/rebuild.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/probe.h"
+#include "config/api/admin_tenants.h"
+#include "config/catalog/volume_ids.h"
+#include "config/chains/volume_controller.h"
+#include "config/rebuild/missed_specs.h"
+#include "wire/codec.h"
+#include "wire/server_set.h"
+
+namespace catena::config {
+namespace {
+
+constexpr Duration kRequestInterval = 500ms;
+// Servers that the store does not know get this long to send their first heartbeat.
+constexpr Duration kMinCollectionTime = 2s;
+constexpr Duration kCollectionTimeout = 8s;
+// The lost commits may have used values that no reporting server has seen.
+constexpr std::uint64_t kTermMargin = 100;
+constexpr std::uint64_t kRevisionMargin = 100'000'000;
+
+bool is_newer(const proto::Volume& first, const proto::Volume& second) {
+  return std::pair(first.epoch(), first.revision()) > std::pair(second.epoch(), second.revision());
+}
+
+// A volume only grows, although the head builds an epoch's record on its own copy of the spec.
+void adopt_if_newer(const proto::Volume& activation, proto::Volume& volume) {
+  const std::uint64_t size_bytes =
+      std::max(activation.spec().size_bytes(), volume.spec().size_bytes());
+  if (is_newer(activation, volume)) {
+    volume = activation;
+  }
+  volume.mutable_spec()->set_size_bytes(size_bytes);
+}
+
+}  // namespace
+
+void send_activation_request(Zone& zone, const ServerState& server) {
+  proto::ServerCommands commands;
+  commands.set_incarnation(server.heartbeat.incarnation());
+  commands.set_request_activations(true);
+  send_protobuf(zone.transport, server.id, Lane::kBulk, MessageType::kServerCommands, commands);
+}
+
+Rebuild::Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revision)
+    : zone_(zone),
+      is_forced_(is_forced),
+      is_store_current_(zone.phase == LeaderPhase::kActive),
+      start_time_(zone.get_time()),
+      highest_term_(zone.term),
+      highest_revision_(std::max(highest_known_revision, zone.committer.get_cluster().revision())) {
+}
+
+void Rebuild::handle_registration(NodeId server, const proto::Registration& registration) {
+  highest_term_ = std::max(highest_term_, registration.highest_term());
+  highest_revision_ = std::max(highest_revision_, registration.highest_revision());
+  highest_volume_id_ = std::max(highest_volume_id_, registration.highest_volume_id());
+  for (const proto::ReplicaStatus& status : registration.replicas()) {
+    stored_volumes_[status.volume_id()].insert(server);
+    session_gateways_.insert(status.session_gateways().begin(), status.session_gateways().end());
+    highest_volume_id_ = std::max(highest_volume_id_, status.volume_id());
+    highest_term_ = std::max(highest_term_, status.prepared_epoch() / kEpochsPerTerm);
+  }
+  for (const proto::Volume& activation : registration.activations()) {
+    adopt_if_newer(activation, activations_[activation.spec().id()]);
+  }
+  deleted_volumes_.insert(registration.deleted_volume_ids().begin(),
+                          registration.deleted_volume_ids().end());
+  for (const proto::Revocation& revocation : registration.revocations()) {
+    revoked_identities_.insert(revocation.identity());
+    if (revocation.revision() > registration.forgotten_revocation_revision()) {
+      revocation_revisions_.add(
+          {registration.forgotten_revocation_revision() + 1, revocation.revision() + 1});
+    }
+  }
+  if (!registration.zone_servers().empty()) {
+    server_sets_[server] = {registration.highest_revision(),
+                            decode_server_set(registration.zone_servers())};
+  }
+  // A server that cannot read its store has told nothing about it.
+  if (registration.is_for_rebuild() && registration.disk_id() != 0) {
+    reported_servers_.insert(server);
+  }
+}
+
+std::optional<AdminResult> Rebuild::get_result() const {
+  if (!is_committed_) {
+    return std::nullopt;
+  }
+  admin::Response response;
+  response.mutable_rebuilt()->set_server_count(reported_servers_.size());
+  response.mutable_rebuilt()->set_volume_count(volume_count_);
+  response.mutable_rebuilt()->set_suspended_credential_count(
+      count_suspended_credentials(zone_.tenants));
+  return response;
+}
+
+std::optional<AdminResult> Rebuild::collect_reports() {
+  const TimePoint now = zone_.get_time();
+  if (now - request_time_ < kRequestInterval) {
+    return std::nullopt;
+  }
+  request_time_ = now;
+  update_zone_servers();
+  const std::vector<NodeId> missing = list_missing_servers();
+  if (now - start_time_ < (missing.empty() ? kMinCollectionTime : kCollectionTimeout)) {
+    request_activations();
+  } else if (is_forced_ || (missing.empty() && !reported_servers_.empty())) {
+    return make_empty_response();
+  } else if (missing.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no server has reported; start them, or use --force to rebuild without them");
+  } else {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} servers have not reported ({}); start them, or use --force to rebuild "
+                      "without the chain changes that only they know",
+                      missing.size(), fmt::join(missing | std::views::take(10), ", "));
+  }
+  return std::nullopt;
+}
+
+void Rebuild::request_activations() {
+  for (const auto& [id, server] : zone_.servers) {
+    if (server.liveness == Liveness::kReachable && !reported_servers_.contains(id)) {
+      send_activation_request(zone_, server);
+    }
+  }
+}
+
+// The set with the highest revision is the latest. A server that it lacks has been removed, or
+// belongs to the zone from before a store that started empty, so its own set counts too.
+void Rebuild::update_zone_servers() {
+  ServerSet latest;
+  const auto add_numbers = [](const IntervalSet& source, IntervalSet& destination) {
+    for (const Interval interval : source.get_intervals()) {
+      destination.add(interval);
+    }
+  };
+  for (const auto& [id, set] : server_sets_) {
+    if (set.revision > latest.revision) {
+      latest = set;
+    } else if (set.revision == latest.revision) {
+      add_numbers(set.numbers, latest.numbers);
+    }
+  }
+  zone_servers_ = latest.numbers;
+  for (const auto& [id, set] : server_sets_) {
+    if (!latest.numbers.contains(get_number(id))) {
+      add_numbers(set.numbers, zone_servers_);
+    }
+  }
+  if (is_store_current_ || latest.revision <= zone_.committed.get_cluster().revision()) {
+    return;
+  }
+  for (auto& [id, server] : zone_.servers) {
+    if (server.record.mode() == proto::ServerRecord::REMOVED &&
+        latest.numbers.contains(get_number(id))) {
+      count_probe("config.readmission_restored");
+      server.record.set_mode(proto::ServerRecord::ACTIVE);
+    }
+  }
+}
+
+std::vector<NodeId> Rebuild::list_missing_servers() const {
+  std::set<NodeId> expected;
+  for (const Interval interval : zone_servers_.get_intervals()) {
+    for (std::uint64_t number = interval.begin; number < interval.end; ++number) {
+      expected.insert(make_node_id(Role::kStorage, number));
+    }
+  }
+  for (const auto& [id, activation] : activations_) {
+    for (const proto::Member& member : activation.members()) {
+      expected.insert(NodeId{member.server()});
+    }
+    // Servers of version 0.2.0 store no set.
+    for (const proto::RetainedReplica& retained : activation.retained()) {
+      if (zone_servers_.empty()) {
+        expected.insert(NodeId{retained.server()});
+      }
+    }
+  }
+  for (const auto& [id, server] : zone_.servers) {
+    if (server.record.mode() == proto::ServerRecord::REMOVED) {
+      expected.erase(id);
+    } else {
+      expected.insert(id);
+    }
+  }
+  std::vector<NodeId> missing;
+  std::ranges::set_difference(expected, reported_servers_, std::back_inserter(missing));
+  return missing;
+}
+
+// Returns whether no member or other server has a replica of `volume`. It was probably deleted
+// after the store was saved, but it may also have moved to servers that nobody has named.
+bool Rebuild::is_gone(const proto::Volume& volume) const {
+  return volume.epoch() != 0 && !stored_volumes_.contains(volume.spec().id()) &&
+         std::ranges::all_of(volume.members(), [&](const proto::Member& member) {
+           const NodeId server{member.server()};
+           return reported_servers_.contains(server) &&
+                  !is_disk_lost(zone_.get_server(server), member.disk_id());
+         });
+}
+
+// Orders every server that holds or may hold a replica of `volume` to delete it.
+void Rebuild::mark_deleted(proto::Volume& volume) {
+  std::set<NodeId> holders = stored_volumes_[volume.spec().id()];
+  for (const proto::Member& member : volume.members()) {
+    if (!reported_servers_.contains(NodeId{member.server()})) {
+      holders.insert(NodeId{member.server()});
+    }
+  }
+  volume.set_is_deleted(true);
+  volume.clear_members();
+  volume.clear_retained();
+  volume.clear_delete_orders();
+  for (const NodeId server : holders) {
+    add_delete_order(volume, server, kDeletedVolumeEpoch);
+  }
+}
+
+// Of the tenants that have had one name, the newest keeps it.
+void Rebuild::assign_tenant(proto::VolumeSpec& spec) {
+  for (;;) {
+    const auto [entry, is_new] = zone_.tenants.try_emplace(spec.tenant());
+    proto::TenantRecord& tenant = entry->second.record;
+    if (is_new || spec.tenant_id() > tenant.id()) {
+      revoke_all_credentials(zone_, tenant);
+      tenant.Clear();
+      tenant.set_name(spec.tenant());
+      tenant.set_id(spec.tenant_id());
+    }
+    if (spec.tenant_id() == tenant.id()) {
+      return;
+    }
+    count_probe("config.tenant_renamed");
+    spec.set_tenant(fmt::format("{}-{}", spec.tenant(), spec.tenant_id()));
+  }
+}
+
+bool Rebuild::has_lost_revocations() const {
+  return !revocation_revisions_.empty() &&
+         revocation_revisions_.get_intervals().back().begin >
+             zone_.committed.get_revocation_log().get_highest_revision() + 1;
+}
+
+void Rebuild::write_tenants() {
+  restore_revocations(zone_, revoked_identities_);
+  for (auto& [name, tenant] : zone_.tenants) {
+    proto::TenantRecord& record = tenant.record;
+    record.mutable_suspended_credentials()->MergeFrom(record.credentials());
+    record.clear_credentials();
+    zone_.committer.write(make_tenant_key(name), record);
+  }
+  if (has_lost_revocations() && count_suspended_credentials(zone_.tenants) != 0) {
+    zone_.committer.get_cluster().set_has_lost_revocations(true);
+  }
+}
+
+// The store may name a disk that a missing server has since replaced, or none at all.
+void Rebuild::write_servers() {
+  for (const NodeId id : list_missing_servers()) {
+    proto::ServerRecord& record = zone_.get_server(id).record;
+    record.clear_disk_id();
+    record.set_is_missed_by_rebuild(true);
+  }
+  for (const auto& [id, server] : zone_.servers) {
+    zone_.committer.write(make_server_key(id), server.record);
+  }
+}
+
+// A gateway that is down cannot add its own record, and its guests wait.
+void Rebuild::write_gateways() {
+  for (const std::uint32_t id : session_gateways_) {
+    proto::GatewayRecord record;
+    record.set_id(id);
+    zone_.committer.write(make_gateway_key(NodeId{id}), record);
+  }
+}
+
+// `names` are those of the newer volumes, which keep a name that was reused.
+void Rebuild::restore_volume(proto::VolumeRecord& record, std::set<std::string>& names) {
+  proto::Volume& volume = *record.mutable_volume();
+  withdraw_delete_orders(volume);
+  // The members are not told when the server of a retained replica is removed.
+  erase_elements(*volume.mutable_retained(), [&](const proto::RetainedReplica& retained) {
+    return !zone_.servers.contains(NodeId{retained.server()});
+  });
+  while (!names.insert(volume.spec().name()).second) {
+    volume.mutable_spec()->set_name(fmt::format("{}-{}", volume.spec().name(), volume.spec().id()));
+  }
+  assign_tenant(*volume.mutable_spec());
+  record.set_is_rebuilt(volume.epoch() != 0);
+  ++volume_count_;
+}
+
+void Rebuild::write_volumes() {
+  std::map<VolumeId, proto::VolumeRecord, std::greater<>> records(
+      zone_.committed.get_volumes().begin(), zone_.committed.get_volumes().end());
+  for (const auto& [id, activation] : activations_) {
+    // The tenant of a volume that the store knows to be deleted may have a successor of its name.
+    if (!records.contains(id) && tracked_ids_.contains(id)) {
+      deleted_volumes_.insert(id);
+    }
+    if (proto::VolumeRecord& record = records[id]; !record.volume().is_deleted()) {
+      adopt_if_newer(apply_later_changes(record, activation), *record.mutable_volume());
+    }
+  }
+  std::set<std::string> names;
+  const bool has_missing_servers = !list_missing_servers().empty();
+  for (auto& [id, record] : records) {
+    proto::Volume& volume = *record.mutable_volume();
+    if (!volume.is_deleted() && deleted_volumes_.contains(id)) {
+      count_probe("config.deleted_volume_not_restored");
+      mark_deleted(volume);
+    }
+    if (!volume.is_deleted() && !is_store_current_ && is_gone(volume)) {
+      // As an untracked id it is adopted by a later rebuild if a replica appears.
+      tracked_ids_.remove({id, id + 1});
+      zone_.committer.erase(make_volume_key(id));
+      continue;
+    }
+    if (!volume.is_deleted()) {
+      restore_volume(record, names);
+    }
+    const std::uint64_t revision = zone_.committer.allocate_revision();
+    // A current store lacks only what the earlier rebuild has missed.
+    if (!has_missing_servers) {
+      record.clear_adopted_spec();
+    } else if (!record.has_adopted_spec() || !is_store_current_) {
+      record_adopted_spec(record, revision);
+    }
+    volume.set_revision(revision);
+    record.set_activation_revision(volume.revision());
+    zone_.committer.write(make_volume_key(id), record);
+  }
+}
+
+// The new rebuild_time voids the previous ranges with the first commit, and these follow the
+// volumes.
+void Rebuild::write_id_ranges() {
+  for (const auto& [first_id, range] : zone_.committed.get_id_ranges()) {
+    zone_.committer.erase(make_id_range_key(first_id));
+  }
+  for (const VolumeId id : deleted_volumes_) {
+    tracked_ids_.add({id, id + 1});
+  }
+  for (const Interval ids : tracked_ids_.get_intervals()) {
+    write_id_range(zone_, ids);
+  }
+}
+
+void Rebuild::write_state() {
+  count_probe("config.rebuild");
+  tracked_ids_ = list_tracked_ids(zone_.committed);
+  proto::ClusterRecord& cluster = zone_.committer.get_cluster();
+  const auto now = static_cast<std::uint64_t>(zone_.options.get_unix_time());
+  cluster.set_rebuild_time(now == cluster.rebuild_time() ? now + 1 : now);
+  // The clock covers the ids that only missing servers have seen, and the servers a wrong clock.
+  cluster.set_last_volume_id(
+      std::max(std::max(cluster.last_volume_id(), highest_volume_id_) + kVolumeIdsPerSecond,
+               get_clock_id(zone_)));
+  cluster.set_last_rebuilt_volume_id(cluster.last_volume_id());
+  cluster.set_term(highest_term_ + kTermMargin);
+  cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);
+  cluster.set_credentials_revision(cluster.revision());
+  write_servers();
+  write_gateways();
+  write_volumes();
+  write_id_ranges();
+  write_tenants();
+  // An interrupted rebuild leaves the store marked as rolled back.
+  zone_.committer.call_after_commit([this, &cluster] {
+    spdlog::warn("rebuilt volume_count={} from server_count={}", volume_count_,
+                 reported_servers_.size());
+    cluster.set_is_rolled_back(false);
+    zone_.committer.call_after_commit([this] { is_committed_ = true; });
+  });
+}
+
+}  // namespace catena::config

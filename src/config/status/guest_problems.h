@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "config/status/problem.h"
+
+namespace catena::config {
+
+// Returns the errors, stalls and latency that guests experience, and the problems of gateways.
+std::vector<Problem> list_guest_problems(Zone& zone);
+// Returns why the I/O of `volume` is slow or fails, most severe first.
+std::vector<Problem> explain_guest_io(Zone& zone, const VolumeState& volume);
+
+}  // namespace catena::config

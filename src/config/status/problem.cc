@@ -1,0 +1,72 @@
+#include "config/status/problem.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <utility>
+
+namespace catena::config {
+namespace {
+
+constexpr auto kSeverityNames = std::to_array<const char*>({"critical", "warning", "notice"});
+
+// The commands that can lose data, wherever a problem mentions them.
+constexpr auto kLossWarnings = std::to_array<std::pair<std::string_view, std::string_view>>({
+    {"catena volume confirm",
+     "`catena volume confirm` loses the later writes if that server's disk is an old copy"},
+    {"catena volume salvage", "`catena volume salvage` gives up the writes that it cannot reach"},
+    {"catena volume delete", "`catena volume delete` destroys the volume's data"},
+    {"catena config rebuild",
+     "`catena config rebuild` cannot restore what only the lost metadata or an absent server "
+     "holds"},
+});
+
+}  // namespace
+
+admin::Problem describe_problem(Zone& zone, const Problem& problem) {
+  admin::Problem entry;
+  entry.set_kind(problem.kind);
+  entry.set_severity(kSeverityNames[std::to_underlying(problem.severity)]);
+  entry.set_reason(problem.reason);
+  entry.set_action(problem.action);
+  entry.set_command(problem.command);
+  for (const auto& [command, warning] : kLossWarnings) {
+    if (problem.command.contains(command) || problem.action.contains(command) ||
+        problem.reason.contains(command)) {
+      *entry.mutable_warning() += fmt::format("{}{}", entry.warning().empty() ? "" : "; ", warning);
+    }
+  }
+  for (const NodeId node : problem.nodes) {
+    // `catena status --wait` compares the gateways with those that it ignores.
+    if (std::cmp_less(entry.nodes_size(), kMaxNamedCount) || problem.kind.starts_with("gateway")) {
+      entry.add_nodes(format_node_id(node));
+    }
+  }
+  for (const VolumeId id :
+       std::span(problem.volumes).first(std::min(problem.volumes.size(), kMaxNamedCount))) {
+    if (const VolumeState* volume = zone.find_volume(id)) {
+      entry.add_volumes(volume->record.volume().spec().name());
+    }
+  }
+  entry.set_volume_count(std::max<std::uint64_t>(problem.volume_count, problem.volumes.size()));
+  if (entry.volume_count() == 1 && !entry.volumes().empty() &&
+      !problem.kind.starts_with("server") && !problem.kind.starts_with("gateway")) {
+    entry.set_volume(entry.volumes(0));
+  }
+  return entry;
+}
+
+std::string format_nodes(const std::vector<NodeId>& nodes) {
+  const std::size_t count = std::min(nodes.size(), kMaxNamedCount);
+  const std::string names = fmt::format("{}", fmt::join(std::span(nodes).first(count), ", "));
+  return count == nodes.size() ? names : fmt::format("{} and {} more", names, nodes.size() - count);
+}
+
+std::string make_start_command(NodeId node) {
+  return fmt::format("systemctl start catena-{}@{}",
+                     get_role(node) == Role::kGateway ? "gateway" : "storage", get_number(node));
+}
+
+}  // namespace catena::config

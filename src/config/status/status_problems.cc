@@ -1,0 +1,290 @@
+#include "config/status/status_problems.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/units.h"
+#include "config/api/admin_reports.h"
+#include "config/api/admin_tenants.h"
+#include "config/catalog/incomplete_volumes.h"
+#include "config/chains/rollback_policy.h"
+#include "config/gateways/attachments.h"
+#include "config/liveness/automatic_drain.h"
+#include "config/rebuild/rebuild_blocker.h"
+#include "config/status/damage_report.h"
+#include "config/status/guest_problems.h"
+#include "config/status/server_problems.h"
+
+namespace catena::config {
+namespace {
+
+// Of one kind, so that no kind hides the others.
+constexpr std::size_t kMaxProblemsPerKind = 6;
+constexpr std::size_t kMaxExaminedVolumeCount = 200;
+
+using Problems = std::vector<Problem>;
+
+Problem make_problem(std::string kind, Severity severity, Blocker blocker, VolumeId volume = 0) {
+  return {.kind = std::move(kind),
+          .severity = severity,
+          .reason = std::move(blocker.reason),
+          .command = std::move(blocker.command),
+          .volumes = volume == 0 ? std::vector<VolumeId>() : std::vector{volume}};
+}
+
+std::optional<Problem> find_metadata_problem(const Zone& zone) {
+  if (zone.phase == LeaderPhase::kRolledBack) {
+    return make_problem(
+        "config_rolled_back", Severity::kCritical,
+        {"the config store was lost or rolled back, so no chain changes", "catena config rebuild"});
+  }
+  if (zone.phase == LeaderPhase::kVerifying) {
+    Problem problem =
+        make_problem("config_starting", Severity::kCritical,
+                     {"the config service has restarted and waits for a majority of the servers",
+                      "catena config rebuild --force"});
+    problem.action = "Start the storage servers. Use the command only if they are lost";
+    return problem;
+  }
+  return std::nullopt;
+}
+
+void add_config_problems(const Zone& zone, Problems& problems) {
+  if (std::optional<Problem> problem = find_metadata_problem(zone)) {
+    problems.push_back(*std::move(problem));
+  } else if (!zone.unknown_volumes.empty()) {
+    problems.push_back(make_problem("config_rolled_back", Severity::kCritical,
+                                    {fmt::format("servers hold {} volumes that the last rebuild "
+                                                 "missed",
+                                                 zone.unknown_volumes.size()),
+                                     "catena config rebuild"}));
+  }
+  if (const std::size_t count = count_suspended_credentials(zone.tenants); count != 0) {
+    problems.push_back(make_problem(
+        "credentials_suspended", Severity::kCritical,
+        {fmt::format("the last rebuild has suspended {} credentials; revoke or resume them", count),
+         "catena credential resume"}));
+  }
+  if (zone.committer.is_stalled()) {
+    problems.push_back({.kind = "config_commit_overdue",
+                        .reason = "a commit to etcd is overdue, and every change waits for it",
+                        .action = "Check the disks and the network of the etcd members"});
+  }
+  const RecoverySettings settings = merge_settings(zone.options, zone.committed.get_cluster());
+  for (const std::string& key : list_disabled_guards(settings)) {
+    problems.push_back(make_problem(
+        "guard_disabled", Severity::kWarning,
+        {fmt::format("{}={} switches a guard off", key, *get_recovery_setting(settings, key)),
+         fmt::format("catena recovery set {} {}", key, *get_recovery_setting({}, key))}));
+  }
+}
+
+// Returns why the volume serves no I/O, or nullopt if it does or only needs a chain change.
+std::optional<Problem> find_outage(Zone& zone, const VolumeState& volume) {
+  const auto blocker = zone.blockers.find(volume.id);
+  const bool has_copy = count_copies(zone, volume) != 0 || volume.record.volume().epoch() == 0;
+  if (has_copy && blocker == zone.blockers.end()) {
+    return std::nullopt;
+  }
+  const MissingReplicas missing = find_missing_replicas(zone, volume);
+  const std::string conditions = missing.servers.empty() ? "" : ": " + missing.description;
+  Problem problem{.kind = "volume_unavailable",
+                  .severity = Severity::kCritical,
+                  .nodes = missing.servers,
+                  .volumes = {volume.id}};
+  if (blocker != zone.blockers.end() &&
+      (!blocker->second.command.empty() || find_rebuild_blocker(zone, volume))) {
+    problem.reason = blocker->second.reason;
+    problem.command = blocker->second.command;
+  } else if (has_copy) {
+    problem.reason = blocker->second.reason + conditions;
+    problem.command = "catena server add";
+  } else if (zone.scheduler.is_merging(volume.id)) {
+    problem.reason = zone.scheduler.explain_volume(volume.id, zone.get_time()) + conditions;
+    return problem;
+  } else if (const NodeId server = find_unverified_replica(volume); server != NodeId::kNone) {
+    problem.reason = fmt::format(
+        "no member is full, and {} may hold writes that `volume confirm` discarded under version "
+        "0.1.0",
+        server);
+    problem.action =
+        "If that command was never used on this volume, confirm the replica. Otherwise the "
+        "discarded writes would replace later ones";
+    problem.command =
+        fmt::format("catena volume confirm {} {}", volume.record.volume().spec().name(), server);
+  } else {
+    problem.reason = "no full copy is reachable" + conditions;
+    problem.action = "Put an old disk back or readmit a removed server. Otherwise see what remains";
+    problem.command = "catena volume salvage " + volume.record.volume().spec().name();
+  }
+  if (!missing.unreachable_servers.empty()) {
+    problem.action = fmt::format("Start {}, each with its disk. The volume then resumes by itself",
+                                 format_nodes(missing.unreachable_servers));
+    if (blocker == zone.blockers.end() || blocker->second.command.empty()) {
+      problem.command = make_start_command(missing.unreachable_servers.front());
+    } else {
+      problem.action += ". Use the command only if that is impossible";
+    }
+  }
+  return problem;
+}
+
+// Volumes that wait for the same reason share one problem.
+void add_outages(Zone& zone, std::uint64_t unavailable_count, Problems& problems) {
+  const std::vector<VolumeId> without_copy =
+      zone.scheduler.list_volumes_without_copy(kMaxExaminedVolumeCount);
+  absl::btree_set<VolumeId> ids(without_copy.begin(), without_copy.end());
+  for (const auto& [id, blocker] : zone.blockers | std::views::take(kMaxExaminedVolumeCount)) {
+    ids.insert(id);
+  }
+  Problems outages;
+  Problem rest{.kind = "volume_unavailable",
+               .severity = Severity::kCritical,
+               .reason = "further volumes cannot serve I/O",
+               .command = "catena volume list --unhealthy",
+               .volume_count = unavailable_count};
+  for (const VolumeId id : ids) {
+    std::optional<Problem> outage = find_outage(zone, zone.get_volume(id));
+    if (!outage) {
+      rest.volume_count -= std::min<std::uint64_t>(rest.volume_count, 1);
+      continue;
+    }
+    auto same = std::ranges::find_if(outages, [&](const Problem& entry) {
+      return entry.reason == outage->reason && entry.action == outage->action;
+    });
+    if (same == outages.end() && outages.size() == kMaxProblemsPerKind) {
+      rest.volumes.push_back(id);
+      continue;
+    }
+    rest.volume_count -= std::min<std::uint64_t>(rest.volume_count, 1);
+    same == outages.end() ? outages.push_back(*std::move(outage)) : same->volumes.push_back(id);
+  }
+  std::ranges::move(outages, std::back_inserter(problems));
+  if (!rest.volumes.empty() || ids.size() >= kMaxExaminedVolumeCount) {
+    problems.push_back(std::move(rest));
+  }
+}
+
+std::optional<Problem> find_damage(Zone& zone, const VolumeState& volume) {
+  std::optional<Blocker> damage = explain_damage(zone, volume);
+  if (!damage) {
+    return std::nullopt;
+  }
+  const VolumeDamage blocks = zone.scheduler.describe_damage(volume.id);
+  const bool is_readable = blocks.lost_blocks.empty() && blocks.unavailable_blocks.empty();
+  return make_problem("volume_damaged", is_readable ? Severity::kWarning : Severity::kCritical,
+                      *std::move(damage), volume.id);
+}
+
+void add_volume_problems(Zone& zone, Problems& problems) {
+  const std::vector<VolumeId> damaged = zone.scheduler.list_damaged_volumes();
+  for (const VolumeId id : damaged | std::views::take(kMaxProblemsPerKind)) {
+    const VolumeState* volume = zone.find_volume(id);
+    if (std::optional<Problem> problem =
+            volume != nullptr ? find_damage(zone, *volume) : std::nullopt) {
+      problems.push_back(*std::move(problem));
+    }
+  }
+  // A slow server's own problem names the cause and the action.
+  if (const std::optional<Advice> delay = zone.scheduler.find_heal_delay();
+      delay && std::ranges::count(problems, "server_slow", &Problem::kind) == 0) {
+    problems.push_back(make_problem(
+        "recovery_slow", Severity::kWarning,
+        {fmt::format("{}; for this volume, {}", delay->reason,
+                     zone.scheduler.explain_volume(delay->volume_id, zone.get_time()))},
+        delay->volume_id));
+  }
+  for (const Advice& advice : zone.scheduler.list_space_problems(kMaxProblemsPerKind)) {
+    problems.push_back(make_problem("space", Severity::kWarning, {advice.reason, advice.command},
+                                    advice.volume_id));
+  }
+  for (const BlockedVolume& blocked : zone.scheduler.list_blocked_volumes(kMaxProblemsPerKind)) {
+    problems.push_back(make_problem(
+        "space", Severity::kWarning,
+        {fmt::format("no server can take another copy of {}", format_size(blocked.needed_bytes)),
+         "catena server add"},
+        blocked.volume_id));
+  }
+  for (const VolumeId id : zone.incomplete_volumes | std::views::take(kMaxProblemsPerKind)) {
+    if (const VolumeState& volume = zone.get_volume(id);
+        list_attached_gateways(zone, volume).empty() && !may_be_complete(zone, volume)) {
+      problems.push_back(
+          make_problem("import_incomplete", Severity::kNotice,
+                       {"its import has not finished, and no client writes to it",
+                        "catena volume delete " + volume.record.volume().spec().name()},
+                       id));
+    }
+  }
+}
+
+void add_drain_problems(const Zone& zone, Problems& problems) {
+  std::size_t count = 0;
+  for (const auto& [id, server] : zone.servers) {
+    if (std::optional<Blocker> drain = describe_drain_problem(server);
+        drain && count++ < kMaxProblemsPerKind) {
+      problems.push_back(make_problem("server_slow", Severity::kWarning, *std::move(drain)));
+      problems.back().nodes = {id};
+    }
+  }
+}
+
+// Returns what the volume's copies are doing or waiting for.
+Problem explain_copies(Zone& zone, const VolumeState& volume) {
+  if (std::optional<Problem> problem = find_metadata_problem(zone)) {
+    return *std::move(problem);
+  }
+  if (std::optional<Problem> outage = find_outage(zone, volume)) {
+    return *std::move(outage);
+  }
+  if (std::optional<Advice> advice = zone.scheduler.find_space_problem(volume.id)) {
+    return {.reason = std::move(advice->reason), .command = std::move(advice->command)};
+  }
+  if (volume.change) {
+    return {.reason = fmt::format("the chain is changing to epoch {}",
+                                  volume.change->coordinator.get_epoch())};
+  }
+  Problem problem{.reason = zone.scheduler.explain_volume(volume.id, zone.get_time())};
+  const MissingReplicas missing = find_missing_replicas(zone, volume);
+  if (!missing.unreachable_servers.empty()) {
+    problem.command = make_start_command(missing.unreachable_servers.front());
+  }
+  if (missing.servers.size() > missing.unreachable_servers.size() || missing.servers.size() > 1) {
+    problem.reason = missing.description + "; " + problem.reason;
+  }
+  return problem;
+}
+
+}  // namespace
+
+void add_problems(Zone& zone, admin::ClusterStatus& status) {
+  Problems problems;
+  add_config_problems(zone, problems);
+  add_outages(zone, status.volumes().unavailable(), problems);
+  std::ranges::move(list_guest_problems(zone), std::back_inserter(problems));
+  add_drain_problems(zone, problems);
+  std::ranges::move(list_server_problems(zone), std::back_inserter(problems));
+  add_volume_problems(zone, problems);
+  for (const Problem& problem : problems) {
+    *status.add_problems() = describe_problem(zone, problem);
+  }
+}
+
+void explain_volume_state(Zone& zone, const VolumeState& volume,
+                          admin::VolumeExplanation& explanation) {
+  Problem state = explain_copies(zone, volume);
+  if (const std::optional<Problem> damage = find_damage(zone, volume)) {
+    state.reason += ". Also, " + damage->reason;
+    state.command = state.command.empty() ? damage->command : state.command;
+  }
+  const admin::Problem described = describe_problem(zone, state);
+  explanation.set_reason(described.reason());
+  explanation.set_action(described.action());
+  explanation.set_command(described.command());
+  explanation.set_warning(described.warning());
+  *explanation.mutable_io() = zone.guests.get_volume_load(volume.id).describe();
+  for (const Problem& cause : explain_guest_io(zone, volume)) {
+    *explanation.add_causes() = describe_problem(zone, cause);
+  }
+}
+
+}  // namespace catena::config

@@ -15,6 +15,9 @@ option(CATENA_BUILD_TESTS "Build the unit tests, the simulator and the fuzzers" 
 set(CATENA_SANITIZER "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  add_compile_options(-mpopcnt)  # The store's allocator counts bits for every block.
+endif()
 if(CATENA_SANITIZER)
   add_compile_options(-fsanitize=${CATENA_SANITIZER} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${CATENA_SANITIZER})
@@ -25,6 +28,7 @@ if(CATENA_SANITIZER STREQUAL thread)
 endif()
 
 include(cmake/Dependencies.cmake)
+include(cmake/BuildSpeed.cmake)
 include(cmake/Components.cmake)
 
 catena_add_subdirectories(src/*)

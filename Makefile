@@ -1,6 +1,6 @@
 # The entry points for users and CI. Each target first installs the Debian 12 packages it lacks.
 
-BUILD_PACKAGES := g++ cmake ninja-build pkgconf protobuf-compiler libprotobuf-dev libabsl-dev \
+BUILD_PACKAGES := g++ ccache cmake mold ninja-build pkgconf protobuf-compiler libprotobuf-dev libabsl-dev \
 	libboost1.81-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libspdlog-dev \
 	libssl-dev libtomlplusplus-dev liburing-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev \
 	libxxhash-dev zlib1g-dev
@@ -22,10 +22,12 @@ TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 REGRESSION_JOBS ?= $(shell echo $$((($(JOBS) * 3 + 3) / 4)))
 RELEASE_COMMIT_0.1.0 := f22f599401d99966a1ad1531510daf027d1fe3c7
 RELEASE_COMMIT_0.2.0 := c71fb81f2f0e7cdbfdcf68907d0f679ec2290b1b
-list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
+# With LINT_BASE, only the files that differ from that commit.
+list_files = $(wildcard $(shell git ls-files --others --exclude-standard $(1); \
+	$(if $(LINT_BASE),git diff --name-only $(LINT_BASE) --,git ls-files) $(1)))
 
 .NOTPARALLEL:
-.PHONY: build run stop test unit-test integration-test lint deb configure build-all clean
+.PHONY: build run stop check test unit-test integration-test lint deb configure build-all clean
 .PHONY: regression-test releases test-asan test-tsan lint-format lint-python lint-shell lint-tidy
 
 build: configure
@@ -40,6 +42,13 @@ stop:
 
 # Needs io_uring and, unless run as root, user namespaces, which the kernel denies inside a chroot.
 test: lint unit-test integration-test regression-test
+
+# The quick subset of `test`. It lints the files that differ from the upstream branch.
+check: build-all
+	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
+	@$(MAKE) --no-print-directory lint LINT_BASE=$$(git merge-base HEAD '@{upstream}')
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure -E '^(spin_model|simulator_seeds)$$'
+	build/catena_sim --first 1 --count 100 --jobs $(JOBS)
 
 unit-test: build-all
 	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
@@ -88,19 +97,22 @@ lint: build-all
 	@$(MAKE) --no-print-directory --keep-going lint-format lint-python lint-shell lint-tidy
 
 lint-format:
-	@clang-format-19 --dry-run --Werror $(call list_files,'*.cc' '*.h')
+	@echo $(call list_files,'*.cc' '*.h') | xargs -r clang-format-19 --dry-run --Werror
 
 lint-python:
-	@/usr/bin/flake8 $(call list_files,'*.py')
+	@echo $(call list_files,'*.py') | xargs -r /usr/bin/flake8
 	@for directory in $(sort $(dir $(call list_files,'*.py' ':!tests/'))); do \
 		/usr/bin/mypy --no-error-summary $$directory*.py || exit 1; done
 
 lint-shell:
 	@shellcheck $(call list_files,'*.sh' '*.bash') .ci/run
 
+# Clang cannot read GCC's precompiled headers.
 lint-tidy:
-	run-clang-tidy-19 -p build -j $(JOBS) -quiet '^(?!.*\.pb\.cc$$)' >build/clang-tidy.log 2>&1 || \
-		{ grep -A4 -E '(error|warning): ' build/clang-tidy.log; exit 1; }
+	@mkdir -p build/lint
+	@sed -E 's/-Winvalid-pch -include [^ ]+//' build/compile_commands.json >build/lint/compile_commands.json
+	@echo $(call list_files,'*.cc') | xargs -r -n 1 -P $(JOBS) clang-tidy-19 -p build/lint -quiet \
+		>build/clang-tidy.log 2>&1 || { grep -A4 -E '(error|warning): ' build/clang-tidy.log; exit 1; }
 
 deb: build
 	$(INSTALL_PACKAGES) $(DEB_PACKAGES)

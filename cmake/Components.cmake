@@ -38,20 +38,25 @@ function(catena_add_component name)
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory}
               ${schema}
       DEPENDS ${schemas})
-    list(APPEND sources ${outputs})
+    list(APPEND generated_sources ${outputs})
   endforeach()
+  # A target of its own keeps protoc from waiting for the libraries in DEPENDS.
+  add_custom_target(${name}_schemas DEPENDS ${generated_sources})
 
-  add_library(catena_${name} STATIC ${sources})
+  add_library(catena_${name} STATIC ${sources} ${generated_sources})
+  add_dependencies(catena_${name} ${name}_schemas)
   set_target_properties(catena_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(catena_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(catena_${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(catena_${name} PUBLIC ${COMPONENT_DEPENDS})
+  target_precompile_headers(catena_${name} REUSE_FROM library_headers)
 
   if(CATENA_BUILD_TESTS AND test_sources)
     add_executable(${name}_test ${test_sources})
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
     target_link_libraries(${name}_test PRIVATE catena_${name} ${COMPONENT_TEST_DEPENDS}
                                                GTest::gmock GTest::gtest_main)
+    target_precompile_headers(${name}_test REUSE_FROM test_headers)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
 endfunction()

@@ -1,9 +1,6 @@
 find_package(ZLIB REQUIRED)
 catena_add_component(store DEPENDS catena_io OpenSSL::Crypto ZLIB::ZLIB
                            TEST_DEPENDS catena_store_testing)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
-  target_compile_options(catena_store PRIVATE -mpopcnt)  # The allocator counts bits for every block.
-endif()
 if(CATENA_BUILD_TESTS)
   target_compile_definitions(
     store_test PRIVATE CATENA_FORMAT1_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/testing/format1")

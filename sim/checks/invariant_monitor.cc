@@ -268,7 +268,7 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
     // A rebuild may lose an activation in which no member has served, like an abandoned proposal.
     state.activations.erase(
         state.activations.upper_bound(
-            std::max({volume.epoch(), state.last_served_epoch, state.uncommitted_epoch})),
+            std::max<Epoch>({volume.epoch(), state.last_served_epoch, state.uncommitted_epoch})),
         state.activations.end());
   }
   check_committed_epoch(volume);

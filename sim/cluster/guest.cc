@@ -29,7 +29,7 @@ void Guest::start_process() {
   client_ = ++volume_.client_count;
   identity_.set_program(fmt::format("{} client {}", volume_.checker.get_name(), client_));
   identity_.set_process(random.draw_chance(0.75) ? identity_.program() : "");
-  identity_.set_pinned_volume_id(random.draw_chance(0.5) ? volume_.id : 0);
+  identity_.set_pinned_volume_id(random.draw_chance(0.5) ? volume_.id : VolumeId{0});
   clients_.push_back(client_);
   has_missed_attach_ = false;
   leave_session();

@@ -43,7 +43,8 @@ void Workload::create_volume(std::uint64_t block_count, std::vector<NodeId> gate
       fmt::format("create_volume {{ name: '{}' size_bytes: {} request_id: {} }}", volume.name, size,
                   number),
       [this, &volume, gateways = std::move(gateways), mix](bool is_created) {
-        volume.id = is_created ? cluster_.get_metadata().get_volume_names().at(volume.name) : 0;
+        volume.id =
+            is_created ? cluster_.get_metadata().get_volume_names().at(volume.name) : VolumeId{0};
         for (const NodeId gateway : is_created ? gateways : std::vector<NodeId>()) {
           guests_.emplace_back(cluster_.get_world(), cluster_.get_node(gateway), volume, mix)
               .connect();

@@ -7,12 +7,16 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/tagged_integer.h"
 
 namespace catena {
 
-using VolumeId = std::uint64_t;  // Assigned by the config service from 1 and never reused.
-using Epoch = std::uint64_t;     // Rises with each chain change of a volume; 0 means none.
-using LogIndex = std::uint64_t;  // Assigned by the head, contiguous from 1; also a block's version.
+// Assigned by the config service from 1 and never reused.
+using VolumeId = TaggedInteger<struct VolumeIdTag>;
+// Rises with each chain change of a volume; 0 means none.
+using Epoch = TaggedInteger<struct EpochTag>;
+// Assigned by the head, contiguous from 1; also a block's version.
+using LogIndex = TaggedInteger<struct LogIndexTag>;
 
 enum class Role : std::uint8_t { kNone, kStorage, kGateway, kConfig, kOperator };
 

@@ -174,7 +174,7 @@ void BlockRepairer::verify(std::uint64_t block) {
       return;
     }
     Repair& repair = repairs_.at(block);
-    const LogIndex version = map ? map->get_version(block) : 0;
+    const LogIndex version = map ? map->get_version(block) : LogIndex{0};
     // A peer that was asked before may cover the versions that are left.
     if (!map || std::exchange(repair.lost_version, version).value_or(version) != version) {
       repair.may_have_unreachable_copy = true;

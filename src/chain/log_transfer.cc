@@ -103,7 +103,7 @@ void LogFetcher::send_request() {
       .volume = log_.get_volume(),
       .epoch = prepare_.epoch(),
       .base_index = prepare_.base_index(),
-      .first_index = std::max(log_.get_last_index(), prepare_.base_index()) + 1,
+      .first_index = std::max<LogIndex>(log_.get_last_index(), prepare_.base_index()) + 1,
       .last_index = prepare_.last_index()};
   context_.transport.send(source, Lane::kData, MessageType::kLogRequest, get_object_bytes(request));
   timer_.start(kRetryInterval, [this] { handle_timeout(kRetryInterval); });

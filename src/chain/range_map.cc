@@ -47,7 +47,7 @@ LogIndex RangeMap::get_version(std::uint64_t block) const {
   const auto extent = std::ranges::upper_bound(extents, block, {}, [](const Extent& candidate) {
     return candidate.first_block + candidate.block_count;
   });
-  return extent != extents.end() && extent->first_block <= block ? extent->version : 0;
+  return extent != extents.end() && extent->first_block <= block ? extent->version : LogIndex{0};
 }
 
 void load_range_map(Store& store, VolumeId volume, Interval range,

@@ -148,7 +148,7 @@ void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completio
     return;
   }
   log_->discard_damaged_records();
-  log_->commit_through(std::min(log_->get_last_index(), prepare.base_index()));
+  log_->commit_through(std::min<LogIndex>(log_->get_last_index(), prepare.base_index()));
   if (log_->get_last_index() < prepare.base_index() &&
       log_->get_gaps().get_intervals().size() >= context_.limits.max_gap_count) {
     count_probe("chain.gap_limit_reached");
@@ -292,7 +292,7 @@ void Replica::handle_delete_order(const proto::DeleteOrder& order) {
     stop_service();
     change_runner_.reset();
     remove_log();
-    deleted_epoch_ = std::max(deleted_epoch_, order.epoch());
+    deleted_epoch_ = std::max<Epoch>(deleted_epoch_, order.epoch());
     sealed_epoch_ = 0;
   } else {
     count_probe("chain.delete_order_void");
@@ -359,7 +359,7 @@ void Replica::handle_lease_request(NodeId sender, Lease lease) {
 }
 
 LogIndex Replica::get_retained_index(const proto::RetainedReplica& retained) const {
-  return std::min(log_->get_last_index(), retained.base_index());
+  return std::min<LogIndex>(log_->get_last_index(), retained.base_index());
 }
 
 void Replica::commit_retained_records(const proto::RetainedReplica& retained) {
@@ -402,7 +402,7 @@ proto::ReplicaStatus Replica::make_status() {
   status.set_volume_id(volume_);
   status.set_sequence(++context_.status_sequence);
   status.set_sealed_epoch(sealed_epoch_);
-  status.set_active_epoch(member_ ? member_->get_position().epoch : 0);
+  status.set_active_epoch(member_ ? member_->get_position().epoch : Epoch{0});
   if (log_) {
     const SessionTable::Counters& counters = log_->get_sessions().get_counters();
     status.set_prepared_epoch(std::max<Epoch>(log_->get_prepared_epoch(), 1));

@@ -90,7 +90,9 @@ class Replica {
   void remove_log();
   // Returns the last index in the log that the chain had committed when it dropped this replica.
   [[nodiscard]] LogIndex get_retained_index(const proto::RetainedReplica& retained) const;
-  [[nodiscard]] Epoch get_prepared_epoch() const { return log_ ? log_->get_prepared_epoch() : 0; }
+  [[nodiscard]] Epoch get_prepared_epoch() const {
+    return log_ ? log_->get_prepared_epoch() : Epoch{0};
+  }
   void answer_probe(NodeId head, proto::ChangeRequest probe, int remaining_poll_count);
   void send_change_reply(NodeId head, Epoch epoch, proto::ChangeRequest::Step step,
                          const Status& status);

@@ -30,7 +30,7 @@ Replicator::Replicator(ChainContext& context, const ChainPosition& position, Rep
       forwarded_index_(log.get_last_index()),
       syncing_index_(log.get_last_index()),
       local_durable_index_(log.get_last_index()),
-      predecessor_durable_index_(position.is_head() ? std::numeric_limits<LogIndex>::max()
+      predecessor_durable_index_(position.is_head() ? LogIndex{std::numeric_limits<LogIndex>::max()}
                                                     : log.get_last_index()),
       sent_durable_index_(log.get_last_index()),
       credit_(context.ledger),

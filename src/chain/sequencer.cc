@@ -213,7 +213,7 @@ void Sequencer::answer_duplicate(const QueuedRequest& queued) {
   const LogIndex index = is_committed ? log_.get_commit_index() : log_.get_last_index();
   const std::uint64_t generation = session == nullptr ? 0 : session->generation;
   replicator_.wait_for_commit(
-      is_committed ? 0 : index,
+      is_committed ? LogIndex{0} : index,
       [&transport = context_.transport, sender = queued.sender, request = queued.request,
        value = make_tag(queued.request).is_write() ? kCommitIndexFlag | index : generation] {
         send_write_reply(transport, sender, request, ReplyStatus::kOk, value);
@@ -263,7 +263,7 @@ void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
   // A session version is revealed only once it is committed. A chain change could otherwise undo
   // it, and a delayed kOpenSession with that version would later replace its successor's token.
   replicator_.wait_for_commit(
-      status == ReplyStatus::kSessionMismatch ? log_.get_last_index() : 0,
+      status == ReplyStatus::kSessionMismatch ? log_.get_last_index() : LogIndex{0},
       [&transport = context_.transport, sender = queued.sender, request = queued.request, status,
        version = is_read_only ? kReadOnlyVolume : sessions_.get_counters().version] {
         send_write_reply(transport, sender, request, status, version);
@@ -375,7 +375,7 @@ void Sequencer::start_overwrite_lookup(QueuedRequest& queued) {
   const Interval range = queued.get_range();
   const Record* overlap = log_.find_last_overlap(range);
   replicator_.wait_for_commit(
-      overlap == nullptr ? 0 : overlap->index,
+      overlap == nullptr ? LogIndex{0} : overlap->index,
       [this, range, sequence = dequeued_count_] { look_up_allocation(range, sequence, true); });
 }
 

@@ -37,7 +37,7 @@ class ChangeCoordinatorTest : public ::testing::Test {
   bool report_seal(std::uint32_t number, LogIndex last_index, bool has_restarted = false,
                    Epoch sealed_epoch = kEpoch) {
     proto::SealReport report;
-    report.set_first_prepared_epoch(has_restarted ? 0 : kLastEpoch);
+    report.set_first_prepared_epoch(has_restarted ? Epoch{0} : kLastEpoch);
     report.mutable_status()->set_sealed_epoch(sealed_epoch);
     report.mutable_status()->set_prepared_epoch(kLastEpoch);
     report.mutable_status()->set_last_index(last_index);

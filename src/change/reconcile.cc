@@ -130,7 +130,7 @@ Reconciliation find_longest_log(std::span<const Participant> participants, Epoch
       result.source = participant.server;
       result.last_index = usable_index;
     }
-    result.base_index = std::max(result.base_index, status.commit_index());
+    result.base_index = std::max<LogIndex>(result.base_index, status.commit_index());
   }
   return result;
 }

@@ -45,8 +45,8 @@ nlohmann::ordered_json describe_store(const std::filesystem::path& path,
                                       const StoreReport& report) {
   nlohmann::ordered_json replicas = nlohmann::json::array();
   for (const ReplicaReport& replica : report.replicas) {
-    replicas.push_back({{"volume_id", replica.volume},
-                        {"commit_index", replica.commit_index},
+    replicas.push_back({{"volume_id", std::uint64_t{replica.volume}},
+                        {"commit_index", std::uint64_t{replica.commit_index}},
                         {"used_blocks", replica.used_blocks},
                         {"uncommitted_blocks", replica.uncommitted_blocks},
                         {"damaged_blocks", replica.damaged_blocks},

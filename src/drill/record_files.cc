@@ -23,6 +23,14 @@ struct nlohmann::adl_serializer<catena::admin::ClusterStatus> {
   }
 };
 
+template <typename Tag>
+struct nlohmann::adl_serializer<catena::TaggedInteger<Tag>> {
+  static void to_json(json& output, std::uint64_t value) { output = value; }
+  static void from_json(const json& input, catena::TaggedInteger<Tag>& value) {
+    value = input.get<std::uint64_t>();
+  }
+};
+
 namespace catena::drill {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeSet, prefix, count, working_set_size, nbd_uris, request_id)

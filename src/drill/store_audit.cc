@@ -80,7 +80,7 @@ StoreAudit audit_stores(const std::vector<json>& stores, const ChainMap& chains)
                                           1 - (static_cast<double>(get_count("used_blocks")) /
                                                static_cast<double>(get_count("capacity_blocks"))));
     for (const json& replica : store.at("replicas")) {
-      const VolumeId id = replica.at("volume_id");
+      const VolumeId id = replica.at("volume_id").get<std::uint64_t>();
       const auto chain = chains.find(id);
       if (chain == chains.end() ||
           std::ranges::count(chain->second, store.at("server").get<std::string>()) == 0) {

@@ -16,7 +16,7 @@ nlohmann::json make_store(const std::string& server, VolumeId volume, const std:
           {"damaged_blocks", 0},
           {"damaged_pages", 0},
           {"lost_ranges", 2},
-          {"replicas", {{{"volume_id", volume}, {"digest", digest}}}}};
+          {"replicas", {{{"volume_id", std::uint64_t{volume}}, {"digest", digest}}}}};
 }
 
 TEST(StoreAuditTest, FindsLeakedMissingAndDivergedReplicas) {

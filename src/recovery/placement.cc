@@ -83,7 +83,8 @@ std::vector<ServerIndex> Placement::sample_candidates(const PlacementRequest& re
   // The volume count tells apart the new volumes of one instant.
   std::uint64_t state = seed_;
   for (const std::uint64_t input :
-       {request.volume != nullptr ? request.volume->id : zone_.get_counts().volume_count,
+       {request.volume != nullptr ? std::uint64_t{request.volume->id}
+                                  : zone_.get_counts().volume_count,
         static_cast<std::uint64_t>(zone_.now.time_since_epoch().count()), peers.size()}) {
     state = hash_volume_id(state ^ input);
   }

@@ -107,7 +107,7 @@ void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& c
     }
   }
   for (const VolumeId volume : commands.partly_deleted_volume_ids()) {
-    if (std::ranges::count(metadata_.partly_deleted_volume_ids(), volume) == 0) {
+    if (std::ranges::count(metadata_.partly_deleted_volume_ids(), std::uint64_t{volume}) == 0) {
       record_deleted_volume(volume, true);
     }
   }
@@ -243,8 +243,8 @@ void ReplicaTable::add_stall_reports(proto::Heartbeat& heartbeat, TimePoint now)
   }
   const std::size_t share =
       (stalls.size() + kHeartbeatsPerStallReport - 1) / kHeartbeatsPerStallReport;
-  std::ranges::rotate(stalls, std::ranges::upper_bound(stalls, last_reported_stall_, {},
-                                                       &proto::StalledVolume::volume_id));
+  std::ranges::rotate(stalls, std::ranges::upper_bound(stalls, std::uint64_t{last_reported_stall_},
+                                                       {}, &proto::StalledVolume::volume_id));
   for (proto::StalledVolume& stall : stalls | std::views::take(std::max(share, kMinStallShare))) {
     last_reported_stall_ = stall.volume_id();
     for (const proto::Member& member :

@@ -20,7 +20,8 @@ Extent make_extent(const MapEntry& entry) {
 
 bool is_selected(const MapEntry& entry, const IntervalSet& versions) {
   const LogIndex version = entry.get_version();
-  return versions.overlaps({make_extent(entry).has_version_bound() ? 0 : version, version + 1});
+  return versions.overlaps(
+      {make_extent(entry).has_version_bound() ? LogIndex{0} : version, version + 1});
 }
 
 // Removes the entries that `request` does not select or has no space for. Lowers `next_block` to

@@ -187,7 +187,7 @@ class CrashRun {
                            {index,
                             record.range.begin,
                             record.range.end - record.range.begin,
-                            {static_cast<std::byte>(index)},
+                            {static_cast<std::byte>(std::uint64_t{index})},
                             record.is_data ? make_test_blocks(record.range, index) : BlockData()});
   }
 
@@ -269,7 +269,7 @@ class CrashRun {
                   (version >= expected.version && has_content(bytes, {block, block + 1}, version)));
     }
     if (is_unchanged) {
-      EXPECT_EQ(version, expected.is_data ? expected.version : 0) << "block " << block;
+      EXPECT_EQ(version, expected.is_data ? expected.version : LogIndex{0}) << "block " << block;
     }
   }
 
@@ -342,7 +342,7 @@ class CrashRun {
         const bool is_data = !record.blocks.data.empty();
         replica.records.push_back({record.get_range(), is_data});
         EXPECT_EQ(record.index, replica.commit_index + replica.records.size());
-        EXPECT_EQ(record.tag[0], static_cast<std::byte>(record.index));
+        EXPECT_EQ(record.tag[0], static_cast<std::byte>(std::uint64_t{record.index}));
         EXPECT_TRUE(!is_data ||
                     has_content(record.blocks.data.get_bytes(), record.get_range(), record.index));
       }

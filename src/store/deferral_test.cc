@@ -36,7 +36,7 @@ class DeferralTest : public testing::Test, public StoreHarness {
     store->commit(kVolume, index_, {});
     versions_.resize(std::max(versions_.size(), range.end));
     std::fill(versions_.begin() + range.begin, versions_.begin() + range.end,
-              has_data ? index_ : 0);
+              has_data ? index_ : LogIndex{0});
   }
 
   void fill_blocks(Interval range) {
@@ -64,7 +64,7 @@ class DeferralTest : public testing::Test, public StoreHarness {
     for (std::uint64_t block = 0; block < versions_.size(); ++block) {
       Buffer data = read(kVolume, {block, block + 1}).value().blocks.data;
       const LogIndex version =
-          data.empty() ? 0 : data.take_value<std::array<LogIndex, 2>>()->back();
+          data.empty() ? LogIndex{0} : data.take_value<std::array<LogIndex, 2>>()->back();
       ASSERT_EQ(version, versions_[block]);
     }
   }

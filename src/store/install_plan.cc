@@ -114,8 +114,9 @@ InstallPlan plan_install(BlockMap& map, const BlockBatch& batch) {
   Location block_index = 0;
   for (const Extent& extent : batch.extents) {
     // A range needs only the entries that may survive it, so older pages are not loaded.
-    plan.lookup.min_version =
-        extent.kind == ExtentKind::kData || ranks_below_data(batch, extent) ? 0 : extent.version;
+    plan.lookup.min_version = extent.kind == ExtentKind::kData || ranks_below_data(batch, extent)
+                                  ? LogIndex{0}
+                                  : extent.version;
     plan.lookup.entries.clear();
     map.look_up(extent.get_range(), plan.lookup);
     plan.needs_unreadable_page |=

@@ -66,7 +66,7 @@ void expect_history(StoreHarness& harness, LogIndex last_index) {
   std::vector<LogIndex> versions(kVolumeBlockCount);
   for (LogIndex index = 1; index <= replica.commit_index; ++index) {
     const Interval range = get_record_range(index);
-    std::fill(&versions[range.begin], &versions[range.end], is_trim(index) ? 0 : index);
+    std::fill(&versions[range.begin], &versions[range.end], is_trim(index) ? LogIndex{0} : index);
   }
   for (std::uint64_t block = 0; block < kVolumeBlockCount; ++block) {
     const ReadResult result = harness.read(kVolume, {block, block + 1}).value();
@@ -125,7 +125,7 @@ TEST_P(StoreMigrationTest, KeepsOldBlocksAndRecordsThroughCheckpoints) {
     harness_.store->set_metadata(kVolume, "metadata");
     harness_.sync();
   }
-  for (const LogIndex last_index : {kImageLastIndex, kImageLastIndex + 200}) {
+  for (const LogIndex last_index : {kImageLastIndex, LogIndex{kImageLastIndex + 200}}) {
     harness_.lose_power();
     ASSERT_TRUE(harness_.open());
     expect_history(harness_, last_index);

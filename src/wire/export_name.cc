@@ -12,7 +12,7 @@ std::string format_export_name(std::string_view volume_name, VolumeId volume_id,
 
 ExportName parse_export_name(std::string_view text) {
   if (const std::size_t separator = text.find(':'); separator != std::string_view::npos) {
-    VolumeId id = 0;
+    std::uint64_t id = 0;
     std::uint64_t start_id = 0;
     auto result = std::from_chars(text.begin() + separator + 1, text.end(), id);
     if (result.ptr != text.end() && *result.ptr == ':') {

@@ -468,7 +468,7 @@ Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& dete
                                                const admin::AttachVolumeRequest& request) {
   CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
   // The name may be reused while this request waits for the gateway.
-  const VolumeId id = request.volume_id() == 0 ? volume->id : request.volume_id();
+  const VolumeId id = request.volume_id() == 0 ? volume->id : VolumeId{request.volume_id()};
   CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(request.gateway()));
   if (get_role(gateway) != Role::kGateway) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);

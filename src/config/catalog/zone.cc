@@ -416,7 +416,7 @@ bool withdraw_delete_orders(proto::Volume& volume, NodeId server) {
 }
 
 Epoch get_highest_epoch(const Zone& zone, const VolumeState& volume) {
-  return std::max(zone.term * kEpochsPerTerm, volume.proposed_epoch);
+  return std::max<Epoch>(zone.term * kEpochsPerTerm, volume.proposed_epoch);
 }
 
 }  // namespace catena::config

@@ -50,7 +50,8 @@ void CommitRecorder::write_position(VolumeState& volume) {
   const auto [epoch, commit_index] = volume.session_position;
   proto::VolumeRecord& record = volume.record;
   if (volume.phase == VolumePhase::kSettled &&
-      volume.session_position > std::pair(record.commit_epoch(), record.commit_index())) {
+      volume.session_position >
+          std::pair<Epoch, LogIndex>(record.commit_epoch(), record.commit_index())) {
     record.set_commit_epoch(epoch);
     record.set_commit_index(commit_index);
     zone_.committer.write(make_volume_key(volume.id), record, CommitPriority::kBackground);

@@ -71,7 +71,7 @@ LogIndex get_highest_base_index(const proto::Volume& record, Epoch epoch) {
   LogIndex index = 0;
   for (const proto::RetainedReplica& retained : record.retained()) {
     if (retained.dropped_from_epoch() <= epoch) {
-      index = std::max(index, retained.base_index());
+      index = std::max<LogIndex>(index, retained.base_index());
     }
   }
   return index;
@@ -88,11 +88,12 @@ bool add_format_1_rollback(proto::Volume& record, NodeId server,
                            const proto::ReplicaStatus& status) {
   const Epoch epoch = status.prepared_epoch();
   const proto::RetainedReplica* retained = find_retained(record, server);
-  const LogIndex valid_index =
-      retained == nullptr ? get_highest_base_index(record, epoch) : retained->base_index();
+  const LogIndex valid_index = retained == nullptr ? get_highest_base_index(record, epoch)
+                                                   : LogIndex{retained->base_index()};
   if (status.commit_index() <= valid_index || epoch >= record.epoch() ||
       find_member(record, server) != nullptr ||
-      std::ranges::count(record.rollbacks(), epoch, &proto::Rollback::previous_epoch) != 0 ||
+      std::ranges::count(record.rollbacks(), std::uint64_t{epoch},
+                         &proto::Rollback::previous_epoch) != 0 ||
       is_divergent(status, record)) {
     return false;
   }
@@ -119,10 +120,10 @@ proto::DataLoss make_confirmed_loss(const Zone& zone, NodeId server) {
 }  // namespace
 
 LogIndex get_known_commit_index(const VolumeState& volume) {
-  const auto [epoch, commit_index] =
-      std::max(volume.session_position,
-               std::pair(volume.record.commit_epoch(), volume.record.commit_index()));
-  return epoch == volume.record.volume().epoch() ? commit_index : 0;
+  const auto [epoch, commit_index] = std::max(
+      volume.session_position,
+      std::pair<Epoch, LogIndex>(volume.record.commit_epoch(), volume.record.commit_index()));
+  return epoch == volume.record.volume().epoch() ? commit_index : LogIndex{0};
 }
 
 Blocker describe_missing_witness(const VolumeState& volume) {

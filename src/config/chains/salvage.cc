@@ -77,12 +77,13 @@ Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoc
     return is_witness(*holder.participant, last_epoch);
   };
   const auto get_last_index = [&](const Holder& holder) {
-    return holder.participant->is_divergent ? holder.status->commit_index()
+    return holder.participant->is_divergent ? LogIndex{holder.status->commit_index()}
                                             : get_usable_index(*holder.status, last_epoch);
   };
   SalvagePlan plan{.log = find_longest_log(participants, last_epoch),
                    .has_witness = std::ranges::any_of(holders, is_current)};
-  plan.log.base_index = std::max(plan.log.base_index, holders.front().status->commit_index());
+  plan.log.base_index =
+      std::max<LogIndex>(plan.log.base_index, holders.front().status->commit_index());
   const auto get_missing_indexes = [&](const Holder& holder) {
     IntervalSet missing = decode_intervals(holder.status->gaps());
     if (get_last_index(holder) < plan.log.base_index) {
@@ -169,7 +170,8 @@ class Salvage {
  private:
   Result<bool> advance(VolumeState& volume) {
     const Rollbacks& rollbacks = volume.record.volume().rollbacks();
-    if (epoch_ != 0 && std::ranges::count(rollbacks, epoch_, &proto::Rollback::epoch) != 0) {
+    if (epoch_ != 0 &&
+        std::ranges::count(rollbacks, std::uint64_t{epoch_}, &proto::Rollback::epoch) != 0) {
       response_.mutable_salvage()->set_applied(true);
       return true;
     }
@@ -319,7 +321,7 @@ void reconcile_salvage(Zone& zone, VolumeState& volume) {
     return;
   }
   count_probe(plan->is_merged ? "config.salvaged" : "config.salvage_merge_started");
-  change.coordinator.impose_log(plan->log, plan->is_merged ? 0 : plan->log.last_index,
+  change.coordinator.impose_log(plan->log, plan->is_merged ? LogIndex{0} : plan->log.last_index,
                                 plan->is_merged ? plan->log.source : NodeId::kNone);
   const proto::DataLoss& previous = volume.record.volume().data_loss();
   change.data_loss = make_data_loss(zone, proto::DataLoss::SALVAGE, plan->log.source);

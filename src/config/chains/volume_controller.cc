@@ -284,7 +284,7 @@ void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
   order.set_server(std::to_underlying(server));
   order.set_volume_id(record.spec().id());
   order.set_epoch(epoch);
-  order.set_record_epoch(epoch == kDeletedVolumeEpoch ? epoch : record.epoch());
+  order.set_record_epoch(epoch == kDeletedVolumeEpoch ? epoch : Epoch{record.epoch()});
 }
 
 void evaluate_volume(Zone& zone, FailureDetector& detector, VolumeState& volume) {

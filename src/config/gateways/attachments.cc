@@ -28,7 +28,7 @@ bool are_sessions_known(const Zone& zone, const VolumeState& volume) {
 }  // namespace
 
 void apply_session_report(Zone& zone, VolumeState& volume, const proto::ReplicaStatus& status) {
-  const std::pair position(status.activated_epoch(), status.commit_index());
+  const std::pair<Epoch, LogIndex> position(status.activated_epoch(), status.commit_index());
   if (position < volume.session_position) {
     return;
   }

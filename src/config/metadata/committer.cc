@@ -109,7 +109,8 @@ std::string Committer::serialize_cluster(const MetadataBatch& batch) {
     committed_volume_id_ = cluster_.last_volume_id();
     return cluster_.SerializeAsString();
   }
-  committed_volume_id_ = std::max(committed_volume_id_, cluster_.last_rebuilt_volume_id());
+  committed_volume_id_ =
+      std::max<VolumeId>(committed_volume_id_, cluster_.last_rebuilt_volume_id());
   for (const MetadataChange& change : batch) {
     committed_volume_id_ = std::max(committed_volume_id_, parse_volume_key(change.key));
   }

@@ -60,11 +60,11 @@ Rebuild::Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revisio
 void Rebuild::handle_registration(NodeId server, const proto::Registration& registration) {
   highest_term_ = std::max(highest_term_, registration.highest_term());
   highest_revision_ = std::max(highest_revision_, registration.highest_revision());
-  highest_volume_id_ = std::max(highest_volume_id_, registration.highest_volume_id());
+  highest_volume_id_ = std::max<VolumeId>(highest_volume_id_, registration.highest_volume_id());
   for (const proto::ReplicaStatus& status : registration.replicas()) {
     stored_volumes_[status.volume_id()].insert(server);
     session_gateways_.insert(status.session_gateways().begin(), status.session_gateways().end());
-    highest_volume_id_ = std::max(highest_volume_id_, status.volume_id());
+    highest_volume_id_ = std::max<VolumeId>(highest_volume_id_, status.volume_id());
     highest_term_ = std::max(highest_term_, status.prepared_epoch() / kEpochsPerTerm);
   }
   for (const proto::Volume& activation : registration.activations()) {
@@ -363,9 +363,9 @@ void Rebuild::write_state() {
   const auto now = static_cast<std::uint64_t>(zone_.options.get_unix_time());
   cluster.set_rebuild_time(now == cluster.rebuild_time() ? now + 1 : now);
   // The clock covers the ids that only missing servers have seen, and the servers a wrong clock.
-  cluster.set_last_volume_id(
-      std::max(std::max(cluster.last_volume_id(), highest_volume_id_) + kVolumeIdsPerSecond,
-               get_clock_id(zone_)));
+  cluster.set_last_volume_id(std::max<VolumeId>(
+      std::max<VolumeId>(cluster.last_volume_id(), highest_volume_id_) + kVolumeIdsPerSecond,
+      get_clock_id(zone_)));
   cluster.set_last_rebuilt_volume_id(cluster.last_volume_id());
   cluster.set_term(highest_term_ + kTermMargin);
   cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);

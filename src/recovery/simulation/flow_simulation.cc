@@ -490,7 +490,7 @@ proto::ReplicaStatus FlowSimulation::make_status(const Volume& volume, const Rep
   status.set_volume_id(volume.id);
   status.set_sequence(++status_sequence_);
   status.set_prepared_epoch(replica.prepared_epoch);
-  status.set_active_epoch(replica.is_active ? volume.epoch : 0);
+  status.set_active_epoch(replica.is_active ? volume.epoch : Epoch{0});
   status.set_used_bytes(replica.used_bytes);
   status.set_written_bytes(get_written_bytes(volume, replica.is_member ? now_ : replica.drop_time));
   if (!replica.is_full) {

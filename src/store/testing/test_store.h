@@ -71,7 +71,7 @@ class TestStore : public StoreHarness {
     const ReadResult result = read(kVolume, {block, block + 1}).value();
     EXPECT_TRUE(result.damaged_blocks.empty());
     Buffer data = result.blocks.data;
-    return data.empty() ? 0 : data.take_value<std::array<LogIndex, 2>>()->back();
+    return data.empty() ? LogIndex{0} : data.take_value<std::array<LogIndex, 2>>()->back();
   }
 
   std::vector<Extent> list_extents(const IntervalSet& versions) {

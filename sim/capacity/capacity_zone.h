@@ -25,7 +25,7 @@ struct ZoneOptions {
   std::uint32_t config_count = 3;
   std::uint64_t capacity_bytes = 256 * kMiB;
   // At the zone's load a server then needs about 0.2 cores, as measured in
-  // journal/lone-write-cost.md.
+  // journal/design/lone-write-cost.md.
   ProcessorCosts costs{.iteration = 10us, .message = 15us, .kibibyte = 1us, .connection = 200us};
   // The leader's work grows with the records in its messages: about 50 us for a chain change.
   ProcessorCosts config_costs{.iteration = 5us, .message = 3us, .kibibyte = 40us};

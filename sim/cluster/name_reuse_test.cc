@@ -72,7 +72,7 @@ TEST_F(NameReuseTest, DeposedLeaderDoesNotGiveANewClientTheDeletedVolume) {
   expect_new_guest_to_write();
 }
 
-// Asserts that a known issue still occurs. See journal/deleted-name-records.md.
+// Asserts that a known issue still occurs. See journal/bugs/deleted-name-records.md.
 TEST_F(NameReuseTest, RecordsOfDeletedNamesAreNeverErased) {
   start_cluster({});
   for (const char* text : {"create_volume { name: 'v' size_bytes: 4096 count: 10 }",

@@ -380,7 +380,7 @@ TEST_F(MissedSpecTest, ServerThatWasOnlyBehindRestoresNothingAfterASecondRebuild
   EXPECT_EQ(get_spec(1).iops_limit(), 0);
 }
 
-// Asserts that a known issue still occurs. See journal/spec-missed-by-rebuild.md.
+// Asserts that a known issue still occurs. See journal/bugs/spec-missed-by-rebuild.md.
 TEST_F(MissedSpecTest, KnownIssueVolumeThatOnlyMissedServersKnowAsDeletedIsListedAgain) {
   const std::vector<NodeId> chain = start_with_volume(kSixServers);
   const MetadataBatch backup = save_store();
@@ -643,7 +643,7 @@ TEST_F(RebuildTest, VolumeThatWasDeletedWhileAllItsServersWereDownStaysDeleted) 
   EXPECT_FALSE(has_volume("v1"));
 }
 
-// Asserts that a known issue still occurs. See journal/rebuild-restored-deleted-volume.md.
+// Asserts that a known issue still occurs. See journal/bugs/rebuild-restored-deleted-volume.md.
 TEST_F(RebuildTest, VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator) {
   const NodeId server = start_with_volume().front();
   stop_nodes({server});

@@ -212,7 +212,8 @@ Status run_config(const NodeConfig& config) {
     revision_file.raise_revision(revision);
   };
   CATENA_ASSIGN_OR_RETURN(const auto loop, UringLoop::create());
-  // Sockets and TLS would take a quarter of the leader's thread (journal/config-throughput.md).
+  // Sockets and TLS would take a quarter of the leader's thread
+  // (journal/design/config-throughput.md).
   const auto create_transport = [&](UringLoop& io_loop) {
     return create_node_transport(io_loop, config);
   };

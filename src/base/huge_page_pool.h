@@ -8,7 +8,8 @@
 namespace catena {
 
 // Slots of equal size in transparent huge pages. A disk request from such memory is one
-// scatter-gather segment instead of one per 4 KiB page (journal/disk-io.md). Not thread-safe.
+// scatter-gather segment instead of one per 4 KiB page (journal/design/disk-io.md). Not
+// thread-safe.
 class HugePagePool {
  public:
   static constexpr std::size_t kSlotSize = kMaxTransferBlockCount * kBlockSize;

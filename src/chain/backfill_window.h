@@ -13,7 +13,7 @@ namespace catena {
 // Limits the background bytes that one server has in the network, so that they use spare capacity
 // and form no queue in front of guest I/O. A probe follows each reply on its connection, and the
 // window shrinks while the probes' round trips exceed the path's minimum
-// (journal/backfill-congestion.md).
+// (journal/design/backfill-congestion.md).
 class BackfillWindow {
  public:
   // `on_open` runs when is_open may have become true.

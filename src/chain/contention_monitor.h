@@ -8,7 +8,7 @@
 namespace catena {
 
 // Tells whether large requests on one server delay the small requests of other volumes. Gateways
-// receive the result with each reply (journal/gateway-flow-control.md).
+// receive the result with each reply (journal/design/gateway-flow-control.md).
 class ContentionMonitor {
  public:
   // `last_large_time` is the state of the request's volume, and starts as TimePoint::min().

@@ -13,7 +13,7 @@ namespace catena {
 //
 // Forwarding after the sync saves the Progress message that would follow the record, but adds the
 // sync to the write's latency. It is chosen while syncs are faster than round trips to successors,
-// which is also when the network is the scarcer resource (journal/lone-write-cost.md).
+// which is also when the network is the scarcer resource (journal/design/lone-write-cost.md).
 class ForwardingPolicy {
  public:
   // `is_forced` selects forwarding after the sync whatever is measured.

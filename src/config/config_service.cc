@@ -272,7 +272,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   void handle_gateway_request(NodeId sender, const Buffer& body) {
     ++counters_.request_count;
     // Parsing and rejecting a request costs about as much as a lookup, so a sender that ignores its
-    // retry-after gets no second one (journal/config-overload.md).
+    // retry-after gets no second one (journal/design/config-overload.md).
     if (!gateway_requests_.has_free_space(sender) && loop_.get_time() < retry_times_[sender]) {
       ++counters_.shed_request_count;
       limit_flooding_gateway(sender);

@@ -23,7 +23,7 @@ namespace {
 
 constexpr int kConnectTimeoutMs = 20;
 // The kernel releases the sockets of a dead process's io_uring asynchronously. That takes about
-// 10 ms, but seconds on an overloaded machine (journal/local-clusters.md).
+// 10 ms, but seconds on an overloaded machine (journal/design/local-clusters.md).
 constexpr Duration kPortReleaseTimeout = 15s;
 constexpr Duration kExitTimeout = 60s;
 

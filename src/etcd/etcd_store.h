@@ -15,8 +15,8 @@ namespace catena {
 // that value and advances the sequence, which fences earlier leaders and makes a commit safe to
 // repeat after a timeout. An idle leader commits empty batches, and a replica that has neither seen
 // a commit nor heard from the leader for a while replaces the value. So does one that sees no
-// commit although etcd answers quickly. See journal/etcd-store.md, and store_layout.h for the other
-// keys.
+// commit although etcd answers quickly. See journal/design/etcd-store.md, and store_layout.h for
+// the other keys.
 class EtcdStore final : public MetadataStore {
  public:
   // Runs a callback on the observer's thread. Must be thread-safe.

@@ -19,7 +19,7 @@ std::string format_leader_value(std::string_view token, std::uint64_t sequence,
 NodeId parse_leader(const std::string& value);
 
 // Returns whether `events` are exactly the changes of the commits from `first_revision` on. etcd
-// 3.4.23 can omit and repeat events without an error; see journal/assumptions-review.md.
+// 3.4.23 can omit and repeat events without an error; see journal/reports/assumptions-review.md.
 bool are_consecutive_commits(std::span<const EtcdEntry> events, Revision first_revision);
 
 }  // namespace catena

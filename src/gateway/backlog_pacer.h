@@ -11,7 +11,7 @@ namespace catena {
 // Gives the volumes that resume after a stall turns to send their backlogs. Sent at once, the
 // backlogs of a large fault would queue in front of the other volumes' requests. The gateway's
 // total rate is a multiple of its usual rate, and falls as the other volumes' latency rises
-// (journal/recovery-pacing.md).
+// (journal/design/recovery-pacing.md).
 class BacklogPacer {
  public:
   explicit BacklogPacer(EventLoop& loop);

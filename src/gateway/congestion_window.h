@@ -8,7 +8,7 @@
 namespace catena {
 
 // Makes one volume's large transfers in one direction yield to the small requests of other volumes
-// (journal/gateway-flow-control.md).
+// (journal/design/gateway-flow-control.md).
 //
 // While the servers are shared, the bytes in flight are limited to about twice what the chain needs
 // to stay busy. While a disk is congested, the limit falls to one transfer, and then a growing

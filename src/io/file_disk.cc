@@ -19,7 +19,7 @@ namespace {
 constexpr std::size_t kFillSize = 4 * kMiB;
 // io_uring starts a request on the calling thread, where ext4 updates the file's timestamps and may
 // wait for its journal. Requests therefore start on a kernel thread, unless one that started within
-// this time has finished (journal/slow-disk.md).
+// this time has finished (journal/design/slow-disk.md).
 constexpr Duration kFastRequestAge = 50ms;
 
 bool is_on_tmpfs(const FileDescriptor& file) {

@@ -13,7 +13,7 @@ namespace catena {
 struct FileDiskOptions {
   // Uses the page cache instead of O_DIRECT. Off because it copies every block again and makes
   // flushes slower. Turn it on for power-loss tests, where it exposes a missing flush, and on file
-  // systems without O_DIRECT (journal/disk-io.md).
+  // systems without O_DIRECT (journal/design/disk-io.md).
   bool use_page_cache = false;
   bool is_read_only = false;
   // A killed process keeps the lock until its last write has reached the disk.

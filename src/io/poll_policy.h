@@ -7,7 +7,8 @@ namespace catena {
 
 // Decides how long an idle loop polls before it sleeps. Waking a sleeping thread costs tens of
 // microseconds at each hop of a write, but polling takes a core. So a loop polls only while nearly
-// all of its recent waits were short and the machine has idle cores (journal/adaptive-polling.md).
+// all of its recent waits were short and the machine has idle cores
+// (journal/design/adaptive-polling.md).
 class PollPolicy {
  public:
   explicit PollPolicy(Duration max_duration);

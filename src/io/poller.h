@@ -11,7 +11,7 @@ namespace catena {
 
 // Reports the readiness of descriptors, edge-triggered, through one epoll instance. Unlike poll
 // requests in a ring, epoll holds no reference to a socket, so the sockets of a killed process
-// close at once (journal/socket-io.md).
+// close at once (journal/design/socket-io.md).
 class Poller {
  public:
   // Receives the ready EPOLL* events. It may be called spuriously.

@@ -18,7 +18,8 @@ struct SocketTransportOptions {
   // may give only the host, or nothing. Outgoing connections originate from the host.
   std::string address;
   // Encrypts loopback connections too. Off because they never leave the machine and TLS costs CPU
-  // per byte. Turn it on to measure or test TLS on one machine (journal/node-authentication.md).
+  // per byte. Turn it on to measure or test TLS on one machine
+  // (journal/design/node-authentication.md).
   bool force_tls = false;
 };
 

@@ -16,9 +16,9 @@
 namespace catena::nbd {
 
 // Bounds the memory of one thread's requests and replies per connection, volume, tenant and thread
-// (journal/gateway-memory.md). A request reserves all of its memory before it starts and never
-// waits for more, so waiting cannot deadlock. It gets the memory from the first pool that admits
-// it:
+// (journal/design/gateway-memory.md). A request reserves all of its memory before it starts and
+// never waits for more, so waiting cannot deadlock. It gets the memory from the first pool that
+// admits it:
 //
 // - The private pool, which each connection has to itself.
 // - The share pool. Each consumer may hold a fraction of what is still free at the level above it,

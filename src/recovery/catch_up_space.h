@@ -8,7 +8,7 @@ namespace catena::recovery {
 
 // Frees space on the servers where volumes with one copy have a replica that cannot catch up above
 // the reserve. Other replicas move away, and if none can, volumes with three copies give one up
-// (journal/full-stores.md).
+// (journal/bugs/full-stores.md).
 void free_space_for_catch_ups(Zone& zone, const Placement& placement, MoveTable& moves,
                               const BlockedVolumes& blocked_volumes);
 

@@ -10,7 +10,7 @@ namespace catena::recovery {
 
 // Paces the changes of chains without waiting I/O, whose messages and syncs compete with guests'.
 // They start at the rate that the heal deadline assumes, and faster while the latency of guests'
-// writes stays normal (journal/recovery-pacing.md).
+// writes stays normal (journal/design/recovery-pacing.md).
 class ChangeWindow {
  public:
   explicit ChangeWindow(const Zone& zone);

@@ -11,7 +11,7 @@ namespace catena::recovery {
 std::uint64_t get_preferred_burst_bytes(std::uint64_t bytes);
 
 // Learns from finished backfills how large the next ones are, and at which rate they waste the
-// least budget (journal/recovery-grants.md).
+// least budget (journal/design/recovery-grants.md).
 class GrantEstimator {
  public:
   // `bound_bytes` is the upper bound that was known when the backfill started.

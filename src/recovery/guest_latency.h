@@ -10,7 +10,7 @@
 namespace catena::recovery {
 
 // Compares the latency of guests' writes in the whole zone with its value while recovery was idle.
-// Every server reports a few samples a second (journal/recovery-pacing.md).
+// Every server reports a few samples a second (journal/design/recovery-pacing.md).
 class GuestLatencyMonitor {
  public:
   enum class Level : std::uint8_t { kNoLoad, kNormal, kElevated };

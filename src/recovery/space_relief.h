@@ -12,7 +12,8 @@
 namespace catena::recovery {
 
 // Moves replicas off a server that tenants are about to fill, early enough for the copies to finish
-// first (journal/space-pressure.md). It waits neither for other volumes nor for the end of a fault.
+// first (journal/design/space-pressure.md). It waits neither for other volumes nor for the end of a
+// fault.
 class SpaceRelief {
  public:
   SpaceRelief(Zone& zone, Placement& placement, MoveTable& moves)

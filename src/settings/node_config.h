@@ -46,12 +46,13 @@ struct StorageSettings {
   bool buffered_io = false;
   // Creates the store file without writing it, so it starts at once and takes space only as it
   // fills. Off because the first write of each block is slower, and because the server fails when
-  // the file system fills. Turn it on for local clusters only (journal/local-clusters.md).
+  // the file system fills. Turn it on for local clusters only (journal/design/local-clusters.md).
   bool sparse_file = false;
   std::uint64_t map_memory_bytes = 0;  // 0 follows the amount of data.
   // Always forwards a record only once it is durable, which saves two of a lone write's six
   // messages. Off because a server does so by itself while its syncs are faster than the network.
-  // Turn it on where CPU time limits a cluster with a fast network (journal/lone-write-cost.md).
+  // Turn it on where CPU time limits a cluster with a fast network
+  // (journal/design/lone-write-cost.md).
   bool forward_after_sync = false;
 
   bool operator==(const StorageSettings&) const = default;
@@ -90,7 +91,7 @@ struct NodeConfig {
   Duration lease_duration = 400ms;
   Duration failure_timeout = 1s;
   // How long a busy storage or gateway thread polls before it sleeps. 0 saves CPU and adds a
-  // wake-up to each hop (journal/adaptive-polling.md).
+  // wake-up to each hop (journal/design/adaptive-polling.md).
   Duration max_poll_duration = 1ms;
   std::vector<ConfigReplica> config_replicas;
   CredentialFiles credentials;

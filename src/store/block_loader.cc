@@ -10,7 +10,7 @@ namespace catena {
 namespace {
 
 // One request also reads a gap of this many unneeded blocks between two needed ones, which costs
-// less than a second request (journal/store-ageing.md).
+// less than a second request (journal/design/store-ageing.md).
 constexpr std::uint64_t kMaxGapBlocks = 3;
 // A block that fails its checksum is read once more, in case the transfer damaged it.
 constexpr int kMaxMismatchCount = 2;

@@ -11,7 +11,7 @@ namespace catena {
 // Bounds the bulk data that is on its way to the disk, since every later group waits for it. A bulk
 // operation beyond the bound waits, and the later operations of its volume wait behind it. Other
 // volumes overtake them. Waiting volumes are served in round-robin order.
-// See journal/store-bulk-scheduling.md.
+// See journal/design/store-bulk-scheduling.md.
 class BulkScheduler {
  public:
   static constexpr std::uint64_t kMinBulkBlocks = 17;

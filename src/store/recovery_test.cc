@@ -184,7 +184,8 @@ TEST_F(RecoveryTest, ScrubOfAllReplicasWritesOneCheckpoint) {
   EXPECT_EQ(get_probe_counts()["store.checkpoint"], start_count + 3);
 }
 
-// The following two assert that a known issue still occurs. See journal/ambiguous-log-tail.md.
+// The following two assert that a known issue still occurs. See
+// journal/design/ambiguous-log-tail.md.
 
 TEST_F(RecoveryTest, KnownIssueDamageToTheLastGroupDropsASyncedRecord) {
   write({0, 1});

@@ -11,7 +11,7 @@
 namespace catena {
 
 // Hot blocks are expected to be overwritten soon. They are kept apart from cold ones, so that the
-// space they release is contiguous. See journal/store-ageing.md.
+// space they release is contiguous. See journal/design/store-ageing.md.
 enum class Temperature : std::uint8_t { kCold, kHot };
 
 // Calls a write hot if its block is written more often than all others that share its slot of a

@@ -10,7 +10,7 @@
 
 // A volume's state is a tree of small objects, and in a large fault nearly every access to one
 // misses the cache and the TLB. Loading each level for several volumes at once overlaps those
-// misses (journal/config-throughput.md). Prefetching changes no state.
+// misses (journal/design/config-throughput.md). Prefetching changes no state.
 
 namespace catena::config {
 

@@ -25,7 +25,7 @@ bool is_removed(Zone& zone, std::uint32_t server) {
 enum class Audience : std::uint8_t { kNone, kGateways, kMembers };
 
 // The members are not told that one of them has become full: none of them acts on it, and the
-// messages would be a third of a catch-up's (journal/storm-latency.md).
+// messages would be a third of a catch-up's (journal/design/storm-latency.md).
 Audience update_member(Zone& zone, const VolumeState& volume, proto::Member& member) {
   const ServerState& server = zone.get_server(NodeId{member.server()});
   bool is_full = member.is_full();

@@ -11,7 +11,7 @@ constexpr std::size_t kMaxChangingCount = 4096;
 constexpr std::size_t kMaxStalledCount = 8192;
 constexpr std::size_t kMaxBackgroundCount = 1024;
 // Of the stalled volumes. A higher limit puts more commands in each message, but delays the busy
-// volumes' changes behind those of the others (journal/storm-latency.md).
+// volumes' changes behind those of the others (journal/design/storm-latency.md).
 constexpr std::size_t kMaxStartedChangeCount = 768;
 // A stall with twice as many waiting requests counts as this much older.
 constexpr Duration kAdvancePerDoubling = 250ms;

@@ -11,7 +11,7 @@ namespace catena::config {
 
 // Decides from the reports of gateways and servers which servers are slow, and tells the gateways.
 // A slow server lags for observers in two failure domains, and far more than the rest of the zone,
-// without having more work than usual. See journal/failure-detection.md.
+// without having more work than usual. See journal/design/failure-detection.md.
 class LagJudge {
  public:
   explicit LagJudge(Zone& zone);

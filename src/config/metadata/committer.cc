@@ -7,7 +7,7 @@
 namespace catena::config {
 namespace {
 
-// A commit costs etcd about as much as a hundred records (journal/storm-latency.md).
+// A commit costs etcd about as much as a hundred records (journal/design/storm-latency.md).
 constexpr double kCommitsPerSecond = 50;
 // The chains of a failed server stall one by one, as requests arrive. Each change may need a
 // commit.

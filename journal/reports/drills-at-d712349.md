@@ -1,14 +1,14 @@
 # The drills on one machine at `d712349`
 
 These runs showed that the stall of a mass fault and the latency of untouched volumes missed their targets, and are the
-starting point of [mass-faults.md](mass-faults.md).
+starting point of [mass-faults.md](../design/mass-faults.md).
 
 Commit `d712349`. Real processes with stores in **tmpfs**, on a virtual machine with 32 AMD EPYC cores
 that ran nothing else. Each column is one run. No run with the default policy had a wrong read, a lost write,
-an error or a leak by `catena fsck`. [scale.md](../docs/scale.md) has the runs on separate machines.
+an error or a leak by `catena fsck`. [scale.md](../../docs/scale.md) has the runs on separate machines.
 
 **Five of the eight drills miss the target for untouched volumes' latency.** All servers share the cores, so the
-work of a fault delays every volume ([journal](recovery-pacing.md#what-remains-on-one-machine)).
+work of a fault delays every volume ([journal](../design/recovery-pacing.md#what-remains-on-one-machine)).
 
 ## 900 servers
 
@@ -99,6 +99,6 @@ Each ran on 12 cores beside other work, which overloads it also with the default
 | Longest config probe | 2.9 s | 14 s | 0.7 s | 3.6 s |
 
 On overloaded cores the probes include the probing process's own wait for a core
-([journal](config-availability.md)).
-[recovery-guards.md](recovery-guards.md) has the sweeps of fault length and load, and
+([journal](../design/config-availability.md)).
+[recovery-guards.md](../design/recovery-guards.md) has the sweeps of fault length and load, and
 the gain of each guard.

@@ -71,7 +71,7 @@ preloaded. Linking it would have changed the storage servers, which rely on `mal
 idle memory. A second executable would have ended the single binary.
 
 In the full zone the same build decided about 11,000 changes a second, and committed about 5,000
-(`separate-machines.md`).
+(`reports/separate-machines.md`).
 
 ## From 9,600 to 20,000 a second
 

@@ -4,7 +4,7 @@
 
 The simulator and the drills were written together with the code, so they can share its wrong
 assumptions. `tests/audit` was written from the mission and the user documentation alone. Its
-[README](../tests/audit/README.md) lists each promise with its check. It replaces a 60-second script
+[README](../../tests/audit/README.md) lists each promise with its check. It replaces a 60-second script
 that had no partition, no old disk and no pipelined request, allowed a burst of 2 s over the budget,
 and could not record a request that was never answered.
 
@@ -38,7 +38,7 @@ started seven moves 0.4 s before all etcd members were killed and rolled back. S
 within 0.6 s and stayed stalled until the run gave up after 300 s; the other nine kept serving. The
 likely cause is that a move seals the chain, and only the config service can activate the next epoch.
 The run ended without a rebuild, so its read-back, copy and leak checks failed too. The head now
-[runs such changes](delegated-change.md), and no volume stalled in any outage of 300 s that began during
+[runs such changes](../design/delegated-change.md), and no volume stalled in any outage of 300 s that began during
 rebalancing.
 
 **The config service did not always answer within 2 s.** There were two cases:

@@ -82,4 +82,4 @@ Nine of a million seeds violate I5 at `776126b`, for example 50031, 56402, 31023
 read, the replica had prepared an epoch that was later abandoned. A change that only might be a rollback was recorded, and
 the replica was emptied although the checker knew of no discarded write. One member was full each time, so these seeds lost
 no write. They do lose a copy that a merge could have needed. The rule must tell an epoch that served I/O from one that was
-only prepared or decided, which needs the Spin model first. [skipped-activation.md](skipped-activation.md) has the fix.
+only prepared or decided, which needs the Spin model first. [skipped-activation.md](../bugs/skipped-activation.md) has the fix.

@@ -15,7 +15,7 @@ followed the machine's total CPU use, second by second.
 
 900 servers, 60,000 volumes, 25,000 requests/s, cuts of 30 s, tmpfs. The old and new versions (3e1df86 and
 5bb7288) ran alternately on an idle machine. The new one also has the bounds on pings and probes of
-[separate-machines.md](separate-machines.md).
+[separate-machines.md](../reports/separate-machines.md).
 
 | | Random cut: old | New | Racks: old | New | With the leader: old | New |
 |---|---|---|---|---|---|---|

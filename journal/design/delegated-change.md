@@ -73,7 +73,7 @@ witness. The servers that carry I/O now often crash as the outage ends, and seed
   would need no clock, but an older status in flight would overwrite it.
 - A change could start between the report of a decision and its adoption, and left the new epoch marked as
   sealed. A review found it.
-- The first probe checked only the links of the head. See `overload-collapse.md` for what the others cost.
+- The first probe checked only the links of the head. See `bugs/overload-collapse.md` for what the others cost.
 - Once the leader no longer repeated the activation, the members' list of retained replicas only grew, and its
   limit cut off the newest entry. A repair or a rebuild would then have missed the one replica that still existed.
   The command now carries the current list. A review found it.

@@ -1,6 +1,6 @@
 # After a mass cut, busy servers were dropped and rejoined without end
 
-**Found by** `bench/storm_sweep.py`, two of whose points had not recovered after 40 s (`mass-faults.md`).
+**Found by** `bench/storm_sweep.py`, two of whose points had not recovered after 40 s (`design/mass-faults.md`).
 
 **How it showed.** The simulated zone has 30 slow servers, and a cut outlasts the hold-down, so 1,200 copies move. At 60% and 90% of its capacity, three of four runs had not returned to three copies 400 s after the
 cut, and had made 18,000 to 24,000 chain changes. The state is metastable.

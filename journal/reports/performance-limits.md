@@ -1,6 +1,6 @@
 # What bounds the missed targets
 
-The headings give the ratios of [the performance page](../docs/performance.md). The text keeps the figures of the
+The headings give the ratios of [the performance page](../../docs/performance.md). The text keeps the figures of the
 run in which each bound was found. Six servers share one virtual
 disk with a single queue, so most bounds below are that disk's, and would differ with a disk per server.
 
@@ -10,7 +10,7 @@ disk with a single queue, so most bounds below are that disk's, and would differ
 |---|---|
 | Network hops on the critical path | 6: client, gateway, head, middle, tail, gateway, client |
 | Disk requests | One durable write per server, in parallel, shared by the whole batch |
-| Further messages | Two progress messages, shared by a volume's batch, and [delayed](lone-write-cost.md#delayed-commits) commits |
+| Further messages | Two progress messages, shared by a volume's batch, and [delayed](../design/lone-write-cost.md#delayed-commits) commits |
 | Copies per server | Socket to user space, into the aligned commit buffer, to the next socket; one more for a small receive |
 | Checksums | Computed once, and verified on each server |
 
@@ -26,20 +26,20 @@ rounds differ). Left: a shared-memory transport to the VM, which would remove tw
 The ratio moved from 1.9x to 1.5x because nbdkit took 238 µs instead of 188; Catena did not change. In a block trace
 of one write, the three log writes take 75 to 95 µs together, and the two flushes 130 µs. All three writes complete
 in one interrupt, but the kernel starts a flush for the first before it has queued the others. The remaining 130 µs,
-with the tracing, are the six hops. [Inode writes](disk-io.md#inode-writes) add to the p99.
+with the tracing, are the six hops. [Inode writes](../design/disk-io.md#inode-writes) add to the p99.
 
 ## One volume at depth 16: 24,900 to 27,200 writes/s, target 25,000
 
 Each server turns 16 requests into one or two commits, and the disk completes about 11,000 durable writes
 per second in total, whatever their size up to 64 KiB. A single copy in a plain file reaches 29,600. Larger
-groups and batches gained about 15% ([trade-offs](data-path-trade-offs.md#commits-in-flight)), and their
+groups and batches gained about 15% ([trade-offs](../design/data-path-trade-offs.md#commits-in-flight)), and their
 best rounds gave 25,400 to 29,400. With delayed commits the medians of five runs were 26,100, 26,400, 27,400, 19,900 and
 19,600. In the last two the p99 was 4.5 ms instead of 1.2, and other cases and older commits had slow rounds too.
 Switching the delay off gave 24,900 against 26,100, so most of the difference from the earlier 22,200 is the machine's.
 
 Those runs suggested a regression since `1faff9f`. There is none: with pauses for the disk's cache, nine alternating
 rounds gave 26,300 (23,400) against its 23,100 (20,500). Without pauses they gave 19,500 against 22,100, and
-[the device itself stalled](disk-io.md#a-wrong-guess) in such rounds. Relative to the default, in slices of 0.25 s: 4 inline blocks 0.78,
+[the device itself stalled](../design/disk-io.md#a-wrong-guess) in such rounds. Relative to the default, in slices of 0.25 s: 4 inline blocks 0.78,
 32 inline blocks 1.00, always two groups 0.93, a wait before each group 0.94, and batches of 64 groups 1.05 with a p99 of
 1.8 ms instead of 1.1.
 
@@ -48,7 +48,7 @@ rounds gave 26,300 (23,400) against its 23,100 (20,500). Without pauses they gav
 7x would be 114,000 writes/s. At this load the disk completes about 3,000 flushes per second, against up to
 9,000 under small commits, and a commit holds about 40 blocks. For batches of that size the disk's limit lies
 between 63,000 and 132,000 writes/s, without the log's own write. The servers' CPU is not the limit: the same
-load reaches 374,000 on tmpfs. The [trade-offs](data-path-trade-offs.md#commits-in-flight) list what was tried first.
+load reaches 374,000 on tmpfs. The [trade-offs](../design/data-path-trade-offs.md#commits-in-flight) list what was tried first.
 
 A trace of one server showed that a commit is usually four requests: the log, and two or three data runs,
 because hot and cold blocks are kept apart and their regions interleave. These variants were switched on
@@ -66,7 +66,7 @@ one running cluster, in alternating rounds of 0.7 s on two idle machines:
 | Reno instead of BBR | 90 (86 to 95) | |
 
 None was kept. The wait pays only because other servers use the disk meanwhile, and it gave uniform writes
-nothing (90 against 99). Mixing helps a young store, and [costs an aged one](store-ageing.md) three quarters
+nothing (90 against 99). Mixing helps a young store, and [costs an aged one](../design/store-ageing.md) three quarters
 more requests. Together they still stay below 7x.
 
 A block trace shows why fewer requests gain so little. The device serves its queue in order and completes it in
@@ -80,23 +80,23 @@ range from 13,300 to 20,000.
 
 The disk's queue is always full, and the store alone is within 7% of plain files on average. But this virtual disk
 becomes 6 to 23% slower while 18 other threads are busy, for plain files too, and the cluster and its load
-generator are that many. Tried: no polling and [larger batches](adaptive-polling.md#polling-and-reads-from-the-disk)
+generator are that many. Tried: no polling and [larger batches](../design/adaptive-polling.md#polling-and-reads-from-the-disk)
 (no gain), and one request for concurrent reads of a block (80 to 88%, under skew only).
-[The disk's entry](disk-io.md#small-reads) has the figures.
+[The disk's entry](../design/disk-io.md#small-reads) has the figures.
 
 The ratio depends on the host. On another machine, two alternating rounds gave 108,000 and 111,000 uniform reads against
 122,000 for plain files (90%), and 137,000 and 134,000 against 116,000 and 125,000 under skew (112%). A block trace there shows the
 same pattern for both: batches of 82 and 85 requests, which is the device's ring, and 356 and 364 µs between them.
-[Suspending the polling](adaptive-polling.md#polling-and-reads-from-the-disk) gained 15% on one host and lost 10% on another.
+[Suspending the polling](../design/adaptive-polling.md#polling-and-reads-from-the-disk) gained 15% on one host and lost 10% on another.
 
 ## Large writes and reads
 
-These reached 68% and 52% of plain files until the buffers moved to [huge pages](disk-io.md#huge-pages). For
+These reached 68% and 52% of plain files until the buffers moved to [huge pages](../design/disk-io.md#huge-pages). For
 data that was written sequentially, runs have since given 91% and 95%, and 85% and 73% on a host that withheld CPU
-time. Minutes after the latter, the same program wrote 962 and read 2,942 MiB/s instead of 785 and 2,201. [Overwritten data](store-ageing.md#large-reads-of-overwritten-data)
+time. Minutes after the latter, the same program wrote 962 and read 2,942 MiB/s instead of 785 and 2,201. [Overwritten data](../design/store-ageing.md#large-reads-of-overwritten-data)
 is bound by the disk's request rate.
 
-64 KiB writes once measured 188 MiB/s. Three copies make that the [slowed disk's](disk-io.md#a-wrong-guess) 550 MiB/s. With pauses
+64 KiB writes once measured 188 MiB/s. Three copies make that the [slowed disk's](../design/disk-io.md#a-wrong-guess) 550 MiB/s. With pauses
 they reach 763 MiB/s, more than a third of what plain files do, and no code changed.
 
 ## Open loop at half of peak: p99 12x the median at depth 1, target 3x
@@ -127,17 +127,17 @@ after seven prefills, so the likely cause is the virtual machine's first access 
 
 ## A quiet volume beside bulk writers: p99 2.2x and 2.0x, target 2x
 
-It was 2.8x and 2.4x. [A lower target](gateway-flow-control.md#a-regression-and-a-lower-target) brought the p99 beside the
+It was 2.8x and 2.4x. [A lower target](../design/gateway-flow-control.md#a-regression-and-a-lower-target) brought the p99 beside the
 writers to 2.8 to 3.3 ms, at the price of up to half their bandwidth. The p99 alone is 1.5 to 2.4 ms, depending on
 the host, so the ratio was 1.3x and 1.6x in two other runs. A quiet write passes through the device's queue two or three
 times, and one transfer of 256 KiB puts about 0.4 ms into that queue for its three copies. Targets of 1.1 and 1 ms gave 3.0
 and 2.5 ms, and left a single writer 300 to 390 MiB/s. Left: smaller transfers while the disk is shared.
 
-No target covers their bandwidth. [Flow control](gateway-flow-control.md#the-price) has what they lose, and why.
+No target covers their bandwidth. [Flow control](../design/gateway-flow-control.md#the-price) has what they lose, and why.
 
 ## Aged store
 
-[The store's entry](store-ageing.md) has the bound.
+[The store's entry](../design/store-ageing.md) has the bound.
 
 ## Idle memory
 

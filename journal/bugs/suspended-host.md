@@ -37,7 +37,7 @@ second path. An independent tester (a model) then got 503 for 22 of 34 requests 
 deleted volume, whose requests fail.
 
 **Cost.** Four small messages for each round. A read waits for the slowest member, and for a failed one until it is dropped, as
-a write does. [cost-of-the-fixes.md](cost-of-the-fixes.md) has the figures. An independent tester (a model) dropped 3% of the
+a write does. [cost-of-the-fixes.md](../reports/cost-of-the-fixes.md) has the figures. An independent tester (a model) dropped 3% of the
 head's packets under a single reader at depth 1. Its p99 rose from 2 to 90 ms, and the head stayed in the chain. We presume that
 TCP repairs the loss of a lone packet only when the next one follows. A stale read is worse, so the fix stays.
 

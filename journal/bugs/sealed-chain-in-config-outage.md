@@ -1,7 +1,7 @@
 # A config outage stalled chains whose members were all healthy
 
 **Found by** an independent tester of availability (a model), by the simulator (seeds 436753 and 1495755 at `c71fb81`), and by reading
-`delegated-change.md`, which lists the changes that it does not cover.
+`design/delegated-change.md`, which lists the changes that it does not cover.
 
 ## How it showed
 

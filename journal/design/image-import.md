@@ -13,7 +13,7 @@ left a healthy-looking volume under its final name.
 | Walking the qcow2 L1 table | That cut | |
 
 All three run. We believed that truncated compressed data fails when it is decompressed. That was wrong: see
-[truncated-compressed-image.md](truncated-compressed-image.md).
+[truncated-compressed-image.md](../bugs/truncated-compressed-image.md).
 The test cuts seven kinds of image at five or six points each.
 
 **Containers** are refused rather than unpacked: an image needs random access, so unpacking needs scratch space

@@ -5,7 +5,7 @@
 ## Problem
 
 One thread decides every chain change, so the stall of a 30% cut is the failure timeout plus that work
-([drills-at-d712349.md](drills-at-d712349.md)). The targets for the p99 of the resume are 0.5 s with 900 servers, 1.5 s
+([drills-at-d712349.md](../reports/drills-at-d712349.md)). The targets for the p99 of the resume are 0.5 s with 900 servers, 1.5 s
 with the leader inside the cut, and 3 s with 2,700 servers and 600,000 volumes.
 
 ## Measurements

@@ -10,7 +10,7 @@ The complete tables, with the verdicts of that time: untouched latency was poole
 No read was wrong and no acknowledged write was lost in any run. **The current code has not run at the full
 size.** `328c96a` lacks the pacing of rejoins and backlogs, the automatic drain of slow servers, and the
 longer verdicts under congestion. Since `5c5d6a6`, only the admin API's answers and the pacing in small zones have
-changed. [recovery.md](../docs/recovery.md) has the drills on one machine.
+changed. [recovery.md](../../docs/recovery.md) has the drills on one machine.
 
 ## Method
 
@@ -26,7 +26,7 @@ machines. The full zone held 765 GiB, not 2 PB.
 
 The zones were deployed with `catena init` and `catena host start`, with TLS. Three settings differed from
 the defaults: `max_poll_duration = 0` and `gateway.thread_count = 2` for the small machines, and no
-rebalancing, for `fsck`. The figures are from the [drill](../docs/drills.md#on-separate-machines), with this on each
+rebalancing, for `fsck`. The figures are from the [drill](../../docs/drills.md#on-separate-machines), with this on each
 client:
 
 ```sh
@@ -60,7 +60,7 @@ found no leaked, damaged or diverged data in any store.
 | Lowest free space | 5% | 8.6% | 7.7% | 10.8% | 11.2% |
 | Config latency: p99, longest | 200 ms, 2 s | 11, 137 ms | 7, 63 ms | 29, 81 ms | 13, 111 ms |
 
-- The last chain after the power loss waits for the [pacing of rejoins](../docs/recovery.md#what-happens-after-a-failure).
+- The last chain after the power loss waits for the [pacing of rejoins](../../docs/recovery.md#what-happens-after-a-failure).
   The untouched p99 was over 300 ms in 13 seconds of that run.
 - The loss had `recovery.replace_delay = 5s`, and its heal counts from `catena server remove`. A heal this short
   requires two thirds of the budget, and sources yield the rest whenever their replies queue.
@@ -191,11 +191,11 @@ so the reflex policy had space to replace both hosts during the cut.
   timeout plus that work, so the target of 3 s holds for 15,000 busy volumes and not for 38,000.
 - **Packets per host.** A lone write costs the servers about five packets. A storage host sent 14,000 a
   second here, and above about 25,000 this tunnel queues.
-- **A slow machine slows every volume that it holds.** The leader [drains it](../docs/config-service.md#slow-servers)
+- **A slow machine slows every volume that it holds.** The leader [drains it](../../docs/config-service.md#slow-servers)
   after 45 s or more, and until then writes to its volumes can wait for tens of seconds.
 - **Overload with packet loss.** With a closed loop of 256 KiB writes on every volume, data connections time out
   after 3 s and are opened again, and single writes wait for a minute.
 - **Heartbeats and reports** take a third of the leader's socket thread at 900 servers, so that thread would do
   nothing else at about 2,700.
 
-[journal/separate-machines.md](separate-machines.md) has the steps that led here.
+[journal/reports/separate-machines.md](separate-machines.md) has the steps that led here.

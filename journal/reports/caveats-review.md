@@ -10,8 +10,8 @@ can prevent. Limits of speed, size and availability are not listed.
 | "One process runs for each node id: undefined" | A second process on a copy of a server's disk answered the seal, so the change skipped the lease wait while the first process could still read. Its report also stood for leases that the first process kept granting | The change waits for the leases of a restarted member too. Of the restarted witnesses only the latest expiry counts. Status names the server. Writes were safe already, because a new process never resumes an epoch |
 | A deleted volume reappears after a rebuild | One server that was down during the deletion brought the volume back | Servers store the ids of the last 256 volumes that they deleted, and a rebuild obeys them |
 | A cut-off gateway applies a revocation only when it reaches the config service | The revoked client kept reading and writing, because the chains were reachable | Storage servers relay the last 1,024 revocations |
-| Hosts are identified by address | One host with two addresses counted as two | See [failure-domains.md](failure-domains.md) |
-| `fsck` and the drill's audit | They called a store with lost ranges clean | Both fail. The same check in the simulator exposed [four more faults](lost-blocks.md#what-200000-seeds-found) |
+| Hosts are identified by address | One host with two addresses counted as two | See [failure-domains.md](../design/failure-domains.md) |
+| `fsck` and the drill's audit | They called a store with lost ranges clean | Both fail. The same check in the simulator exposed [four more faults](../design/lost-blocks.md#what-200000-seeds-found) |
 | Not documented | After a forced rebuild, an empty but outdated replica of a missed volume counted as a leftover. The volume's id was purged, so a second rebuild would have deleted its data | Any replica that was ever activated asks for a second rebuild. Found by reading; no test reproduces it |
 
 Options that were dropped:
@@ -46,4 +46,4 @@ Options that were dropped:
 | Stale answers without a leader | They are marked, with exit status 3 |
 
 The caveats about names, anonymous clients and sessions after a rollback are in
-[attachments-remaining-faults.md](attachments-remaining-faults.md).
+[attachments-remaining-faults.md](../design/attachments-remaining-faults.md).

@@ -33,7 +33,7 @@ volume, which follows the end-to-end latency of the volumes that are below their
 - A small request overtakes waiting large ones that it does not overlap, each by at most that one's cost.
 - A server's backfill, and a gateway thread's backlogs, are one heavy volume each.
 - Retries wait in one FIFO per peer, because a bucket that is visited in a fixed order starves
-  ([overload-collapse.md](overload-collapse.md)).
+  ([overload-collapse.md](../bugs/overload-collapse.md)).
 
 The known risks are a stale low baseline that holds bulk traffic at its floor, and skewed open-loop load above about 70%
 of the peak.

@@ -83,7 +83,7 @@ verdict in an 80 s drill. The floor is 40 ms, which leaves a margin to the 100 m
 
 - A host that returns from a cut rejoins while some of its data connections seem to be in TCP's backoff: its peers still report lags of a second.
   The servers are convicted again, and a few chains stall meanwhile. The test before a return uses three other servers, not the chain's own connections.
-- A chain with two slow members keeps one until `replace_delay` has passed ([lasting-slow-server.md](lasting-slow-server.md)). Of the six servers on two
+- A chain with two slow members keeps one until `replace_delay` has passed ([lasting-slow-server.md](../bugs/lasting-slow-server.md)). Of the six servers on two
   slow hosts, the last was convicted only after 3.6 s.
 - A leader does not yield when it cannot reach a stalled chain's survivors or move payloads.
 - Load excuses a lag only if it has risen within about a second.

@@ -55,7 +55,7 @@ trace ended in a lost write or a wrong read.
 
 | Change | Case | Why it is safe |
 |---|---|---|
-| [Delegated change](delegated-change.md) | The leader seals one old member while the head activates the others | That member never serves the head's epoch. If it stays, the epoch cannot commit without it and it has the head's whole log; if it leaves, the head never activates. |
+| [Delegated change](../design/delegated-change.md) | The leader seals one old member while the head activates the others | That member never serves the head's epoch. If it stays, the epoch cannot commit without it and it has the head's whole log; if it leaves, the head never activates. |
 | | A decision is adopted after the leader's own change has prepared a higher epoch | Every log of that change is a prefix of the head's |
 | | An old disk lacks the decision | It needs a second witness, which has the decision if the epoch has served |
 | | A deposed leader delegates, which needs no commit | The next leader adopts the decision or supersedes it. Its delete orders are void for a replica that has prepared a higher epoch than the record's. |

@@ -100,7 +100,7 @@ The later review compared these changes in the same way:
 | The redirect test stops the follower instead of counting three requests | As strict for remembering the leader. Hedged reads have no fixed count. |
 | The quota alarm test expects exit status 3 instead of 1 | As strict: the same message is required |
 | Integration tests repeat a command that exits with status 3 | As strict: only a current answer is asserted on, as before. The wait may last 120 s instead of 30 s. |
-| `CongestionWindowTest` allows 4 queued transfers instead of 3 | **Looser**, by design: the window is now three minimum latencies instead of two ([gateway-flow-control.md](gateway-flow-control.md)) |
+| `CongestionWindowTest` allows 4 queued transfers instead of 3 | **Looser**, by design: the window is now three minimum latencies instead of two ([gateway-flow-control.md](../design/gateway-flow-control.md)) |
 
 ## The simulator, the drills and the deployment code
 

@@ -7,16 +7,16 @@ The figures are in `docs/scale.md`. Each step found something that the previous 
 - **The network, not the disk, sets the latency.** A write is four hops, so two round trips of 3 ms,
   against 0.4 ms for the flush. The tunnel takes as much CPU as a host's five storage servers.
 - **A slow disk was not evicted.** The rule waited for one sync older than 2 s, and a disk at 20
-  operations/s takes about 1 s for each (`config-failure-detection.md`). With the new rule the same test
+  operations/s takes about 1 s for each (`design/config-failure-detection.md`). With the new rule the same test
   has a longest write of 1.6 s instead of 3.4 s. The rule was not what acted, though: the leader declared
   all five servers of that host unreachable by timeout within 1 s. Something in a server's event loop must
-  wait for the disk. It was the timestamp update of ext4 (`slow-disk.md`).
+  wait for the disk. It was the timestamp update of ext4 (`design/slow-disk.md`).
 
 ## 900 servers on 32 machines
 
 Packing 36 servers on a host was meant as a cheap rehearsal. It was the hardest test, because it has the
 full zone's connections and volumes on a seventh of its network. It collapsed twice
-(`overload-collapse.md`), and then showed the leader's limit (`config-throughput.md`).
+(`bugs/overload-collapse.md`), and then showed the leader's limit (`design/config-throughput.md`).
 
 ## Packets decide the size of the zone
 
@@ -59,8 +59,8 @@ waits forever for deletions on lost servers unless they are removed, and `fsck` 
 ## The second campaign
 
 The conclusion above, that 3 s needs several leaders, was wrong: a second thread for the sockets, prefetching
-and packed commits sufficed (`config-throughput.md`, `etcd-packed-log.md`). Delaying the commit messages, which
-the table above rejects, was also built, once the delay no longer held back credit (`lone-write-cost.md`).
+and packed commits sufficed (`design/config-throughput.md`, `design/etcd-packed-log.md`). Delaying the commit messages, which
+the table above rejects, was also built, once the delay no longer held back credit (`design/lone-write-cost.md`).
 
 **Fewer packets did lower the latency**, once the network was near its limit. On 99 machines with 3 cores each,
 360 servers and 160,000 writes/s, one run each:
@@ -124,8 +124,8 @@ Its steady state had a write p50, p99 and p99.9 of 36, 187 and 3,960 ms.
 
 ## The third campaign
 
-The machine time for the full zone was spent, so the [pacing](recovery-pacing.md) and the
-[handling of slow servers](slow-servers.md) ran with 360 servers at most. That size had a permanent loss in the
+The machine time for the full zone was spent, so the [pacing](../design/recovery-pacing.md) and the
+[handling of slow servers](../design/slow-servers.md) ran with 360 servers at most. That size had a permanent loss in the
 second campaign, at `328c96a` with the same load, budget and number of servers:
 
 | | `328c96a` | `5c5d6a6` |

@@ -114,4 +114,4 @@ Reading the traces showed one more gap. Two members with undetected damage count
 replica could be deleted while the third member still had to ask it. It now stays until no full member has it as a
 source.
 
-The unexpected EIO of seed 964572 at `673fc6b` is explained in [outdated-delete-order.md](outdated-delete-order.md).
+The unexpected EIO of seed 964572 at `673fc6b` is explained in [outdated-delete-order.md](../bugs/outdated-delete-order.md).

@@ -35,7 +35,7 @@ Small reads lose about 6%, and 9 to 36 µs. The writes vary too much with the di
 
 ## A round of lease requests for each read
 
-`7f41ab7` and `13ff251` differ only by [this fix](suspended-host.md). Same method, prefilled volumes. During the third run of the
+`7f41ab7` and `13ff251` differ only by [this fix](../bugs/suspended-host.md). Same method, prefilled volumes. During the third run of the
 fix the sandbox's processors waited 66 s for their host, against under 0.5 s in the other five.
 
 | | Before | After |
@@ -61,5 +61,5 @@ kept the budgets and the reserve, and missed the target for untouched volumes' p
 | The same: three copies after | 83 s | 139 s |
 | The same: peak use of the zone's 3.65 MiB/s | 93% | 53% |
 
-The slower heal fits the [share for repairs](ungranted-repair.md): its floor of 8 KiB/s for each of 200 servers is 43% of so small a
+The slower heal fits the [share for repairs](../bugs/ungranted-repair.md): its floor of 8 KiB/s for each of 200 servers is 43% of so small a
 budget. We did not repeat the run with a larger one.

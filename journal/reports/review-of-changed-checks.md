@@ -24,7 +24,7 @@ rule would exempt only the blocks that dropped pages have freed, and keep other 
 | I9 lets a server that is slower than the others leave | In part. Uniform overload must evict nobody, and every chain keeps two full members. But if only some hosts are loaded, each of them is excused, at any delay. Overload during a recovery is not checked. |
 | I5 was off after an operator's rollback | Yes, now. An emptied replica needs a full member or a salvage, and `finish_rollback` restores the whole check. |
 | I3 accepts a reply of an old epoch after its revocation | Yes. Only the client that confirmed is excused, and the promise is about what clients see. I2 finds a stale value, and `DiscardsTheRepliesOfARevokedEpoch` checks the gateway. |
-| I6 exempts the repair of one block for a guest | Not for those repairs, which bypass the budget and the reserve ([ungranted-repair.md](ungranted-repair.md)). It does for other copies. |
+| I6 exempts the repair of one block for a guest | Not for those repairs, which bypass the budget and the reserve ([ungranted-repair.md](../bugs/ungranted-repair.md)). It does for other copies. |
 | A sole guest may be fenced after a lost session and an attach | Safety, yes: no fenced write may take effect. But the excuse then covers every client of the volume for the rest of the seed, so a wrong EPERM would pass. |
 | Read errors may heal through a scrub | Yes. Nothing else finds damage that nobody reads, and the final check of the stores is unchanged. |
 | The drill has no `rejoin` check of 5 s | That target is missed and no longer checked. `deadline`, `heal_time` and `fast_heal` check the promised return to three copies. |
@@ -44,7 +44,7 @@ These are all changes to existing tests after `b385d2f`, and the first three row
 | `LeaderWithoutTheStoreLearnsOfItsSuccessorFromTheFollowers` idles for 3 s first | As strict for its subject: the wait precedes the fault, and all three assertions remain. A leader that resigns after a failed commit is correct, but never takes the path under test. The limit of 700 ms is no longer applied to that case. |
 | The simulator confirms a lone witness | Needed by the new rule, and narrow: only after the faults, in a chain of two with the server whose data may be destroyed. |
 | `test_members_agree_after_rebuild` | Stricter: it lost an early return. Its new last step accepts etcd's own abort, so it does not prove that the member always rejoins. |
-| The damage phase counts no surplus replica as a copy (`b7b1441`) | **Weaker than needed.** The old check demanded more than the promise. The new one also excuses a deletion after the damage was reported, which was [a real bug](outdated-delete-order.md) that only scripted and regression tests now cover. It could excuse only a replica that was removed before any report. |
+| The damage phase counts no surplus replica as a copy (`b7b1441`) | **Weaker than needed.** The old check demanded more than the promise. The new one also excuses a deletion after the damage was reported, which was [a real bug](../bugs/outdated-delete-order.md) that only scripted and regression tests now cover. It could excuse only a replica that was removed before any report. |
 | `test_single_disk_loss_keeps_writes` pauses all servers before it kills them | As strict. The power loss is now simultaneous, as the test intends. |
 | `test_import_checks.py` resets the signal dispositions | As strict. An inherited, ignored SIGINT was a fault of the harness. |
 | `allow_outdated_record` replaces `discard_history` in two rebuild tests | Stricter. The committed history must now survive, and a record with a delete order is still checked. Random campaigns do not use it. |
@@ -87,7 +87,7 @@ Independent readers (models) compared each changed check with its predecessor. T
 | `329c4f7` confirms only the intended server | The test was wrong: it ran a command whose advice excluded its volume. An idle volume is no longer covered. |
 
 `test_full_gateway_disk.py` required a negotiation to end while the disk was full, which was
-[a bug](delayed-connection.md). It is now two tests with the old assertions, for a negotiation and for a write.
+[a bug](../bugs/delayed-connection.md). It is now two tests with the old assertions, for a negotiation and for a write.
 
 Seed 3124106 at `8c4f6a2` exceeded the campaign's 300 s on a busy machine, and passes after 132 s of processor time. The
 checker's history grows with each fenced write. Without the simulator's excuse for EPERM after a lost session and an attach,
@@ -97,8 +97,8 @@ checker's history grows with each fenced write. Without the simulator's excuse f
 
 | Check | Now |
 |---|---|
-| The excuse for EPERM | It covers one process, from an attach until its next successful write. Removing it found [two bugs](attach-fenced-its-client.md). |
-| The damage oracle | A block that only a surplus replica had may be lost only if a delete order reached that server's process from a leader that had no member's report of the block. Two seeds that this excused were [a bug](delete-order-beside-two-copies.md), whose entry describes the stricter oracle. 30% of the damage phases now interrupt a drain at its delete order, and the mutation `delete_order_ignores_damage` is caught by seed 173. |
+| The excuse for EPERM | It covers one process, from an attach until its next successful write. Removing it found [two bugs](../bugs/attach-fenced-its-client.md). |
+| The damage oracle | A block that only a surplus replica had may be lost only if a delete order reached that server's process from a leader that had no member's report of the block. Two seeds that this excused were [a bug](../bugs/delete-order-beside-two-copies.md), whose entry describes the stricter oracle. 30% of the damage phases now interrupt a drain at its delete order, and the mutation `delete_order_ignores_damage` is caught by seed 173. |
 | I9 | A loaded host is excused only if its delay exceeds that of the links. In 4,000 runs of the phase alone, all 122 evictions were of such hosts. A first version also required 40 ms, the least tolerance; that was wrong, because lag accumulates: a lone host with 5 ms beside links of 1 ms reached it in one later run. So was a factor of four over the links, because a probe takes several iterations of the loop (seed 10502344 at `634a1a6`). Half of the phases run during a drain or a rejoin, and a member that is catching up may not leave either. |
 | Reads of zeroes | A read that several zeroing writes could explain constrained nothing, so older data could follow it. It now ends that data. The checker can still take one zeroing write for two, which the check of the logs finds. |
 | The audit | `ok` fails beside a request of 3 s, unless a gateway or the config service is faulty. A write of an untouched volume fails at 100 ms or 8 times the usual p99. `make test` still judges no timing, because it cannot have an idle machine. |
@@ -142,4 +142,4 @@ An independent reader (a model) compared each changed check with its predecessor
 
 Two new expected failures could end in a setup error, and now wait for a leader. Two risks remain. By reading,
 `test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes` fails if a merge takes over 8 s, and one drill's
-[ENOSPC](uneven-drill-prefill.md) is open. The fix for [late etcd founders](late-etcd-founders-wait-for-each-other.md) has no test that forces its order.
+[ENOSPC](../bugs/uneven-drill-prefill.md) is open. The fix for [late etcd founders](../bugs/late-etcd-founders-wait-for-each-other.md) has no test that forces its order.

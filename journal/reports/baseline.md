@@ -31,8 +31,8 @@ On an otherwise idle 32-core virtual machine; median of three rounds, and the wo
 | | Reads/s | 378,000 (337,000) | 759,000 (751,000) | 2.0x |
 | | 1 MiB writes | 721 (714) MiB/s | 1,570 (1,560) MiB/s | 2.2x |
 
-The gains come from [polling](adaptive-polling.md), [single-write commits](store-group-commit.md),
-[direct access to tmpfs](disk-io.md), and replacing a block copy that the compiler had turned into a
+The gains come from [polling](../design/adaptive-polling.md), [single-write commits](../design/store-group-commit.md),
+[direct access to tmpfs](../design/disk-io.md), and replacing a block copy that the compiler had turned into a
 byte loop (30 to 45% of a saturated server's samples). Polling is also why the CPU per write rose where
 the disk is the limit. Reads on disk did not improve and may have lost 10%.
 

@@ -47,7 +47,7 @@ identical second cluster differed by up to 13% in CPU time, so only the last two
 - **A network thread** raises the cost by two thirds ([trade-offs](data-path-trade-offs.md#threads)).
 
 At 700 µs, the zone's average server uses 0.3 cores. On separate machines the packets mattered more: they
-set the zone's peak and its tail latency ([separate machines](separate-machines.md)).
+set the zone's peak and its tail latency ([separate machines](../reports/separate-machines.md)).
 
 ## Counting packets
 

@@ -71,7 +71,7 @@ healthy 37 s after the heal. Touched volumes still waited for up to 15 s, for tw
 
 - A refused write was still retried on its own timer, from 10 ms up, which tripled a client's packets. From
   the second refusal on it now has the same bound.
-- The leader was the bottleneck (`config-throughput.md`).
+- The leader was the bottleneck (`design/config-throughput.md`).
 
 The full zone evicted no server in three cuts, a power loss of 400 servers, and 2.4 times its load.
 

@@ -1,6 +1,6 @@
 # An abandoned chain change sent a delete order that damage had outdated
 
-**Found by** the simulator, with the [restored damage oracle](review-of-changed-checks.md). Two of 8,000 runs of the damage phase alone showed it.
+**Found by** the simulator, with the [restored damage oracle](../reports/review-of-changed-checks.md). Two of 8,000 runs of the damage phase alone showed it.
 
 **How it showed.** A move had ended with a delete order for the former member, and all servers lost power. While the restarted chain changed,
 two members reported lost map pages. A closed connection abandoned the change, and in that instant the leader sent the order. Blocks that only

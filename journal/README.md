@@ -1,0 +1,330 @@
+# Journal
+
+Each entry describes the code at the time when it was written, and `docs/` describes the present.
+`scripts/index_journal.py` writes this index.
+
+## Design decisions
+
+The problem, each option with its numbers, and the choice.
+
+- [adaptive-polling](design/adaptive-polling.md): Blocking or polling
+- [admin-http](design/admin-http.md): HTTP for the admin API, metrics and etcd
+- [ambiguous-log-tail](design/ambiguous-log-tail.md): Two cases that recovery cannot decide
+- [attachments-remaining-faults](design/attachments-remaining-faults.md): Attachments without a record
+- [attachments](design/attachments.md): Attachments: who a client is
+- [backfill-congestion](design/backfill-congestion.md): Backfill on a congested network
+- [backfill-streaming](design/backfill-streaming.md): Backfill without a round trip per batch
+- [block-checksum](design/block-checksum.md): A block checksum that guest data cannot cancel
+- [capacity-simulator](design/capacity-simulator.md): A simulator with capacity
+- [chain-change](design/chain-change.md): One etcd write and two flushes per chain change
+- [config-availability](design/config-availability.md): Answering within 2 s without a leader
+- [config-chain-changes](design/config-chain-changes.md): Chain changes in the config leader
+- [config-failure-detection](design/config-failure-detection.md): Failure detection
+- [config-overload](design/config-overload.md): Overload of the config service
+- [config-rollback](design/config-rollback.md): Detecting a rolled-back config store
+- [config-throughput](design/config-throughput.md): Chain changes per second
+- [configuration-files](design/configuration-files.md): Configuration files and credentials
+- [coverage-and-repair](design/coverage-and-repair.md): What a replica covers, and how a damaged block is repaired
+- [data-path-trade-offs](design/data-path-trade-offs.md): Trade-offs of the data path
+- [delegated-change](design/delegated-change.md): The head runs the changes of a working chain
+- [deployment-changes](design/deployment-changes.md): Changing a running deployment
+- [discarded-history](design/discarded-history.md): Discarded history must not return
+- [disk-io](design/disk-io.md): Disk requests
+- [distributed-drill](design/distributed-drill.md): The drill on separate machines
+- [etcd-packed-log](design/etcd-packed-log.md): One etcd value per commit
+- [etcd-store](design/etcd-store.md): The metadata store on etcd
+- [failure-detection](design/failure-detection.md): Finding slow and hung servers by probes
+- [failure-domains](design/failure-domains.md): Rows, racks and hosts
+- [fair-sharing](design/fair-sharing.md): Sharing disks and links
+- [gateway-flow-control](design/gateway-flow-control.md): Large writes beside a quiet volume
+- [gateway-memory](design/gateway-memory.md): Bounding a gateway's memory
+- [gateway-retries](design/gateway-retries.md): Holding guest I/O through faults
+- [gateway-threads-and-reads](design/gateway-threads-and-reads.md): Gateway threads, and which member serves reads
+- [guest-view](design/guest-view.md): What guests experience, in status
+- [host-setup](design/host-setup.md): Mount points and the gateway's user
+- [image-import](design/image-import.md): Imports that are right or refused
+- [load-generator](design/load-generator.md): The load generator
+- [local-clusters](design/local-clusters.md): Local clusters
+- [lone-write-cost](design/lone-write-cost.md): The cost of a lone write
+- [lost-blocks](design/lost-blocks.md): Damage on more than one server
+- [mass-faults](design/mass-faults.md): The leader's work in a mass fault
+- [node-authentication](design/node-authentication.md): Authentication between nodes
+- [recovery-grants](design/recovery-grants.md): Bandwidth grants
+- [recovery-guards](design/recovery-guards.md): What each guard of recovery gains
+- [recovery-pacing](design/recovery-pacing.md): Pacing rejoins and resumed volumes
+- [recovery-scheduler](design/recovery-scheduler.md): Structure of the recovery scheduler, placement and the heal deadline
+- [short-change](design/short-change.md): From a verdict to resumed I/O
+- [simulator](design/simulator.md): The deterministic simulator
+- [slow-disk](design/slow-disk.md): A slow disk must not stop the event loop
+- [slow-server-drill](design/slow-server-drill.md): The slow-server drill, and stricter verdicts
+- [slow-servers](design/slow-servers.md): Slow servers, and load that looks like failure
+- [socket-io](design/socket-io.md): Socket I/O
+- [space-credit](design/space-credit.md): Space credit between chain members
+- [space-pressure](design/space-pressure.md): Space pressure
+- [store-ageing](design/store-ageing.md): Allocation in a full, aged store
+- [store-bulk-scheduling](design/store-bulk-scheduling.md): Small commits beside bulk data
+- [store-design](design/store-design.md): The local store: write once, with a paged map
+- [store-group-commit](design/store-group-commit.md): How a group commit reaches the disk
+- [storm-latency](design/storm-latency.md): Write latency through a storm
+- [upgrade-test](design/upgrade-test.md): Testing the upgrade from f22f599
+
+## Reports
+
+Measurements and reviews of the whole system.
+
+- [assumptions-review](reports/assumptions-review.md): Review of the assumptions about other software
+- [baseline](reports/baseline.md): Baseline
+- [caveats-review](reports/caveats-review.md): Review of the documented caveats
+- [cost-of-the-fixes](reports/cost-of-the-fixes.md): What the fixes of 0.2.1 cost on the I/O path
+- [design-review](reports/design-review.md): Design review
+- [drills-at-d712349](reports/drills-at-d712349.md): The drills on one machine at `d712349`
+- [independent-check](reports/independent-check.md): An independent check of the promises
+- [performance-limits](reports/performance-limits.md): What bounds the missed targets
+- [review-of-changed-checks](reports/review-of-changed-checks.md): Review of changed checks
+- [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release
+- [separate-machines](reports/separate-machines.md): From one machine to the full zone
+- [store-real-size](reports/store-real-size.md): The store at real size
+
+## Bugs
+
+The symptom, the cause and the fix, or why there is none yet.
+
+- [abandoned-backlog](bugs/abandoned-backlog.md): An abandoned write replaced an acknowledged one
+- [abandoned-replica-at-the-gap-limit](bugs/abandoned-replica-at-the-gap-limit.md): A replica of an abandoned change kept the only spare server out of its chain
+- [abandoned-work](bugs/abandoned-work.md): The faults of abandoned work
+- [advice-for-unreadable-holder](bugs/advice-for-unreadable-holder.md): `volume explain` advised removing the last holder of a block
+- [anonymous-reader](bugs/anonymous-reader.md): A TLS reader made the next machine of its host start fenced
+- [anonymous-successor](bugs/anonymous-successor.md): After a gateway restart, an older anonymous client overwrote the later one
+- [answers-of-rolled-back-store](bugs/answers-of-rolled-back-store.md): A leader gave answers from a lost store as current
+- [attach-evicted-session](bugs/attach-evicted-session.md): `volume attach` left an evicted session fenced
+- [attach-fenced-its-client](bugs/attach-fenced-its-client.md): `volume attach` fenced the only client of the gateway that it named
+- [attach-missed-client](bugs/attach-missed-client.md): `volume attach` missed a client that connected in a partition
+- [attach-selected-lost-client](bugs/attach-selected-lost-client.md): `volume attach` selected a remote client that no longer existed
+- [backlog-starvation](bugs/backlog-starvation.md): A connection's first write waited for as long as a sibling read
+- [blank-etcd-member-asks-itself](bugs/blank-etcd-member-asks-itself.md): A blank etcd member blamed its own address
+- [blocked-beside-free-space](bugs/blocked-beside-free-space.md): A volume stayed at two copies in a zone that was 69% full
+- [blocked-drain-restart](bugs/blocked-drain-restart.md): A restart during a blocked drain left two copies
+- [catch-up-floor](bugs/catch-up-floor.md): One restart at 93% full left two copies
+- [certificate-for-unknown-identity](bugs/certificate-for-unknown-identity.md): A certificate for a mistyped identity opened another tenant's volumes
+- [certificate-key-reuse](bugs/certificate-key-reuse.md): Two identities got one private key
+- [chance-delays](bugs/chance-delays.md): Chance delays dropped healthy servers
+- [changing-import-source](bugs/changing-import-source.md): An import accepted a source that changed
+- [close-after-disconnect](bugs/close-after-disconnect.md): Requests before `NBD_CMD_DISC` were dropped
+- [commits-during-a-checkpoint](bugs/commits-during-a-checkpoint.md): The log in etcd exceeded its bound after a slow checkpoint
+- [concurrent-exports](bugs/concurrent-exports.md): Two exports to one path both succeeded
+- [confirmation-without-resumption](bugs/confirmation-without-resumption.md): `volume confirm` said that a volume resumes while it still waited
+- [cookie-base](bugs/cookie-base.md): An older remote TLS client overwrote the current writer
+- [copy-during-read-errors](bugs/copy-during-read-errors.md): Read errors during a drain destroyed intact data
+- [corrupt-migrated-guest](bugs/corrupt-migrated-guest.md): A migrated guest saw wrong data, and another hung
+- [crash-loop](bugs/crash-loop.md): Servers in a crash loop were never replaced
+- [credentials-at-start](bugs/credentials-at-start.md): A gateway refused valid credentials just after its start
+- [credentials-lost-with-etcd](bugs/credentials-lost-with-etcd.md): After a loss of etcd, TLS guests waited while the status was OK
+- [credit-starvation](bugs/credit-starvation.md): Lightly written volumes kept all credit
+- [damage-in-joined-range](bugs/damage-in-joined-range.md): New damage inside a joined range counted as already asked for
+- [damaged-replica-filled-the-spare-server](bugs/damaged-replica-filled-the-spare-server.md): A former copy with lost map pages kept its volume at two copies
+- [damaged-uncommitted-record](bugs/damaged-uncommitted-record.md): Bit flips that shortened two logs
+- [deadline-in-maintenance](bugs/deadline-in-maintenance.md): Maintenance missed a deadline
+- [decreasing-usage-totals](bugs/decreasing-usage-totals.md): Billing totals decreased after a deletion
+- [delayed-connection](bugs/delayed-connection.md): A delayed connection outranked a later client, or started fenced
+- [delayed-handover](bugs/delayed-handover.md): A stopping server kept a chain for seconds
+- [delayed-lookup](bugs/delayed-lookup.md): A client whose lookup had waited overwrote a later one
+- [delete-order-after-abandoned-change](bugs/delete-order-after-abandoned-change.md): An abandoned chain change sent a delete order that damage had outdated
+- [delete-order-beside-two-copies](bugs/delete-order-beside-two-copies.md): A pending delete order ran after the chain had lost a copy
+- [delete-order-lost-in-rebuild](bugs/delete-order-lost-in-rebuild.md): A rebuild forgot the replica of a pending delete order
+- [deleted-name-records](bugs/deleted-name-records.md): Records of deleted names grow without a bound (open)
+- [deleted-volume-hid-its-name](bugs/deleted-volume-hid-its-name.md): A cached, deleted volume hid the next one of its name
+- [deletion-beyond-a-partition](bugs/deletion-beyond-a-partition.md): `volume delete` removed the disk of a VM beyond a partition
+- [departed-clients](bugs/departed-clients.md): The records of departed remote clients slowed a gateway thread
+- [differently-joined-damage](bugs/differently-joined-damage.md): A volume with over 32 lost ranges never got its third copy
+- [disconnecting-reader](bugs/disconnecting-reader.md): A stopped reader blocked every later client of its volume
+- [divergent-etcd-member](bugs/divergent-etcd-member.md): One etcd member stayed divergent, and its replica led on it
+- [divergent-source-during-a-scan](bugs/divergent-source-during-a-scan.md): A repair took a discarded write from a replica that was being emptied
+- [dns-outage](bugs/dns-outage.md): A DNS outage blocked a node's event loop
+- [drain-of-failed-server](bugs/drain-of-failed-server.md): The drain of a failed server never ended
+- [drained-servers-blocked-restart](bugs/drained-servers-blocked-restart.md): Drained servers that were off kept a restarted zone closed
+- [duplicate-gateway](bugs/duplicate-gateway.md): Two gateways with one id displaced each other
+- [elections-postponed-recovery](bugs/elections-postponed-recovery.md): Elections postponed replacements and the scrub
+- [empty-name-prefix](bugs/empty-name-prefix.md): `volume delete "" --count 2` deleted the volumes 0 and 1
+- [endless-rejoin](bugs/endless-rejoin.md): A server that reached only the config service kept its volumes at two copies
+- [enospc-after-a-pause-in-a-fast-fill](bugs/enospc-after-a-pause-in-a-fast-fill.md): A pause during a fast fill caused `ENOSPC` in a zone that was 85% full
+- [etcd-founding-token](bugs/etcd-founding-token.md): A disk of an earlier etcd cluster joined the next one
+- [etcd-join-with-member-down](bugs/etcd-join-with-member-down.md): With one of five etcd members down, no other could be replaced
+- [etcd-leader-loses-large-packets](bugs/etcd-leader-loses-large-packets.md): No change committed while the host of etcd's leader lost large packets
+- [evicted-attachment](bugs/evicted-attachment.md): `volume delete` missed a client whose session was evicted
+- [excluded-last-server](bugs/excluded-last-server.md): Writes waited 30 s beside a server with free space
+- [export-from-other-cluster](bugs/export-from-other-cluster.md): An export returned another cluster's volume
+- [export-of-resized-volume](bugs/export-of-resized-volume.md): An export held half of a resized volume
+- [export-to-full-target](bugs/export-to-full-target.md): An export to a full file system replaced the backup with zeroes
+- [export-with-transient-writer](bugs/export-with-transient-writer.md): An export held a state that never existed
+- [export-without-reachable-member](bugs/export-without-reachable-member.md): `volume export` fails while the leader hears no member (open)
+- [failed-backup-job](bugs/failed-backup-job.md): The documented backup overwrote the previous one
+- [failed-durable-write](bugs/failed-durable-write.md): A failed flush was retried as part of a durable write
+- [false-data-loss-report](bugs/false-data-loss-report.md): `status` reported intact blocks as lost
+- [faulty-source-blamed-joiners](bugs/faulty-source-blamed-joiners.md): Draining a cut-off server held down the healthy ones
+- [fence-across-rollback](bugs/fence-across-rollback.md): A rollback that removed a fence
+- [fence-of-a-missing-gateway](bugs/fence-of-a-missing-gateway.md): A fence that only a missing gateway knew
+- [forgotten-revocation](bugs/forgotten-revocation.md): A rebuild let a revoked credential be resumed
+- [forgotten-start-id](bugs/forgotten-start-id.md): After 4,096 killed remote clients, the oldest returned as the newest
+- [format-1-session](bugs/format-1-session.md): A reader removed a fence of version 0.1.0
+- [former-config-host-with-blank-disk](bugs/former-config-host-with-blank-disk.md): The former host of a config replica evicted its successor
+- [full-stores](bugs/full-stores.md): A brief fault on full stores
+- [gap-limit-on-a-new-disk](bugs/gap-limit-on-a-new-disk.md): A new copy went again and again to a server that refused it
+- [gap-limit](bugs/gap-limit.md): A replica forgot writes beyond 64 gaps
+- [gateway-lost-in-rebuild](bugs/gateway-lost-in-rebuild.md): After a rebuild, `status` missed a gateway that was down
+- [half-open-connection](bugs/half-open-connection.md): A reset of one end of a TLS connection changed who may write
+- [head-restart-in-partition](bugs/head-restart-in-partition.md): The newest client was fenced after its head had restarted
+- [held-down-partial-replica](bugs/held-down-partial-replica.md): A held-down server's partial replica was deleted before its replacement
+- [hidden-processes](bugs/hidden-processes.md): Open: what a gateway cannot learn about a hidden process
+- [http-client-without-descriptors](bugs/http-client-without-descriptors.md): A config follower without file descriptors aborted when it campaigned
+- [hung-background-reads](bugs/hung-background-reads.md): A disk whose reads hung counted as a copy
+- [hung-copy-destination](bugs/hung-copy-destination.md): A destination whose disk hung kept its copy
+- [hung-idle-disk](bugs/hung-idle-disk.md): The hung disk of an idle server counted as a copy
+- [hung-reads](bugs/hung-reads.md): A head whose reads hung was never dropped
+- [idle-client-of-the-first-release](bugs/idle-client-of-the-first-release.md): A fenced VM of 0.1.0 that idles through the upgrade can write again
+- [import-cleanup](bugs/import-cleanup.md): A failed or terminated import left its volume
+- [import-under-reserved-name](bugs/import-under-reserved-name.md): An import discarded its whole copy and named a false cause
+- [import-with-qemu-warning](bugs/import-with-qemu-warning.md): A warning of qemu-img failed the import of an intact image
+- [indistinguishable-clients](bugs/indistinguishable-clients.md): Open: clients that the gateway cannot tell apart
+- [init-node-identity](bugs/init-node-identity.md): `catena init` renumbered servers, reused an id and assigned a port in use
+- [init-permuted-config-ids](bugs/init-permuted-config-ids.md): One `init` with wrong host names renumbered the config replicas
+- [interrupted-creation-and-tenant-deletion](bugs/interrupted-creation-and-tenant-deletion.md): Two API changes were not safe to repeat with their idempotency key
+- [interrupted-etcd-founding](bugs/interrupted-etcd-founding.md): etcd members that were killed during the founding never formed a cluster
+- [interrupted-open](bugs/interrupted-open.md): A chain change between two session records let an older client overwrite a newer one
+- [interrupted-repair](bugs/interrupted-repair.md): An interrupted repair left its sources marked as asked
+- [inventory-false-override](bugs/inventory-false-override.md): A host's `nbd_loopback = false` was ignored
+- [joined-lost-ranges](bugs/joined-lost-ranges.md): The advice for lost blocks destroyed intact ones
+- [lasting-hot-volume](bugs/lasting-hot-volume.md): A hot volume's servers were dropped as slow
+- [lasting-slow-server](bugs/lasting-slow-server.md): The scheduler waited for ever for a slow server
+- [late-and-false-verdicts](bugs/late-and-false-verdicts.md): Open: late verdicts on a hang, and verdicts on healthy servers
+- [late-deadline-warning](bugs/late-deadline-warning.md): The status reported a missed heal deadline only afterwards
+- [late-etcd-founders-wait-for-each-other](bugs/late-etcd-founders-wait-for-each-other.md): Two late founders of five etcd members waited for each other
+- [late-session](bugs/late-session.md): A killed client overwrote the virtual machine that replaced it
+- [leader-host-restart](bugs/leader-host-restart.md): Restarting the leader's host stalled the guests of its servers
+- [leader-with-faulty-links](bugs/leader-with-faulty-links.md): A leader with faulty links stalled failovers
+- [local-cluster-access](bugs/local-cluster-access.md): A local cluster was open to every local user
+- [lone-member-during-move](bugs/lone-member-during-move.md): The audit's lone member was not alone
+- [loopback-listen-address](bugs/loopback-listen-address.md): A server listened on 127.0.1.1 and never registered
+- [lost-client-id](bugs/lost-client-id.md): The loss of the `clients` file lifted a fence
+- [lost-confirmation](bugs/lost-confirmation.md): `volume confirm` succeeded before it had any lasting effect
+- [lost-page-beyond-end](bugs/lost-page-beyond-end.md): A lost map page made blocks beyond the volume's end unreadable
+- [memory-of-waiting-volumes](bugs/memory-of-waiting-volumes.md): Stalled and rate-limited volumes held the memory of the others
+- [merge-member-limit](bugs/merge-member-limit.md): A merge of 8 members admitted no further holder
+- [merged-rollbacks](bugs/merged-rollbacks.md): A ninth rollback that made a valid replica divergent
+- [message-sizes](bugs/message-sizes.md): Messages that outgrew their limit
+- [metadata-overflow](bugs/metadata-overflow.md): Writes and trims exhausted a store's metadata areas
+- [missed-revocations](bugs/missed-revocations.md): A revoked credential outlasted 1,024 later revocations
+- [missing-server-counted-as-blank](bugs/missing-server-counted-as-blank.md): After a rebuild, a server that was down counted as blank
+- [name-reuse-after-rebuild](bugs/name-reuse-after-rebuild.md): A client of a deleted volume reached the next one after a rebuild
+- [new-copy-backoff](bugs/new-copy-backoff.md): A copy waited up to 256 s after a partition had healed
+- [no-alert-after-rebuild](bugs/no-alert-after-rebuild.md): Two critical states after a rebuild raised no alert
+- [not-found-after-timeout](bugs/not-found-after-timeout.md): The revocation of a mistyped identity exited 0
+- [old-disks](bugs/old-disks.md): Old disks that discarded acknowledged writes
+- [open-limits-of-recovery](bugs/open-limits-of-recovery.md): Open: where recovery still misses a promise
+- [outdated-delete-order](bugs/outdated-delete-order.md): A pending delete order destroyed the only intact copy of a block
+- [outdated-holder-status](bugs/outdated-holder-status.md): A merge ignored the only holder of a write
+- [overload-collapse](bugs/overload-collapse.md): A collapse without a fault
+- [oversized-lookup](bugs/oversized-lookup.md): Long export names aborted a gateway or all config replicas
+- [overwrite-credit](bugs/overwrite-credit.md): Credit for overwrites was spent on new blocks
+- [pause-at-resize](bugs/pause-at-resize.md): A domain paused at `volume resize --reconnect`
+- [paused-tls-client](bugs/paused-tls-client.md): A paused TLS client lost its connection
+- [probe-aliasing](bugs/probe-aliasing.md): Probes missed a server's periodic pauses
+- [proxy-close](bugs/proxy-close.md): An orderly close lifted the fence of a remote TLS client
+- [read-errors-in-recovery](bugs/read-errors-in-recovery.md): Recovery misjudged two read errors
+- [read-only-at-head](bugs/read-only-at-head.md): A read-only volume acknowledged writes
+- [read-write-on-a-cut-off-gateway](bugs/read-write-on-a-cut-off-gateway.md): A cut-off gateway kept refusing writes after `--read-write`
+- [reads-at-the-reserve](bugs/reads-at-the-reserve.md): Open: with one copy and every other server at the reserve, reads wait
+- [rebuild-adopted-former-member](bugs/rebuild-adopted-former-member.md): A rebuild without --force continued from a former member
+- [rebuild-deleted-moved-volume](bugs/rebuild-deleted-moved-volume.md): A second rebuild deleted a volume that had moved
+- [rebuild-restored-deleted-volume](bugs/rebuild-restored-deleted-volume.md): A deleted volume reappeared after a rebuild
+- [refused-rebuild](bugs/refused-rebuild.md): A refused rebuild stopped a working zone
+- [rejected-first-write](bugs/rejected-first-write.md): A rejected write counted as a connection's first
+- [rejecting-etcd-member](bugs/rejecting-etcd-member.md): A divergent etcd member stayed unavailable
+- [removal-of-a-failed-store](bugs/removal-of-a-failed-store.md): `server remove` gave up the last copy on a failed store without `--force`
+- [removal-of-a-partial-holder](bugs/removal-of-a-partial-holder.md): `server remove` gave up the only copy of writes without `--force`
+- [removal-of-the-only-intact-block](bugs/removal-of-the-only-intact-block.md): `server remove` gave up the only intact copy of a block without `--force`
+- [renamed-child](bugs/renamed-child.md): A forked child that changed its name fenced its parent
+- [repair-coverage-limit](bugs/repair-coverage-limit.md): A repair reply listed only 9 intervals
+- [repair-in-full-store](bugs/repair-in-full-store.md): A nearly full server never repaired a map page
+- [repair-read-back](bugs/repair-read-back.md): A disk that failed every read counted as a copy
+- [repair-used-the-reserve](bugs/repair-used-the-reserve.md): A repair took free space below the reserve
+- [repeated-request](bugs/repeated-request.md): A repeated request reached a newer volume of the same name
+- [repeated-tenant-deletion](bugs/repeated-tenant-deletion.md): A repeated `tenant delete` did not check its revocation again
+- [repeated-volume-ids](bugs/repeated-volume-ids.md): An empty store assigned the id of an existing volume
+- [repetition-without-key](bugs/repetition-without-key.md): An API client's repetition deleted another tenant's volume
+- [replaced-gateway](bugs/replaced-gateway.md): A gateway with a new id at the same address unfenced a client
+- [replica-leak-after-rebuild](bugs/replica-leak-after-rebuild.md): A deleted volume's replica leaked after a rebuild
+- [resent-write](bugs/resent-write.md): The original of a resent write overwrote a later write
+- [restart-in-config-outage](bugs/restart-in-config-outage.md): A gateway restart in a config outage stalled its VMs
+- [restart-overcounts-space](bugs/restart-overcounts-space.md): ENOSPC at 85% full after a restart
+- [restarted-scrub](bugs/restarted-scrub.md): The scrub of a large volume never finished
+- [restored-session](bugs/restored-session.md): A new client that a rollback fenced
+- [restored-volume-size](bugs/restored-volume-size.md): A restored volume was larger than the original
+- [retained-records-after-an-abandoned-epoch](bugs/retained-records-after-an-abandoned-epoch.md): A retained replica withheld its last records from a repair
+- [retained-replica-limit](bugs/retained-replica-limit.md): EIO for a block that a 17th retained replica had
+- [retained-replica-on-a-failed-disk](bugs/retained-replica-on-a-failed-disk.md): `status` said EIO for reads that waited for a failed disk
+- [retired-host-directory](bugs/retired-host-directory.md): A retired host kept its directory
+- [retired-server-of-missed-volume](bugs/retired-server-of-missed-volume.md): The servers of a volume that a rebuild had missed could be retired as empty
+- [return-from-a-cut](bugs/return-from-a-cut.md): A server that returned from a cut stalled chains for a second
+- [returned-original-disk](bugs/returned-original-disk.md): An original disk that was forgotten
+- [returning-replica-deleted](bugs/returning-replica-deleted.md): One restart deleted a nearly current replica
+- [reused-generations](bugs/reused-generations.md): A rollback assigned session generations twice
+- [revocation-not-in-force](bugs/revocation-not-in-force.md): `credential revoke` reported success while the credential still worked
+- [salvage-after-forced-rebuild](bugs/salvage-after-forced-rebuild.md): A salvage discarded the copies on servers that a rebuild had missed
+- [salvage-bound](bugs/salvage-bound.md): A salvage report that understated the loss
+- [saturated-links](bugs/saturated-links.md): Single writes starved on a saturated link
+- [saturated-server-loop](bugs/saturated-server-loop.md): After a mass cut, busy servers were dropped and rejoined without end
+- [saved-chain-and-stale-follower](bugs/saved-chain-and-stale-follower.md): A stale follower replaced a gateway's saved chain
+- [scrub-of-page-cache](bugs/scrub-of-page-cache.md): Scrub verified the page cache
+- [scrub-of-store-metadata](bugs/scrub-of-store-metadata.md): Scrub skipped what only a restart reads
+- [scrub-share](bugs/scrub-share.md): Scrubs exceeded their tenth of the budget
+- [scrub-skipped-by-restart](bugs/scrub-skipped-by-restart.md): A restart skipped a member's scrub for a whole interval
+- [sealed-chain-in-config-outage](bugs/sealed-chain-in-config-outage.md): A config outage stalled chains whose members were all healthy
+- [second-connection](bugs/second-connection.md): A second connection ended the session of a fenced QEMU
+- [session-backlog](bugs/session-backlog.md): Closed connections piled up as sessions
+- [shared-session](bugs/shared-session.md): A QEMU with a cookie base shared a session, and overwrote a newer writer
+- [shrinking-volume](bugs/shrinking-volume.md): A restarted gateway shrank a running machine's volume
+- [single-copy-in-maintenance](bugs/single-copy-in-maintenance.md): Maintenance disabled `single_copy_delay`
+- [size-after-resize](bugs/size-after-resize.md): A new connection got the size from before a resize
+- [size-from-an-isolated-gateway](bugs/size-from-an-isolated-gateway.md): An isolated gateway told a new client the size from before a resize
+- [skipped-activation](bugs/skipped-activation.md): A head that was emptied for an epoch that never served
+- [slow-restart-of-a-store-that-looks-full](bugs/slow-restart-of-a-store-that-looks-full.md): A store that looked full took 24 s to restart
+- [slow-source](bugs/slow-source.md): A copy from saturated disks made almost no progress
+- [spec-missed-by-rebuild](bugs/spec-missed-by-rebuild.md): A forced rebuild shrank a volume for good
+- [spread-tombstone](bugs/spread-tombstone.md): A merged tombstone that spread over written blocks
+- [stalled-volumes-on-full-servers](bugs/stalled-volumes-on-full-servers.md): Stalled volumes blocked the overwrites of healthy chains
+- [standby-change-with-partial-members](bugs/standby-change-with-partial-members.md): A config outage stalled a change with two partial members
+- [start-id](bugs/start-id.md): An older remote TLS client without a cookie base overwrote the current writer
+- [start-returns-before-admin-api](bugs/start-returns-before-admin-api.md): `dev start` returned before the admin API listened
+- [status-after-election](bugs/status-after-election.md): A new leader said `ok` while guests waited
+- [status-before-each-shard](bugs/status-before-each-shard.md): `status` was OK after the first report of a gateway's threads
+- [sub-block-write-at-partial-head](bugs/sub-block-write-at-partial-head.md): A sub-block write reverted the rest of its block
+- [superblock-backup](bugs/superblock-backup.md): One destroyed sector cost a whole store
+- [suspended-credential](bugs/suspended-credential.md): A suspended credential detached a running machine's volume
+- [suspended-host](bugs/suspended-host.md): A suspended host answered a read from an expired lease
+- [tenant-probe-in-outage](bugs/tenant-probe-in-outage.md): A config outage revealed other tenants' volume names
+- [tests-that-fail-under-load](bugs/tests-that-fail-under-load.md): Tests whose setup failed on a loaded machine
+- [top-without-leader](bugs/top-without-leader.md): `catena top` waited 30 s without a leader
+- [trimmed-blocks-of-a-rejoined-replica](bugs/trimmed-blocks-of-a-rejoined-replica.md): A rejoined replica filled its server with trimmed blocks
+- [truncated-compressed-image](bugs/truncated-compressed-image.md): A truncated compressed image was imported with wrong data
+- [two-old-disks](bugs/two-old-disks.md): Two old disks beside a blank one were accepted
+- [unbounded-gateway-log](bugs/unbounded-gateway-log.md): A client could make the gateway log without a limit
+- [uneven-drill-prefill](bugs/uneven-drill-prefill.md): The prefill of a drill test got ENOSPC now and then
+- [unexpected-eio-beside-an-outdated-copy](bugs/unexpected-eio-beside-an-outdated-copy.md): A simulated read got an `EIO` that the damage check did not allow
+- [ungranted-repair](bugs/ungranted-repair.md): The repair of a block that a guest waits for bypassed the budget
+- [unidentified-client](bugs/unidentified-client.md): A lack of file descriptors lifted a fence
+- [unknown-attachment](bugs/unknown-attachment.md): `volume delete` removed a running machine's disk without `--force`
+- [unknown-name-from-a-follower](bugs/unknown-name-from-a-follower.md): A cut-off config follower said that a volume did not exist
+- [unreadable-map-page](bugs/unreadable-map-page.md): Seconds of read errors destroyed intact data
+- [unreadable-pages-filled-a-store](bugs/unreadable-pages-filled-a-store.md): The repair of unreadable map pages filled a store for good
+- [unrecorded-rollback](bugs/unrecorded-rollback.md): Discarded writes that returned after the upgrade from 0.1.0
+- [unreported-waits](bugs/unreported-waits.md): `status` missed requests that waited
+- [unverified-format-1-replica](bugs/unverified-format-1-replica.md): Discarded writes of 0.1.0 returned through a merge
+- [update-after-forced-rebuild](bugs/update-after-forced-rebuild.md): A returning server undid an update that followed a forced rebuild
+- [urgent-copy-behind-drain](bugs/urgent-copy-behind-drain.md): A volume with one copy waited for a whole drain
+- [vhd-import](bugs/vhd-import.md): Differencing and fixed VHDs were imported with wrong content
+- [vhd-size](bugs/vhd-size.md): The import of a VHD dropped its end
+- [wait-ignored-gateways](bugs/wait-ignored-gateways.md): `status --wait` succeeded while a gateway's guests waited
+- [wait-saw-ten-gateways](bugs/wait-saw-ten-gateways.md): `status --wait --ignore` overlooked the eleventh gateway
+- [watchdog-on-slow-disks](bugs/watchdog-on-slow-disks.md): The Raft watchdog added syncs to slow disks
+- [write-during-a-renewal](bugs/write-during-a-renewal.md): An older client overwrote a write that arrived during its renewal
+- [zero-sector-write](bugs/zero-sector-write.md): A write of 512 zero bytes freed its block

@@ -175,7 +175,7 @@ def test_changes_resume_after_a_member_with_a_later_raft_term_returns(cluster):
                    and wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT))
 
     if not has_resumed:
-        cluster.kill(current)  # The remedy in README.md, whose failure is not an expected one.
+        cluster.kill(current)  # The documented remedy, whose failure is not an expected one.
     cluster.run_command("volume", "create", "c", "--size", "4M")
     require_condition(wait_until(lambda: has_equal_members(cluster), HEAL_TIMEOUT),
                       "the member was not replaced")

@@ -141,7 +141,8 @@ def write_history(cluster: Cluster) -> dict[str, Any]:
 
 
 def extend_certificates(directory: Path, secrets_file: Path) -> None:
-    """Signs every certificate again, so that the archive does not depend on the date."""
+    """Signs every certificate again, valid until 2100. A certificate keeps the start of its
+    validity, because a credential refuses certificates that are older than itself."""
     keys = {}
     for table in tomllib.loads(secrets_file.read_text()).values():
         if isinstance(table, dict):
@@ -154,7 +155,7 @@ def extend_certificates(directory: Path, secrets_file: Path) -> None:
         old = x509.load_pem_x509_certificate(text.encode())
         new = x509.CertificateBuilder(
             old.issuer, old.subject, old.public_key(), old.serial_number,
-            datetime.datetime(2000, 1, 1), datetime.datetime(2100, 1, 1), list(old.extensions),
+            old.not_valid_before, datetime.datetime(2100, 1, 1), list(old.extensions),
         ).sign(keys[old.issuer], hashes.SHA256())
         new_text = replacements.setdefault(
             text, new.public_bytes(serialization.Encoding.PEM).decode().strip())

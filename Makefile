@@ -22,6 +22,7 @@ TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 REGRESSION_JOBS ?= $(shell echo $$((($(JOBS) * 3 + 3) / 4)))
 RELEASE_COMMIT_0.1.0 := f22f599401d99966a1ad1531510daf027d1fe3c7
 RELEASE_COMMIT_0.2.0 := c71fb81f2f0e7cdbfdcf68907d0f679ec2290b1b
+RELEASE_COMMIT_0.2.1 := c874eb1c979a484572fad4b48fc32ff532a2b5a2
 # With LINT_BASE, only the files that differ from that commit.
 list_files = $(wildcard $(shell git ls-files --others --exclude-standard $(1); \
 	$(if $(LINT_BASE),git diff --name-only $(LINT_BASE) --,git ls-files) $(1)))
@@ -64,7 +65,7 @@ regression-test: build releases
 		/usr/bin/python3 -m pytest --numprocesses $(REGRESSION_JOBS) --durations 10 tests/regression
 
 # The programs of earlier releases, for the upgrade tests. Needs the git history.
-releases: build/releases/0.1.0/catena build/releases/0.2.0/catena
+releases: build/releases/0.1.0/catena build/releases/0.2.0/catena build/releases/0.2.1/catena
 
 build/releases/%/catena:
 	$(INSTALL_PACKAGES) $(BUILD_PACKAGES)

@@ -14,7 +14,8 @@ import cluster as local_cluster
 CATENA_BINARY = local_cluster.CATENA
 # `make releases` builds these.
 CATENA_OLD_BINARY = local_cluster.REPOSITORY / "build/releases/0.1.0/catena"
-CATENA_PREVIOUS_BINARY = local_cluster.REPOSITORY / "build/releases/0.2.0/catena"
+CATENA_0_2_0_BINARY = local_cluster.REPOSITORY / "build/releases/0.2.0/catena"
+CATENA_PREVIOUS_BINARY = local_cluster.REPOSITORY / "build/releases/0.2.1/catena"
 BLOCK_SIZE = 4096
 COMMAND_TIMEOUT = 120
 IO_TIMEOUT = 30

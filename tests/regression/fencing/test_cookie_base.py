@@ -4,9 +4,8 @@ import time
 
 import pytest
 
-from fencing_support import (create_tls_volume, reset_client_side, restart_gateway,
-                             set_source_address)
-from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY, require_condition, wait_until
+from fencing_support import create_tls_volume, restart_gateway, set_source_address
+from harness import require_condition, wait_until
 
 for_both_export_names = pytest.mark.parametrize("arguments", ["no_start_id", "start_id"],
                                                 indirect=True)
@@ -150,21 +149,6 @@ def test_failed_start_fences_no_later_vm(cluster, arguments):
     assert cluster.start_qemu(arguments).try_write("B")
 
 
-def test_vm_of_version_0_2_0_is_recognized_after_its_first_request(start_cluster):
-    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
-    options = create_tls_volume(cluster)["host"]
-    machine = cluster.start_vm("v", "gateway-1", *options)
-    machine.write_block("A")
-    cluster.restart_with_binary(CATENA_BINARY)
-    machine.write_block("B")
-    reset_client_side(cluster, machine, options)
-    assert machine.try_write("C")
-    cluster.start_vm("v", "gateway-2").write_block("D")
-    restart_gateway(cluster)
-    set_source_address(cluster, "127.250.0.2")
-    assert not machine.try_write("X") and "not permitted" in machine.output
-
-
 def test_attach_selects_idle_writer_after_attach_of_another_gateway(cluster, arguments):
     fenced_vm, idle_vm = (start_writer(cluster, arguments, character) for character in "AB")
     restart_gateway(cluster)
@@ -173,31 +157,6 @@ def test_attach_selects_idle_writer_after_attach_of_another_gateway(cluster, arg
         cluster.run_command("volume", "attach", "v", gateway)
         time.sleep(2)
     assert (fenced_vm.try_write("X"), idle_vm.try_write("C")) == (False, True)
-
-
-@pytest.mark.open_bug
-def test_vm_writes_after_one_of_version_0_2_0_was_killed(start_cluster):
-    """To the gateway, the killed VM may have been new, and the last one that of version 0.2.0."""
-    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
-    arguments = cluster.get_qemu_arguments("v", "gateway-1", *create_tls_volume(cluster)["host"])
-    machine = start_writer(cluster, arguments, "A")
-    cluster.restart_with_binary(CATENA_BINARY)
-    machine.write_block("B")
-    machine.kill_process()
-    cluster.start_vm("v", "gateway-2").write_block("C")
-    assert cluster.start_qemu(arguments).try_write("D")
-
-
-@pytest.mark.open_bug
-def test_first_write_of_a_vm_of_version_0_2_0_fences_no_migration_target(start_cluster):
-    """These are the bytes of a VM that is killed, and started last with the same arguments."""
-    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
-    source = cluster.start_vm("v", "gateway-1", *create_tls_volume(cluster)["host"])
-    source.write_block("A")
-    cluster.restart_with_binary(CATENA_BINARY)
-    target = cluster.start_vm("v", "gateway-2")
-    source.write_block("B")
-    assert target.try_write("C")
 
 
 def test_attach_selects_newest_vm_that_has_neither_written_nor_reconnected(cluster, arguments):

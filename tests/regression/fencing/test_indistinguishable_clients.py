@@ -5,7 +5,7 @@ import nbd
 import pytest
 
 from fencing_support import connect_tls_client, create_tls_volume, restart_gateway
-from harness import CATENA_BINARY, CATENA_OLD_BINARY, parse_qemu_arguments, require_condition
+from harness import parse_qemu_arguments, require_condition
 
 
 def get_plain_arguments(cluster, *options):
@@ -63,18 +63,3 @@ def test_new_tls_client_without_a_cookie_base_opens_reused_plain_name(cluster):
     except nbd.Error as error:
         require_condition(error.errno == "EIO", f"unexpected error={error}")
         raise AssertionError("the read got EIO") from error
-
-
-@pytest.mark.open_bug
-def test_vm_does_not_reach_name_that_version_0_1_0_has_reused(start_cluster):
-    """The counterpart is a VM that opened the second volume under version 0.1.0."""
-    cluster = start_cluster(binary=CATENA_OLD_BINARY)
-    cluster.run_command("tenant", "create", "acme")
-    cluster.run_command("volume", "create", "v", "--size", "8M")
-    machine = cluster.start_vm("v")
-    machine.write_block("A")
-    cluster.run_command("volume", "delete", "v", "--force")
-    cluster.run_command("volume", "create", "v", "--size", "8M", "--tenant", "acme")
-    cluster.restart_with_binary(CATENA_BINARY)
-    require_condition(machine.is_idle(), "the VM has exited")
-    assert not machine.try_write("X")

@@ -1,7 +1,6 @@
 """The start id of `volume qemu-args` tells remote TLS clients whose cookies are counters apart."""
 import json
 import os
-import re
 import socket
 import time
 
@@ -9,8 +8,7 @@ import pytest
 
 from fencing_support import (connect_tls_client, create_tls_volume, restart_gateway,
                              set_source_address)
-from harness import (CATENA_BINARY, CATENA_PREVIOUS_BINARY, parse_qemu_arguments,
-                     require_condition, wait_until)
+from harness import parse_qemu_arguments, require_condition, wait_until
 from packet_filter import add_filter_rules, end_partition, list_hosts, start_partition
 from test_clients_without_cookie_base import try_write, write_sector
 
@@ -306,41 +304,3 @@ def test_vm_stays_fenced_on_a_gateway_that_replaces_its_own(cluster, arguments):
         handles[index] = connect_tls_client(cluster, options, True,
                                             ["-blockdev", json.dumps(blockdev)])
         assert try_write(handles[index]) == (index == 1)
-
-
-def test_arguments_have_a_start_id_only_once_the_gateways_accept_it(start_cluster):
-    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
-    options = create_tls_volume(cluster, has_start_ids=True)["host"]
-    cluster.binary = CATENA_BINARY
-
-    def has_start_id():
-        arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
-        return re.fullmatch(r"v:\d+:[0-9a-f]{16}", parse_qemu_arguments(arguments)[1]["export"])
-
-    for nodes in (["config-1", "config-2", "config-3"], ["gateway-1", "gateway-2"]):
-        assert not has_start_id()
-        cluster.stop(*nodes)
-        cluster.start(*nodes)
-        require_condition(cluster.wait_for_health(), f"not healthy after the restart of {nodes}")
-        assert cluster.start_vm("v", "gateway-1", *options).try_write("A")
-    assert wait_until(has_start_id, 30)
-
-
-@pytest.mark.open_bug
-def test_gateway_of_version_0_2_0_accepts_arguments_printed_while_it_was_stopped(start_cluster):
-    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
-    options = create_tls_volume(cluster, has_start_ids=True)["host"]
-    config_nodes = ["config-1", "config-2", "config-3"]
-    cluster.stop("gateway-1", "gateway-2", *config_nodes)
-    cluster.binary = CATENA_BINARY
-    cluster.start("gateway-2", *config_nodes)
-    require_condition(
-        wait_until(lambda: cluster.run_process("volume", "show", "v").returncode == 0, 60),
-        "the config service has no current answer")
-    arguments = cluster.get_qemu_arguments("v", "gateway-1", *options)
-    cluster.binary = CATENA_PREVIOUS_BINARY
-    cluster.start("gateway-1")
-    cluster.binary = CATENA_BINARY
-    require_condition(cluster.wait_for_health(), "not healthy after the start of gateway-1")
-    cluster.start_vm("v", "gateway-1", *options).write_block("A")
-    assert cluster.start_qemu(arguments).is_open

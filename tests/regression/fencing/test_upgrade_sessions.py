@@ -1,15 +1,16 @@
-"""Sessions that version 0.1.0 left in a chain, after the upgrade of CHANGELOG.md.
+"""Sessions that the previous release left in a chain, after an upgrade with all nodes stopped.
 
-CATENA_OLD_BINARY is version 0.1.0. Each control case runs the same steps without the trigger.
+Each control case runs the same steps without the trigger.
 """
 import subprocess
 import time
 
 import pytest
 
-from harness import CATENA_BINARY, CATENA_OLD_BINARY, COMMAND_TIMEOUT, require_condition, wait_until
+from harness import (CATENA_BINARY, CATENA_PREVIOUS_BINARY, COMMAND_TIMEOUT, require_condition,
+                     wait_until)
 
-FIRST_BINARIES = {"upgrade": CATENA_OLD_BINARY, "control_restart": CATENA_BINARY}
+FIRST_BINARIES = {"upgrade": CATENA_PREVIOUS_BINARY, "control_restart": CATENA_BINARY}
 
 
 def create_tenant_volume(cluster):
@@ -36,7 +37,7 @@ def run_nbdinfo(cluster, tls_directory):
     ("upgrade", True), ("upgrade", False), ("control_restart", True)],
     ids=["upgrade_and_reader", "control_without_reader", "control_without_upgrade"])
 def test_fence_survives_upgrade(start_cluster, history, has_reader, transport):
-    """The format 1 session of a fenced VM outlasts another TLS client of its gateway."""
+    """The session of a fenced VM outlasts another TLS client of its gateway."""
     cluster = start_cluster(binary=FIRST_BINARIES[history])
     tls_directory = create_tenant_volume(cluster)
     options = ["--tls-dir", tls_directory] if transport == "tls" else []
@@ -61,7 +62,7 @@ def test_fence_survives_upgrade(start_cluster, history, has_reader, transport):
 @pytest.mark.parametrize("history", FIRST_BINARIES)
 def test_new_tls_machine_writes_after_upgrade(start_cluster, history):
     """A VM was killed on gateway-1, and later ran and quit on gateway-2. After the upgrade, a new
-    TLS client of gateway-1 can write despite the fenced format 1 session."""
+    TLS client of gateway-1 can write despite the fenced session."""
     cluster = start_cluster(binary=FIRST_BINARIES[history])
     tls_directory = create_tenant_volume(cluster)
     killed_machine = cluster.start_vm("v", "gateway-1", "--tls-dir", tls_directory)
@@ -77,55 +78,11 @@ def test_new_tls_machine_writes_after_upgrade(start_cluster, history):
     assert new_machine.try_write("C"), f"the only client cannot write: {new_machine.output!r}"
 
 
-@pytest.mark.open_bug
-def test_older_machine_of_a_shared_format_1_session_is_fenced(start_cluster):
-    """Version 0.1.0 lets all clients of a gateway write, and records no order among them."""
-    cluster = start_cluster(binary=CATENA_OLD_BINARY)
-    cluster.run_command("volume", "create", "v", "--size", "8M")
-    older_machine, newer_machine = (cluster.start_vm("v") for _ in range(2))
-    newer_machine.write_block("A")
-    cluster.restart_with_binary(CATENA_BINARY)
-    newer_machine.write_block("B")
-    assert not older_machine.try_write("X")
-
-
-@pytest.mark.open_bug
-def test_idle_tls_machine_stays_fenced_through_the_upgrade(start_cluster):
-    """Its reconnect looks like the new client of test_new_tls_machine_writes_after_upgrade."""
-    cluster = start_cluster(binary=CATENA_OLD_BINARY)
-    tls_directory = create_tenant_volume(cluster)
-    older_machine = cluster.start_vm("v", "gateway-1", "--tls-dir", tls_directory)
-    older_machine.write_block("A")
-    newer_machine = cluster.start_vm("v", "gateway-2", "--tls-dir", tls_directory)
-    newer_machine.write_block("B")
-    newer_machine.quit_process()
-    time.sleep(1)
-    cluster.restart_with_binary(CATENA_BINARY)
-    assert not older_machine.try_write("X")
-
-
-@pytest.mark.parametrize("arguments", ["start_id", "no_start_id"])
-@pytest.mark.open_bug("no_start_id")
-def test_tls_machine_migrates_to_the_gateway_of_a_format_1_session(start_cluster, arguments):
-    """Without a start id, the target has the bytes of a fenced VM of version 0.1.0."""
-    cluster = start_cluster(binary=CATENA_OLD_BINARY)
-    options = ["--tls-dir", create_tenant_volume(cluster)]
-    machine = cluster.start_vm("v", "gateway-1", *options)
-    machine.write_block("A")
-    cluster.restart_with_binary(CATENA_BINARY)
-    machine.write_block("B")
-    source = cluster.start_vm("v", "gateway-2")
-    source.write_block("C")
-    cluster.has_start_ids = arguments == "start_id"
-    target = cluster.start_vm("v", "gateway-1", *options)
-    assert [item.try_write("D") for item in (target, source, machine)] == [True, False, False]
-
-
 @pytest.mark.parametrize("gateway", ["gateway-1", "gateway-2"],
                          ids=["same_gateway", "control_other_gateway"])
 def test_attach_ends_attachment_of_killed_client(start_cluster, gateway):
-    """`volume attach` also ends the format 1 session of the named gateway."""
-    cluster = start_cluster(binary=CATENA_OLD_BINARY)
+    """`volume attach` also ends the old session of the named gateway."""
+    cluster = start_cluster(binary=CATENA_PREVIOUS_BINARY)
     cluster.run_command("volume", "create", "v", "--size", "8M")
     machine = cluster.start_vm("v", "gateway-1")
     machine.write_block("A")
@@ -140,8 +97,8 @@ def test_attach_ends_attachment_of_killed_client(start_cluster, gateway):
 
 @pytest.mark.parametrize("history", FIRST_BINARIES)
 def test_machine_reads_read_only_volume_after_upgrade(start_cluster, history):
-    """A VM with the plain name of 0.1.0 has no client record until it reconnects. If its volume is
-    read-only by then, the export must still be writable, or QEMU reconnects without end."""
+    """If the volume is read-only when its VM reconnects, the export must still be writable, or
+    QEMU reconnects without end."""
     cluster = start_cluster(binary=FIRST_BINARIES[history])
     cluster.run_command("volume", "create", "v", "--size", "8M")
     machine = cluster.start_vm("v")

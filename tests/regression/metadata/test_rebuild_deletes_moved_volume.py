@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY, require_condition
+from harness import CATENA_BINARY, CATENA_0_2_0_BINARY, require_condition
 from metadata_support import (BLOCK_COUNT, fill_volume, force_rebuild,
                               has_problem, list_volume_names,
                               read_characters, rebuild_metadata_store, replace_metadata_store,
@@ -80,7 +80,7 @@ def test_io_is_held_while_servers_of_missed_volume_are_down(start_cluster, is_re
 def test_id_that_the_previous_release_purged_is_no_proof_of_a_deletion(start_cluster):
     """The first rebuild runs under 0.2.0, and the second one after the upgrade."""
     cluster = start_cluster(server_count=6, settings=["recovery.rebalance=false"],
-                            binary=CATENA_PREVIOUS_BINARY)
+                            binary=CATENA_0_2_0_BINARY)
     cluster.run_command("volume", "create", "v", "--size", "4M")
     fill_volume(cluster, "v", "A")
     save_metadata_store(cluster)

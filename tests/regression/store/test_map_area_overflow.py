@@ -7,7 +7,7 @@ import time
 import nbd
 import pytest
 
-from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_PREVIOUS_BINARY, IO_TIMEOUT, make_block,
+from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_0_2_0_BINARY, IO_TIMEOUT, make_block,
                      require_condition, wait_until)
 
 CAPACITY_BLOCKS = 1024 * 256  # 1 GiB.
@@ -66,7 +66,7 @@ def parametrize_cases(name, control_value, trigger_value):
     return pytest.mark.parametrize(f"{name}, binary", [
         pytest.param(control_value, CATENA_BINARY, id="control"),
         pytest.param(trigger_value, CATENA_BINARY, id="trigger"),
-        pytest.param(trigger_value, CATENA_PREVIOUS_BINARY, id="upgrade")])
+        pytest.param(trigger_value, CATENA_0_2_0_BINARY, id="upgrade")])
 
 
 @parametrize_cases("single_trim_count", 0, 17)
@@ -101,13 +101,13 @@ def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, b
     used_percent = first_stripe * KEPT_BLOCKS_PER_STRIPE * 100 // CAPACITY_BLOCKS
     print(f"is_stalled={is_stalled} used_percent={used_percent}")
 
-    if binary == CATENA_PREVIOUS_BINARY and not find_store_failures(cluster) and attempt < 4:
+    if binary == CATENA_0_2_0_BINARY and not find_store_failures(cluster) and attempt < 4:
         # The previous release sometimes survives the workload, which leaves nothing to test.
         cluster.kill()
         shutil.rmtree(cluster.directory)
         return test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, binary,
                                                         attempt + 1)
-    if binary == CATENA_PREVIOUS_BINARY:
+    if binary == CATENA_0_2_0_BINARY:
         upgrade_failed_stores(cluster)
         bystander, client = cluster.connect_client("bystander"), cluster.connect_client("v")
         for index in range(first_stripe):
@@ -142,7 +142,7 @@ def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_parti
         cluster.start("storage-3")
     require_condition(wait_until(lambda: len(cluster.get_chain("trimmed")) == 3, IO_TIMEOUT),
                       "storage-3 did not rejoin")
-    if binary == CATENA_PREVIOUS_BINARY:
+    if binary == CATENA_0_2_0_BINARY:
         # A copy that finds the map area 7/8 full makes the leader drop the partial replica, which
         # can free its pages before the store fails.
         cluster.run_command("recovery", "pause")
@@ -154,7 +154,7 @@ def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_parti
     run_requests(written, (lambda: written.handle.aio_pwrite(data, block * BLOCK_SIZE)
                            for block in random.sample(range(262_144), 50_000)))
     cluster.run_command("recovery", "set", "recovery.server_bandwidth", "100M")
-    if binary == CATENA_PREVIOUS_BINARY:
+    if binary == CATENA_0_2_0_BINARY:
         require_store_failure(cluster)
         cluster.run_command("recovery", "resume")
         upgrade_failed_stores(cluster)
@@ -189,7 +189,7 @@ def test_uncommitted_trims_do_not_fail_stores(start_cluster, trims_per_volume, b
     time.sleep(3)
     cluster.start(*config_nodes, "storage-3")
     time.sleep(5)
-    if binary == CATENA_PREVIOUS_BINARY:
+    if binary == CATENA_0_2_0_BINARY:
         upgrade_failed_stores(cluster)
     if failures := find_store_failures(cluster):
         cluster.kill("storage-1", "storage-2")

@@ -54,7 +54,7 @@ def test_export_outlasts_gateway_restart(cluster, command):
 
 @pytest.mark.loop_device
 @pytest.mark.parametrize("gateway_binary", [CATENA_PREVIOUS_BINARY, CATENA_BINARY],
-                         ids=["gateway_of_0_2_0", "control_current"])
+                         ids=["previous_release", "control_current"])
 def test_service_user_exports_before_gateway_is_restarted(start_cluster, gateway_binary):
     """`daemon` stands for the user catena, and `nobody` for catena-gateway."""
     cluster = start_cluster(binary=gateway_binary)

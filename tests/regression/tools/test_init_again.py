@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from harness import (CATENA_BINARY, CATENA_PREVIOUS_BINARY, HEAL_TIMEOUT, require_condition,
+from harness import (CATENA_BINARY, CATENA_0_2_0_BINARY, HEAL_TIMEOUT, require_condition,
                      wait_until)
 
 
@@ -114,14 +114,14 @@ def test_server_added_after_retirement_gets_new_id(deployment, host):
 @pytest.mark.open_bug("no_init")
 def test_server_added_after_unrecorded_retirement_gets_new_id(deployment, does_init_run):
     """Version 0.2.0 keeps a retired server in nodes.toml like any other."""
-    deployment.cluster.binary = CATENA_PREVIOUS_BINARY
+    deployment.cluster.binary = CATENA_0_2_0_BINARY
     deployment.set_host("a", "config = true\nservers = 1")
     deployment.set_host("a", "config = true\nservers = 2")
     deployment.cluster.binary = CATENA_BINARY
     deployment.start_hosts(server_count=4)
     deployment.retire_server("a", "storage-4")
     if does_init_run:
-        deployment.cluster.binary = CATENA_PREVIOUS_BINARY
+        deployment.cluster.binary = CATENA_0_2_0_BINARY
         deployment.set_host("a", "config = true\nservers = 1")
         deployment.cluster.binary = CATENA_BINARY
     deployment.set_host("a", "config = true\nservers = 2")

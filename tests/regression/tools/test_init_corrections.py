@@ -3,7 +3,7 @@ import tomllib
 
 import pytest
 
-from harness import CATENA_BINARY, CATENA_PREVIOUS_BINARY
+from harness import CATENA_BINARY, CATENA_0_2_0_BINARY
 
 
 def apply_inventory(cluster, keys, name="d"):
@@ -20,7 +20,7 @@ def apply_inventory(cluster, keys, name="d"):
             for path in cluster.directory.glob(f"hosts/{name}/*/node.toml")}
 
 
-@pytest.mark.parametrize("binary", [CATENA_BINARY, CATENA_PREVIOUS_BINARY],
+@pytest.mark.parametrize("binary", [CATENA_BINARY, CATENA_0_2_0_BINARY],
                          ids=["current", "control_0_2_0"])
 def test_corrected_inventory_restores_ids_of_running_nodes(empty_cluster, binary):
     """One init with a mistyped or outdated inventory must not cost running nodes their ids."""
@@ -31,7 +31,7 @@ def test_corrected_inventory_restores_ids_of_running_nodes(empty_cluster, binary
     assert apply_inventory(empty_cluster, keys) in (expected_nodes, None)
 
 
-@pytest.mark.parametrize("first_binary", [CATENA_PREVIOUS_BINARY, CATENA_BINARY],
+@pytest.mark.parametrize("first_binary", [CATENA_0_2_0_BINARY, CATENA_BINARY],
                          ids=["directory_of_0_2_0", "control_current"])
 def test_first_init_after_upgrade_keeps_ports(empty_cluster, first_binary):
     """A nodes.toml of 0.2.0 has no ports."""
@@ -45,7 +45,7 @@ def test_first_init_after_upgrade_keeps_ports(empty_cluster, first_binary):
 
 def test_refusal_names_the_entry_that_the_previous_release_has_retired(empty_cluster):
     cluster = empty_cluster
-    cluster.binary = CATENA_PREVIOUS_BINARY
+    cluster.binary = CATENA_0_2_0_BINARY
     for count in (2, 1):
         apply_inventory(cluster, f"servers = {count}")
     cluster.binary = CATENA_BINARY

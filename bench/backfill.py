@@ -2,7 +2,7 @@
 """Measures backfill and scrub with an unlimited budget, on volumes of several shapes.
 
 Progress is the number of bytes that the servers read from the disk, so the directory must not be
-on tmpfs. See docs/store-performance.md.
+on tmpfs. See docs/performance.md.
 """
 
 import argparse

@@ -51,7 +51,7 @@ separate machines the budget still rests on the counters.
 
 ## What the drill measured on the way
 
-Three runs each on one machine, and one on separate ones. `docs/slow-servers.md` has the last figures.
+Three runs each on one machine, and one on separate ones. `docs/performance.md` has the last figures.
 
 | Commit | Crash | Hang | Hang on separate machines |
 |---|---|---|---|

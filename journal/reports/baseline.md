@@ -92,3 +92,19 @@ Rounds of 1 s with `--write-limit 600`, and seven prefills on tmpfs. The host wi
 | | Writes/s | 108,000 (106,000) | 326,000 (323,000) |
 | | Server CPU per write, µs | 45 (46) | 18 (18) |
 | | Reads/s | 460,000 (448,000) | 869,000 (864,000) |
+
+## Summary of the gain
+
+The tag `baseline` against version 0.1.0.
+
+| | On disk | On tmpfs |
+|---|---|---|
+| Write at depth 1, p50 and p99 | 2.2x and 2.6x | 5.5x and 6.9x |
+| Read at depth 1, p50 | 2.2x | |
+| Writes/s, one volume at depth 16 | 2.3x | |
+| Writes/s | 1.3x | 3.0x |
+| Reads/s | 1.1x | 1.9x |
+| 1 MiB writes and reads | 1.5x and 2.0x | |
+
+Under 8,000 requests/s on tmpfs, the longest stall of 0.1.0 was 0.49 s after `SIGKILL` and 1.07 s after `SIGSTOP`, over one trial
+for each of head, middle and tail. The targets were 0.7 s and 2 s.

@@ -5,7 +5,7 @@ starting point of [mass-faults.md](../design/mass-faults.md).
 
 Commit `d712349`. Real processes with stores in **tmpfs**, on a virtual machine with 32 AMD EPYC cores
 that ran nothing else. Each column is one run. No run with the default policy had a wrong read, a lost write,
-an error or a leak by `catena fsck`. [scale.md](../../docs/scale.md) has the runs on separate machines.
+an error or a leak by `catena fsck`. [performance.md](../../docs/performance.md#a-full-zone) has the runs on separate machines.
 
 **Five of the eight drills miss the target for untouched volumes' latency.** All servers share the cores, so the
 work of a fault delays every volume ([journal](../design/recovery-pacing.md#what-remains-on-one-machine)).

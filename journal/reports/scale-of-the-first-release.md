@@ -67,9 +67,9 @@ found no leaked, damaged or diverged data in any store.
 
 The first cut:
 
-![Timelines of a 90 s cut of 108 servers](../docs/images/360-partition.svg)
+![Timelines of a 90 s cut of 108 servers](../../docs/images/360-partition.svg)
 
-[The power loss](../docs/images/360-restart.svg) and [the permanent loss](../docs/images/360-loss.svg) have the same timelines.
+[The power loss](../../docs/images/360-restart.svg) and [the permanent loss](../../docs/images/360-loss.svg) have the same timelines.
 
 ## The full zone
 
@@ -130,9 +130,9 @@ Connections are the host's TCP connections per process, and include a few hundre
 
 The second cut:
 
-![Timelines of a 90 s cut of 270 servers](../docs/images/zone-partition.svg)
+![Timelines of a 90 s cut of 270 servers](../../docs/images/zone-partition.svg)
 
-[The power loss](../docs/images/zone-restart.svg) has the same timelines.
+[The power loss](../../docs/images/zone-restart.svg) has the same timelines.
 
 ### Growth
 

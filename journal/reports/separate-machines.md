@@ -1,6 +1,6 @@
 # From one machine to the full zone
 
-The figures are in `docs/scale.md`. Each step found something that the previous one could not.
+The figures are in `docs/performance.md`. Each step found something that the previous one could not.
 
 ## 10 and 12 machines
 

@@ -1,7 +1,7 @@
-# Slow and dead servers
+# Slow and dead servers in 0.1.0 and 0.2.0
 
-[`catena drill slow-server`](drills.md#slow-and-dead-servers) measures what guests feel when one server or host fails.
-[config-service.md](config-service.md) describes how such a server is found.
+[`catena drill slow-server`](../../docs/drills.md#slow-and-dead-servers) measures what guests feel when one server or host fails.
+[config-service.md](../../docs/config-service.md) describes how such a server is found.
 
 Version 0.1.0 is commit `f22f599`, built with the drill, and 0.2.0 was measured at commit `673fc6b`. The two ran on the same machines,
 one after the other. No run had a wrong read, a lost write or an error. A ratio is the p99 of all reads and writes from 2 s
@@ -31,7 +31,7 @@ range of three runs, on three virtual machines with 8 cores. The fault-free p99 
 No healthy server left a chain in the first ten faults. Their returns **missed 1.5x in 23 of 30 cases**: the worst second
 was 1.6 to 3.9x, and once 158x.
 
-Version 0.2.1 [replaces a leader with faulty links](config-service.md#state), but the last two rows have not been measured again. With it,
+Version 0.2.1 [replaces a leader with faulty links](../../docs/config-service.md#state), but the last two rows have not been measured again. With it,
 `catena_capacity_sim --servers 30 leader-partial-cut` has a longest request of 3.3 s.
 
 ## Separate machines

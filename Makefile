@@ -57,12 +57,13 @@ unit-test: build-all
 
 integration-test: build-all
 	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES) $(DEB_PACKAGES)
-	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --durations 10 --ignore tests/regression
+	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --durations 10 -m host_environment
 
 regression-test: build releases
 	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
 	$(if $(filter 0,$(shell id -u)),,unshare --map-root-user) \
-		/usr/bin/python3 -m pytest --numprocesses $(REGRESSION_JOBS) --durations 10 tests/regression
+		/usr/bin/python3 -m pytest --numprocesses $(REGRESSION_JOBS) --durations 10 \
+		-m "not host_environment"
 
 # The programs of earlier releases, for the upgrade tests. Needs the git history.
 releases: build/releases/0.1.0/catena build/releases/0.2.0/catena build/releases/0.2.1/catena
@@ -88,8 +89,8 @@ test-asan test-tsan:
 	export ASAN_OPTIONS=$(REPORT_OPTIONS) UBSAN_OPTIONS=$(REPORT_OPTIONS) \
 		TSAN_OPTIONS=$(REPORT_OPTIONS) CATENA_BINARY=build/$@/catena && \
 	ctest --test-dir build/$@ --parallel $(JOBS) --output-on-failure -E '^spin$(SKIPPED_TESTS)' && \
-	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) tests/integration \
-		--ignore tests/integration/test_packaging.py; \
+	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) -m host_environment \
+		--ignore tests/system/deployment/test_packaging.py; \
 	status=$$?; ! grep -r '' build/$@/reports && exit $$status
 
 # The second make expands the file lists after git is installed.

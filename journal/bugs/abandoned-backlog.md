@@ -13,4 +13,4 @@ because it has its own session.
 
 **Cost.** One query of each sibling for a new connection.
 
-**Test.** `tests/regression/fencing/test_abandoned_tcp_backlog.py`.
+**Test.** `tests/system/ownership/test_abandoned_tcp_backlog.py`.

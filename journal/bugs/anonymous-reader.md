@@ -12,4 +12,4 @@ if it was opened last.
 
 **Cost.** An anonymous client's first write waits for one more write of the `clients` file.
 
-**Test.** `tests/regression/fencing/test_tls_reader_fences_new_vm.py`.
+**Test.** `tests/system/ownership/test_tls_reader_fences_new_vm.py`.

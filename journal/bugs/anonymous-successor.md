@@ -26,4 +26,4 @@ heuristic: a returning client that starts so escapes these two rules. A reader t
 fence to the writer, so its session now ends with its connection. `test_anonymous_migration.py` covers both.
 [cookie-base.md](cookie-base.md) replaces the heuristic and the exception for a resize.
 
-**Test.** `tests/regression/fencing/test_gateway_in_pid_namespace.py`.
+**Test.** `tests/system/ownership/test_gateway_in_pid_namespace.py`.

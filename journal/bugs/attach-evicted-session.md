@@ -12,4 +12,4 @@ it returns. If the head has changed by then, the command must be repeated.
 **Open.** An independent tester of the clients (a model) showed that any session that opens before that return uses up the attachment.
 Keeping it for longer would also give it to an older client of the gateway, once the selected one has left. A second command repairs it.
 
-**Test.** `tests/regression/fencing/test_forgotten_sessions.py`.
+**Test.** `tests/system/ownership/test_forgotten_sessions.py`.

@@ -9,4 +9,4 @@
 **Fix.** The request states the attachment that the gateway knew when the client connected. A later attachment of
 another gateway fences it. See [late-session.md](late-session.md), also for the cost.
 
-**Test.** `tests/regression/fencing/test_attach_misses_client_on_partitioned_host.py`.
+**Test.** `tests/system/ownership/test_attach_misses_client_on_partitioned_host.py`.

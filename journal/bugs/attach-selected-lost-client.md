@@ -25,4 +25,4 @@ only the commands after the first record that the new process receives.
 
 **What remains.** A gateway restart between the two commands needs a third. A lost client keeps its volume attached until another one writes, because it may still be running.
 
-**Test.** The tests with `attach` in their names in `tests/regression/fencing/test_cookie_base.py`.
+**Test.** The tests with `attach` in their names in `tests/system/ownership/test_cookie_base.py`.

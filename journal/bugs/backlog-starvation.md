@@ -8,4 +8,4 @@
 
 **Fix.** It waits for what the socket held; see [abandoned-backlog.md](abandoned-backlog.md).
 
-**Test.** `tests/regression/availability/test_backlog_starvation.py`.
+**Test.** `tests/system/gateway/test_backlog_starvation.py`.

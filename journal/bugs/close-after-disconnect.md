@@ -15,4 +15,4 @@ it. If they lead to `NBD_CMD_DISC`, the requests run and their replies are dropp
 **Limit.** TCP discards what the client's own kernel has not sent when a reply reaches the closed socket. The gateway
 never receives those requests, nor the `NBD_CMD_DISC` behind them, so it sees a killed client.
 
-**Test.** `tests/regression/fencing/test_close_after_disconnect.py`.
+**Test.** `tests/system/ownership/test_close_after_disconnect.py`.

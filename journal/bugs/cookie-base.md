@@ -60,5 +60,5 @@ the `clients` file once more. No QEMU above 7.2 was available, so libnbd with th
 
 [start-id.md](start-id.md) closes the three open cases for arguments that are printed for each start.
 
-**Tests.** In `tests/regression/fencing`: `test_cookie_base.py`, `test_tls_proxy_unfences_client.py`,
+**Tests.** In `tests/system/ownership`: `test_cookie_base.py`, `test_tls_proxy_unfences_client.py`,
 `test_indistinguishable_clients.py`, and `test_clients_without_cookie_base.py`, whose expected failures are the open cases.

@@ -24,5 +24,5 @@ The intact records behind the damage are not combined.
 
 ## Tests
 
-`tests/regression/store/test_damaged_uncommitted_record.py`, `StoreDamageTest.UncommittedRecordsEndBeforeTheFirstDamagedOne`
+`tests/system/store/test_damaged_uncommitted_record.py`, `StoreDamageTest.UncommittedRecordsEndBeforeTheFirstDamagedOne`
 and `WitnessCheckTest.MemberThatDroppedRecordsCountsOnlyIfTheLogCoversThem`.

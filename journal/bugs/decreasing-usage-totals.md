@@ -12,4 +12,4 @@ Returning only committed totals was rejected, because an idle zone would have to
 
 **Cost.** A total stands still while its commit is pending. A stale answer of a follower can still be ahead.
 
-**Test.** `tests/regression/metadata/test_usage_totals_decrease.py`.
+**Test.** `tests/system/metadata/test_usage_totals_decrease.py`.

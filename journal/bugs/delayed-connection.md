@@ -21,5 +21,5 @@ written or connected over 1 s later. Without that margin, a reader that starts t
 **Open.** Beyond that margin a reader fences the only machine, as the same tester showed. That refusal replaces an overwrite,
 so the fix stays (`test_reader_that_overtakes_the_only_vm_does_not_fence_it`).
 
-**Tests.** In `tests/regression/fencing`: `test_delayed_connection.py`, `test_waited_connection.py` and
+**Tests.** In `tests/system/ownership`: `test_delayed_connection.py`, `test_waited_connection.py` and
 `test_vm_whose_connection_waited_for_killed_client_stays_older`.

@@ -12,4 +12,4 @@ session matches any address, so the next connection takes it over instead of add
 
 **Cost.** Beyond that bound a new client can start fenced. The EIO of a reused plain name applies to all addresses of a credential.
 
-**Test.** `test_records_of_changing_addresses_are_bounded` in `tests/regression/fencing/test_clients_without_cookie_base.py`.
+**Test.** `test_records_of_changing_addresses_are_bounded` in `tests/system/ownership/test_clients_without_cookie_base.py`.

@@ -9,4 +9,4 @@
 **Fix.** It waits only for a writer or a connection of its own client, and not for one that is blocked by unread
 replies.
 
-**Test.** `tests/regression/availability/test_disconnecting_reader_blocks_vm.py`.
+**Test.** `tests/system/availability/test_disconnecting_reader_blocks_vm.py`.

@@ -25,6 +25,6 @@ majority in three polls, once the store is no longer marked as rolled back. Its 
 **Cost.** An election and a load take two more reads. The previous leader's member is asked last, since it is the
 most likely to be paused. A replica must reach a majority of the members' client ports, not only its own.
 
-**Test.** `test_members_agree_after_rebuild` in `tests/regression/metadata/test_etcd_members_diverge.py`.
+**Test.** `test_members_agree_after_rebuild` in `tests/system/metadata/test_etcd_members_diverge.py`.
 
 If the two histories differ in their Raft terms, the member applies nothing: see [rejecting-etcd-member.md](rejecting-etcd-member.md).

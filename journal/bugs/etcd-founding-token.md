@@ -25,4 +25,4 @@ or rolled back, the member refuses to start, because the operator is probably pu
 
 **Cost.** The renamed directories stay until the operator deletes them.
 
-**Test.** `tests/regression/metadata/test_etcd_disk_of_earlier_cluster.py`.
+**Test.** `tests/system/metadata/test_etcd_disk_of_earlier_cluster.py`.

@@ -15,4 +15,4 @@ A larger table was rejected because 0.2.0 could not read it, and refusing a 17th
 
 **Cost.** Such a volume needs `--force` while any gateway is down. A member of 0.2.0 does not keep the flag.
 
-**Test.** The two tests of an evicted VM's attachment in `tests/regression/fencing/test_forgotten_sessions.py`.
+**Test.** The two tests of an evicted VM's attachment in `tests/system/ownership/test_forgotten_sessions.py`.

@@ -24,5 +24,5 @@ After a restart, recovery rewrites the blocks from their copies in the log.
 succeeds, the store may report one group as durable just before it fails. The other members hold that group, and checksums
 reveal the missing blocks. This is from reading, and was not observed.
 
-**Tests.** `StoreDamageTest.FailedDurableWriteIsNotRetried` and `tests/regression/store/test_failed_flush.py`.
+**Tests.** `StoreDamageTest.FailedDurableWriteIsNotRetried` and `tests/system/store/test_failed_flush.py`.
 `TransientErrorsFailNeitherAReadNorTheStore` had asserted the retry of a durable write, and now uses plain writes.

@@ -11,4 +11,4 @@ to its tail, so another member is the next source. Dropping it instead would hav
 
 **Cost.** None known.
 
-**Test.** `test_drain_of_a_cut_server_penalizes_no_healthy_server` in `tests/regression/healing/test_partial_partition.py`.
+**Test.** `test_drain_of_a_cut_server_penalizes_no_healthy_server` in `tests/system/recovery/test_partial_partition.py`.

@@ -28,4 +28,4 @@ Counting only gateways with a connected client failed: an idle QEMU had not reco
 Two further faults have their own entries: [fence-of-a-missing-gateway.md](fence-of-a-missing-gateway.md) and
 [reused-generations.md](reused-generations.md).
 
-**Test.** `tests/regression/fencing/test_rollback_removes_fence.py`.
+**Test.** `tests/system/ownership/test_rollback_removes_fence.py`.

@@ -25,5 +25,5 @@ includes a restart of two members beside a blank or removed third, where usually
 wait for every gateway. Machines that start afterwards do not wait. A rebuild beside a running member does not either, because it
 would stall the whole zone for one gateway.
 
-**Test.** `test_earlier_client_waits_for_missing_gateway` and `..._without_a_confirm` in `tests/regression/fencing/test_writer_after_rollback.py`, and the
+**Test.** `test_earlier_client_waits_for_missing_gateway` and `..._without_a_confirm` in `tests/system/ownership/test_writer_after_rollback.py`, and the
 case `gateway_down` of `test_rollback_removes_fence.py`.

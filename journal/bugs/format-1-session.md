@@ -23,4 +23,4 @@ bytes of a fenced machine's return, and the cost remains.
 That version let both write, and recorded neither. Keeping the session to refuse the second would also refuse every new client of that gateway
 that lacks a start id. It was not built.
 
-**Test.** `tests/regression/fencing/test_upgrade_sessions.py`.
+**Test.** `tests/system/ownership/test_upgrade_sessions.py`.

@@ -14,4 +14,4 @@ give an idle, fenced twin the right to write.
 
 **Cost.** A connection beside a writer of its credential and address starts up to 1 s later.
 
-**Test.** `tests/regression/fencing/test_half_open_reconnect.py`.
+**Test.** `tests/system/ownership/test_half_open_reconnect.py`.

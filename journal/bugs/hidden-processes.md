@@ -11,4 +11,4 @@ separate clients, whose worst result is EPERM.
 a process of an outer namespace has no id by which to open another. Taking it for dead would lift the fence of an idle
 machine. `volume attach` passes over such a client as it does over a [lost remote one](attach-selected-lost-client.md).
 
-**Tests.** The two expected failures of `tests/regression/fencing/test_gateway_in_pid_namespace.py`.
+**Tests.** The two expected failures of `tests/system/ownership/test_gateway_in_pid_namespace.py`.

@@ -13,4 +13,4 @@ A new state of the grant report was the first idea, but reports are sent only af
 
 **Cost.** None known.
 
-**Test.** `tests/regression/healing/test_hung_destination.py`.
+**Test.** `tests/system/recovery/test_hung_destination.py`.

@@ -23,4 +23,4 @@ in which the client must write. Refusing it would stop that use.
 | Loses its connection to a proxy before its first request | A start after one that failed | Refused it, and was removed ([proxy-close.md](proxy-close.md)) |
 | Has no start id, and 4,096 others were killed since | Any new machine | Built for start ids only ([forgotten-start-id.md](forgotten-start-id.md)) |
 
-**Tests.** The expected failures in `tests/regression/fencing`.
+**Tests.** The expected failures in `tests/system/ownership`.

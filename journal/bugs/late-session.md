@@ -34,5 +34,5 @@ when the table last changed.
 restart of its gateway in a stall of the chain. The simulator shows the same if the gateway had not heard of the previous writer. The next process does not trust the saved connection time,
 which may be from an earlier boot. Saving a boot id with it was not tried: an error there would turn a refusal into an overwrite.
 
-**Test.** `tests/regression/fencing/test_killed_client_overwrites_live_vm.py`, `sim/cluster/late_session_test.cc` and
+**Test.** `tests/system/ownership/test_killed_client_overwrites_live_vm.py`, `sim/cluster/late_session_test.cc` and
 `spec/session_order.pml`.

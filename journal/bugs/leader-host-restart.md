@@ -11,4 +11,4 @@ would not have helped: the servers would have had to wait for the election, whil
 
 **Cost.** A leader takes 0.25 to 3 s to stop.
 
-**Test.** `tests/regression/availability/test_leader_host_restart.py`.
+**Test.** `tests/system/availability/test_leader_host_restart.py`.

@@ -15,6 +15,6 @@ the replica has led for 10 s without the fault, in case every replica has one.
 **Cost.** 16 KiB/s each way for each follower, and an election. In `catena_capacity_sim --servers 30 leader-partial-cut` the longest request
 fell from the fault's 8.1 s to 3.3 s, which still misses the target of 3 s.
 
-**Tests.** `LeaderYieldsOnceAChainWaitsForServersThatOnlyFollowersHear`, and `tests/regression/availability/test_leader_link_faults.py`.
+**Tests.** `LeaderYieldsOnceAChainWaitsForServersThatOnlyFollowersHear`, and `tests/system/availability/test_leader_link_faults.py`.
 
 **Remaining.** [etcd's own leader](etcd-leader-loses-large-packets.md) stays on a host that loses large packets.

@@ -10,4 +10,4 @@ the chain did not know.
 **Fix.** A client that may be older than the file takes over the oldest session among the following ids that the
 gateway has no record of.
 
-**Test.** `tests/regression/fencing/test_forgotten_sessions.py`.
+**Test.** `tests/system/ownership/test_forgotten_sessions.py`.

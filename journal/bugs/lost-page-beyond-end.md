@@ -14,4 +14,4 @@ entry, which version 0.2.0 skips. A store of that version learns it when it load
 
 **Cost.** 24 bytes per replica in a checkpoint.
 
-**Tests.** `RecoveryTest.LostPageCostsNoBlockAfterTheLastWrite` and `tests/regression/store/test_lost_map_page_beyond_end.py`.
+**Tests.** `RecoveryTest.LostPageCostsNoBlockAfterTheLastWrite` and `tests/system/store/test_lost_map_page_beyond_end.py`.

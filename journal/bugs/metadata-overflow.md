@@ -36,5 +36,5 @@ more) uncommitted small records allows each volume one at a time. The program no
 replica they rely on the space for records and on compression.
 
 **Tests.** `src/store/metadata_space_test.cc`, with a seeded search of patterns in a full store;
-`src/storage/record_space_test.cc`; `tests/regression/store/test_map_area_overflow.py`, whose `upgrade` cases open stores
+`src/storage/record_space_test.cc`; `tests/system/store/test_map_area_overflow.py`, whose `upgrade` cases open stores
 that version 0.2.0 has failed.

@@ -12,5 +12,5 @@ misses, since a restored store may name a disk from before a replacement.
 
 **Cost.** Such a volume waits until the servers return or are removed.
 
-**Tests.** `tests/regression/metadata/test_rebuild_missing_servers_count_as_blank.py` and
+**Tests.** `tests/system/metadata/test_rebuild_missing_servers_count_as_blank.py` and
 `RebuildTest.SalvageWaitsForRetainedReplicasOnMissingServers`.

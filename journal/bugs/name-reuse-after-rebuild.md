@@ -23,4 +23,4 @@ marker, because `dev up` creates it before the gateway's first start.
 their plain names on every gateway that was ever added to a rebuilt zone. A name that
 0.1.0 has reused left no trace, and its old client sends the same as a rightful one.
 
-**Test.** `tests/regression/fencing/test_name_reuse_after_rebuild.py`.
+**Test.** `tests/system/ownership/test_name_reuse_after_rebuild.py`.

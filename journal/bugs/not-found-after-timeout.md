@@ -10,4 +10,4 @@
 
 **Cost.** While the leader still runs 0.2.0, a repeated deletion can report "does not exist" although it succeeded.
 
-**Tests.** `tests/regression/metadata/test_retried_deletion.py` and `AdminClientTest.RepeatsADeletionWithItsKeyAndReportsNotFound`.
+**Tests.** `tests/system/metadata/test_retried_deletion.py` and `AdminClientTest.RepeatsADeletionWithItsKeyAndReportsNotFound`.

@@ -61,4 +61,4 @@ volumes, a server that stays down stalls about 39 volumes after 400 restarts, an
 ## Tests
 
 Spin finds the two old rules as `MISSING_MEMBER_IS_NOT_AWAITED` and `LAST_REMAINING_WITNESS_SUFFICES`, with two disk faults.
-`tests/regression/replication/test_old_disks.py` has the tester's cases, and `sim/cluster/rollback_test.cc` scripts them.
+`tests/system/replication/test_old_disks.py` has the tester's cases, and `sim/cluster/rollback_test.cc` scripts them.

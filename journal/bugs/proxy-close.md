@@ -17,4 +17,4 @@ migration to a host whose earlier client was killed, which must work. [cookie-ba
 **Open.** A client whose connection is closed in order before its first request is forgotten, and returns as the newest. It has read
 nothing, and a real machine reads sector 0 as it starts. Remembering it made every failed start fence the next one with its arguments.
 
-**Test.** `tests/regression/fencing/test_tls_proxy_unfences_client.py`.
+**Test.** `tests/system/ownership/test_tls_proxy_unfences_client.py`.

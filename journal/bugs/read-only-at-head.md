@@ -12,4 +12,4 @@ a marker, because a gateway of 0.2.0 would resend on a new status forever.
 
 **Cost.** The command fails after 8 s if the chain does not work.
 
-**Test.** `tests/regression/fencing/test_stale_volume_spec.py`.
+**Test.** `tests/system/ownership/test_stale_volume_spec.py`.

@@ -15,5 +15,5 @@ moved, so its chain does not change until the missed servers return or are remov
 metadata; beyond about 400 gaps in the node numbers it names extra servers, which can only cause a refusal. Servers of 0.2.0
 store no set, so the protection starts with their upgrade.
 
-**Tests.** `tests/regression/metadata/test_unforced_rebuild_adopts_stale_replica.py` and
+**Tests.** `tests/system/metadata/test_unforced_rebuild_adopts_stale_replica.py` and
 `RebuildTest.FormerMemberDoesNotContinueAVolumeWhileServersAreMissing`.

@@ -24,5 +24,5 @@ deleted volumes then came back as unavailable ones.
 instead of failing it after 10 s. The store gains one small record per leadership that creates a volume, and one per deleted
 volume that only a rebuild had brought in.
 
-**Tests.** `tests/regression/metadata/test_rebuild_deletes_moved_volume.py`, `sim/cluster/rebuild_test.cc`,
+**Tests.** `tests/system/metadata/test_rebuild_deletes_moved_volume.py`, `sim/cluster/rebuild_test.cc`,
 `VolumeIdsTest` and `CommitterTest.NoCommitCoversTheIdOfAVolumeWhoseRecordIsStillQueued`.

@@ -21,5 +21,5 @@ A deletion that reached none of the volume's servers existed only in the lost st
 **Open.** A removed server has no delete orders, and may return at any later time, when a bounded list has forgotten the deletion.
 `RebuildTest.VolumeWhoseDeletionAllServersHaveForgottenWaitsForTheOperator` asserts that. A deletion while no server is reachable is still lost with etcd.
 
-**Tests.** `tests/regression/metadata/test_rebuild_restores_deleted_volume.py` and
+**Tests.** `tests/system/metadata/test_rebuild_restores_deleted_volume.py` and
 `RebuildTest.LaterDeletionsDoNotDisplaceOneThatAServerHasMissed`.

@@ -9,4 +9,4 @@ and no volume could be created afterwards.
 
 **Fix.** An active leader collects them first, and marks the store only once the rebuild cannot be refused. It has no cost.
 
-**Tests.** `tests/regression/metadata/test_failed_rebuild_stops_zone.py` and `RebuildTest.RefusedRebuildLeavesTheZoneWorking`.
+**Tests.** `tests/system/metadata/test_failed_rebuild_stops_zone.py` and `RebuildTest.RefusedRebuildLeavesTheZoneWorking`.

@@ -10,4 +10,4 @@
 
 **What remains.** The kernel shows that address only to a gateway that may trace the process.
 
-**Test.** `tests/regression/fencing/test_connections_of_one_process.py`.
+**Test.** `tests/system/ownership/test_connections_of_one_process.py`.

@@ -14,4 +14,4 @@ member supplies count as allocated unseen, so that a guest can restore them.
 
 **Cost.** A repair may now use the reserve.
 
-**Tests.** `tests/regression/store/test_damaged_map_page_in_full_store.py`.
+**Tests.** `tests/system/store/test_damaged_map_page_in_full_store.py`.

@@ -18,4 +18,4 @@ stores continue when the errors end.
 **Cost.** One flush and one read for each repaired batch.
 
 **Tests.** `ReadErrorTest.StoreFailsIfRepairedBlocksStayUnreadable`, and `test_unreadable_disk_is_not_counted_as_copy` in
-`tests/regression/store/test_read_errors.py`.
+`tests/system/store/test_read_errors.py`.

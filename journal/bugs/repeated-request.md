@@ -24,4 +24,4 @@ interrupted is refused if a name has been reused.
 to the same volume again, possibly after another operator's change. Clients that send no key are [protected in part](repetition-without-key.md).
 A refusal is stored like any result, on purpose: a delayed attempt must not take effect after its client was told that it failed.
 
-**Tests.** `tests/regression/metadata/test_retry_reaches_newer_volume.py` and `sim/cluster/repeated_request_test.cc`.
+**Tests.** `tests/system/metadata/test_retry_reaches_newer_volume.py` and `sim/cluster/repeated_request_test.cc`.

@@ -18,5 +18,5 @@ make the record of deletions small.
 **Cost.** The ids of new volumes have 16 digits. Two stores could still repeat an id if a clock were set back into the
 same few milliseconds in which the lost store began a range.
 
-**Tests.** `tests/regression/metadata/test_empty_store_reuses_volume_ids.py`, `VolumeIdsTest` and
+**Tests.** `tests/system/metadata/test_empty_store_reuses_volume_ids.py`, `VolumeIdsTest` and
 `RebuildTest.BlankServersDoNotConfirmARestoredStore`.

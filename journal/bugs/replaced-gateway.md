@@ -12,4 +12,4 @@ fenced one of another gateway. It takes over no unfenced one, which the old gate
 **Open.** Without a start id, an equal client id is also a host that starts its machine through another gateway, or one process that
 uses two. Both must write. A session that was closed or evicted has left the table, as after the loss of a `clients` file.
 
-**Test.** `test_vm_stays_fenced_on_a_gateway_that_replaces_its_own` in `tests/regression/fencing/test_start_ids.py`.
+**Test.** `test_vm_stays_fenced_on_a_gateway_that_replaces_its_own` in `tests/system/ownership/test_start_ids.py`.

@@ -9,5 +9,5 @@ its replica stayed, and `catena status` was critical and asked for another rebui
 
 **Fix.** Erasing such a volume records its id as [tracked](rebuild-deleted-moved-volume.md), at the cost of one small record.
 
-**Tests.** `tests/regression/metadata/test_deleted_replica_after_rebuild.py` and
+**Tests.** `tests/system/metadata/test_deleted_replica_after_rebuild.py` and
 `RebuildTest.ReplicaOfAVolumeThatWasDeletedAfterARebuildIsReclaimed`.

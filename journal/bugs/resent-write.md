@@ -26,5 +26,5 @@ timeout of 1 s that ignored the ranges.
 **The wait for reads.** The 197 ms were a defect, since the reader's backlog held no write. A waiting reply now makes
 the gateway read up to 64 KiB ahead on a paused sibling, and passes if it finds only reads there.
 
-**Test.** `tests/regression/fencing/test_resent_write_on_open_connection.py`, and
+**Test.** `tests/system/ownership/test_resent_write_on_open_connection.py`, and
 `RequestWindowTest.WriteWaitsForAnOverlappingOneOfAnotherConnection`.

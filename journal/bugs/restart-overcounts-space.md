@@ -15,4 +15,4 @@ and in the heartbeat.
 checkpoint. On a large store that can exceed the 5 s of a normal restart; it was not measured.
 
 **Tests.** `RecoveryTest.OverwrittenBlocksDoNotMakeAStoreOnASlowDiskLookFull` and
-`tests/regression/store/test_restart_overcounts_space.py`.
+`tests/system/store/test_restart_overcounts_space.py`.

@@ -12,4 +12,4 @@ connected again, the head took it for the owner of that session.
 that of a process that is older than its `clients` file, because it may have lost the record. It does once it has itself
 closed a session of that process. An anonymous client can still meet such a session, and then needs `volume attach`.
 
-**Test.** `tests/integration/test_rollback_sessions.py` takes the image while the session is open.
+**Test.** `tests/system/ownership/test_rollback_sessions.py` takes the image while the session is open.

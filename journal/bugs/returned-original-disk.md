@@ -11,4 +11,4 @@ the old one, so the scheduler took that replica for garbage.
 **Fix.** Replicas are compared by server and disk. The entry of an absent disk stays until two members are full, as before.
 The leader keeps the entry of each server's current disk first, which is the one that the scheduler uses.
 
-**Test.** `tests/regression/replication/test_returned_original_disk.py`.
+**Test.** `tests/system/replication/test_returned_original_disk.py`.

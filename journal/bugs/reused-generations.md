@@ -24,5 +24,5 @@ fence now names that gateway (`LateSessionTest.AttachOfItsOwnGatewayDoesNotFence
 **Cost.** Two log records for each rollback. The step shrinks as the 32-bit range is used up, and is still over 20,000 after
 4,000 rollbacks of one volume. The leader and the head must both be upgraded.
 
-**Test.** `test_order_of_unwritten_vm` in `tests/regression/fencing/test_writer_after_rollback.py`, and
+**Test.** `test_order_of_unwritten_vm` in `tests/system/ownership/test_writer_after_rollback.py`, and
 `SessionTableTest.RaisedVersionFencesNobodyAndKeepsDiscardedGenerations`.

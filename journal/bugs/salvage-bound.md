@@ -20,5 +20,5 @@ the last writes every block may be, so returning EIO would leave nothing to salv
 sources of the offsets. A gateway forgets a write when it is acknowledged. A replica that returns with discarded writes comes after
 the guest has read the older data, and is reported instead.
 
-**Tests.** `test_salvage_bound.py` and `test_salvage_report.py` in `tests/regression/replication`, and
+**Tests.** `test_salvage_bound.py` and `test_salvage_report.py` in `tests/system/replication`, and
 `RollbackTest.SalvageWaitsForAHolderWhoseDiskHasFailed`.

@@ -12,4 +12,4 @@ would block the event loop, miss the map pages, and skip a block that is part of
 
 **Cost.** With `storage.buffered_io`, reads after the start of a scrub come from the disk.
 
-**Test.** `tests/regression/store/test_scrub_with_buffered_io.py`.
+**Test.** `tests/system/store/test_scrub_with_buffered_io.py`.

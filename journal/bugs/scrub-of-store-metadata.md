@@ -15,4 +15,4 @@ many to rewrite, so they are read one at a time, and only damaged ones are repla
 **Cost.** One checkpoint per `scrub_interval`, and one after each start at the first scrub. Damage that a checkpoint replaces
 is not reported.
 
-**Tests.** `RecoveryTest.ScrubRemovesDamageFromAllThatOnlyARestartReads` and `tests/regression/store/test_scrub_of_log.py`.
+**Tests.** `RecoveryTest.ScrubRemovesDamageFromAllThatOnlyARestartReads` and `tests/system/store/test_scrub_of_log.py`.

@@ -15,4 +15,4 @@ session.
 **The check of the fix.** An independent tester (a model) found that a disk that was plugged in again got EPERM as the
 only client. Such a session is now renewed if the volume is unused.
 
-**Test.** `tests/regression/fencing/test_connections_of_one_process.py`.
+**Test.** `tests/system/ownership/test_connections_of_one_process.py`.

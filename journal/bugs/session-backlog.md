@@ -9,4 +9,4 @@ instead of 1 ms.
 
 **Fix.** A gateway opens one new session of a volume at a time, and drops one whose client leaves before its turn.
 
-**Test.** `tests/regression/availability/test_session_backlog.py`.
+**Test.** `tests/system/availability/test_session_backlog.py`.

@@ -34,4 +34,4 @@ that machine is overwritten as in the second row of the table. The refusal stays
 Two histories of the fuzzer ended in an unexplained EPERM. Both shrink to a QEMU 7.2 that loses its connection before its first request and is
 fenced. The next one with its arguments and address joins that session, because it may be the first. Both pass if the first one reads before.
 
-**Test.** `tests/regression/fencing/test_shared_session.py`.
+**Test.** `tests/system/ownership/test_shared_session.py`.

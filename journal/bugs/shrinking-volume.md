@@ -8,4 +8,4 @@
 
 **Fix.** A cached size never decreases.
 
-**Test.** `tests/regression/fencing/test_restarted_gateway_shrinks_volume.py`.
+**Test.** `tests/system/ownership/test_restarted_gateway_shrinks_volume.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** If the chain does not answer either, the cache applies 200 ms later, and may still be outdated.
 
-**Test.** `tests/regression/fencing/test_size_after_resize.py`.
+**Test.** `tests/system/ownership/test_size_after_resize.py`.

@@ -1,6 +1,6 @@
 # A store that looked full took 24 s to restart
 
-**Found by** `tests/regression/store/test_restart_overcounts_space.py`, once, on a loaded machine.
+**Found by** `tests/system/store/test_restart_overcounts_space.py`, once, on a loaded machine.
 
 **Symptom.** After a restart of all three servers, a write got no reply within 30 s. Two servers had not finished opening
 their stores.

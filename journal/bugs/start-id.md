@@ -59,5 +59,5 @@ The simulator also showed that a reconnect which first reads sector 0 counts as 
 client that had not written before that write was sent. Without that rule, a new start with the same arguments would keep an old rank, and
 an older client could overwrite it at any later time.
 
-**Tests.** `test_start_ids.py` and `test_clients_without_cookie_base.py` in `tests/regression/fencing`, whose expected failures
+**Tests.** `test_start_ids.py` and `test_clients_without_cookie_base.py` in `tests/system/ownership`, whose expected failures
 are the open cases.

@@ -11,4 +11,4 @@ does not count, because reports travel only once a second.
 
 **Cost.** The status is `notice` for about a second after each election.
 
-**Tests.** `tests/regression/availability/test_status_after_election.py`. The audit's case was not reproduced, also not by twelve simulated restarts, so its cause is inferred.
+**Tests.** `tests/system/operations/test_status_after_election.py`. The audit's case was not reproduced, also not by twelve simulated restarts, so its cause is inferred.

@@ -17,4 +17,4 @@ Moving a copy to block 1 would have needed a new format, because the log starts 
 
 **Limit.** A store of an earlier version whose last data block is in use has no backup until that block is free at a start.
 
-**Tests.** `src/store/recovery_test.cc` and `tests/regression/store/test_destroyed_superblock_sector.py`.
+**Tests.** `src/store/recovery_test.cc` and `tests/system/store/test_destroyed_superblock_sector.py`.

@@ -13,4 +13,4 @@ added a protocol field to save one flag.
 
 **Cost.** After a revocation the volume stays attached until another client writes, as in 0.2.0.
 
-**Test.** `test_suspended_credential_keeps_its_volume_attached` in `tests/regression/fencing/test_name_reuse_after_rebuild.py`.
+**Test.** `test_suspended_credential_keeps_its_volume_attached` in `tests/system/ownership/test_name_reuse_after_rebuild.py`.

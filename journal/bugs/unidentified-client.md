@@ -11,4 +11,4 @@ connection.
 
 **Cost.** A client that does not reconnect fails instead.
 
-**Test.** `tests/regression/fencing/test_descriptor_exhaustion_unfences_vm.py`.
+**Test.** `tests/system/ownership/test_descriptor_exhaustion_unfences_vm.py`.

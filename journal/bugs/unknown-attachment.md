@@ -15,4 +15,4 @@ from the current epoch.
 
 [evicted-attachment.md](evicted-attachment.md) covers an evicted session whose gateway is down.
 
-**Test.** `tests/regression/fencing/test_evicted_vm_is_detached.py` and `test_delete_guard_after_leader_change.py`.
+**Test.** `tests/system/ownership/test_evicted_vm_is_detached.py` and `test_delete_guard_after_leader_change.py`.

@@ -25,4 +25,4 @@ the store loses nothing, but makes one bad sector cost a whole copy.
 waits as long. A merge without any full replica waits for such a page instead of finishing with a lost range.
 
 **Tests.** `src/store/read_error_test.cc`, and `test_data_survives_transient_read_errors` in
-`tests/regression/store/test_read_errors.py`.
+`tests/system/store/test_read_errors.py`.

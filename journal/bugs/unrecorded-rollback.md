@@ -16,4 +16,4 @@ zones that already run 0.2.0.
 help a merge. A volume without a full member [asks the operator](unverified-format-1-replica.md).
 Upgrading a healthy zone avoids both.
 
-**Test.** `tests/regression/tools/test_upgrade_after_rollback.py`.
+**Test.** `tests/system/upgrade/test_upgrade_after_rollback.py`.

@@ -19,5 +19,5 @@ withheld that advice while a member might still resume. That left an idle volume
 
 **Cost.** One command, for a volume that is upgraded without a full member.
 
-**Test.** `test_discarded_writes_stay_discarded_without_a_full_member` in `tests/regression/tools/test_upgrade_after_rollback.py`,
+**Test.** `test_discarded_writes_stay_discarded_without_a_full_member` in `tests/system/upgrade/test_upgrade_after_rollback.py`,
 and `RollbackPolicyTest.UnrecordedFormat1ReplicaLeavesARetainedOneValid`.

@@ -18,4 +18,4 @@ operation code or a longer request would be refused by a head of 0.2.0 during an
 of one request.
 
 **Tests.** `test_writes_of_zero_sectors_allocate_and_trims_of_sectors_change_no_allocation` in
-`tests/integration/test_nbd_protocol.py`, and `tests/regression/store/test_sub_block_zero_write.py`.
+`tests/system/gateway/test_nbd_protocol.py`, and `tests/system/store/test_sub_block_zero_write.py`.

@@ -44,5 +44,5 @@ copy, and now uses the converted ones. Scans without data sent checksums that no
 ## Tests
 
 `src/store/migration_test.cc` opens three images that `f22f599` wrote, and cuts the power at rising delays during the
-upgrade. The first version of `tests/integration/test_torn_writes.py` passed on `f22f599` too: when all members start
+upgrade. The first version of `tests/system/store/test_torn_writes.py` passed on `f22f599` too: when all members start
 together, the chain resumes without the head's last record.

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.host_environment
+
 AUDIT_DIRECTORY = Path(__file__).parent
 BINARY = os.environ.get("CATENA_BINARY", AUDIT_DIRECTORY.parent.parent / "build" / "catena")
 

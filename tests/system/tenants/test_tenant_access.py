@@ -1,0 +1,215 @@
+"""A TLS credential opens only its tenant's volumes, until it is revoked."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import nbd
+import pytest
+
+import raw_nbd
+from cluster import Cluster, run_program, wait_until
+from raw_nbd import RawClient
+from socket_proxy import SocketProxy
+
+pytestmark = pytest.mark.host_environment
+
+METHODS = ["psk", "x509"]
+
+
+class TlsClient:
+    """The files of one credential, in the layout that both QEMU and libnbd expect."""
+
+    def __init__(self, cluster: Cluster, method: str, identity: str, tenant: str | None) -> None:
+        self.method = method
+        self.identity = identity
+        self.address = cluster.get_node("gateway-1")["nbd_tls_address"]
+        self.directory = cluster.directory.parent / f"{cluster.directory.name}-{identity}"
+        self.directory.mkdir(mode=0o700)
+        key_arguments = ["--psk-file", self.directory / "keys.psk"] if method == "psk" else []
+        if tenant is not None:
+            cluster.run("credential", "create", identity, "--tenant", tenant, *key_arguments)
+        elif method == "psk":
+            self.write_random_key()
+        if method == "x509":
+            cluster.run("tenant", "certificate", identity, "--dir", self.directory)
+
+    def write_random_key(self) -> None:
+        (self.directory / "keys.psk").write_text(f"{self.identity}:{os.urandom(32).hex()}\n")
+
+    def connect(self, volume: str, is_listing: bool = False) -> Any:
+        handle = nbd.NBD()
+        handle.set_opt_mode(is_listing)
+        handle.set_tls(nbd.TLS_REQUIRE)
+        if self.method == "psk":
+            handle.set_tls_username(self.identity)
+            handle.set_tls_psk_file(str(self.directory / "keys.psk"))
+        else:
+            handle.set_tls_certificates(str(self.directory))
+        handle.set_export_name(volume)
+        handle.connect_tcp(*self.address.rsplit(":", 1))
+        return handle
+
+    def list_volumes(self) -> list[str]:
+        names: list[str] = []
+        self.connect("", is_listing=True).opt_list(lambda name, description: names.append(name))
+        return names
+
+    def run_qemu_io(self, volume: str, command: str, priority: str = "NORMAL") -> None:
+        host, port = self.address.rsplit(":", 1)
+        credentials = {"qom-type": f"tls-creds-{self.method}", "id": "tls", "endpoint": "client",
+                       "dir": str(self.directory), "priority": priority,
+                       **({"username": self.identity} if self.method == "psk" else {})}
+        result = run_program(
+            "qemu-io", "--object", json.dumps(credentials), "--cmd", command, "--image-opts",
+            f"driver=nbd,host={host},port={port},export={volume},tls-creds=tls")
+        assert "failed" not in result.stdout
+
+
+@pytest.fixture
+def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
+    cluster = make_cluster(settings={"gateway.thread_count": 2})
+    for tenant in ("alpha", "beta"):
+        cluster.run("tenant", "create", tenant)
+        cluster.run("volume", "create", tenant, "--size", "64M", "--tenant", tenant, "--count", 4)
+    return cluster
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_credential_opens_and_lists_only_its_tenants_volumes(cluster: Cluster, method: str) -> None:
+    client = TlsClient(cluster, method, "host1", "alpha")
+    assert client.list_volumes() == ["alpha0", "alpha1", "alpha2", "alpha3"]
+    for index in range(4):
+        client.run_qemu_io(f"alpha{index}", "write -P 7 0 1M")
+        assert client.connect(f"alpha{index}").pread(1 << 20, 0) == b"\7" * (1 << 20)
+        with pytest.raises(nbd.Error, match="no export named"):
+            client.connect(f"beta{index}")
+    client.run_qemu_io("alpha0", "read -P 7 0 1M", priority="NORMAL:-VERS-TLS1.3")
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_revocation_closes_only_that_credentials_connections(cluster: Cluster, method: str) -> None:
+    revoked = TlsClient(cluster, method, "host1", "alpha")
+    other = TlsClient(cluster, method, "host2", "alpha")
+    revoked_handles = [revoked.connect(f"alpha{index}") for index in range(4)]
+    other_handle = other.connect("alpha0")
+
+    cluster.run("credential", "revoke", "host1")
+    for handle in revoked_handles:
+        wait_until(lambda: is_disconnected(handle), "the gateway closes the connection")
+    with pytest.raises(nbd.Error):
+        revoked.connect("alpha0")
+    other_handle.pwrite(bytes(512), 0)
+
+
+def test_gateway_that_is_cut_off_from_the_config_service_applies_a_revocation(
+        cluster: Cluster) -> None:
+    revoked, other = (TlsClient(cluster, "psk", name, "alpha") for name in ("host1", "host2"))
+    with contextlib.ExitStack() as exit_stack:
+        proxies = []
+
+        def replace_address(match: re.Match[str]) -> str:
+            proxies.append(exit_stack.enter_context(contextlib.closing(SocketProxy(match[1]))))
+            return f'address = "127.0.0.1:{proxies[-1].port}"'
+
+        path = Path(cluster.get_node("gateway-1")["config_file"])
+        path.write_text(re.sub(r"""(?m)^address = ["'](.*)["']""", replace_address,
+                               path.read_text()))
+        cluster.stop("gateway-1")
+        cluster.start("gateway-1")
+        revoked_handle, other_handle = revoked.connect("alpha0"), other.connect("alpha1")
+        for handle in (revoked_handle, other_handle):
+            handle.pwrite(bytes(512), 0)
+        assert len(proxies) == 3
+        for proxy in proxies:
+            proxy.close()
+
+        cluster.run("credential", "revoke", "host1")
+        wait_until(lambda: is_disconnected(revoked_handle), "the gateway closes the connection")
+        with pytest.raises(nbd.Error):
+            revoked.connect("alpha0")
+        other_handle.pwrite(bytes(512), 0)
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_requests_that_precede_a_disconnect_are_answered(cluster: Cluster, method: str) -> None:
+    client = TlsClient(cluster, method, "host1", "alpha")
+    for command, length in [("aio_pwrite", 4096), ("aio_pread", 1 << 20)] * 4:
+        handle = client.connect("alpha0")
+        buffers = [nbd.Buffer.from_bytearray(bytearray(length)) for _ in range(4)]
+        cookies = [getattr(handle, command)(buffer, 0) for buffer in buffers]
+        handle.aio_disconnect(0)
+        while not handle.aio_is_closed():
+            handle.poll(-1)
+        assert all(handle.aio_command_completed(cookie) for cookie in cookies)
+
+
+def is_disconnected(handle: Any) -> bool:
+    try:
+        handle.pread(512, 0)
+    except nbd.Error:
+        return bool(handle.aio_is_dead() or handle.aio_is_closed())
+    return False
+
+
+def test_invalid_credentials_are_refused(cluster: Cluster,
+                                         make_cluster: Callable[..., Cluster]) -> None:
+    clients = [TlsClient(cluster, "psk", "unknown-psk", None)]
+
+    wrong_key = TlsClient(cluster, "psk", "host1", "alpha")
+    wrong_key.write_random_key()
+    keyless = TlsClient(cluster, "x509", "host2", "alpha")
+    keyless.method = "psk"
+    keyless.write_random_key()
+    no_certificate = TlsClient(cluster, "x509", "host3", "alpha")
+    for path in no_certificate.directory.glob("client-*"):
+        path.unlink()
+    other_cluster = make_cluster()
+    foreign = TlsClient(other_cluster, "x509", "host1", "default")
+    # This cluster's CA signs an identity that only the other cluster knows.
+    shutil.copy(cluster.directory / "secrets.toml", other_cluster.directory)
+    clients.append(TlsClient(other_cluster, "x509", "unknown-x509", "default"))
+    foreign.address = clients[-1].address = wrong_key.address
+    shutil.copy(keyless.directory / "ca-cert.pem", foreign.directory)
+
+    for client in [*clients, wrong_key, keyless, no_certificate, foreign]:
+        with pytest.raises(nbd.Error):
+            client.connect("alpha0")
+
+
+def test_tls_address_reveals_nothing_without_tls(cluster: Cluster) -> None:
+    client = RawClient(f"nbd://{cluster.get_node('gateway-1')['nbd_tls_address']}/alpha0")
+    request = raw_nbd.encode_string(b"alpha0") + b"\0\0"
+    assert client.call_option(raw_nbd.OPTION_LIST) == raw_nbd.REPLY_TLS_REQUIRED
+    assert client.call_option(raw_nbd.OPTION_GO, request) == raw_nbd.REPLY_TLS_REQUIRED
+    client.send_option(raw_nbd.OPTION_EXPORT_NAME, b"alpha0")
+    assert client.is_closed()
+
+
+def test_gateway_refuses_to_serve_remote_clients_without_tls(cluster: Cluster) -> None:
+    cluster.stop("gateway-1")
+    config_file = Path(cluster.get_node("gateway-1")["config_file"])
+    # 192.0.2.0/24 is reserved for documentation, so no interface could bind the address.
+    config_file.write_text(re.sub(r"(?m)^nbd_address = .*$", 'nbd_address = "192.0.2.1:10809"',
+                                  config_file.read_text()))
+    error = cluster.run_failing("gateway", "--config", config_file)
+    assert "192.0.2.1:10809" in error and "loopback" in error
+
+
+def test_credential_changes_leave_other_tenants_alone(cluster: Cluster) -> None:
+    other = TlsClient(cluster, "psk", "other", "beta")
+    handle = other.connect("beta0")
+    cluster.run("tenant", "create", "gamma")
+    deleted = TlsClient(cluster, "psk", "deleted", "gamma")
+    assert deleted.list_volumes() == []
+    cluster.run("tenant", "delete", "gamma")
+    TlsClient(cluster, "psk", "later", "alpha").connect("alpha0").pread(512, 0)
+    with pytest.raises(nbd.Error):
+        deleted.connect("", is_listing=True).opt_list(lambda name, description: None)
+    handle.pread(512, 0)
+    other.connect("beta1").pread(512, 0)

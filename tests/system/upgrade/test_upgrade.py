@@ -1,0 +1,119 @@
+"""The program opens a cluster that a released version wrote; see make_upgrade_fixture.py."""
+
+import json
+import socket
+from collections import defaultdict
+from pathlib import Path
+
+import nbd
+import pytest
+
+from cluster import run_program, wait_until
+from volume_contents import BLOCK_SIZE, VolumeContents
+
+pytestmark = pytest.mark.host_environment
+
+ARCHIVES = sorted(Path(__file__).with_name("fixtures").glob("*.tar.xz"))
+FORMAT_1_COMMIT = "f22f599"
+SPEC_KEYS = ["name", "id", "tenant", "size_bytes", "read_only", "iops_limit"]
+TENANT_KEYS = ["name", "quota_bytes", "provisioned_bytes", "volume_count", "credentials"]
+
+
+@pytest.fixture
+def address_lock():
+    """Serializes concurrent runs, because the addresses of the nodes are part of the archive."""
+    with socket.socket(socket.AF_UNIX) as lock:
+        def try_bind():
+            try:
+                lock.bind("\0catena-upgrade-test")
+            except OSError:
+                return False
+            return True
+
+        wait_until(try_bind, "no other upgrade test runs", timeout=400)
+        yield
+
+
+def select_keys(entries, keys):
+    return [{key: entry[key] for key in keys} for entry in entries]
+
+
+def connect_with_tls(cluster, tls_directory, identity, volume):
+    handle = nbd.NBD()
+    handle.set_tls(nbd.TLS_REQUIRE)
+    if identity == "certified":
+        handle.set_tls_certificates(str(tls_directory))
+    else:
+        handle.set_tls_username(identity)
+        handle.set_tls_psk_file(str(tls_directory / f"{identity}.psk"))
+    handle.set_export_name(volume)
+    handle.connect_tcp(*cluster.get_node("gateway-1")["nbd_tls_address"].rsplit(":", 1))
+    return handle
+
+
+def verify_volumes(cluster, volumes):
+    for contents in volumes.values():
+        with cluster.connect(contents.name, "gateway-2") as handle:
+            contents.verify(handle)
+
+
+def verify_credentials(cluster, tls_directory, volumes):
+    for identity, volume in [("valid", "idle"), ("certified", "frozen")]:
+        handle = connect_with_tls(cluster, tls_directory, identity, volume)
+        volumes[volume].verify(handle)
+        handle.shutdown()
+    for identity, volume in [("revoked", "idle"), ("valid", "frozen")]:
+        with pytest.raises(nbd.Error):
+            connect_with_tls(cluster, tls_directory, identity, volume)
+    assert "revoked" in cluster.run_failing("credential", "create", "revoked", "--tenant", "alpha")
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.split(".")[0])
+def test_cluster_of_a_released_version_opens_whole(address_lock, register_cluster, work_directory,
+                                                   archive):
+    run_program("tar", "--extract", "--no-same-owner", "--file", archive, "-C", work_directory)
+    manifest = json.loads((work_directory / "manifest.json").read_text())
+    volumes = {entry["name"]: VolumeContents(**entry) for entry in manifest["contents"]}
+    cluster = register_cluster(work_directory / "cluster")
+
+    cluster.start()  # Unlike `dev up`, this keeps the old node files.
+    wait_until(lambda: cluster.run("volume", "list", check=False).returncode == 0,
+               "the config service answers")
+    assert (select_keys(cluster.run_json("volume", "list"), SPEC_KEYS)
+            == select_keys(manifest["volumes"], SPEC_KEYS))
+    assert (select_keys(cluster.run_json("tenant", "list"), TENANT_KEYS)
+            == select_keys(manifest["tenants"], TENANT_KEYS))
+    assert cluster.get_status()["recovery"]["zone_bandwidth"] == 32 << 10
+    verify_volumes(cluster, volumes)  # At that bandwidth, replicas are still behind.
+    verify_credentials(cluster, work_directory / "tls", volumes)
+
+    for name in volumes.keys() - {"frozen"}:
+        # The last writer of "migrated" used gateway-2, and that of the others gateway-1.
+        with cluster.connect(name, "gateway-2" if name == "migrated" else "gateway-1") as handle:
+            volumes[name].write(handle, 512, 2 * BLOCK_SIZE, 2000)
+    cluster.run("recovery", "reset", "recovery.zone_bandwidth")
+    cluster.wait_until_healthy()
+
+    cluster.kill()
+    cluster.up()
+    verify_volumes(cluster, volumes)
+    cluster.wait_until_healthy()
+    digests = defaultdict(list)
+    for report in cluster.check_stores():
+        for replica in report["replicas"]:
+            digests[replica["volume_id"]].append(replica["digest"])
+    assert sorted(digests) == sorted(volume["id"] for volume in manifest["volumes"])
+    assert all(len(values) == 3 and len(set(values)) == 1 for values in digests.values()), digests
+
+    cluster.start()
+    cluster.run("volume", "delete", "idle", "--force")
+    cluster.create_volume("idle", "1M", "--tenant", "alpha")
+    if archive.name.startswith(FORMAT_1_COMMIT):
+        # Format 1 has no client records, so this process is older than the gateways' records,
+        # like a VM that ran during the upgrade.
+        with pytest.raises(nbd.Error, match="policy"), cluster.connect("idle"):
+            pass
+    else:
+        with cluster.connect("idle") as handle:
+            assert handle.pread(BLOCK_SIZE, 0) == bytes(BLOCK_SIZE)
+    run_program("nbdinfo", cluster.get_nbd_uri("idle"))

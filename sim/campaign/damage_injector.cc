@@ -13,8 +13,6 @@
 namespace catena::sim {
 namespace {
 
-using BlocksByVolume = std::map<VolumeId, IntervalSet>;
-
 bool is_deleted(Guest& guest) {
   return guest.get_volume().expected_errors.contains(IoStatus::kDeleted);
 }
@@ -42,9 +40,10 @@ BlocksByVolume find_unreadable_blocks(Cluster& cluster, NodeId server, DiskImage
       "damage: {} cannot open a store with damaged blocks and pages", server);
   BlocksByVolume blocks;
   for (const RecoveredReplica& replica : store->value()->take_recovered_replicas()) {
-    if (proto::ReplicaMetadata metadata;
-        !metadata.ParseFromString(replica.metadata) || !metadata.gaps().empty()) {
-      continue;  // A move may have started.
+    if (proto::ReplicaMetadata metadata; !metadata.ParseFromString(replica.metadata) ||
+                                         !metadata.gaps().empty() ||
+                                         metadata.prepared_epoch() == 0) {
+      continue;  // A move may have started. Its replica has no gap until it has prepared.
     }
     load_range_map(
         *store->value(), replica.volume, {0, kMaxVolumeBlockCount},
@@ -96,16 +95,6 @@ Status check_volume(Cluster& cluster, const GuestVolume& volume,
   return {};
 }
 
-std::map<NodeId, BlocksByVolume> read_disks(Cluster& cluster) {
-  std::map<NodeId, BlocksByVolume> disks;
-  for (const NodeId id : cluster.list_nodes(Role::kStorage)) {
-    const Node& node = cluster.get_node(id);
-    const bool is_blank = node.image.list_written_offsets({0, kBlockSize}).empty();
-    disks[id] = is_blank ? BlocksByVolume() : find_unreadable_blocks(cluster, id, node.image);
-  }
-  return disks;
-}
-
 // Returns the blocks that no full replica has, apart from that on `excluded_server`.
 IntervalSet find_lost_blocks(VolumeId volume, const std::map<NodeId, BlocksByVolume>& disks,
                              NodeId excluded_server = NodeId::kNone) {
@@ -137,6 +126,16 @@ std::map<NodeId, IntervalSet> find_surplus_blocks(const proto::Volume& record,
 }
 
 }  // namespace
+
+std::map<NodeId, BlocksByVolume> read_disks(Cluster& cluster) {
+  std::map<NodeId, BlocksByVolume> disks;
+  for (const NodeId id : cluster.list_nodes(Role::kStorage)) {
+    const Node& node = cluster.get_node(id);
+    const bool is_blank = node.image.list_written_offsets({0, kBlockSize}).empty();
+    disks[id] = is_blank ? BlocksByVolume() : find_unreadable_blocks(cluster, id, node.image);
+  }
+  return disks;
+}
 
 void damage_area(Random& random, Node& node, Interval offsets, double share) {
   for (const std::uint64_t offset : node.image.list_written_offsets(offsets)) {

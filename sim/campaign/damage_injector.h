@@ -4,6 +4,11 @@
 
 namespace catena::sim {
 
+using BlocksByVolume = std::map<VolumeId, IntervalSet>;
+
+// Returns the unreadable blocks of each full replica on each server's disk.
+std::map<NodeId, BlocksByVolume> read_disks(Cluster& cluster);
+
 // Flips a bit in `share` of the written blocks in `offsets`.
 void damage_area(Random& random, Node& node, Interval offsets, double share);
 

@@ -76,6 +76,16 @@ TEST(ConnectionBackoffTest, ResetAdvancesAScheduledAttempt) {
   EXPECT_THAT(server.values, ElementsAre(1));
 }
 
+TEST(ConnectionTest, ProcessWithoutAHandlerRefusesConnections) {
+  World world(1);
+  Network network(world);
+  const Process server(network, kServer, "server");
+  RecordingProcess client(network, kClient, "");
+  client.get_transport().set_address(kServer, "server");
+  client.send_value(kServer, 1);
+  EXPECT_TRUE(world.run_until([&] { return client.close_count == 1; }, 100ms));
+}
+
 TEST_F(ProcessTest, BlockedLinkHoldsOneDirectionUntilItHeals) {
   network_.block_link(kClient, kServer);
   client_.send_value(kServer, 1);

@@ -193,7 +193,9 @@ void SimulatedTransport::attempt_connection(const SocketPointer& socket, Duratio
   }
   const Duration now = world_.get_time();
   const auto entry = network_.listeners_.find(peers_[socket->peer].address);
-  const bool is_refused = entry == network_.listeners_.end();
+  // A real server listens only once it has opened its store and can handle messages.
+  const bool is_refused = entry == network_.listeners_.end() ||
+                          (entry->second != nullptr && entry->second->handler_ == nullptr);
   SimulatedTransport* listener = is_refused ? nullptr : entry->second;
   const bool is_silent = network_.is_blocked(node_, socket->peer) ||
                          network_.is_blocked(socket->peer, node_) ||

@@ -1,4 +1,4 @@
-// A pending delete order during a chain change.
+// When a former copy may be deleted.
 
 #include "sim/cluster/repair_fixture.h"
 
@@ -44,6 +44,28 @@ TEST_F(RepairTest, AbandonedChangeSendsNoDeleteOrderThatDamageHasOutdated) {
   EXPECT_GE(cluster_->get_node(former_member).store->get_used_blocks(kVolume), kVolumeBlocks);
   cluster_->start_node(chain[2]);
   workload_->read_volumes();
+}
+
+TEST_F(RepairTest, FormerCopyOutlastsUndetectedDamageOnEveryMember) {
+  const std::vector<NodeId> chain =
+      start_with_volume({.server_count = 4, .rack_count = 4, .replace_delay = 2s});
+  world_.run_for(1s);
+  cluster_->stop_node(chain[2], StopMode::kCrash);
+  complete_write(get_sectors(9));
+  // The copy ends without a leader, and the same block then decays on every member.
+  const NodeId replacement = wait_for_copy(1);
+  stop_config_service();
+  world_.run_for(5s);
+  for (const NodeId server : {chain[0], chain[1], replacement}) {
+    Node& node = cluster_->get_node(server);
+    for (const std::uint64_t offset : node.image.list_written_offsets(
+             {node.geometry.get_data_offset(), node.geometry.get_data_offset() + kBlockSize})) {
+      node.image.flip_bit(offset + 100);
+    }
+  }
+  cluster_->start_node(chain[2]);
+  start_config_service();
+  check_healing();
 }
 
 }  // namespace

@@ -116,6 +116,14 @@ void CopyQueue::add_scrub(const Volume& volume) {
   queue_due_scrubs(volume.id);
 }
 
+void CopyQueue::add_verification(const Volume& volume, const Replica& member) {
+  const Key key{volume.id, member.server, proto::Grant::SCRUB};
+  if (copies_.contains(key) && is_periodic(key)) {
+    remove_copy(key);  // The replica continues at its cursor.
+  }
+  add_or_update_copy(key, volume, member, volume.get_urgency(volume.copy_count));
+}
+
 void CopyQueue::queue_due_scrubs(VolumeId volume_id) {
   const Volume* volume = zone_.find_volume(volume_id);
   auto key = due_scrubs_.lower_bound({volume_id});
@@ -124,7 +132,9 @@ void CopyQueue::queue_due_scrubs(VolumeId volume_id) {
     if (replica == nullptr) {
       key = due_scrubs_.erase(key);
     } else if (can_scrub(zone_, *volume, *replica)) {
-      add_or_update_copy(*key, *volume, *replica, kScrubUrgency);
+      if (!copies_.contains(*key)) {
+        add_or_update_copy(*key, *volume, *replica, kScrubUrgency);
+      }
       key = due_scrubs_.erase(key);
     } else {
       ++key;
@@ -232,6 +242,8 @@ void CopyQueue::handle_report(ServerIndex server, const proto::GrantReport& repo
     record_completion(grant);
   } else if (key.kind == proto::Grant::REPAIR) {
     record_repair(grant, copy, report.status());
+  } else if (is_scrub(key.kind) && is_finished) {
+    record_verification(key);
   } else if (is_backfill(key.kind) && (!is_finished || grant.copied_bytes == 0)) {
     record_failure(grant, copy, report.state() == proto::GrantReport::OUT_OF_SPACE);
   }
@@ -266,6 +278,13 @@ void CopyQueue::record_completion(const Grant& grant) {
   estimator_.record_size(grant.copied_bytes, grant.initial_remaining_bytes);
   if (grant.start_time) {
     estimator_.record_duration(grant.copied_bytes, grant.rate, zone_.now - *grant.start_time);
+  }
+}
+
+void CopyQueue::record_verification(const Key& key) {
+  if (Volume* volume = zone_.find_volume(key.volume_id)) {
+    volume->is_verified = true;
+    zone_.refresh_volume(*volume);
   }
 }
 
@@ -346,6 +365,10 @@ std::vector<proto::Grant> CopyQueue::reassign_bandwidth() {
   return std::exchange(messages_, {});
 }
 
+bool CopyQueue::is_periodic(const Key& key) const {
+  return is_scrub(key.kind) && copies_.at(key).priority.urgency == kScrubUrgency;
+}
+
 bool CopyQueue::may_grant() const {
   return !zone_.settings.is_paused && zone_.now >= first_grant_time_;
 }
@@ -376,7 +399,7 @@ void CopyQueue::renew_grants() {
 // A rate is never lowered, because the source may miss the message.
 void CopyQueue::raise_rates(bool is_beyond_preferred) {
   for (auto& [id, grant] : grants_) {
-    const bool is_limited = !is_beyond_preferred || is_scrub(grant.key.kind);
+    const bool is_limited = !is_beyond_preferred || grant.is_periodic;
     if (grant.is_cancelled || (is_limited && grant.rate >= grant.preferred_rate) ||
         zone_.now < grant.send_time + kRaiseInterval) {
       continue;
@@ -387,7 +410,7 @@ void CopyQueue::raise_rates(bool is_beyond_preferred) {
     }
     const std::uint64_t rate = is_limited ? std::min(grant.rate + spare_rate, grant.preferred_rate)
                                           : grant.rate + spare_rate;
-    scrub_rate_ += is_scrub(grant.key.kind) ? rate - grant.rate : 0;
+    scrub_rate_ += grant.is_periodic ? rate - grant.rate : 0;
     ledger_.remove_grant(grant.route, std::exchange(grant.rate, rate));
     ledger_.add_grant(grant.route, rate);
     grant.start_time.reset();
@@ -505,8 +528,8 @@ CopyQueue::StartResult CopyQueue::start_grant(const Key& key, Copy& copy) {
   }
   // Later scrubs wait too, or smaller ones would overtake this one for ever.
   is_scrub_share_used_ |=
-      is_scrub(key.kind) && scrub_rate_ + min_rate > settings.zone_bandwidth / kScrubShareDivisor;
-  if (zone_.now < copy.retry_time || (is_scrub(key.kind) && is_scrub_share_used_)) {
+      is_periodic(key) && scrub_rate_ + min_rate > settings.zone_bandwidth / kScrubShareDivisor;
+  if (zone_.now < copy.retry_time || (is_periodic(key) && is_scrub_share_used_)) {
     return StartResult::kSkipped;
   }
   const Volume* volume = zone_.find_volume(key.volume_id);
@@ -541,7 +564,7 @@ void CopyQueue::issue_grant(const Key& key, Copy& copy, const Volume& volume, co
   dequeue(key, copy);
   copy.grant_id = next_grant_id_++;
   ledger_.add_grant(route, rate);
-  scrub_rate_ += is_scrub(key.kind) ? rate : 0;
+  scrub_rate_ += is_periodic(key) ? rate : 0;
   const Server& server = zone_.get_server(key.destination);
   const std::uint64_t floor_percent = volume.get_floor_percent(destination);
   std::uint64_t reserve_bytes =
@@ -556,6 +579,7 @@ void CopyQueue::issue_grant(const Key& key, Copy& copy, const Volume& volume, co
   Grant& grant =
       grants_[copy.grant_id] = {.key = key,
                                 .route = route,
+                                .is_periodic = is_periodic(key),
                                 .rate = rate,
                                 .preferred_rate = get_preferred_rate(key, copy.expected_bytes),
                                 .reserve_bytes = reserve_bytes,
@@ -612,7 +636,7 @@ std::uint64_t CopyQueue::get_preferred_rate(const Key& key, std::uint64_t bytes)
                get_smallest_budget(settings) / (2 * kMaxServerGrantCount));
   const std::uint64_t budget = get_smallest_budget(settings);
   return std::min(std::max(estimator_.get_efficient_rate(bytes), free_rate),
-                  is_scrub(key.kind) ? budget / kScrubShareDivisor : budget);
+                  is_periodic(key) ? budget / kScrubShareDivisor : budget);
 }
 
 std::uint64_t CopyQueue::get_min_rate(const Key& key, std::uint64_t bytes) const {
@@ -623,7 +647,7 @@ std::uint64_t CopyQueue::get_min_rate(const Key& key, std::uint64_t bytes) const
 std::uint64_t CopyQueue::get_spare_rate(const Key& key, const Route& route) {
   const std::uint64_t rate = ledger_.get_available_rate(route);
   const std::uint64_t scrub_budget = zone_.settings.zone_bandwidth / kScrubShareDivisor;
-  return is_scrub(key.kind) ? std::min(rate, subtract_saturating(scrub_budget, scrub_rate_)) : rate;
+  return is_periodic(key) ? std::min(rate, subtract_saturating(scrub_budget, scrub_rate_)) : rate;
 }
 
 void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
@@ -638,10 +662,9 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
     message.set_bytes_per_second(grant.rate);
     // Yielding to the guests that fill a server would make their writes fail.
     const Volume* volume = zone_.find_volume(grant.key.volume_id);
-    const double share =
-        volume != nullptr && volume->is_moving_for_space() && !is_scrub(grant.key.kind)
-            ? 1
-            : required_share_;
+    const double share = volume != nullptr && volume->is_moving_for_space() && !grant.is_periodic
+                             ? 1
+                             : required_share_;
     message.set_optional_bytes_per_second(
         static_cast<std::uint64_t>((1 - share) * static_cast<double>(grant.rate)));
     message.set_preferred_burst_bytes(grant.route.preferred_burst_bytes);
@@ -659,7 +682,7 @@ void CopyQueue::send_grant(std::uint64_t id, Grant& grant) {
 void CopyQueue::cancel_grant(std::uint64_t id) {
   Grant& grant = grants_.at(id);
   grant.is_cancelled = true;
-  scrub_rate_ -= is_scrub(grant.key.kind) ? grant.rate : 0;
+  scrub_rate_ -= grant.is_periodic ? grant.rate : 0;
   send_grant(id, grant);
 }
 
@@ -675,7 +698,7 @@ void CopyQueue::release_grant(std::uint64_t id) {
   const auto entry = grants_.find(id);
   const Grant& grant = entry->second;
   ledger_.remove_grant(grant.route, grant.rate);
-  scrub_rate_ -= is_scrub(grant.key.kind) && !grant.is_cancelled ? grant.rate : 0;
+  scrub_rate_ -= grant.is_periodic && !grant.is_cancelled ? grant.rate : 0;
   grants_.erase(entry);
 }
 

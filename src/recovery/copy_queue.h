@@ -39,6 +39,8 @@ class CopyQueue {
   void set_backfills(VolumeId volume_id, const ReplicaList& destinations);
   void add_backfill(const Volume& volume, const Replica& destination);
   void add_scrub(const Volume& volume);
+  // Queues a scrub of `member` with the urgency and the budget of a backfill.
+  void add_verification(const Volume& volume, const Replica& member);
   // Queues a repair of each member that has damaged blocks and a source for them.
   void update_repairs(const Volume& volume);
   // Cancels every grant. The copies wait for new ones.
@@ -76,6 +78,7 @@ class CopyQueue {
   struct Grant {
     Key key;
     Route route;
+    bool is_periodic = false;
     std::uint64_t rate = 0;
     std::uint64_t preferred_rate = 0;
     std::uint64_t reserve_bytes = 0;
@@ -102,10 +105,13 @@ class CopyQueue {
   void enqueue(const Key& key, Copy& copy);
   void dequeue(const Key& key, Copy& copy);
   void record_completion(const Grant& grant);
+  void record_verification(const Key& key);
   void record_repair(const Grant& grant, Copy& copy, const proto::ReplicaStatus& status);
   void record_failure(const Grant& grant, Copy& copy, bool is_out_of_space);
   void abandon_destination(const Key& key);
 
+  // Returns whether `key` is a scrub that nothing waits for. These share a part of the budgets.
+  [[nodiscard]] bool is_periodic(const Key& key) const;
   [[nodiscard]] bool may_grant() const;
   void renew_grants();
   void raise_rates(bool is_beyond_preferred);

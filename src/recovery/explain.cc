@@ -84,6 +84,10 @@ std::string explain_volume(const Zone& zone, const HoldDown& hold_down, const Co
     return "no reachable servers together hold all of its data; start the servers of its replicas, "
            "or if they are lost, see what remains with `catena volume salvage`";
   }
+  if (plan.verification != nullptr) {
+    return fmt::format("a former copy is deleted once {} has verified its blocks",
+                       zone.get_server(plan.verification->server).view.id);
+  }
   if (!plan.awaited.empty()) {
     return explain_hold_down(hold_down, zone.get_server(plan.awaited.front()->server), now);
   }

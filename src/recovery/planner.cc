@@ -316,6 +316,17 @@ ReplicaList choose_deletions(const Zone& zone, const Volume& volume, const Volum
   });
 }
 
+// Every member may have damage that no read has found. Has the former copies wait for a scrub.
+void require_verification(const Zone& zone, const Volume& volume, VolumePlan& plan) {
+  const auto postponed = std::ranges::remove_if(plan.deletions, &Replica::is_former_copy);
+  if (!postponed.empty()) {
+    plan.deletions.erase(postponed.begin(), postponed.end());
+    plan.verification = *std::ranges::max_element(plan.members, {}, [&](const Replica* member) {
+      return volume.is_active(*member) && volume.is_full(*member) && zone.is_present(*member);
+    });
+  }
+}
+
 // Returns a server with any free space as a last resort for a second member, or null.
 // Waiting I/O goes before the space that copies are expected to need, and a replica that has no
 // space to catch up, or whose copy has kept failing, may still take new writes.
@@ -427,6 +438,9 @@ VolumePlan plan_volume(const Zone& zone, const Volume& volume) {
     plan.new_copy_count = 0;
   }
   plan.deletions = choose_deletions(zone, volume, plan);
+  if (!volume.is_verified && volume.used_bytes != 0) {
+    require_verification(zone, volume, plan);
+  }
   return plan;
 }
 

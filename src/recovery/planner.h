@@ -21,6 +21,7 @@ struct VolumePlan {
   std::size_t new_copy_count = 0;
   ReplicaList backfills;  // Partial replicas that can be filled without a chain change.
   ReplicaList deletions;
+  const Replica* verification = nullptr;  // The member for whose scrub further deletions wait.
 };
 
 // Has no side effects. Requires volume.epoch != 0.

@@ -158,6 +158,9 @@ class RecoveryScheduler::Implementation {
     VolumePlan plan = plan_volume(zone, *volume);
     copies.set_backfills(id, plan.backfills);
     copies.update_repairs(*volume);
+    if (plan.verification != nullptr) {
+      copies.add_verification(*volume, *plan.verification);
+    }
     request_statuses(*volume, plan, decisions);
     request_holder_statuses(*volume, decisions);
     for (const Replica* replica : plan.deletions) {

@@ -106,7 +106,7 @@ std::uint64_t Volume::get_remaining_bytes(const Replica& replica) const {
 
 std::uint64_t Volume::get_floor_percent(const Replica& replica) const {
   const bool is_catch_up = replica.role == ReplicaRole::kRetained || replica.rejoin_times ||
-                           (is_active(replica) && !replica.gaps.contains(1));
+                           (is_active(replica) && !replica.is_new());
   const bool is_new_copy = !is_catch_up && get_allocation_bytes(replica) > used_bytes / 2;
   return is_new_copy && copy_count > 1 ? kNewCopyFloorPercent : kSpaceReservePercent;
 }
@@ -287,7 +287,9 @@ void Zone::update_replica(NodeId node, const proto::ReplicaStatus& status) {
       replica.growth.add_bytes(bytes, now);
       servers_[replica.server].growth.add_bytes(std::max(bytes, 0.0), now);
     }
+    const bool was_new = replica.is_new();
     apply_status(replica, status);
+    volume->is_verified |= was_new && volume->is_full(replica);
     if (replica.rejoin_times && !replica.rejoin_times->catch_up_time && volume->is_full(replica)) {
       replica.rejoin_times->catch_up_time = now;
     }
@@ -392,6 +394,9 @@ void Zone::derive_volume_state(Volume& volume) const {
     volume.used_bytes = present_used_bytes;
     volume.is_merge_short_of_space = false;
   }
+  volume.is_verified &=
+      std::cmp_greater(std::ranges::count_if(volume.replicas, &Replica::is_member), kCopyCount) ||
+      std::ranges::count(volume.replicas, ReplicaRole::kRetained, &Replica::role) != 0;
   for (Replica& replica : volume.replicas) {
     if (volume.copy_count == 0) {
       volume.used_bytes = std::max(volume.used_bytes, replica.used_bytes);
@@ -417,7 +422,15 @@ std::uint64_t Zone::sum_uncopied_bytes(const Volume& volume) const {
     }
   }
   std::ranges::sort(sizes);
-  return has_source ? std::reduce(sizes.begin(), sizes.begin() + kCopyCount) : 0;
+  // Unless a new copy is made, the deletion of a former one waits for a scrub.
+  const auto old_copy_count = std::ranges::count_if(volume.replicas, [&](const Replica& replica) {
+    return !is_written_off(replica) &&
+           (replica.is_former_copy() || (replica.is_member() && !replica.is_new()));
+  });
+  const bool needs_scrub = !volume.is_verified && std::cmp_greater(old_copy_count, kCopyCount);
+  return has_source ? std::reduce(sizes.begin(), sizes.begin() + kCopyCount,
+                                  needs_scrub ? volume.used_bytes : 0)
+                    : 0;
 }
 
 void Zone::refresh_volumes_of(const Server& server) {

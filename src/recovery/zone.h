@@ -141,6 +141,13 @@ struct Replica {
   std::shared_ptr<const ReplicaDamage> damage;  // Null if none is known.
 
   [[nodiscard]] bool is_member() const { return role == ReplicaRole::kMember; }
+  // Whether it lacks the start of the log, as a new copy or a temporary member does.
+  [[nodiscard]] bool is_new() const { return gaps.contains(1); }
+  // Whether it is retained and may have the only intact copy of a block that was written long ago.
+  [[nodiscard]] bool is_former_copy() const {
+    return role == ReplicaRole::kRetained &&
+           (has_status ? used_bytes != 0 && !is_new() : !is_temporary);
+  }
   [[nodiscard]] bool is_moving_for_space() const { return move && move->kind == MoveKind::kRelief; }
   [[nodiscard]] bool is_discarded() const { return move && move->kind == MoveKind::kDiscard; }
 };
@@ -171,6 +178,8 @@ struct Volume {
   // A backfill has run out of space since the volume lost its last full member. Its size is unknown
   // then, so the merge goes to the server with the most space.
   bool is_merge_short_of_space = false;
+  // A new copy or a scrub has read every block since the volume last had no surplus replica.
+  bool is_verified = false;
   bool is_new_copy_blocked = false;  // No server had space at the last attempt.
 
   // Derived by Zone.

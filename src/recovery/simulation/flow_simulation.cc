@@ -6,6 +6,7 @@
 
 #include "base/arithmetic.h"
 #include "base/check.h"
+#include "wire/codec.h"
 #include "wire/grant.h"
 
 namespace catena::recovery {
@@ -308,7 +309,8 @@ void FlowSimulation::apply_change(Volume& volume, const PlannedChain& chain) {
   volume.replicas.clear();
   for (const PlannedMember& member : chain) {
     const std::size_t index = get_number(member.server);
-    Replica replica{.server = index, .is_full = false, .missing_bytes = volume.bytes};
+    Replica replica{
+        .server = index, .is_full = false, .is_new = true, .missing_bytes = volume.bytes};
     if (auto* known = std::ranges::find(others, index, &Replica::server); known != others.end()) {
       replica = *known;
       others.erase(known);
@@ -431,6 +433,7 @@ std::optional<proto::GrantReport::State> FlowSimulation::advance_flow(Flow& flow
   replica->used_bytes += allocated_bytes;
   replica->missing_bytes -= bytes;
   replica->is_full = replica->missing_bytes == 0;
+  replica->is_new &= !replica->is_full;
   flow.copied_bytes += bytes;
   measurements_.copied_bytes += bytes;
   return replica->is_full ? std::optional(proto::GrantReport::FINISHED) : std::nullopt;
@@ -494,7 +497,7 @@ proto::ReplicaStatus FlowSimulation::make_status(const Volume& volume, const Rep
   status.set_used_bytes(replica.used_bytes);
   status.set_written_bytes(get_written_bytes(volume, replica.is_member ? now_ : replica.drop_time));
   if (!replica.is_full) {
-    status.add_gaps()->set_end(1);
+    *status.mutable_gaps() = encode_intervals({{replica.is_new ? 1U : 2U, 3}});
     status.set_missing_bytes(static_cast<std::uint64_t>(
         static_cast<double>(replica.missing_bytes) /
         (replica.used_bytes == volume.bytes ? options_.distinct_fraction : 1)));

@@ -91,6 +91,7 @@ class FlowSimulation {
     bool is_temporary = false;
     bool is_deleting = false;
     bool is_full = true;
+    bool is_new = false;  // It has never been full.
     Epoch prepared_epoch = 1;
     bool is_active = true;
     TimePoint drop_time;

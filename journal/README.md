@@ -175,6 +175,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [head-restart-in-partition](bugs/head-restart-in-partition.md): The newest client was fenced after its head had restarted
 - [held-down-partial-replica](bugs/held-down-partial-replica.md): A held-down server's partial replica was deleted before its replacement
 - [hidden-processes](bugs/hidden-processes.md): Open: what a gateway cannot learn about a hidden process
+- [host-shutdown-order](bugs/host-shutdown-order.md): A host's shutdown lost its guests' unflushed data
 - [http-client-without-descriptors](bugs/http-client-without-descriptors.md): A config follower without file descriptors aborted when it campaigned
 - [hung-background-reads](bugs/hung-background-reads.md): A disk whose reads hung counted as a copy
 - [hung-copy-destination](bugs/hung-copy-destination.md): A destination whose disk hung kept its copy

@@ -46,7 +46,8 @@ std::vector<std::string> make_qemu_arguments(const admin::VolumeInfo& volume,
                                              const NbdServer& server, const QemuOptions& options) {
   const std::string node_name = fmt::format("catena{}", volume.id());
   Json block_device = make_nbd_options(server, export_name, kReconnectDelaySeconds);
-  block_device.update({{"node-name", node_name}, {"discard", "unmap"}});
+  block_device.update(
+      {{"open-timeout", kOpenTimeoutSeconds}, {"node-name", node_name}, {"discard", "unmap"}});
   if (volume.read_only()) {
     block_device["read-only"] = true;
   }

@@ -12,6 +12,8 @@ namespace catena {
 
 // QEMU fails guest I/O after it has been without a connection for this long.
 inline constexpr int kReconnectDelaySeconds = 3600;
+// A starting QEMU repeats a failed connection or a refused negotiation for this long.
+inline constexpr int kOpenTimeoutSeconds = 60;
 
 struct NbdServer {
   std::string socket_path;  // If empty, `host` and `port` apply.

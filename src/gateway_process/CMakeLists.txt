@@ -1,1 +1,2 @@
-catena_add_component(gateway_process DEPENDS catena_metrics catena_nbd catena_node Threads::Threads)
+catena_add_component(gateway_process DEPENDS catena_metrics catena_nbd catena_node
+                                             PkgConfig::systemd Threads::Threads)

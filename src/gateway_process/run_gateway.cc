@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <systemd/sd-daemon.h>
 
 #include <csignal>
 #include <thread>
@@ -251,6 +252,7 @@ Status run_gateway(const NodeConfig& config) {
     spdlog::info("serving NBD on {}{}", endpoint.address.to_string(),
                  endpoint.requires_tls ? " with TLS" : "");
   }
+  ::sd_notify(0, "READY=1");
   process.run();
   return {};
 }

@@ -53,21 +53,31 @@ def get_kernel() -> Path:
     return directory / "vmlinuz"
 
 
+def copy_files(root: Path, files: dict[str, Path | str]) -> None:
+    """Copies each value of `files` to its key below `root`, with the libraries that it needs."""
+    output = run_program("ldd", *files.values(), check=False).stdout
+    libraries = {path.lstrip("/"): path for path in re.findall(r"(/\S+) \(0x", output)}
+    for target, source in {**files, **libraries}.items():
+        (root / target).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(source, root / target)
+
+
+def pack_initramfs(root: Path, init_script: str, output_file: Path) -> None:
+    """Packs the files below `root`, busybox and `init_script`."""
+    copy_files(root, {"bin/busybox": "/bin/busybox"})
+    (root / "init").write_text(init_script)
+    (root / "init").chmod(0o755)
+    paths = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*")))
+    with open(output_file, "wb") as output:
+        subprocess.run(["busybox", "cpio", "-o", "-H", "newc", "-R", "0:0"], input=paths.encode(),
+                       cwd=root, stdout=output, stderr=subprocess.DEVNULL, check=True)
+
+
 def build_initramfs(output_file: Path) -> None:
-    """Packs busybox, mke2fs and an init that runs each line of the console as a shell command."""
-    files = {"bin/busybox": "/bin/busybox", "sbin/mkfs.ext4": "/sbin/mke2fs",
-             "etc/mke2fs.conf": "/etc/mke2fs.conf"}
-    for library in re.findall(r"(/\S+) \(0x", run_program("ldd", "/sbin/mke2fs").stdout):
-        files[library.lstrip("/")] = library
-    for module in MODULES:
-        files[f"modules/{module}.ko"] = str(get_kernel().with_name(f"{module}.ko"))
-    with tempfile.TemporaryDirectory() as name, open(output_file, "wb") as output:
-        root = Path(name)
-        for target, source in files.items():
-            (root / target).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy(source, root / target)
-        (root / "init").write_text(INIT_SCRIPT)
-        (root / "init").chmod(0o755)
-        paths = "\n".join(str(path.relative_to(root)) for path in sorted(root.rglob("*")))
-        subprocess.run(["busybox", "cpio", "-o", "-H", "newc"], input=paths.encode(), cwd=root,
-                       stdout=output, stderr=subprocess.DEVNULL, check=True)
+    """Packs mke2fs and an init that runs each line of the console as a shell command."""
+    with tempfile.TemporaryDirectory() as name:
+        copy_files(Path(name), {
+            "sbin/mkfs.ext4": "/sbin/mke2fs", "etc/mke2fs.conf": "/etc/mke2fs.conf",
+            **{f"modules/{module}.ko": get_kernel().with_name(f"{module}.ko")
+               for module in MODULES}})
+        pack_initramfs(Path(name), INIT_SCRIPT, output_file)

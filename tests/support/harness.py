@@ -114,6 +114,7 @@ class VirtualMachine:
     def __init__(self, qemu_arguments, server=None):
         objects, options = parse_qemu_arguments(qemu_arguments)
         options.setdefault("auto-read-only", False)  # The default of -blockdev.
+        options["open-timeout"] = 0  # Otherwise QEMU repeats a refused negotiation.
         if server:
             options["server"] = server
         self.process = subprocess.Popen(

@@ -23,7 +23,8 @@ class QemuClient:
 
     def __init__(self, arguments: list[str], **overrides: object) -> None:
         objects, options = parse_qemu_arguments(arguments)
-        options.update({"auto-read-only": False, **overrides})  # False is -blockdev's default.
+        # False is the default of -blockdev. With an open timeout, QEMU would repeat a refusal.
+        options.update({"auto-read-only": False, "open-timeout": 0, **overrides})
         self.process = subprocess.Popen(
             ["qemu-io", *(f"--object={value}" for value in objects), "-f", "raw",
              "json:" + json.dumps({"file": options})],

@@ -19,7 +19,7 @@ restart with half of the servers down left every read stale. Two narrower rules 
 
 A rebuild without any server then had nobody to wait for, so it now needs `--force`. After a power loss, reads are stale until the first server registers.
 
-**Open.** If the config hosts have lost all their directories too, the zone cannot be told from a new one until a server returns. That case of the test is expected to fail.
+If the config hosts have lost all their directories too, the zone cannot be told from a new one. It then waits for a [bootstrap](../design/bootstrap.md).
 
 **Test.** `test_answers_of_rolled_back_store.py`.
 

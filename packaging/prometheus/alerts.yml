@@ -126,10 +126,10 @@ groups:
           summary: "The etcd member of {{ $labels.replica }} does not vote or has an alarm."
           runbook: docs/runbook.md#catenaetcdmemberunhealthy
       - alert: CatenaConfigRolledBack
-        expr: max(catena_config_rolled_back or catena_problems{kind=~"config_rolled_back|credentials_suspended|credentials_lost"}) > 0
+        expr: max(catena_config_rolled_back or catena_problems{kind=~"config_empty|config_rolled_back|credentials_suspended|credentials_lost"}) > 0
         labels: {severity: critical}
         annotations:
-          summary: "The metadata store is behind the storage servers, or its rebuild has suspended credentials."
+          summary: "The metadata store is empty or behind the storage servers, or its rebuild has suspended credentials."
           runbook: docs/runbook.md#catenaconfigrolledback
       - alert: CatenaConfigOverloaded
         expr: sum(rate(catena_config_shed_requests_total[5m])) > 0.01 * sum(rate(catena_config_requests_total[5m]))

@@ -38,6 +38,7 @@ CapacityZone::CapacityZone(World& world, ZoneOptions options)
   for (const NodeId id : list_nodes(Role::kNone)) {
     start_node(id);
   }
+  execute_request("bootstrap {}");
 }
 
 CapacityZone::~CapacityZone() {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/checks/violation.h"
+#include "sim/cluster/admin_client.h"
 #include "wire/codec.h"
 
 namespace catena::sim {
@@ -51,6 +52,7 @@ Cluster::Cluster(World& world, const ClusterOptions& options)
   for (const NodeId id : list_nodes()) {
     start_node(id);
   }
+  submit_admin_request(*this, parse_admin_request("bootstrap {}"), [](const auto&) {});
 }
 
 Cluster::~Cluster() {

@@ -75,7 +75,7 @@ class Cluster {
   // Runs with true after a gateway has started, and with false before it is destroyed.
   using GatewayObserver = std::function<void(Node&, bool is_running)>;
 
-  // Starts every node.
+  // Starts every node, and submits the bootstrap.
   Cluster(World& world, const ClusterOptions& options);
   ~Cluster();
 

@@ -60,6 +60,8 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"PUT", "/v1/settings/{key}", "set_setting", "settings", "Override a recovery setting"},
     {"POST", "/v1/recovery/pause", "pause_recovery", "empty", "Pause recovery"},
     {"POST", "/v1/recovery/resume", "resume_recovery", "empty", "Resume recovery"},
+    {"POST", "/v1/config/bootstrap", "bootstrap", "bootstrapped",
+     "Initialize the empty metadata store of a new deployment"},
     {"POST", "/v1/config/rebuild", "rebuild", "rebuilt",
      "Rebuild a lost or rolled-back metadata store from the storage servers"},
 });

@@ -51,6 +51,17 @@ void add_pause_commands(CLI::App& group) {
   resume.set_printer([](const auto&, const auto&) { fmt::print("Recovery is running\n"); });
 }
 
+void add_bootstrap_command(CLI::App& group) {
+  const AdminCommand command(group, "bootstrap",
+                             "Initialize the empty metadata store of a new deployment");
+  command.request->mutable_bootstrap();
+  command.set_printer([](const auto&, const admin::Response& response) {
+    fmt::print("{}\n", response.bootstrapped().was_empty()
+                           ? "Initialized the config store"
+                           : "The config store is already initialized");
+  });
+}
+
 void add_rebuild_command(CLI::App& group) {
   const AdminCommand command(
       group, "rebuild", "Restore a lost or rolled-back metadata store from the storage servers");
@@ -78,7 +89,9 @@ void add_recovery_commands(CLI::App& program) {
   CLI::App& group = get_command_group(program, "recovery", "Control background copies");
   add_setting_commands(group);
   add_pause_commands(group);
-  add_rebuild_command(get_command_group(program, "config", "Run or repair the config service"));
+  CLI::App& config_group = get_command_group(program, "config", "Run or repair the config service");
+  add_bootstrap_command(config_group);
+  add_rebuild_command(config_group);
 }
 
 }  // namespace catena

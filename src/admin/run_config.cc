@@ -15,6 +15,7 @@
 #include "admin/status_summary.h"
 #include "base/assign_or_return.h"
 #include "config/config_service.h"
+#include "config/metadata/metadata_state.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_store.h"
 #include "etcd/run_etcd.h"
@@ -87,15 +88,27 @@ struct AdminBackend {
         });
   }
 
-  // Returns why the store may lack what `request` reads, or nullptr. The status shows what a
-  // rebuild waits for, and the load is not stored.
-  [[nodiscard]] const char* find_store_problem(const admin::Request& request) const {
-    const bool is_rolled_back = service.get_committed_cluster().is_rolled_back();
-    if ((!is_rolled_back && !service.is_store_unchecked()) || request.has_get_status() ||
-        request.has_list_top() || encode_api_request(request).method != "GET") {
-      return nullptr;
+  [[nodiscard]] Status check_store() const {
+    const proto::ClusterRecord& cluster = service.get_committed_cluster();
+    if (cluster.is_rolled_back()) {
+      return make_error(ErrorCode::kFailedPrecondition, "{}", kRolledBackReason);
     }
-    return is_rolled_back ? kRolledBackReason : kUncheckedReason;
+    if (is_store_empty(cluster)) {
+      return make_error(ErrorCode::kFailedPrecondition, "{}", kEmptyStoreMessage);
+    }
+    if (service.is_store_unchecked()) {
+      return make_error(ErrorCode::kUnavailable, "{}", kUncheckedReason);
+    }
+    return {};
+  }
+
+  // Fails if the store may lack what `request` reads. The status shows what a rebuild waits for,
+  // and the load is not stored.
+  [[nodiscard]] Status check_store_for(const admin::Request& request) const {
+    const Status status = check_store();
+    const bool is_exempt = status || request.has_get_status() || request.has_list_top() ||
+                           encode_api_request(request).method != "GET";
+    return is_exempt ? Status() : status;
   }
 
   [[nodiscard]] AdminOutcome answer_stale_query(const admin::Request& request) const {
@@ -113,8 +126,8 @@ struct AdminBackend {
                         "volumes and servers",
                         config.id);
     const proto::ClusterRecord& cluster = service.get_committed_cluster();
-    if (const char* problem = find_store_problem(request)) {
-      reason = problem;
+    if (const Status status = check_store_for(request); !status) {
+      reason = status.error().message;
     }
     outcome.staleness = {cluster.term(), is_leader, cluster.revision(),
                          reason + monitor.describe_problems()};
@@ -142,8 +155,8 @@ struct AdminBackend {
         store.has_led_until(arrived.time) ||
         (service.is_followed_since(arrived.time) &&
          (arrived.stale_timeout || store.has_led_until(arrived.time - kMaxCommitAge)));
-    const char* store_problem = find_store_problem(arrived.request);
-    if (is_leader ? is_confirmed && store_problem == nullptr : !arrived.stale_timeout) {
+    const Status store_status = check_store_for(arrived.request);
+    if (is_leader ? is_confirmed && store_status.has_value() : !arrived.stale_timeout) {
       handle_request(arrived.request, std::move(arrived.callback));
     } else if (is_leader && !is_overdue) {
       loop.start_timer(kConfirmationPollInterval, [this, arrived = std::move(arrived)]() mutable {
@@ -152,10 +165,7 @@ struct AdminBackend {
     } else if (arrived.stale_timeout) {
       arrived.callback(answer_stale_query(arrived.request));
     } else if (is_confirmed) {
-      const bool is_rolled_back = service.get_committed_cluster().is_rolled_back();
-      arrived.callback(
-          {make_error(is_rolled_back ? ErrorCode::kFailedPrecondition : ErrorCode::kUnavailable,
-                      "{}", store_problem)});
+      arrived.callback({std::unexpected(store_status.error())});
     } else {
       arrived.callback({make_error(ErrorCode::kUnavailable, "{} cannot commit to etcd{}", config.id,
                                    monitor.describe_problems())});

@@ -25,6 +25,9 @@ std::uint64_t count_volumes_with(const ClusterStatus::Volumes& volumes, int copy
 
 std::string describe_safety(const ClusterStatus& status) {
   const ClusterStatus::Volumes& volumes = status.volumes();
+  if (is_store_empty(status)) {
+    return "UNKNOWN: the metadata store is empty";
+  }
   if (needs_rebuild(status)) {
     return "UNKNOWN: the metadata store is behind the storage servers";
   }
@@ -182,6 +185,10 @@ std::pair<std::string_view, std::string> find_worst_finding(const ClusterStatus&
 }
 
 }  // namespace
+
+bool is_store_empty(const ClusterStatus& status) {
+  return std::ranges::count(status.problems(), "config_empty", &admin::Problem::kind) != 0;
+}
 
 bool needs_rebuild(const ClusterStatus& status) {
   return status.config().rolled_back() ||

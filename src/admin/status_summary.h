@@ -8,6 +8,9 @@ namespace catena {
 // and the dashboard print those sentences, so that they cannot disagree with the API.
 void summarize_status(admin::ClusterStatus& status);
 
+// Returns whether the metadata store waits for a bootstrap or a rebuild.
+[[nodiscard]] bool is_store_empty(const admin::ClusterStatus& status);
+
 // Returns whether the metadata store needs a rebuild, or lacks volumes that the last one missed.
 [[nodiscard]] bool needs_rebuild(const admin::ClusterStatus& status);
 

@@ -1,6 +1,8 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_client.h"
+#include "admin/status_summary.h"
 #include "base/assign_or_return.h"
 #include "cli/commands.h"
 #include "command/command.h"
@@ -121,6 +123,14 @@ void add_node_commands(CLI::App& group, NodeLoader load) {
       ->add_flag("--force", options->is_forced, "Send SIGKILL at once");
 }
 
+Result<bool> has_usable_store(const ClusterConfig& cluster) {
+  CATENA_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create(cluster));
+  admin::Request request;
+  request.mutable_get_status();
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
+  return !is_store_empty(response.status()) && !response.status().config().rolled_back();
+}
+
 Status start_local_cluster(const std::string& directory, const LocalClusterOptions& options) {
   CATENA_ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::configure(directory, options));
   if (cluster.get_nodes().back().config.storage.sparse_file) {
@@ -130,7 +140,10 @@ Status start_local_cluster(const std::string& directory, const LocalClusterOptio
   CATENA_RETURN_IF_ERROR(cluster.start());
   CATENA_ASSIGN_OR_RETURN(const ClusterConfig cluster_config,
                           load_cluster_config(cluster.get_cluster_file()));
-  fmt::print("The cluster serves I/O.\n  export CATENA_CLUSTER={}\n",
+  CATENA_ASSIGN_OR_RETURN(const bool is_store_usable, has_usable_store(cluster_config));
+  fmt::print("{}\n  export CATENA_CLUSTER={}\n",
+             is_store_usable ? "The cluster serves I/O."
+                             : "The nodes run, but the config store was lost; see `catena status`.",
              quote_for_shell(cluster.get_cluster_file()));
   for (const LocalNode& node : cluster.get_nodes()) {
     if (node.role == "gateway") {

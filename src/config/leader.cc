@@ -42,13 +42,16 @@ Leader::Leader(const ReplicaContext& context, Host& host)
                zone_.term, start_revision_, zone_.volume_names.size());
   if (context.committed.get_cluster().is_rolled_back()) {
     enter_rolled_back_phase();
+  } else if (is_store_empty(context.committed.get_cluster())) {
+    spdlog::info("{}", kEmptyStoreMessage);
+    zone_.phase = LeaderPhase::kEmpty;
   }
 }
 
 void Leader::handle_peer_status(const proto::PeerStatus& status) {
   handle_gateway_stalls(status.stalled_volumes());
   highest_peer_revision_ = std::max(highest_peer_revision_, status.highest_revision());
-  // An empty store has no server to wait for, so its term may start before a peer reports.
+  // A bootstrap waits for no server, so the term may start before a peer reports.
   if (status.highest_revision() > zone_.committer.get_cluster().revision()) {
     enter_rolled_back_phase();
   }
@@ -198,10 +201,16 @@ void Leader::handle_connection_closed(NodeId server) {
 }
 
 void Leader::handle_admin_request(const admin::Request& request, AdminCallback callback) {
-  if (!request.has_rebuild()) {
+  const bool is_bootstrap = request.has_bootstrap() && zone_.phase == LeaderPhase::kEmpty;
+  if (!is_bootstrap && !request.has_rebuild()) {
     admin_.handle_request(request, std::move(callback));
   } else if (rebuild_) {
     callback(make_error(ErrorCode::kUnavailable, "a rebuild is already in progress"));
+  } else if (is_bootstrap) {
+    start_term();
+    admin::Response response;
+    response.mutable_bootstrapped()->set_was_empty(true);
+    admin_.run_operation(make_finished_operation(response), std::move(callback));
   } else if (zone_.phase == LeaderPhase::kStarting ||
              (zone_.phase != LeaderPhase::kRolledBack &&
               zone_.get_time() - zone_.start_time < kRollbackDetectionTime)) {
@@ -224,8 +233,8 @@ void Leader::start_rebuild(bool is_forced, AdminCallback callback) {
                         zone_.committed.get_cluster().revision()));
     return;
   }
-  // An active zone keeps working until the rebuild can no longer be refused.
-  if (zone_.phase != LeaderPhase::kActive) {
+  // An active or empty store stays so until the rebuild can no longer be refused.
+  if (zone_.phase == LeaderPhase::kVerifying) {
     enter_rolled_back_phase();
   }
   rebuild_ = std::make_unique<Rebuild>(zone_, is_forced, highest_peer_revision_);

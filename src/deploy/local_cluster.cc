@@ -1,5 +1,7 @@
 #include "deploy/local_cluster.h"
 
+#include <unistd.h>
+
 #include <map>
 
 #include "admin/admin_client.h"
@@ -14,6 +16,8 @@ namespace catena {
 namespace {
 
 constexpr std::string_view kInventoryFileName = "dev.toml";
+// Exists from the creation of a cluster until its bootstrap, so that `dev up` can be repeated.
+constexpr std::string_view kNewClusterFileName = "needs-bootstrap";
 // Formatting a large store takes minutes. A node that fails ends the wait at once.
 constexpr Duration kStartTimeout = 30min;
 constexpr Duration kRegistrationTimeout = 2min;
@@ -42,6 +46,18 @@ Status check_servers_registered(AdminClient& client, std::span<const LocalNode> 
   return {};
 }
 
+Status bootstrap_new_cluster(AdminClient& client, const std::filesystem::path& directory) {
+  const std::filesystem::path marker = directory / kNewClusterFileName;
+  if (!exists(marker)) {
+    return {};
+  }
+  admin::Request request;
+  request.mutable_bootstrap();
+  CATENA_RETURN_IF_ERROR(client.call(request));
+  return unlink(marker.c_str()) == 0 || errno == ENOENT ? Status()
+                                                        : make_file_error("remove", marker);
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(std::filesystem::path directory, Inventory inventory)
@@ -60,6 +76,8 @@ Result<LocalCluster> LocalCluster::configure(const std::filesystem::path& direct
                       directory.string());
   } else {
     CATENA_ASSIGN_OR_RETURN(cluster.inventory_, create_local_inventory(directory, options));
+    CATENA_RETURN_IF_ERROR(
+        write_file_durably(directory / kNewClusterFileName, "", kPublicFileMode));
   }
   CATENA_RETURN_IF_ERROR(cluster.write_configuration());
   return cluster;
@@ -134,6 +152,9 @@ Status LocalCluster::start_and_wait(std::span<const LocalNode> nodes) const {
   };
   if (status) {
     wait_until(has_finished, kRegistrationTimeout);
+  }
+  if (status) {
+    status = bootstrap_new_cluster(client, directory_);
   }
   if (!status) {
     CATENA_RETURN_IF_ERROR(stop_nodes(started_nodes, 0s));

@@ -28,7 +28,8 @@ class LocalCluster {
   [[nodiscard]] const std::vector<LocalNode>& get_nodes() const { return nodes_; }
   [[nodiscard]] std::filesystem::path get_cluster_file() const;
 
-  // Starts the stopped nodes and returns when the cluster serves I/O. On failure, stops them again.
+  // Starts the stopped nodes, bootstraps a new cluster, and returns when it serves I/O. On failure,
+  // stops them again.
   [[nodiscard]] Status start() const;
   [[nodiscard]] Status stop() const;
   // Adds and starts storage servers, and returns their ids once they have registered. The

@@ -87,6 +87,9 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
 }
 
 Status AdminDispatcher::admit_change() {
+  if (zone_.phase == LeaderPhase::kEmpty) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}", kEmptyStoreMessage);
+  }
   if (zone_.phase == LeaderPhase::kRolledBack) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the config store was lost or rolled back; run `catena config rebuild`");
@@ -158,6 +161,11 @@ AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
       return set_recovery_paused(zone_, true);
     case admin::Request::kResumeRecovery:
       return set_recovery_paused(zone_, false);
+    case admin::Request::kBootstrap: {
+      admin::Response response;
+      response.mutable_bootstrapped()->set_was_empty(false);
+      return response;
+    }
     default:
       return make_error(ErrorCode::kInvalidArgument, "request has unknown operation={}",
                         std::to_underlying(request.operation_case()));
@@ -174,7 +182,7 @@ void AdminDispatcher::poll_request(std::list<PendingRequest>::iterator request) 
   }
   request->operation = nullptr;
   // An error may be caused by an earlier change, which is lost unless it is committed.
-  const bool needs_commit = !is_retryable(*result);
+  const bool needs_commit = !is_retryable(*result) && zone_.phase != LeaderPhase::kEmpty;
   Callback answer = [this, request, result = std::move(*result)]() mutable {
     AdminCallback callback = std::move(request->callback);
     requests_.erase(request);

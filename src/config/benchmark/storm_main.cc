@@ -83,17 +83,21 @@ void wait_until_settled(UringLoop& loop) {
   loop.run();
 }
 
+void execute_request(UringLoop& loop, ConfigService& service, const admin::Request& request) {
+  service.handle_admin_request(request, [&loop](Result<admin::Response> result) {
+    CATENA_CHECK(result, "{}", result.error().message);
+    loop.stop();
+  });
+  loop.run();
+}
+
 void create_volumes(UringLoop& loop, ConfigService& service, std::uint64_t first_index,
                     std::uint64_t count) {
   admin::Request request;
   request.mutable_create_volume()->set_name(fmt::format("v{}-", first_index));
   request.mutable_create_volume()->set_size_bytes(kGiB);
   request.mutable_create_volume()->set_count(count);
-  service.handle_admin_request(request, [&loop](Result<admin::Response> result) {
-    CATENA_CHECK(result, "{}", result.error().message);
-    loop.stop();
-  });
-  loop.run();
+  execute_request(loop, service, request);
 }
 
 void run_benchmark(const Options& options) {
@@ -109,6 +113,9 @@ void run_benchmark(const Options& options) {
   ModelStore store(*loop);
   ConfigService service(*loop, *transport, store, {.self = make_node_id(Role::kConfig, 1)});
   wait_until_settled(*loop);
+  admin::Request bootstrap;
+  bootstrap.mutable_bootstrap();
+  execute_request(*loop, service, bootstrap);
   for (std::uint64_t index = 0; index < options.volume_count; index += kMaxCreateCount) {
     create_volumes(*loop, service, index, std::min(kMaxCreateCount, options.volume_count - index));
   }

@@ -46,6 +46,7 @@ struct ReplicaContext {
 };
 
 enum class LeaderPhase : std::uint8_t {
+  kEmpty,      // The store is new or lost. Only a bootstrap or a rebuild changes anything.
   kVerifying,  // The store might have been rolled back. Nothing is committed or commanded.
   kStarting,   // The term is being committed.
   kActive,

@@ -38,6 +38,13 @@ std::string make_usage_key(std::string_view tenant);
 // Returns 0 unless `key` is that of a volume.
 VolumeId parse_volume_key(std::string_view key);
 
+// Every commit includes the cluster record, with a term of at least 1.
+inline bool is_store_empty(const proto::ClusterRecord& cluster) { return cluster.term() == 0; }
+
+inline constexpr const char* kEmptyStoreMessage =
+    "the config store is empty; run `catena config bootstrap` in a new deployment, or start the "
+    "servers and run `catena config rebuild` if the store was lost";
+
 struct TenantUsage {
   std::uint64_t provisioned_bytes = 0;
   std::uint64_t volume_count = 0;

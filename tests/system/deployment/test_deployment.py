@@ -45,6 +45,10 @@ class Deployment(Cluster):
         for name in names:
             self.run("host", "start", "--dir", self.install_host(name))
 
+    def start_new_cluster(self, *names):
+        self.start_hosts(*names)
+        self.run("config", "bootstrap")
+
     def wait_for_servers(self, count):
         wait_until(lambda: self.get_status()["servers"]["up"] == count, f"{count} servers are up")
 
@@ -95,7 +99,7 @@ def open_device(path):
 
 
 def test_hosts_form_a_cluster_and_grow_by_a_raw_device(deployment, work_directory):
-    deployment.start_hosts("a", "b", "c", "vm")
+    deployment.start_new_cluster("a", "b", "c", "vm")
     deployment.wait_for_servers(3)
     deployment.create_volume("data")
     data = os.urandom(MIB)
@@ -119,6 +123,23 @@ def test_hosts_form_a_cluster_and_grow_by_a_raw_device(deployment, work_director
         assert handle.pread(MIB, 0) == data
 
 
+def test_new_deployment_serves_nothing_until_the_bootstrap(deployment):
+    deployment.start_hosts("a", "b", "c", "vm")
+    deployment.wait_for_servers(3)
+    status = deployment.get_status()
+    assert status["summary"]["level"] == "critical"
+    assert (status["problems"][0]["kind"], status["problems"][0]["command"]) == (
+        "config_empty", "catena config bootstrap")
+    assert "config bootstrap" in deployment.run_failing("volume", "create", "data", "--size", "1M")
+    assert "metadata store is empty" in deployment.run_failing("status", "--wait", "--timeout=1s")
+
+    assert deployment.run("config", "bootstrap").stdout == "Initialized the config store\n"
+    deployment.create_volume("data")
+    assert "already initialized" in deployment.run("config", "bootstrap").stdout
+    with deployment.connect("data") as handle:
+        assert handle.pread(512, 0) == bytes(512)
+
+
 def test_device_that_holds_a_file_system_is_not_formatted(deployment, work_directory):
     image = work_directory / "device"
     run_program("/sbin/mkfs.ext4", image, "64M")
@@ -132,7 +153,7 @@ def test_device_that_holds_a_file_system_is_not_formatted(deployment, work_direc
 
 
 def test_config_replica_moves_to_another_host(deployment, work_directory):
-    deployment.start_hosts("a", "b", "c", "vm")
+    deployment.start_new_cluster("a", "b", "c", "vm")
     deployment.wait_for_servers(3)
     deployment.create_volume("before")
 
@@ -174,7 +195,7 @@ def test_config_replica_moves_to_another_host(deployment, work_directory):
 
 
 def test_keys_are_rotated_one_host_at_a_time_while_a_volume_is_in_use(deployment, work_directory):
-    deployment.start_hosts("a", "b", "c", "vm")
+    deployment.start_new_cluster("a", "b", "c", "vm")
     deployment.wait_for_servers(3)
     deployment.create_volume("data")
     old_deployment = Cluster(shutil.copytree(deployment.directory, work_directory / "old"))
@@ -202,7 +223,7 @@ def test_keys_are_rotated_one_host_at_a_time_while_a_volume_is_in_use(deployment
 
 
 def test_admin_token_is_rotated_without_a_restart(deployment, work_directory):
-    deployment.start_hosts("a", "b", "c")
+    deployment.start_new_cluster("a", "b", "c")
     old_deployment = Cluster(shutil.copytree(deployment.directory, work_directory / "old"))
     old_deployment.get_status()
     deployment.apply_inventory("--rotate-admin-token")

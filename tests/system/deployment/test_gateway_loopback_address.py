@@ -26,6 +26,7 @@ def test_gateway_is_reachable_or_refuses_to_start(empty_cluster, own_address):
         if not cluster.try_command("host", "start", "--dir", directory):
             require_condition((name, own_address) == ("vm", "127.0.1.1"), f"{name} did not start")
             return
+    cluster.run_command("config", "bootstrap")
     require_condition(cluster.wait_for_health(), "not healthy")
     time.sleep(6)
     with socket.socket() as client:

@@ -50,6 +50,7 @@ class Deployment:
         for name in self.keys_by_host:
             result = self.try_start_host(name)
             require_condition(result.returncode == 0, f"command failed: {result}")
+        self.cluster.run_command("config", "bootstrap")
         require_condition(wait_until(
             lambda: self.cluster.run_process("server", "list", "--json").stdout.count('"up"')
             == server_count, HEAL_TIMEOUT), f"fewer than {server_count} servers are up")

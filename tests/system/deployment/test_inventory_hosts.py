@@ -64,6 +64,7 @@ def test_server_without_address_key(empty_cluster, own_address):
     cluster.exit_stack.callback(subprocess.run, ["umount", "/etc/hosts"])
     for name in ("a", "b", "c", "vm"):
         cluster.run_command("host", "start", "--dir", cluster.directory / "hosts" / name)
+    cluster.run_command("config", "bootstrap")
     if subprocess.run([*enter.split(), cluster.binary, "host", "start", "--dir",
                        cluster.directory / "hosts/host-d"]).returncode == 1:
         require_condition(own_address == "127.0.1.1", "host-d did not start")

@@ -39,6 +39,16 @@ def test_local_cluster_starts_after_a_loss_of_etcd(cluster):
     assert "catena config rebuild" in cluster.run_command("status")
 
 
+def test_local_cluster_is_not_bootstrapped_again(cluster):
+    cluster.run("dev", "down", "--dir", cluster.directory)
+    for node in cluster.run_json("dev", "ps", "--dir", cluster.directory):
+        shutil.rmtree(node["data_directory"])
+    assert "serves I/O" not in cluster.run_command("dev", "up", "--dir", cluster.directory)
+    assert "catena config bootstrap" in cluster.run_command("status")
+    cluster.run("config", "bootstrap")
+    cluster.run("volume", "create", "v", "--size", "4M")
+
+
 def list_config_directories(cluster):
     return [node["data_directory"] for node in cluster.run_json("dev", "ps", "--dir",
                                                                 cluster.directory)
@@ -48,7 +58,6 @@ def list_config_directories(cluster):
 @pytest.mark.parametrize("is_restored, are_hosts_blank",
                          [(False, False), (True, False), (True, True), (False, True)],
                          ids=["lost", "restored", "restored_on_blank_hosts", "lost_with_hosts"])
-@pytest.mark.open_bug("lost_with_hosts")
 def test_listing_is_correct_or_fails_while_no_server_can_reveal_the_loss(cluster, is_restored,
                                                                          are_hosts_blank):
     save_metadata_store(cluster)

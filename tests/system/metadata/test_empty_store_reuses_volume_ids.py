@@ -56,6 +56,8 @@ def test_new_volume_is_distinct_from_old_volume(start_cluster, is_created_early,
         assert not cluster.try_command("volume", "create", "early", "--size", "4M")
         require_condition(wait_until(lambda: cluster.try_command("config", "rebuild", "--force"),
                                      HEAL_TIMEOUT), "the forced rebuild is refused")
+    elif is_created_early:
+        cluster.run_command("config", "bootstrap")  # The operator takes the zone for a new one.
     machine = start_new_vm() if is_created_early else None
     cluster.start(*old_servers)
     require_server_count(cluster, 7)

@@ -67,6 +67,7 @@ def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     call("delete_volume", name="d", count=2)
     call("resume_credentials", identity="alice")
     call("list_top")
+    assert call("bootstrap") == {"was_empty": False}
     call("list_usage")
     call("remove_gateway", 404, gateway="gateway-9")
     call("revoke_credential", identity="alice")

@@ -9,6 +9,11 @@ and `server remove` needed no `--force`. The second rebuild skipped them, and th
 
 **Fix.** The leader notes which server made it ask for a second rebuild. Until then that server cannot be drained, and its removal needs `--force`.
 
-**Limit.** A leader knows this only of servers that have registered with it. One that has stayed down since the rebuild or the last election can be removed without `--force`.
+**Second fix.** A leader knew this only of servers that had registered with it, so one that had stayed down since the rebuild or the last election
+could be removed without `--force`. The note is now part of the server's record, and a server that has not reported since the rebuild is treated alike.
 
-**Tests.** `RebuildTest.ServerOfAMissedVolumeIsRetiredOnlyAfterTheNextRebuild` and `ServerOfAMissedEpochIsRetiredOnlyByForce`.
+Exempting the only missing server was rejected. A chain has two members, so another should have revealed each of its volumes, but that one may have
+lost its disk, and an empty store cannot tell a replaced disk from a new server.
+
+**Tests.** `RebuildTest.ServerOfAMissedVolumeIsRetiredOnlyAfterTheNextRebuild`, `ServerOfAMissedEpochIsRetiredOnlyByForce`,
+`ServerThatHasStayedDownSinceTheRebuildIsRetiredOnlyByForce` and `NewLeaderKnowsThatAStoppedServerHoldsAMissedVolume`.

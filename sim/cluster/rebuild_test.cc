@@ -124,14 +124,32 @@ TEST_F(RebuildTest, ServerOfAMissedVolumeIsRetiredOnlyAfterTheNextRebuild) {
   EXPECT_TRUE(execute_request(fmt::format("drain_server {{ server: '{}' }}", chain[0])));
 }
 
-TEST_F(RebuildTest, KnownIssueServerThatStayedDownIsRemovedWithAMissedVolume) {
+TEST_F(RebuildTest, ServerThatHasStayedDownSinceTheRebuildIsRetiredOnlyByForce) {
   const std::vector<NodeId> chain = start_with_volume(kSixServers);
   stop_nodes(chain);
   restore_store({});
   ASSERT_EQ(rebuild_store(true), "");
   for (const NodeId server : chain) {
-    EXPECT_TRUE(execute_request(fmt::format("remove_server {{ server: '{}' }}", server)));
+    expect_retirement_to_be_refused(server);
   }
+  EXPECT_TRUE(
+      execute_request(fmt::format("remove_server {{ server: '{}' force: true }}", chain[0])));
+}
+
+TEST_F(RebuildTest, NewLeaderKnowsThatAStoppedServerHoldsAMissedVolume) {
+  const std::vector<NodeId> chain = start_with_volume(kSixServers);
+  stop_nodes(chain);
+  restore_store({});
+  ASSERT_EQ(rebuild_store(true), "");
+  start_servers();
+  world_.run_for(5s);
+  stop_nodes({chain[0]});
+  cluster_->get_metadata_cluster().depose_leader();
+  world_.run_for(5s);
+
+  expect_retirement_to_be_refused(chain[0]);
+  adopt_missed_volume();
+  EXPECT_EQ(cluster_->get_metadata().get_servers().at(chain[0]).missed_volume_id(), 0);
 }
 
 TEST_F(RebuildTest, ServerOfAMissedEpochIsRetiredOnlyByForce) {

@@ -102,7 +102,8 @@ Status check_health(const ClusterStatus& status, const WaitOptions& options) {
   const auto is_ignored = [&](const std::string& id) {
     return std::ranges::count(options.ignored_nodes, id) != 0;
   };
-  if (is_store_empty(status) || needs_rebuild(status) || status.volumes().healthy() != status.volumes().total()) {
+  if (is_store_empty(status) || needs_rebuild(status) ||
+      status.volumes().healthy() != status.volumes().total()) {
     return make_error(kCode, "{} of {} healthy; data is {}", status.volumes().healthy(),
                       format_count(status.volumes().total(), "volume"), status.summary().data());
   }

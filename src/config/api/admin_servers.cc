@@ -61,11 +61,17 @@ const VolumeState* find_dependent_volume(Zone& zone, const ServerState& server) 
 
 // No record shows that the replicas are needed, so a drain would leave them on `server`.
 Status check_no_missed_replica(const ServerState& server) {
-  if (server.missed_volume != 0) {
+  if (server.record.is_missed_by_rebuild()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} may hold volumes that `catena config rebuild` has missed; start it, or "
+                      "remove it with --force if its disk is lost",
+                      server.id);
+  }
+  if (server.record.missed_volume_id() != 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} holds data of the volume with id={} that the last rebuild missed; run "
                       "`catena config rebuild` while it is up",
-                      server.id, server.missed_volume);
+                      server.id, server.record.missed_volume_id());
   }
   return {};
 }
@@ -140,7 +146,7 @@ AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request)
                       server->id,
                       quote_text(zone.get_volume(*sole_volume).record.volume().spec().name()));
   }
-  if (!request.force()) {
+  if (!request.force() && server->record.mode() != proto::ServerRecord::REMOVED) {
     CATENA_RETURN_IF_ERROR(check_no_missed_replica(*server));
   }
   discard_registration(zone, *server);

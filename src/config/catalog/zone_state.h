@@ -92,7 +92,6 @@ struct ServerState {
   std::uint64_t digest_difference = 0;
   TimePoint digest_mismatch_time = kNever;
   bool has_unknown_replica = false;
-  VolumeId missed_volume = 0;  // One that it has added to Zone::unknown_volumes, or 0.
   TimePoint credit_reclaim_time = kDistantPast;
   absl::btree_set<VolumeId> volumes;       // Those whose state names this server.
   std::uint64_t inactive_chain_count = 0;  // Of which it is a member that does not serve.

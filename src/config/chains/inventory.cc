@@ -36,6 +36,15 @@ void erase_replicas(Zone& zone, ServerState& server, const absl::flat_hash_set<V
   }
 }
 
+// A later leader must know it even if `server` is down by then.
+void record_missed_volume(Zone& zone, ServerState& server, VolumeId id) {
+  zone.unknown_volumes.insert(id);
+  if (server.record.missed_volume_id() == 0) {
+    server.record.set_missed_volume_id(id);
+    zone.write_server(server);
+  }
+}
+
 // Returns the volume of `status`. A replica of a deleted volume brings back the volume's record, so
 // that it gets a committed delete order.
 VolumeState* find_or_restore_volume(Zone& zone, ServerState& server,
@@ -48,8 +57,7 @@ VolumeState* find_or_restore_volume(Zone& zone, ServerState& server,
   if (!zone.committed.is_tracked_id(status.volume_id()) &&
       zone.committed.find_volume(status.volume_id()) == nullptr) {
     if (status.activated_epoch() != 0) {
-      zone.unknown_volumes.insert(status.volume_id());
-      server.missed_volume = status.volume_id();
+      record_missed_volume(zone, server, status.volume_id());
     }
     server.has_unknown_replica = true;
     return nullptr;
@@ -73,8 +81,7 @@ VolumeState* apply_status(Zone& zone, ServerState& server, const proto::ReplicaS
   if (volume->record.is_rebuilt() && !volume->decision &&
       status.activated_epoch() > volume->record.volume().epoch()) {
     count_probe("config.missed_epoch_reported");
-    zone.unknown_volumes.insert(volume->id);
-    server.missed_volume = volume->id;
+    record_missed_volume(zone, server, volume->id);
     zone.blockers[volume->id] = {
         fmt::format("{} holds a later chain, which the last rebuild missed", server.id),
         "catena config rebuild"};
@@ -186,6 +193,7 @@ void update_server_record(Zone& zone, ServerState& server,
     }
     record.set_disk_id(registration.disk_id());
     record.clear_is_missed_by_rebuild();
+    record.clear_missed_volume_id();  // Its replicas, which are applied next, may set it again.
     record.set_capacity_bytes(registration.space().capacity_bytes());
   }
   if (record.SerializeAsString() != previous) {
@@ -227,9 +235,6 @@ void apply_registration(Zone& zone, ServerState& server, const proto::Registrati
   }
   erase_replicas(zone, server, listed);
   server.has_unknown_replica = false;
-  if (registration.disk_id() != 0) {  // A failed store lists no replicas.
-    server.missed_volume = 0;
-  }
   server.sent_server_numbers = {};
   for (const proto::ReplicaStatus& status : registration.replicas()) {
     apply_status(zone, server, status);

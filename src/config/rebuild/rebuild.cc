@@ -270,7 +270,10 @@ void Rebuild::write_servers() {
     record.clear_disk_id();
     record.set_is_missed_by_rebuild(true);
   }
-  for (const auto& [id, server] : zone_.servers) {
+  for (auto& [id, server] : zone_.servers) {
+    if (reported_servers_.contains(id)) {
+      server.record.clear_missed_volume_id();
+    }
     zone_.committer.write(make_server_key(id), server.record);
   }
 }

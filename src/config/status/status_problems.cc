@@ -34,13 +34,13 @@ Problem make_problem(std::string kind, Severity severity, Blocker blocker, Volum
 
 std::optional<Problem> find_metadata_problem(const Zone& zone) {
   if (zone.phase == LeaderPhase::kEmpty) {
-    return Problem{
-        .kind = "config_empty",
-        .severity = Severity::kCritical,
-        .reason = "the config store is empty, and waits for a bootstrap or a rebuild",
-        .action = "If the store was lost, start the storage servers and rebuild it. Use the "
-                  "command only in a new deployment",
-        .command = "catena config bootstrap"};
+    return Problem{.kind = "config_empty",
+                   .severity = Severity::kCritical,
+                   .reason = "the config store is empty, and waits for a bootstrap or a rebuild",
+                   .action =
+                       "If the store was lost, start the storage servers and rebuild it. Use the "
+                       "command only in a new deployment",
+                   .command = "catena config bootstrap"};
   }
   if (zone.phase == LeaderPhase::kRolledBack) {
     return make_problem(

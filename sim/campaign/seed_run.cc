@@ -61,6 +61,8 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
     options.limits = {.max_gap_count = random.draw_choice({1UL, 2UL, options.limits.max_gap_count}),
                       .max_merge_member_count = random.draw_choice({2UL, 3UL, kMaxMemberCount})};
   }
+  options.limits.max_request_bytes =
+      random.draw_choice({320 * kKiB, options.limits.max_request_bytes});
   return options;
 }
 

@@ -95,6 +95,7 @@ void Cluster::observe_messages() {
               std::to_underlying(message.sender) + (3ULL * std::to_underlying(message.receiver));
     monitor_.handle_sent_message(message);
     budget_monitor_.handle_sent_message(message);
+    request_monitor_.handle_sent_message(message);
     if (message_observer_) {
       message_observer_(message);
     }
@@ -102,6 +103,7 @@ void Cluster::observe_messages() {
   network_.set_delivery_observer([this](const Message& message) {
     monitor_.handle_delivered_message(message);
     budget_monitor_.handle_delivered_message(message);
+    request_monitor_.handle_delivered_message(message);
   });
 }
 

@@ -12,6 +12,7 @@
 #include "sim/checks/budget_monitor.h"
 #include "sim/checks/invariant_monitor.h"
 #include "sim/checks/observed_store.h"
+#include "sim/checks/request_monitor.h"
 #include "sim/cluster/metadata_cluster.h"
 #include "sim/cluster/trace.h"
 #include "sim/runtime/process.h"
@@ -127,6 +128,7 @@ class Cluster {
   MetadataCluster metadata_cluster_;
   InvariantMonitor monitor_;
   BudgetMonitor budget_monitor_;
+  RequestMonitor request_monitor_;
   GatewayObserver gateway_observer_;
   Network::Observer message_observer_;
   std::uint64_t digest_ = 0;

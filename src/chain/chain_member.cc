@@ -11,7 +11,9 @@ namespace {
 constexpr std::uint64_t kMaxRetryTickInterval = 8;
 constexpr Duration kIdleCreditTimeout = 1s;
 // Longer than the interval at which a waiting gateway resends through each member.
-constexpr Duration kForwardingMemory = 5s;
+constexpr Duration kForwardingWindow = 5s;
+// A write is not relayed behind more than this, because its gateway resends it.
+constexpr std::size_t kMaxRelayQueueBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -63,8 +65,11 @@ void ChainMember::handle_write(NodeId sender, WriteRequest request, Buffer paylo
       count_probe("chain.write_relayed");
       unanswered_relay_time_ = context_.loop.get_time();
       start_ticks();
-      context_.transport.send(position_.members.front(), Lane::kData, MessageType::kWriteRequest,
-                              get_object_bytes(request), payload);
+      const NodeId head = position_.members.front();
+      if (context_.transport.get_queued_bytes(head, Lane::kData) <= kMaxRelayQueueBytes) {
+        context_.transport.send(head, Lane::kData, MessageType::kWriteRequest,
+                                get_object_bytes(request), payload);
+      }
     }
     return;
   }
@@ -130,7 +135,7 @@ void ChainMember::handle_connection_closed(NodeId peer, Lane lane) {
 
 bool ChainMember::handle_tick(TimePoint now) {
   const auto is_recent = [now](const std::optional<TimePoint>& time) {
-    return time && now - *time < kForwardingMemory;
+    return time && now - *time < kForwardingWindow;
   };
   const bool is_waiting = has_waiting_writes() || is_recent(unanswered_relay_time_) ||
                           is_recent(unanswered_probe_time_);
@@ -154,6 +159,12 @@ bool ChainMember::handle_tick(TimePoint now) {
   if (lease_stall_.update(reader_.is_waiting_for_lease(), reader_.get_progress(), now,
                           context_.min_retry_interval)) {
     reader_.repeat_lease_requests();
+  }
+  if (sequencer_ && context_.request_memory.must_release(get_write_stall_duration(now))) {
+    sequencer_->refuse_queued_requests();
+  }
+  if (context_.request_memory.must_release(lease_stall_.get_stall_duration(now))) {
+    reader_.refuse_fetched_reads();
   }
   is_ticking_ = is_waiting || holds_credit || reader_.is_waiting_for_lease();
   return is_ticking_;

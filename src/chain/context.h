@@ -9,6 +9,7 @@
 #include "chain/commit_queue.h"
 #include "chain/contention_monitor.h"
 #include "chain/forwarding_policy.h"
+#include "chain/request_memory.h"
 #include "chain/space_ledger.h"
 #include "health/peer_monitor.h"
 #include "io/event_loop.h"
@@ -60,6 +61,7 @@ struct ChainContext {
   ReplicaLimits limits;
   TimePoint start_time = loop.get_time();
   SpaceLedger ledger{loop, store};
+  RequestMemory request_memory{limits.max_request_bytes};
   BlockClient block_client{loop, transport};
   CommitQueue commit_queue{loop, transport};
   ForwardingPolicy forwarding{forward_after_sync};

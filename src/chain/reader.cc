@@ -17,6 +17,18 @@ Interval get_range(const ReadRequest& request) {
   return {request.first_block, request.first_block + request.block_count};
 }
 
+std::uint32_t get_max_interval_count(const ReadRequest& request) {
+  return request.max_interval_count == 0 ? kMaxIntervalCount
+                                         : std::min(request.max_interval_count, kMaxIntervalCount);
+}
+
+std::uint64_t get_max_reply_bytes(const ReadRequest& request) {
+  return request.kind == ReadKind::kData
+             ? request.block_count * kBlockSize
+             : std::min<std::uint64_t>(get_max_interval_count(request), request.block_count) *
+                   sizeof(Interval);
+}
+
 bool is_valid(const ReadRequest& request) {
   return request.block_count > 0 &&
          is_valid_block_range(request.first_block, request.block_count) &&
@@ -35,25 +47,31 @@ Reader::Reader(ChainContext& context, const ChainPosition& position, const Repli
       repairer_(repairer) {}
 
 void Reader::handle_request(NodeId gateway, const ReadRequest& request) {
-  if (!is_valid(request) || !log_.is_full() || unanswered_count_ >= kMaxUnansweredCount) {
+  const ClientKey key(gateway, request.client_id);
+  auto entry = clients_.find(key);
+  if (entry != clients_.end() &&
+      std::ranges::count(entry->second.unanswered_reads, request.request_id,
+                         &UnansweredRead::request_id) != 0) {
+    count_probe("chain.waiting_read_resent");
+    return;
+  }
+  RequestMemory::Reservation memory = context_.request_memory.try_reserve(0);
+  if (!is_valid(request) || !log_.is_full() || !memory ||
+      unanswered_count_ >= kMaxUnansweredCount) {
     send_read_reply(context_.transport, gateway, request,
                     is_valid(request) ? ReplyStatus::kRetryLater : ReplyStatus::kInvalid);
     return;
   }
   ++unanswered_count_;
-  const auto [entry, is_new] = clients_.try_emplace({gateway, request.client_id});
-  Client& client = entry->second;
-  if (is_new) {
-    client.leases.resize(position_.members.size());
-    client.leases[position_.index] = {TimePoint::max(), TimePoint::max()};
+  if (entry == clients_.end()) {
+    entry = clients_.try_emplace(key).first;
+    entry->second.leases.resize(position_.members.size());
+    entry->second.leases[position_.index] = {TimePoint::max(), TimePoint::max()};
   }
-  ++client.unanswered_count;
+  Client& client = entry->second;
+  client.unanswered_reads.push_back({request.request_id, std::move(memory)});
   auto fetch = [this, gateway, request, previous_request_time = last_request_time_] {
-    if (request.kind == ReadKind::kData) {
-      fetch_data({gateway, request, previous_request_time});
-    } else {
-      fetch_allocation({gateway, request, previous_request_time});
-    }
+    start_fetch({gateway, request, previous_request_time});
   };
   client.needs_request = true;
   update_client(entry);
@@ -94,6 +112,16 @@ void Reader::repeat_lease_requests() {
   }
 }
 
+void Reader::refuse_fetched_reads() {
+  for (auto& [key, client] : clients_) {
+    for (const Read& read : std::exchange(client.fetched_reads, {})) {
+      count_probe("chain.stalled_read_refused");
+      answer(client, read.make_refusal());
+    }
+  }
+  std::erase_if(clients_, [](const auto& entry) { return entry.second.unanswered_reads.empty(); });
+}
+
 bool Reader::is_waiting_for_lease() const {
   return std::ranges::any_of(clients_,
                              [](const auto& entry) { return !entry.second.fetched_reads.empty(); });
@@ -109,20 +137,24 @@ std::uint64_t Reader::get_progress() const {
   return static_cast<std::uint64_t>(oldest_time.time_since_epoch().count());
 }
 
+Reader::ClientIterator Reader::find_client(const Read& read) {
+  return clients_.find({read.gateway, read.request.client_id});
+}
+
 void Reader::update_client(ClientIterator entry) {
   Client& client = entry->second;
   const TimePoint granted_request_time =
       std::ranges::min(client.leases, {}, &HeldLease::request_time).request_time;
   if (context_.loop.get_time() < std::ranges::min(client.leases, {}, &HeldLease::expiry).expiry) {
-    client.unanswered_count -= std::erase_if(client.fetched_reads, [&](const Read& read) {
+    std::erase_if(client.fetched_reads, [&](const Read& read) {
       const bool is_covered = read.previous_request_time < granted_request_time;
       if (is_covered) {
-        answer(read);
+        answer(client, read);
       }
       return is_covered;
     });
   }
-  if (client.unanswered_count == 0) {
+  if (client.unanswered_reads.empty()) {
     clients_.erase(entry);
   } else if (!client.pending_request_time &&
              (client.needs_request || !client.fetched_reads.empty())) {
@@ -144,6 +176,23 @@ void Reader::send_lease_requests(const ClientKey& key, Client& client) {
       context_.transport.send(member, Lane::kControl, MessageType::kLeaseRequest,
                               get_object_bytes(lease));
     }
+  }
+}
+
+void Reader::start_fetch(Read read) {
+  RequestMemory::Reservation memory =
+      context_.request_memory.try_reserve(get_max_reply_bytes(read.request));
+  if (!memory) {
+    handle_fetched(read.make_refusal());
+    return;
+  }
+  Client& client = find_client(read)->second;
+  std::ranges::find(client.unanswered_reads, read.request.request_id, &UnansweredRead::request_id)
+      ->memory = std::move(memory);
+  if (read.request.kind == ReadKind::kData) {
+    fetch_data(std::move(read));
+  } else {
+    fetch_allocation(std::move(read));
   }
 }
 
@@ -170,10 +219,9 @@ void Reader::fetch_data(Read read) {
 
 void Reader::fetch_allocation(Read read) {
   const Interval range = get_range(read.request);
-  const std::uint32_t requested_count = read.request.max_interval_count;
+  const std::uint32_t max_interval_count = get_max_interval_count(read.request);
   context_.store.find_allocated(
-      position_.volume, range,
-      requested_count == 0 ? kMaxIntervalCount : std::min(requested_count, kMaxIntervalCount),
+      position_.volume, range, max_interval_count,
       lifetime_.guard([this, read = std::move(read)](Result<AllocatedBlocks> result) mutable {
         if (result) {
           read.block_count = result->next_block - read.request.first_block;
@@ -189,12 +237,11 @@ void Reader::fetch_allocation(Read read) {
 void Reader::handle_fetched(Read read) {
   // Damage to the block map may have been found while the data was fetched.
   if (!log_.is_full()) {
-    read = {read.gateway, read.request, read.previous_request_time, ReplyStatus::kRetryLater};
+    read = read.make_refusal();
   }
-  const auto entry = clients_.find({read.gateway, read.request.client_id});
+  const auto entry = find_client(read);
   if (read.status == ReplyStatus::kRetryLater) {
-    answer(read);
-    --entry->second.unanswered_count;
+    answer(entry->second, read);
   } else {
     entry->second.fetched_reads.push_back(std::move(read));
   }
@@ -205,7 +252,13 @@ void Reader::handle_fetched(Read read) {
   }
 }
 
-void Reader::answer(const Read& read) {
+void Reader::answer(Client& client, const Read& read) {
+  const auto* unanswered = std::ranges::find(client.unanswered_reads, read.request.request_id,
+                                             &UnansweredRead::request_id);
+  CATENA_CHECK(unanswered != client.unanswered_reads.end(),
+               "volume={} request_id={} is answered twice", position_.volume,
+               read.request.request_id);
+  client.unanswered_reads.erase(unanswered);
   --unanswered_count_;
   ++context_.metrics.read_count;
   context_.metrics.read_bytes += read.payload.data.size();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <optional>
 #include <utility>
@@ -25,10 +27,13 @@ class Reader {
   Reader(ChainContext& context, const ChainPosition& position, const ReplicaLog& log,
          Replicator& replicator, BlockRepairer& repairer);
 
+  // Ignores a copy of a request that is still unanswered.
   void handle_request(NodeId gateway, const ReadRequest& request);
   void handle_lease_grant(NodeId sender, const Lease& lease);
   // Repeats the requests that are in flight.
   void repeat_lease_requests();
+  // Answers the reads that wait for a lease with kRetryLater, which releases their memory.
+  void refuse_fetched_reads();
 
   [[nodiscard]] bool is_waiting_for_lease() const;
   // Changes when the oldest read that waits for a lease is answered.
@@ -43,6 +48,10 @@ class Reader {
     std::uint64_t block_count = 0;
     BlockData payload;
     Contention contention = Contention::kNone;
+
+    [[nodiscard]] Read make_refusal() const {
+      return {gateway, request, previous_request_time, ReplyStatus::kRetryLater};
+    }
   };
 
   using ClientKey = std::pair<NodeId, std::uint64_t>;  // The gateway and the client id.
@@ -50,23 +59,29 @@ class Reader {
     TimePoint request_time = TimePoint::min();
     TimePoint expiry = TimePoint::min();
   };
+  struct UnansweredRead {
+    std::uint64_t request_id = 0;
+    RequestMemory::Reservation memory;  // Includes the reply from the start of the fetch.
+  };
   // Exists while it has unanswered reads.
   struct Client {
     std::vector<HeldLease> leases;  // By chain position.
     std::optional<TimePoint> pending_request_time;
     bool needs_request = false;
-    std::size_t unanswered_count = 0;
+    absl::InlinedVector<UnansweredRead, 2> unanswered_reads;
     std::vector<Read> fetched_reads;
   };
   using ClientIterator = std::map<ClientKey, Client>::iterator;
 
+  ClientIterator find_client(const Read& read);
   // Answers the reads that the leases of `entry` cover, and requests leases for the others.
   void update_client(ClientIterator entry);
   void send_lease_requests(const ClientKey& key, Client& client);
+  void start_fetch(Read read);
   void fetch_data(Read read);
   void fetch_allocation(Read read);
   void handle_fetched(Read read);
-  void answer(const Read& read);
+  void answer(Client& client, const Read& read);
 
   ChainContext& context_;
   const ChainPosition& position_;

@@ -18,7 +18,6 @@ constexpr Duration kRefusalMemory = 1s;
 constexpr Duration kMinReportedStall = 100ms;
 constexpr Duration kConnectionPollInterval = 10ms;
 constexpr int kMaxConnectionPollCount = 25;  // The head then repeats its probe.
-constexpr std::size_t kMaxHeldRequestCount = 2 * kRequestWindow;
 
 std::optional<ChainPosition> find_position(const proto::Volume& volume, NodeId self) {
   ChainPosition position{.volume = volume.spec().id(), .epoch = volume.epoch()};
@@ -216,9 +215,7 @@ void Replica::apply_activation(const proto::Volume& volume, const proto::ChainDe
       member_ = std::make_unique<ChainMember>(context_, std::move(position), *log_, *repairer_,
                                               session_history_);
       refusal_times_.reset();
-      for (Callback& handler : std::exchange(held_requests_, {})) {
-        handler();
-      }
+      held_requests_.run_handlers();
     }
     context_.host.report_status(volume_);
   }));
@@ -343,13 +340,15 @@ void Replica::handle_log_reply(NodeId sender, const LogReply& reply, Buffer body
 }
 
 void Replica::handle_lease_request(NodeId sender, Lease lease) {
-  // The reader may be activated first, and would repeat its request only in a later tick.
-  if (can_hold_request(lease.epoch)) {
-    hold_request([this, sender, lease] { handle_lease_request(sender, lease); });
+  const ChainMember* member = find_member(lease.epoch);
+  if (member == nullptr) {
+    // The reader may be activated first, and would repeat its request only in a later tick.
+    try_hold_request(lease.epoch,
+                     {MessageType::kLeaseRequest, std::to_underlying(sender), lease.client_id}, 0,
+                     [this, sender, lease] { handle_lease_request(sender, lease); });
     return;
   }
-  const ChainMember* member = find_member(lease.epoch);
-  if (member == nullptr || !member->get_position().has_member(sender)) {
+  if (!member->get_position().has_member(sender)) {
     return;
   }
   lease.duration_ns = context_.lease_duration.count();
@@ -387,14 +386,13 @@ void Replica::handle_connection_closed(NodeId peer, Lane lane) {
   }
 }
 
-bool Replica::can_hold_request(Epoch epoch) const {
-  return !member_ && log_ && epoch == sealed_epoch_ && epoch == get_prepared_epoch() &&
-         held_requests_.size() < kMaxHeldRequestCount;
-}
-
-void Replica::hold_request(Callback handler) {
-  count_probe("chain.request_held");
-  held_requests_.push_back(std::move(handler));
+bool Replica::try_hold_request(Epoch epoch, const HeldRequests::Key& key,
+                               std::uint64_t payload_bytes, Callback handler) {
+  if (member_ || !log_ || epoch != sealed_epoch_ || epoch != get_prepared_epoch()) {
+    return false;
+  }
+  context_.host.start_ticks(volume_);
+  return held_requests_.try_add(key, payload_bytes, context_.loop.get_time(), std::move(handler));
 }
 
 proto::ReplicaStatus Replica::make_status() {
@@ -466,7 +464,8 @@ bool Replica::handle_tick(TimePoint now) {
   if (refusal_times_ && now - refusal_times_->second > kRefusalMemory) {
     refusal_times_.reset();
   }
-  return (member_ && member_->handle_tick(now)) || refusal_times_;
+  return (member_ && member_->handle_tick(now)) || held_requests_.handle_tick(now) ||
+         refusal_times_;
 }
 
 std::optional<proto::StalledVolume> Replica::find_stall(TimePoint now) const {

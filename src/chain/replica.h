@@ -9,6 +9,7 @@
 #include "chain/damage.h"
 #include "chain/granted_leases.h"
 #include "chain/granted_task.h"
+#include "chain/held_requests.h"
 #include "chain/log_transfer.h"
 
 namespace catena {
@@ -48,11 +49,10 @@ class Replica {
   void commit_retained_records(const proto::RetainedReplica& retained);
   void handle_connection_closed(NodeId peer, Lane lane);
 
-  // Returns whether `epoch` is prepared, is not active yet, and has space for another held request.
-  // A gateway learns of an epoch at the same time as its members, which must first persist it.
-  [[nodiscard]] bool can_hold_request(Epoch epoch) const;
-  // Runs `handler` after the activation. The next seal drops it, and the gateway resends.
-  void hold_request(Callback handler);
+  // Runs `handler` after the activation of `epoch`; see HeldRequests. Returns false unless `epoch`
+  // is prepared and not active yet, and the request fits.
+  bool try_hold_request(Epoch epoch, const HeldRequests::Key& key, std::uint64_t payload_bytes,
+                        Callback handler);
 
   // Returns null unless the replica serves `epoch`.
   [[nodiscard]] ChainMember* find_member(Epoch epoch) const {
@@ -122,7 +122,7 @@ class Replica {
   std::unique_ptr<ChangeRunner> change_runner_;
   std::unique_ptr<GrantedTask> task_;
   std::unique_ptr<GrantedTask> repair_task_;  // Does not wait for a scrub, which may take hours.
-  std::vector<Callback> held_requests_;
+  HeldRequests held_requests_{context_.request_memory};
   Timer probe_timer_;
   Lifetime seal_lifetime_;  // Ends with the next seal or deletion.
 };

@@ -31,6 +31,8 @@ class Replicator {
   void handle_commit(const Commit& commit);
   // Asks the later members for their state, which also reveals and repairs lost messages.
   void probe_chain();
+  // Asks the later members not to delay the commit of `index`.
+  void await_commit(LogIndex index);
   // Runs `callback` once `index` is committed, at once if it already is.
   void wait_for_commit(LogIndex index, Callback callback);
   // Returns whether the later members may be delaying the commit of every uncommitted record.
@@ -81,7 +83,6 @@ class Replicator {
   [[nodiscard]] std::uint64_t get_remaining_credit() const;
   [[nodiscard]] bool needs_new_credit_round() const;
   [[nodiscard]] bool needs_prompt_commit(const Record& record) const;
-  void await_commit(LogIndex index);
   void start_credit_round(std::uint32_t round);
   void start_sync();
   // Returns whether it forwarded a record.

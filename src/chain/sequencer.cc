@@ -89,19 +89,24 @@ Sequencer::Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& r
       session_order_(sessions_, session_history) {}
 
 void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffer payload) {
+  if (redirect_waiting_copy(sender, request)) {
+    count_probe("chain.waiting_write_resent");
+    return;
+  }
+  RequestMemory::Reservation memory = context_.request_memory.try_reserve(payload.size());
   const ClaimDetails claim_details =
       request.operation == Operation::kOpenSession
           ? payload.take_value<ClaimDetails>().value_or(ClaimDetails{})
           : ClaimDetails{};
   auto blocks = validate_request(request, std::move(payload));
-  if (!blocks || queue_.size() >= kMaxQueuedRequestCount) {
+  if (!blocks || !memory || queue_.size() >= kMaxQueuedRequestCount) {
     send_write_reply(context_.transport, sender, request,
                      blocks ? ReplyStatus::kRetryLater : ReplyStatus::kInvalid);
     return;
   }
   const QueuedRequest& queued = queue_.emplace_back(
-      QueuedRequest{sender, request, std::move(*blocks), replicator_.get_space_probe(),
-                    context_.loop.get_time(), claim_details});
+      QueuedRequest{sender, request, std::move(*blocks), std::move(memory),
+                    replicator_.get_space_probe(), context_.loop.get_time(), claim_details});
   queued_blocks_ += queued.blocks.get_block_count();
   if (queued.is_sub_block()) {
     acquire_block(queued.get_range().begin);
@@ -109,20 +114,52 @@ void Sequencer::handle_request(NodeId sender, const WriteRequest& request, Buffe
   admit_requests();
 }
 
+Sequencer::RequestKey Sequencer::get_key(const WriteRequest& request) {
+  return {request.session_token, request.request_number, request.operation};
+}
+
+bool Sequencer::redirect_waiting_copy(NodeId sender, const WriteRequest& request) {
+  const RequestKey key = get_key(request);
+  if (const auto reply = deferred_replies_.find(key); reply != deferred_replies_.end()) {
+    reply->second.receiver = sender;
+    return true;
+  }
+  for (QueuedRequest& queued : queue_) {
+    if (get_key(queued.request) == key) {
+      queued.sender = sender;
+      queued.request.reply_server = request.reply_server;
+      return true;
+    }
+  }
+  return false;
+}
+
 void Sequencer::admit_requests() {
   append_attachment();
   while (!queue_.empty() && try_complete(queue_.front())) {
-    const QueuedRequest& queued = queue_.front();
-    if (queued.is_sub_block()) {
-      const auto entry = cached_blocks_.find(queued.get_range().begin);
-      if (--entry->second.reference_count == 0) {
-        cached_blocks_.erase(entry);
-      }
-    }
-    queued_blocks_ -= queued.blocks.get_block_count();
-    queue_.pop_front();
-    ++dequeued_count_;
+    pop_request();
   }
+}
+
+void Sequencer::refuse_queued_requests() {
+  while (!queue_.empty()) {
+    count_probe("chain.stalled_write_refused");
+    reject(queue_.front(), ReplyStatus::kRetryLater);
+    pop_request();
+  }
+}
+
+void Sequencer::pop_request() {
+  const QueuedRequest& queued = queue_.front();
+  if (queued.is_sub_block()) {
+    const auto entry = cached_blocks_.find(queued.get_range().begin);
+    if (--entry->second.reference_count == 0) {
+      cached_blocks_.erase(entry);
+    }
+  }
+  queued_blocks_ -= queued.blocks.get_block_count();
+  queue_.pop_front();
+  ++dequeued_count_;
 }
 
 bool Sequencer::try_complete(QueuedRequest& queued) {
@@ -212,12 +249,8 @@ void Sequencer::answer_duplicate(const QueuedRequest& queued) {
       (is_committed ? log_.get_sessions() : sessions_).find_session(queued.request.session_token);
   const LogIndex index = is_committed ? log_.get_commit_index() : log_.get_last_index();
   const std::uint64_t generation = session == nullptr ? 0 : session->generation;
-  replicator_.wait_for_commit(
-      is_committed ? LogIndex{0} : index,
-      [&transport = context_.transport, sender = queued.sender, request = queued.request,
-       value = make_tag(queued.request).is_write() ? kCommitIndexFlag | index : generation] {
-        send_write_reply(transport, sender, request, ReplyStatus::kOk, value);
-      });
+  reply_after_commit(index, queued, ReplyStatus::kOk,
+                     make_tag(queued.request).is_write() ? kCommitIndexFlag | index : generation);
 }
 
 std::optional<ReplyStatus> Sequencer::find_session_error(const WriteRequest& request) const {
@@ -262,12 +295,30 @@ void Sequencer::reject(const QueuedRequest& queued, ReplyStatus status) {
       status == ReplyStatus::kFenced && log_.get_activation().spec().is_read_only();
   // A session version is revealed only once it is committed. A chain change could otherwise undo
   // it, and a delayed kOpenSession with that version would later replace its successor's token.
-  replicator_.wait_for_commit(
-      status == ReplyStatus::kSessionMismatch ? log_.get_last_index() : LogIndex{0},
-      [&transport = context_.transport, sender = queued.sender, request = queued.request, status,
-       version = is_read_only ? kReadOnlyVolume : sessions_.get_counters().version] {
-        send_write_reply(transport, sender, request, status, version);
-      });
+  reply_after_commit(status == ReplyStatus::kSessionMismatch ? log_.get_last_index() : LogIndex{0},
+                     queued, status,
+                     is_read_only ? kReadOnlyVolume : sessions_.get_counters().version);
+}
+
+void Sequencer::reply_after_commit(LogIndex index, const QueuedRequest& queued, ReplyStatus status,
+                                   std::uint64_t value) {
+  const WriteRequest& request = queued.request;
+  if (index <= log_.get_commit_index()) {
+    send_write_reply(context_.transport, queued.sender, request, status, value);
+    return;
+  }
+  DeferredReply reply{queued.sender, context_.request_memory.try_reserve(0)};
+  if (!reply.memory) {
+    send_write_reply(context_.transport, queued.sender, request, ReplyStatus::kRetryLater);
+    return;
+  }
+  const auto [entry, is_new] = deferred_replies_.emplace(get_key(request), std::move(reply));
+  CATENA_CHECK(is_new, "volume={} request_number={} already awaits a commit", request.volume,
+               request.request_number);
+  replicator_.wait_for_commit(index, [this, entry, request, status, value] {
+    send_write_reply(context_.transport, entry->second.receiver, request, status, value);
+    deferred_replies_.erase(entry);
+  });
 }
 
 void Sequencer::append(Record record, const RecordTag& tag) {
@@ -368,15 +419,12 @@ void Sequencer::acquire_block(std::uint64_t block) {
 }
 
 void Sequencer::start_overwrite_lookup(QueuedRequest& queued) {
-  if (std::exchange(queued.is_lookup_started, true)) {
-    return;
+  if (const Record* overlap = log_.find_last_overlap(queued.get_range())) {
+    replicator_.await_commit(overlap->index);
+  } else if (!std::exchange(queued.is_lookup_started, true)) {
+    count_probe("chain.overwrite_lookup");
+    look_up_allocation(queued.get_range(), dequeued_count_, true);
   }
-  count_probe("chain.overwrite_lookup");
-  const Interval range = queued.get_range();
-  const Record* overlap = log_.find_last_overlap(range);
-  replicator_.wait_for_commit(
-      overlap == nullptr ? LogIndex{0} : overlap->index,
-      [this, range, sequence = dequeued_count_] { look_up_allocation(range, sequence, true); });
 }
 
 // A lost block may never have been written, which its repair reveals. If none succeeds, the block

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <tuple>
 
 #include "chain/block_repairer.h"
 #include "chain/replicator.h"
@@ -18,19 +19,26 @@ class Sequencer {
   Sequencer(ChainContext& context, const ReplicaLog& log, Replicator& replicator,
             BlockRepairer& repairer, SessionOrder::History& session_history);
 
-  // `sender` is the gateway or the member that relayed the request.
+  // `sender` is the gateway or the member that relayed the request. A copy of a request that still
+  // waits here only changes the route of its reply.
   void handle_request(NodeId sender, const WriteRequest& request, Buffer payload);
   // Admits queued requests until one has to wait.
   void admit_requests();
+  // Answers every queued request with kRetryLater, which releases its memory.
+  void refuse_queued_requests();
   [[nodiscard]] bool has_queued_requests() const { return !queue_.empty(); }
   // Called when credit is released after a second without a commit.
   void handle_credit_timeout() { is_credit_overdue_ = has_queued_requests(); }
 
  private:
+  // The session token, the request number and the operation.
+  using RequestKey = std::tuple<std::uint64_t, std::uint64_t, Operation>;
+
   struct QueuedRequest {
     NodeId sender = NodeId::kNone;
     WriteRequest request;
     BlockData blocks;
+    RequestMemory::Reservation memory;
     std::uint32_t space_probe = 0;
     TimePoint arrival_time;
     ClaimDetails claim_details;  // Only for kOpenSession.
@@ -41,12 +49,23 @@ class Sequencer {
     [[nodiscard]] Interval get_range() const;
   };
 
+  // A reply that waits for a commit.
+  struct DeferredReply {
+    NodeId receiver = NodeId::kNone;
+    RequestMemory::Reservation memory;
+  };
+
   // The content, after the last record, of a block that queued sub-block writes modify.
   struct CachedBlock {
     std::size_t reference_count = 0;
     std::uint64_t load_number = 0;
     std::optional<Result<Buffer>> content;  // An empty Buffer is a block of zeroes.
   };
+
+  static RequestKey get_key(const WriteRequest& request);
+  // Returns false unless an earlier copy of `request` waits.
+  bool redirect_waiting_copy(NodeId sender, const WriteRequest& request);
+  void pop_request();
 
   // Each returns false if the request has to wait.
   bool try_complete(QueuedRequest& queued);
@@ -59,6 +78,9 @@ class Sequencer {
   // Returns whether a rollback may have discarded the fence of `generation`.
   [[nodiscard]] bool is_fence_unknown(std::uint32_t generation) const;
   void reject(const QueuedRequest& queued, ReplyStatus status);
+  // `value` is the reply's `session_version`.
+  void reply_after_commit(LogIndex index, const QueuedRequest& queued, ReplyStatus status,
+                          std::uint64_t value);
   void append(Record record, const RecordTag& tag);
   void open_session(const QueuedRequest& queued);
   void append_attachment();
@@ -75,6 +97,7 @@ class Sequencer {
   SessionOrder session_order_;
   std::uint64_t initial_attachment_sequence_ = log_.get_activation().spec().attachment_sequence();
   std::deque<QueuedRequest> queue_;
+  std::map<RequestKey, DeferredReply> deferred_replies_;
   std::uint64_t queued_blocks_ = 0;
   std::uint64_t dequeued_count_ = 0;
   bool is_credit_overdue_ = false;  // Until a write of several blocks is admitted again.

@@ -54,11 +54,16 @@ ReplyStatus refuse_request(ReplicaTable& table, NodeId sender, VolumeId volume, 
   return ReplyStatus::kStaleEpoch;
 }
 
-// Returns the replica if it is about to serve the request's epoch.
-template <typename Request>
-Replica* find_activating_replica(const ReplicaTable& table, const Request& request) {
+// Runs `handler` with the member once it is active. Returns false unless the replica is about to
+// serve the request's epoch and can hold the request.
+template <typename Request, typename Handler>
+bool try_hold_request(const ReplicaTable& table, const Request& request,
+                      const HeldRequests::Key& key, std::uint64_t payload_bytes, Handler handler) {
   Replica* replica = table.find_replica(request.volume);
-  return replica != nullptr && replica->can_hold_request(request.epoch) ? replica : nullptr;
+  return replica != nullptr && replica->try_hold_request(request.epoch, key, payload_bytes,
+                                                         [replica, epoch = request.epoch, handler] {
+                                                           handler(*replica->find_member(epoch));
+                                                         });
 }
 
 void dispatch_write(ReplicaTable& table, NodeId sender, Buffer body) {
@@ -68,11 +73,11 @@ void dispatch_write(ReplicaTable& table, NodeId sender, Buffer body) {
   }
   if (ChainMember* member = find_member(table, *request)) {
     member->handle_write(sender, *request, std::move(body));
-  } else if (Replica* replica = find_activating_replica(table, *request)) {
-    replica->hold_request([replica, sender, request = *request, body = std::move(body)]() mutable {
-      replica->find_member(request.epoch)->handle_write(sender, request, std::move(body));
-    });
-  } else {
+  } else if (!try_hold_request(
+                 table, *request,
+                 {MessageType::kWriteRequest, request->session_token, request->request_number},
+                 body.size(),
+                 [=](ChainMember& activated) { activated.handle_write(sender, *request, body); })) {
     send_write_reply(table.get_context().transport, sender, *request,
                      refuse_request(table, sender, request->volume, request->epoch));
   }
@@ -89,11 +94,10 @@ void dispatch_read(ReplicaTable& table, NodeId sender, Buffer body) {
                     table.find_replica(request->volume)->find_log()->get_activation());
     }
     member->handle_read(sender, *request);
-  } else if (Replica* replica = find_activating_replica(table, *request)) {
-    replica->hold_request([replica, sender, request = *request] {
-      replica->find_member(request.epoch)->handle_read(sender, request);
-    });
-  } else {
+  } else if (!try_hold_request(
+                 table, *request,
+                 {MessageType::kReadRequest, request->client_id, request->request_id}, 0,
+                 [=](ChainMember& activated) { activated.handle_read(sender, *request); })) {
     send_read_reply(table.get_context().transport, sender, *request,
                     refuse_request(table, sender, request->volume, request->epoch));
   }

@@ -28,6 +28,10 @@ class StorageServer final : private TransportHandler,
   // Returns what the next heartbeat would say about the server.
   [[nodiscard]] proto::Heartbeat get_status();
   [[nodiscard]] ChainMetrics get_metrics() const;
+  // Returns the memory of the waiting requests.
+  [[nodiscard]] std::uint64_t get_request_bytes() const {
+    return replicas_ ? replicas_->get_context().request_memory.get_used_bytes() : 0;
+  }
 
  private:
   void handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) override;

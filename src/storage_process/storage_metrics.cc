@@ -33,6 +33,7 @@ void write_storage_metrics(StorageServer& server, MetricsWriter& writer) {
             status.space().reserved_bytes());
   add_gauge("storage_replicas", "Stored replicas.", status.replica_count());
   add_gauge("storage_stalled_volumes", "Volumes with waiting I/O.", status.stalled_volume_count());
+  add_gauge("storage_request_bytes", "Memory of the waiting requests.", server.get_request_bytes());
   add_gauge("storage_disk_failed", "1 if the store has failed.", status.is_disk_failed() ? 1 : 0);
 }
 

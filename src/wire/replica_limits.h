@@ -9,12 +9,14 @@ inline constexpr std::size_t kMaxDamagedIntervalCount = 32;
 
 inline constexpr std::size_t kMaxMemberCount = 8;
 
-// Bounds that keep a replica's metadata within the store's 32 KiB. Only tests lower them.
+// Only tests lower these. The first two keep a replica's metadata within the store's 32 KiB.
 struct ReplicaLimits {
   // A replica with this many gaps joins no chain until a backfill has closed one.
   std::size_t max_gap_count = 64;
   // A merge with this many members admits a further holder only in place of one.
   std::size_t max_merge_member_count = kMaxMemberCount;
+  // Of the waiting requests of all replicas of one server. See RequestMemory.
+  std::size_t max_request_bytes = 256 << 20;
 
   bool operator==(const ReplicaLimits&) const = default;
 };

@@ -307,6 +307,7 @@ std::optional<ReplyStatus> ScriptedChain::write_block(std::uint64_t block, char 
 void ScriptedChain::send_read(std::uint32_t server, std::uint64_t block, Epoch epoch) {
   const ReadRequest request{.volume = kVolume,
                             .epoch = epoch == 0 ? epoch_ : epoch,
+                            .request_id = ++read_count_,
                             .first_block = block,
                             .block_count = 1};
   mailbox_.messages[{get_node(server), MessageType::kReadReply}].clear();

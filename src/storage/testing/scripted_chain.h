@@ -115,6 +115,7 @@ class ScriptedChain {
   std::uint64_t request_count_ = 0;
   std::uint64_t grant_count_ = 0;
   IntervalSet unrepairable_blocks_;
+  std::uint64_t read_count_ = 0;
   Contention last_contention_ = Contention::kNone;  // Of the last write reply.
 };
 

@@ -83,6 +83,7 @@ Measurements and reviews of the whole system.
 - [review-of-changed-checks](reports/review-of-changed-checks.md): Review of changed checks
 - [scale-of-the-first-release](reports/scale-of-the-first-release.md): The runs on separate machines for the first release
 - [separate-machines](reports/separate-machines.md): From one machine to the full zone
+- [slow-servers-in-two-releases](reports/slow-servers-in-two-releases.md): Slow and dead servers in 0.1.0 and 0.2.0
 - [store-real-size](reports/store-real-size.md): The store at real size
 
 ## Bugs
@@ -167,6 +168,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [forgotten-start-id](bugs/forgotten-start-id.md): After 4,096 killed remote clients, the oldest returned as the newest
 - [format-1-session](bugs/format-1-session.md): A reader removed a fence of version 0.1.0
 - [former-config-host-with-blank-disk](bugs/former-config-host-with-blank-disk.md): The former host of a config replica evicted its successor
+- [former-copy-deleted-unverified](bugs/former-copy-deleted-unverified.md): A former copy was deleted beside members that nobody had read
 - [full-stores](bugs/full-stores.md): A brief fault on full stores
 - [gap-limit-on-a-new-disk](bugs/gap-limit-on-a-new-disk.md): A new copy went again and again to a server that refused it
 - [gap-limit](bugs/gap-limit.md): A replica forgot writes beyond 64 gaps
@@ -208,6 +210,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [lost-client-id](bugs/lost-client-id.md): The loss of the `clients` file lifted a fence
 - [lost-confirmation](bugs/lost-confirmation.md): `volume confirm` succeeded before it had any lasting effect
 - [lost-page-beyond-end](bugs/lost-page-beyond-end.md): A lost map page made blocks beyond the volume's end unreadable
+- [memory-of-a-stalled-server](bugs/memory-of-a-stalled-server.md): A server's memory grew for as long as a stall lasted
 - [memory-of-waiting-volumes](bugs/memory-of-waiting-volumes.md): Stalled and rate-limited volumes held the memory of the others
 - [merge-member-limit](bugs/merge-member-limit.md): A merge of 8 members admitted no further holder
 - [merged-rollbacks](bugs/merged-rollbacks.md): A ninth rollback that made a valid replica divergent
@@ -223,6 +226,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [open-limits-of-recovery](bugs/open-limits-of-recovery.md): Open: where recovery still misses a promise
 - [outdated-delete-order](bugs/outdated-delete-order.md): A pending delete order destroyed the only intact copy of a block
 - [outdated-holder-status](bugs/outdated-holder-status.md): A merge ignored the only holder of a write
+- [outdated-verdict-on-a-link](bugs/outdated-verdict-on-a-link.md): A link that had healed seconds ago evicted a server
 - [overload-collapse](bugs/overload-collapse.md): A collapse without a fault
 - [oversized-lookup](bugs/oversized-lookup.md): Long export names aborted a gateway or all config replicas
 - [overwrite-credit](bugs/overwrite-credit.md): Credit for overwrites was spent on new blocks
@@ -284,6 +288,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [session-backlog](bugs/session-backlog.md): Closed connections piled up as sessions
 - [shared-session](bugs/shared-session.md): A QEMU with a cookie base shared a session, and overwrote a newer writer
 - [shrinking-volume](bugs/shrinking-volume.md): A restarted gateway shrank a running machine's volume
+- [simulator-false-alarms](bugs/simulator-false-alarms.md): Two failing seeds that were the simulator's own faults
 - [single-copy-in-maintenance](bugs/single-copy-in-maintenance.md): Maintenance disabled `single_copy_delay`
 - [size-after-resize](bugs/size-after-resize.md): A new connection got the size from before a resize
 - [size-from-an-isolated-gateway](bugs/size-from-an-isolated-gateway.md): An isolated gateway told a new client the size from before a resize

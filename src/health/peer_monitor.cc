@@ -207,7 +207,9 @@ void PeerMonitor::send_due_probe(NodeId server, Peer& peer, Duration now) {
   const bool is_watched = now < peer.watch_end;
   if (peer.probe_start || peer.is_closed) {
     // Only a closed connection loses a probe, and each attempt to open one has a price.
-    if ((is_watched || peer.next_probe_time) &&
+    // A verdict that a caller has waited for is kept current for as long as it is remembered.
+    const bool was_watched = peer.watch_end != Duration::min();
+    if ((was_watched || peer.next_probe_time) &&
         now - peer.send_time >= std::min(silence_timeout_, kRequestLifetime)) {
       send_probe(server, peer, now);
     }

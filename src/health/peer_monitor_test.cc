@@ -17,12 +17,16 @@ class DiscardingTransport final : public Transport {
   void set_handler(TransportHandler* /*handler*/) override {}
   void set_address(NodeId /*peer*/, std::string_view /*address*/) override {}
   void send(NodeId /*peer*/, Lane /*lane*/, MessageType /*type*/, ByteSpan /*header*/,
-            const Buffer& /*first*/, const Buffer& /*second*/) override {}
+            const Buffer& /*first*/, const Buffer& /*second*/) override {
+    ++message_count;
+  }
   bool connect(NodeId /*peer*/, Lane /*lane*/) override { return true; }
   void disconnect(NodeId /*peer*/) override {}
   [[nodiscard]] std::size_t get_queued_bytes(NodeId /*peer*/, Lane /*lane*/) const override {
     return 0;
   }
+
+  int message_count = 0;
 };
 
 class PeerMonitorTest : public testing::Test {
@@ -75,6 +79,17 @@ TEST_F(PeerMonitorTest, DelayThatAllPeersShareIsNoLag) {
   }
   monitor_.send_report();
   EXPECT_EQ(reported_lag_, 0ms);
+}
+
+TEST_F(PeerMonitorTest, SilentPeerIsProbedForAsLongAsItCountsAsUnreachable) {
+  monitor_.watch_peer(kSuspect);
+  world_.run_for(5s);
+  ASSERT_TRUE(monitor_.is_unreachable(kSuspect));
+  const int message_count = transport_.message_count;
+  world_.run_for(2s);
+  EXPECT_GT(transport_.message_count, message_count);
+  world_.run_for(5s);
+  EXPECT_FALSE(monitor_.is_unreachable(kSuspect));
 }
 
 }  // namespace

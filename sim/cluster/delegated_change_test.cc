@@ -35,6 +35,41 @@ TEST_P(DrainOutageTest, VolumeServesWithoutConfigService) {
 
 INSTANTIATE_TEST_SUITE_P(EachMessage, DrainOutageTest, ::testing::Range(1, 35));
 
+// The parameter is the index in the chain of the member whose packets only the leader receives.
+class OneWayFaultTest : public ScenarioTest, public ::testing::WithParamInterface<int> {
+ protected:
+  void block_output(NodeId sender) {
+    for (const Role role : {Role::kStorage, Role::kGateway}) {
+      for (const NodeId receiver : cluster_->list_nodes(role)) {
+        cluster_->get_network().block_link(sender, receiver);
+      }
+    }
+  }
+};
+
+TEST_P(OneWayFaultTest, DelegatedChangeYieldsToTheRepairOfAFailedLink) {
+  const std::vector<NodeId> chain = start_with_volume();
+  start_drain(chain[(GetParam() + 1) % 3]);
+  wait_for_message([](const Message& message) {
+    return message.type == MessageType::kServerCommands &&
+           parse_body<proto::ServerCommands>(message).delegated_changes_size() != 0;
+  });
+  block_output(chain[GetParam()]);
+  get_guest().read(kFirstBlock);
+  workload_->wait_until_idle("a read beside a failed link", 5s);
+}
+
+TEST_P(OneWayFaultTest, ReadsEvictNoHealthyMember) {
+  std::vector<NodeId> chain = start_with_volume();
+  block_output(chain[GetParam()]);
+  get_guest().read(kFirstBlock);
+  workload_->wait_until_idle("a read beside a failed link", 5s);
+  chain.erase(chain.begin() + GetParam());
+  EXPECT_EQ(get_chain(), chain);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachMember, OneWayFaultTest, ::testing::Range(0, 3));
+
 TEST_F(ScenarioTest, LeaderDoesNotRepeatTheActivationsOfADelegatedChange) {
   const NodeId drained_server = start_with_volume()[1];
   int activation_count = 0;

@@ -39,6 +39,7 @@ enum class Liveness : std::uint8_t {
 // Reports that two servers cannot reach each other although the leader hears both.
 struct LinkFailure {
   NodeId last_reporter = NodeId::kNone;
+  bool is_reported_by_both = false;  // The other end has not withdrawn its report either.
   TimePoint first_report_time = kDistantPast;
   TimePoint last_report_time = kDistantPast;
   TimePoint confirmation_time = kDistantPast;  // The last report that found the failure lasting.

@@ -46,6 +46,13 @@ bool has_lost_participant(Zone& zone, const ChainChange& change) {
       });
 }
 
+// Returns whether I/O waits for a link between old members, over which the head cannot finish.
+bool has_failed_link(const Zone& zone, const FailureDetector& detector, const VolumeState& volume) {
+  const ServerList members = list_stall_suspects(zone, volume);
+  return detector.find_half_connected_server(members, find_required_member(volume, members)) !=
+         NodeId::kNone;
+}
+
 // Returns the members of `decision` whose last status predates it.
 ServerList list_outdated_members(const VolumeState& volume, const proto::ChainDecision& decision) {
   ServerList servers;
@@ -79,7 +86,7 @@ void start_background_change(Zone& zone, VolumeState& volume, const PlannedChain
 void advance_delegated_change(Zone& zone, const FailureDetector& detector, VolumeState& volume) {
   const ChainChange& change = *volume.change;
   const Duration timeout = (kTakeoverFactor * zone.failure_timeout) + detector.get_noise_delay();
-  if (has_lost_participant(zone, change)) {
+  if (has_lost_participant(zone, change) || has_failed_link(zone, detector, volume)) {
     // Sealing is left to a stall report, because the members may still reach each other.
     count_probe("config.delegated_change_lost_participant");
     send_delegation(zone, volume, true);

@@ -230,7 +230,8 @@ void FailureDetector::handle_stall_report(NodeId reporter, VolumeState& volume,
     count_probe("config.member_out_of_space");
     avoid_server(zone_, volume, reporter);
   }
-  if (!volume.change && now >= stall.evaluation_time && admit_evaluation(volume, now)) {
+  if ((!volume.change || volume.change->is_delegated) && now >= stall.evaluation_time &&
+      admit_evaluation(volume, now)) {
     stall.evaluation_time = now + kStallEvaluationInterval;
     zone_.queue.push(volume);
   }
@@ -257,11 +258,15 @@ void FailureDetector::update_links(NodeId reporter, const VolumeState& volume,
     const auto link = link_failures.find(peer);
     if (std::ranges::count(report.unreachable_servers(), member.server()) != 0) {
       handle_link_failure(reporter, peer);
-    } else if (!volume.is_sealed && link != link_failures.end() &&
-               link->second.last_reporter == reporter) {
-      // A link that answers at times is overloaded (I9), so its next failure starts from zero. The
-      // members of a sealed chain do not monitor each other.
-      link->second.last_report_time = kDistantPast;
+    } else if (!volume.is_sealed && link != link_failures.end()) {
+      // A link that answers at times is overloaded (I9), so its next failure starts from zero. One
+      // that fails in one direction still answers at one end. The members of a sealed chain do not
+      // monitor each other.
+      if (std::exchange(link->second.is_reported_by_both, false)) {
+        link->second.last_reporter = peer;
+      } else if (link->second.last_reporter == reporter) {
+        link->second.last_report_time = kDistantPast;
+      }
       zone_.get_server(peer).link_failures[reporter] = link->second;
     }
   }
@@ -278,6 +283,9 @@ void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
   LinkFailure& link = first.link_failures[peer];
   if (now - link.last_report_time > 4 * timeout) {
     link.first_report_time = now;
+    link.is_reported_by_both = false;
+  } else if (link.last_reporter != reporter) {
+    link.is_reported_by_both = true;
   }
   link.last_report_time = now;
   link.last_reporter = reporter;
@@ -291,10 +299,10 @@ void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
 }
 
 NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> servers,
-                                                   NodeId required) {
+                                                   NodeId required) const {
   const TimePoint now = zone_.get_time();
   NodeId worst = NodeId::kNone;
-  std::tuple<int, int, std::int64_t, bool> worst_rank;
+  std::tuple<int, int, std::int64_t, std::size_t, bool> worst_rank;
   for (const NodeId server : servers) {
     int chain_count = 0;
     int zone_count = 0;
@@ -308,7 +316,9 @@ NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> serve
     // Otherwise the two ends of a link would take turns, each with its own short hold-downs.
     const std::int64_t eviction_count =
         std::llround(zone_.get_server(server).penalty / (kEvictionPenalty + 1));
-    if (const std::tuple rank(chain_count, zone_count, eviction_count, is_accused);
+    // The links of one faulty server are confirmed one after the other.
+    const std::size_t reported_count = count_reported_links(zone_.get_server(server));
+    if (const std::tuple rank(chain_count, zone_count, eviction_count, reported_count, is_accused);
         server != required && chain_count != 0 && rank >= worst_rank) {
       worst = server;
       worst_rank = rank;

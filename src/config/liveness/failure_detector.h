@@ -33,7 +33,8 @@ class FailureDetector {
 
   // Returns the one of `servers` whose removal best repairs the failed links among them, or kNone
   // if there are none. Never returns `required`. Later servers are preferred.
-  [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers, NodeId required);
+  [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers,
+                                                  NodeId required) const;
   // Returns the servers that recently could not reach `server`, or that it could not reach.
   [[nodiscard]] ServerList list_unlinked_servers(NodeId server) const;
   // Returns the number of its links that were recently reported as failed, confirmed or not.

@@ -300,9 +300,15 @@ class MissedSpecTest : public RebuildTest {
 };
 
 TEST_F(MissedSpecTest, ReturningServersRestoreWhatTheOperatorHasNotChangedSince) {
-  lose_requests(start_with_volume(kSixServers),
-                {"update_volume { name: 'v1' size_bytes: 1048576 iops_limit: 1000 }",
-                 "update_volume { name: 'v1' read_only: true bandwidth_limit: 100000000 }"});
+  const std::vector<NodeId> chain = start_with_volume(kSixServers);
+  world_.run_for(2s);
+  const MetadataBatch backup = save_store();
+  ASSERT_TRUE(execute_request("update_volume { name: 'v1' size_bytes: 1048576 iops_limit: 1000 }"));
+  ASSERT_TRUE(
+      execute_request("update_volume { name: 'v1' read_only: true bandwidth_limit: 100000000 }"));
+  world_.run_for(2s);
+  cluster_->get_monitor().allow_outdated_record(1);  // The resize has changed the epoch.
+  lose_store(backup, chain);
   ASSERT_TRUE(execute_request("update_volume { name: 'v1' iops_limit: 2000 }"));
   start_servers();
   world_.run_for(10s);

@@ -55,7 +55,11 @@ void print_volume(const admin::Request& /*request*/, const admin::Response& resp
   std::vector<TableRow> rows({
       {"Name:", volume.name()},
       {"Tenant:", volume.tenant()},
-      {"Size:", fmt::format("{}, {} used{}", format_size(volume.size_bytes()),
+      {"Size:", fmt::format("{}{}, {} used{}", format_size(volume.size_bytes()),
+                            volume.pending_size_bytes() == 0
+                                ? ""
+                                : fmt::format(" ({} once its chain works)",
+                                              format_size(volume.pending_size_bytes())),
                             format_used_size(volume), volume.read_only() ? ", read-only" : "")},
       {"Health:",
        fmt::format("{}, reachable copies: {}", volume.health(), format_copy_count(volume))},

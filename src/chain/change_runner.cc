@@ -35,6 +35,7 @@ ChangeRunner::ChangeRunner(ChainContext& context, const ReplicaLog& log,
     coordinator_.add_member(participant->member(), participant->incarnation());
   }
   coordinator_.add_leaving_members();
+  coordinator_.set_size_bytes(change.size_bytes());
   for (const auto* participant : participants) {
     const NodeId server{participant->member().server()};
     context_.transport.set_address(server, participant->member().address());

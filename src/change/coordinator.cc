@@ -157,6 +157,7 @@ proto::ChainDecision ChangeCoordinator::make_decision() const {
   proto::ChainDecision decision;
   decision.set_previous_epoch(record_->epoch());
   decision.set_epoch(epoch_);
+  decision.set_size_bytes(size_bytes_);
   decision.set_base_index(log_.value().base_index);
   for (const Participant& participant : get_members()) {
     add_decided_member(decision, participant.member, participant.is_full);

@@ -25,6 +25,10 @@ class ChangeCoordinator {
   // Adds the other members of the last active epoch, without a process. Follows every add_member.
   void add_leaving_members();
 
+  // Makes the decision grow the volume to `size_bytes`. Precedes the first seal.
+  void set_size_bytes(std::uint64_t size_bytes) { size_bytes_ = size_bytes; }
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   // The members of the new chain come first. The host keeps the facts about their servers current.
   [[nodiscard]] std::span<Participant> get_participants() { return participants_; }
@@ -73,6 +77,7 @@ class ChangeCoordinator {
 
   const proto::Volume* record_;
   Epoch epoch_;
+  std::uint64_t size_bytes_ = 0;
   bool is_rebuilt_;
   bool is_confirmation_used_ = false;
   bool is_log_proven_ = false;

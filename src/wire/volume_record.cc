@@ -28,6 +28,8 @@ void apply_decision(proto::Volume& volume, proto::ChainDecision decision) {
     }
   }
   volume.set_epoch(decision.epoch());
+  volume.mutable_spec()->set_size_bytes(
+      std::max(volume.spec().size_bytes(), decision.size_bytes()));
   volume.mutable_members()->Swap(decision.mutable_members());
 }
 

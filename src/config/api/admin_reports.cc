@@ -193,6 +193,9 @@ admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
   info.set_id(spec.id());
   info.set_tenant(spec.tenant());
   info.set_size_bytes(spec.size_bytes());
+  if (const proto::VolumeRecord* committed = replica.committed.find_volume(spec.id())) {
+    info.set_pending_size_bytes(committed->pending_size_bytes());
+  }
   info.set_epoch(record.epoch());
   info.set_read_only(spec.is_read_only());
   info.set_iops_limit(spec.iops_limit());

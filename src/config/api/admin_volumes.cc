@@ -247,7 +247,7 @@ Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
 // Returns an operation that ends when `is_finished` holds for the volume, and then describes it.
 template <typename Predicate>
 AdminOperation wait_for_volume(Zone& zone, VolumeId id, Predicate is_finished) {
-  return [&zone, id, is_finished]() -> std::optional<AdminResult> {
+  return [&zone, id, is_finished]() mutable -> std::optional<AdminResult> {
     const VolumeState* volume = zone.find_volume(id);
     if (volume == nullptr || volume->record.volume().is_deleted()) {
       return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id);
@@ -272,6 +272,12 @@ Result<bool> wait_for_chain(Zone& zone, FailureDetector& detector, const VolumeS
   }
   request_working_chain(zone, detector, volume, start_time);
   return false;
+}
+
+void reconnect_clients(Zone& zone, VolumeState& volume) {
+  proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
+  spec.set_reconnect_sequence(allocate_sequence(zone, volume.record, spec.reconnect_sequence()));
+  zone.write_volume_for_members(volume);
 }
 
 Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, const std::string& name,
@@ -423,14 +429,17 @@ Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector
   proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
   if (request.has_size_bytes()) {
     CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
-    if (request.size_bytes() < spec.size_bytes()) {
+    const std::uint64_t size_bytes = get_provisioned_bytes(volume->record);
+    if (request.size_bytes() < size_bytes) {
       return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes",
-                        quote_text(spec.name()), spec.size_bytes(), request.size_bytes());
+                        quote_text(spec.name()), size_bytes, request.size_bytes());
     }
-    const std::uint64_t growth = request.size_bytes() - spec.size_bytes();
+    const std::uint64_t growth = request.size_bytes() - size_bytes;
     CATENA_RETURN_IF_ERROR(check_quota(zone, spec.tenant(), growth));
     zone.tenants[spec.tenant()].provisioned_bytes += growth;
-    spec.set_size_bytes(request.size_bytes());
+    if (growth != 0) {
+      volume->record.set_pending_size_bytes(request.size_bytes());
+    }
   }
   if (request.has_read_only()) {
     spec.set_is_read_only(request.read_only());
@@ -444,16 +453,18 @@ Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector
   if (request.has_burst_seconds()) {
     spec.set_burst_seconds(request.burst_seconds());
   }
-  if (request.reconnect_clients()) {
-    spec.set_reconnect_sequence(allocate_sequence(zone, volume->record, spec.reconnect_sequence()));
-  }
   record_updated_settings(volume->record, request);
   zone.write_volume_for_members(*volume);
-  // A gateway that is cut off gets the read-only flag and the size from the chain.
-  const auto is_updated =
+  // A gateway that is cut off gets the read-only flag from the chain.
+  auto is_updated =
       [&zone, &detector, needs_chain = request.has_read_only() || request.has_size_bytes(),
-       start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
-    if (is_delivered(zone, current)) {
+       size_bytes = request.size_bytes(), needs_reconnect = request.reconnect_clients(),
+       start_time = zone.get_time()](const VolumeState& current) mutable -> Result<bool> {
+    const bool has_size = current.record.volume().spec().size_bytes() >= size_bytes;
+    if (has_size && std::exchange(needs_reconnect, false)) {
+      reconnect_clients(zone, zone.get_volume(current.id));
+    }
+    if (has_size && is_delivered(zone, current)) {
       return true;
     }
     if (zone.get_time() - start_time < kDeliveryTimeout) {

@@ -154,7 +154,7 @@ void Zone::list_volume(const VolumeState& volume) {
   const proto::VolumeSpec& spec = volume.record.volume().spec();
   volume_names[spec.name()] = volume.id;
   TenantState& tenant = tenants[spec.tenant()];
-  tenant.provisioned_bytes += spec.size_bytes();
+  tenant.provisioned_bytes += get_provisioned_bytes(volume.record);
   ++tenant.volume_count;
   if (volume.record.volume().epoch() == 0) {
     creating_volumes.insert(volume.id);
@@ -168,7 +168,7 @@ void Zone::unlist_volume(const VolumeState& volume) {
   const proto::VolumeSpec& spec = volume.record.volume().spec();
   volume_names.erase(spec.name());
   TenantState& tenant = tenants[spec.tenant()];
-  tenant.provisioned_bytes -= spec.size_bytes();
+  tenant.provisioned_bytes -= get_provisioned_bytes(volume.record);
   --tenant.volume_count;
   creating_volumes.erase(volume.id);
   incomplete_volumes.erase(volume.id);

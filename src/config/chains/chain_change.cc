@@ -262,6 +262,7 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) 
                            server.heartbeat.incarnation());
   }
   coordinator.add_leaving_members();
+  coordinator.set_size_bytes(volume.record.pending_size_bytes());
   if (Participant* witness = coordinator.find_participant(volume.confirmed_witness)) {
     witness->is_confirmed = true;
   }
@@ -317,7 +318,15 @@ void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay) {
 
 void finish_change(Zone& zone, VolumeState& volume, proto::ChainDecision decision) {
   proto::Volume& record = *volume.record.mutable_volume();
+  // The decision may have a size whose request a rebuild has lost.
+  const std::uint64_t previous_size_bytes = get_provisioned_bytes(volume.record);
   apply_decision(record, std::move(decision));
+  if (volume.record.pending_size_bytes() <= record.spec().size_bytes()) {
+    volume.record.clear_pending_size_bytes();
+  }
+  if (const std::uint64_t growth = get_provisioned_bytes(volume.record) - previous_size_bytes) {
+    zone.tenants[record.spec().tenant()].provisioned_bytes += growth;
+  }
   if (!has_two_full_members(record)) {
     withdraw_delete_orders(record);
   }
@@ -369,6 +378,7 @@ proto::DelegatedChange make_delegation(const Zone& zone, const VolumeState& volu
   command.set_epoch(change.coordinator.get_epoch());
   command.set_previous_epoch(record.epoch());
   command.set_member_count(change.members.size());
+  command.set_size_bytes(change.coordinator.get_size_bytes());
   *command.mutable_retained() = list_former_replicas(record);
   for (const Participant& participant : change.coordinator.get_participants()) {
     proto::DelegatedChange::Participant& identity = *command.add_participants();

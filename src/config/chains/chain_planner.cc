@@ -256,7 +256,7 @@ ChainPlan plan_stalled_chain(const Zone& zone, const FailureDetector& detector,
   }
   // A stall report outlasts the stall.
   if (!plan.members && survey.unreachable.empty() &&
-      needs_handover(zone, volume, survey.survivors)) {
+      (needs_handover(zone, volume, survey.survivors) || volume.record.pending_size_bytes() != 0)) {
     plan.members = keep_members(volume, survey.survivors);
   }
   return plan;
@@ -346,6 +346,9 @@ ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
   ChainPlan plan{.is_unblocked = is_complete && !survey.is_broken};
   if (needs_handover(zone, volume, survey.survivors)) {
     count_probe("config.chain_handed_over");
+    plan.members = keep_members(volume, survey.survivors);
+  } else if (plan.is_unblocked && volume.record.pending_size_bytes() != 0) {
+    count_probe("config.chain_changed_for_resize");
     plan.members = keep_members(volume, survey.survivors);
   }
   return plan;

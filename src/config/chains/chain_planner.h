@@ -7,8 +7,8 @@
 #include "config/liveness/failure_detector.h"
 
 // Decides when a volume needs a chain change that cannot wait for the recovery scheduler: its
-// first activation, waiting I/O, a member that stops gracefully, or an abandoned change. No
-// function here changes any state; urgent_change.h executes the plans.
+// first activation, waiting I/O, a member that stops gracefully, a resize, or an abandoned change.
+// No function here changes any state; urgent_change.h executes the plans.
 
 namespace catena::config {
 

@@ -46,7 +46,7 @@ Listing get_listing(const proto::VolumeRecord* record) {
     return {};
   }
   const proto::VolumeSpec& spec = record->volume().spec();
-  return {spec.name(), spec.tenant(), spec.size_bytes()};
+  return {spec.name(), spec.tenant(), get_provisioned_bytes(*record)};
 }
 
 template <typename Map>

@@ -35,6 +35,11 @@ std::string make_gateway_key(NodeId gateway);
 std::string make_request_key(std::string_view name);
 std::string make_usage_key(std::string_view tenant);
 
+// Returns what the volume counts against its tenant's quota.
+inline std::uint64_t get_provisioned_bytes(const proto::VolumeRecord& record) {
+  return std::max(record.volume().spec().size_bytes(), record.pending_size_bytes());
+}
+
 // Returns 0 unless `key` is that of a volume.
 VolumeId parse_volume_key(std::string_view key);
 

@@ -59,9 +59,10 @@ void merge_missed_spec(Zone& zone, VolumeState& volume, const proto::Volume& act
   const std::string previous_record = volume.record.SerializeAsString();
   proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
   const proto::VolumeSpec& missed = activation.spec();
-  const std::uint64_t previous_size_bytes = spec.size_bytes();
+  const std::uint64_t previous_size_bytes = get_provisioned_bytes(volume.record);
   merge_values(volume.record, activation);
-  zone.tenants[spec.tenant()].provisioned_bytes += spec.size_bytes() - previous_size_bytes;
+  zone.tenants[spec.tenant()].provisioned_bytes +=
+      get_provisioned_bytes(volume.record) - previous_size_bytes;
   if (is_incomplete_name(spec.name()) && !is_incomplete_name(missed.name())) {
     std::string name = missed.name();
     while (zone.volume_names.contains(name)) {

@@ -35,7 +35,6 @@ def test_isolated_gateway_gives_no_new_client_the_old_size(cluster, client):
         assert "is unavailable" in machine.output
 
 
-@pytest.mark.open_bug("failed_resize")
 @pytest.mark.parametrize("case", ["exit_status", "failed_resize"])
 def test_chain_that_missed_a_resize(start_cluster, case):
     cluster = start_cluster(server_count=6)

@@ -259,12 +259,12 @@ void InvariantMonitor::record_volume(const proto::Volume& volume) {
     replica.last_member_epoch = volume.epoch();
     replica.has_delete_order = false;
   }
-  if (state.may_have_outdated_record && volume.delete_orders().empty() &&
+  if (state.is_rolled_back && state.may_have_outdated_record && volume.delete_orders().empty() &&
       volume.epoch() < state.activations.rbegin()->first) {
     return;
   }
-  state.may_have_outdated_record = false;
   if (std::exchange(state.is_rolled_back, false)) {
+    state.may_have_outdated_record = false;
     // A rebuild may lose an activation in which no member has served, like an abandoned proposal.
     state.activations.erase(
         state.activations.upper_bound(

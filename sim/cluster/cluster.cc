@@ -199,7 +199,8 @@ void Cluster::start_config_replica(Node& node) {
                         .peers = list_nodes(Role::kConfig),
                         .settings = make_settings(options_),
                         .lease_duration = options_.lease_duration,
-                        .limits = options_.limits};
+                        .limits = options_.limits,
+                        .max_format = max_config_format_};
   options.get_unix_time = [this] { return has_wall_clock ? to_seconds(world_.get_time()) : 0; };
   std::erase(options.peers, node.id);
   node.metadata = metadata_cluster_.connect(node.id, node.process->get_loop());
@@ -240,6 +241,25 @@ void Cluster::roll_back_metadata(const MetadataBatch& snapshot) {
   for (const NodeId id : list_nodes(Role::kConfig)) {
     start_node(id);
   }
+}
+
+void Cluster::upgrade_config_replicas() {
+  max_config_format_ = kMaxFormat;
+  for (const NodeId id : list_nodes(Role::kConfig)) {
+    if (get_node(id).process) {
+      stop_node(id, StopMode::kCrash);
+      start_node(id);
+    }
+  }
+}
+
+bool Cluster::is_format_3_enabled() const {
+  return get_metadata().get_format() >= Format::k3 &&
+         std::ranges::all_of(nodes_, [](const auto& entry) {
+           const Node& node = entry.second;
+           return (!node.store || node.server->is_format_3_enabled()) &&
+                  (!node.gateway || node.gateway->is_format_3_enabled());
+         });
 }
 
 void Cluster::erase_disk(NodeId id) {

@@ -42,6 +42,8 @@ struct ClusterOptions {
   std::uint64_t server_bandwidth = 16 * kMiB;
   Duration replace_delay = 10min;
   ReplicaLimits limits;
+  // With k2 the format gate stays closed until Cluster::upgrade_config_replicas.
+  Format initial_format = kMaxFormat;
   bool is_tracing = false;
 };
 
@@ -102,6 +104,11 @@ class Cluster {
   void erase_disk(NodeId id);
   // Restarts the config service on an old snapshot of its store.
   void roll_back_metadata(const MetadataBatch& snapshot);
+  // Restarts the running config replicas with support for kMaxFormat. The gate opens once every
+  // node has reported to the next leader.
+  void upgrade_config_replicas();
+  // Returns whether format 3 is committed, and known to every running server and gateway.
+  [[nodiscard]] bool is_format_3_enabled() const;
 
   void set_gateway_observer(GatewayObserver observer) { gateway_observer_ = std::move(observer); }
   // `observer` sees each message when it is sent.
@@ -122,6 +129,7 @@ class Cluster {
 
   World& world_;
   ClusterOptions options_;
+  Format max_config_format_ = options_.initial_format;
   TraceLog trace_log_;
 
   Network network_;

@@ -100,6 +100,12 @@ class ScenarioTest : public ::testing::Test {
     }
   }
 
+  // Requires ClusterOptions::initial_format = Format::k2, and that every node runs.
+  void open_format_gate() {
+    cluster_->upgrade_config_replicas();
+    ASSERT_TRUE(world_.run_until([this] { return cluster_->is_format_3_enabled(); }, 30s));
+  }
+
   void start_drain(NodeId server) {
     submit_admin_request(
         *cluster_, parse_admin_request(fmt::format("drain_server {{ server: '{}' }}", server)),

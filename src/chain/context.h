@@ -19,6 +19,7 @@
 #include "wire/message_type.h"
 #include "wire/replica_limits.h"
 #include "wire/server.pb.h"
+#include "wire/zone_format.h"
 
 namespace catena {
 
@@ -72,7 +73,11 @@ struct ChainContext {
   // Between two retries of one stalled chain. It grows with the number of stalled chains, which
   // bounds the server's retry rate (I8).
   Duration min_retry_interval{};
+  // It outlasts the process, and is durable no later than any later mutation of the store.
+  Format zone_format = Format::k2;
   Lifetime lifetime;  // The store may outlive this object.
+
+  [[nodiscard]] bool is_format_3_enabled() const { return zone_format >= Format::k3; }
 };
 
 }  // namespace catena

@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/ids.h"
 #include "wire/replica_limits.h"
+#include "wire/zone_format.h"
 
 namespace catena {
 
@@ -22,6 +23,7 @@ struct ConfigOptions {
   Duration lease_duration = 400ms;     // Of the storage servers.
   double certificate_expiry_time = 0;  // Unix time, of its certificate or CA; 0 if it has none.
   ReplicaLimits limits;
+  Format max_format = kMaxFormat;  // The simulator lowers it to keep the format gate closed.
   // The highest revision that an earlier process of this replica has passed to `revision_callback`.
   std::uint64_t known_revision = 0;
   // Gets the revision of each commit, unless the store is marked as rolled back.

@@ -39,6 +39,7 @@ constexpr std::size_t kMaxBytesPerGateway = 64 * kKiB;
 constexpr Duration kRequestExpiry = 1s;
 constexpr Duration kMinRetryAfter = 100ms;
 constexpr Duration kRetryAfterSpread = 900ms;
+constexpr Duration kOutdatedGatewayRetryAfter = 1s;
 constexpr std::size_t kFloodLimitBytes = 16 * kKiB;
 constexpr Duration kFloodLimitDuration = 2s;
 
@@ -59,6 +60,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
         stop_timer_(loop),
         peer_task_(loop, ReachabilityMonitor::kCheckInterval, [this] { check_peers(); }) {
     status_.set_highest_revision(options_.known_revision);
+    status_.set_max_format(to_number(options_.max_format));
     transport_.set_handler(this);
     store_.start(this);
   }
@@ -234,6 +236,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       return;
     }
     reachability_.record_peer_status(sender, status, loop_.get_time());
+    leader_->handle_format_report(sender, to_format(status.max_format()));
     leader_->handle_peer_status(status);
     if (status.stalled_volumes().empty()) {
       proto::PeerStatus reply;
@@ -281,6 +284,15 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
     auto request = parse_protobuf<proto::GatewayRequest>(body);
     // Silence makes the gateway try another replica, which a retry-after would not.
     if (!request || !has_snapshot_) {
+      return;
+    }
+    const Format max_format = to_format(request->max_format());
+    if (leader_) {
+      leader_->handle_format_report(sender, max_format);
+    }
+    if (max_format < committed_.get_format()) {
+      count_probe("config.outdated_gateway_refused");
+      gateways_.reject_request(sender, request->request_id(), kOutdatedGatewayRetryAfter);
       return;
     }
     if (leader_) {

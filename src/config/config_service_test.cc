@@ -521,6 +521,7 @@ class LookupClient final : TransportHandler {
 
   void send_lookups(const std::string& name, int count) {
     proto::GatewayRequest request;
+    request.set_max_format(to_number(kMaxFormat));
     request.add_lookup_names(name);
     for (int id = 1; id <= count; ++id) {
       request.set_request_id(id);

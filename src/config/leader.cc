@@ -84,6 +84,12 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   reply.set_term(zone_.term);
   reply.set_heartbeat_clock_ns(heartbeat.clock_ns());
   reply.set_is_backlogged(zone_.queue.is_backlogged());
+  reply.set_zone_format(to_number(zone_.committed.get_format()));
+  handle_format_report(sender, to_format(heartbeat.max_format()));
+  if (is_outdated(sender)) {
+    reply.set_needs_registration(true);  // Only the reply to that can carry an error.
+    return reply;
+  }
   zone_.committed.get_revocation_log().copy_after(heartbeat.revocation_revision(),
                                                   *reply.mutable_revocations());
   ServerState& server = zone_.get_server(sender);
@@ -119,6 +125,11 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
 proto::RegistrationReply Leader::handle_registration(NodeId sender,
                                                      const proto::Registration& registration) {
   proto::RegistrationReply reply;
+  if (is_outdated(sender)) {
+    reply.set_error(fmt::format("the zone has format={}, which {} does not support; upgrade it",
+                                to_number(zone_.committer.get_format()), sender));
+    return reply;
+  }
   ServerState& server = zone_.get_server(sender);
   if (registration.incarnation() != server.heartbeat.incarnation()) {
     return reply;
@@ -312,6 +323,7 @@ void Leader::handle_tick() {
   if (zone_.phase == LeaderPhase::kVerifying) {
     verify_by_majority();
   }
+  open_format_gate();
   has_heard_all_servers_ =
       has_heard_all_servers_ || std::ranges::none_of(zone_.servers, [&](const auto& entry) {
         return entry.second.liveness == Liveness::kUnknown &&
@@ -339,8 +351,26 @@ void Leader::announce_revision() {
   }
 }
 
+void Leader::open_format_gate() {
+  if (zone_.phase == LeaderPhase::kActive && zone_.committer.get_format() < kMaxFormat &&
+      zone_.format_gate.list_awaited_nodes(zone_.get_time()).empty()) {
+    count_probe("config.format_gate_opened");
+    spdlog::info("every node supports format={}, which the zone now uses", to_number(kMaxFormat));
+    zone_.committer.raise_format(kMaxFormat);
+    zone_.committer.write_cluster();
+  }
+}
+
+// The refusal starts before the format is committed, so that no older server joins meanwhile.
+bool Leader::is_outdated(NodeId server) const {
+  return zone_.format_gate.is_below(server, zone_.committer.get_format());
+}
+
 void Leader::start_term() {
   zone_.phase = LeaderPhase::kStarting;
+  if (start_revision_ == 0) {
+    zone_.committer.raise_format(zone_.options.max_format);  // A new zone.
+  }
   zone_.committer.write_cluster();
   zone_.committer.start();
 }

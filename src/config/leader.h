@@ -34,6 +34,10 @@ class Leader {
   // Takes what this replica or another one remembers, to detect a rollback of the store.
   void handle_peer_status(const proto::PeerStatus& status);
 
+  void handle_format_report(NodeId node, Format max_format) {
+    zone_.format_gate.record_report(node, max_format, zone_.get_time());
+  }
+
   proto::HeartbeatReply handle_heartbeat(NodeId sender, proto::Heartbeat heartbeat);
   proto::RegistrationReply handle_registration(NodeId sender,
                                                const proto::Registration& registration);
@@ -89,6 +93,8 @@ class Leader {
   void handle_tick();
   [[nodiscard]] bool is_scheduling() const;
   void announce_revision();
+  void open_format_gate();
+  [[nodiscard]] bool is_outdated(NodeId server) const;
   void start_term();
   void verify_by_majority();
   [[nodiscard]] bool proves_rollback(const ServerState& server,

@@ -7,6 +7,7 @@
 #include "base/ids.h"
 #include "gateway/client_record.pb.h"
 #include "io/event_loop.h"
+#include "wire/zone_format.h"
 
 namespace catena {
 
@@ -29,6 +30,10 @@ class ClientStore {
   virtual std::optional<proto::Volume> load_volume(VolumeId volume) = 0;
   // Saves `volume` in the background. It is erased with the last record of its clients.
   virtual void save_volume(const proto::Volume& volume) = 0;
+  // Returns the highest format that an earlier gateway process has saved.
+  virtual Format load_zone_format() = 0;
+  // Saves `format` in the background. It is durable no later than any record that is saved later.
+  virtual void save_zone_format(Format format) = 0;
   // Takes ClientIdentity::program or ClientIdentity::process of a client that is not anonymous.
   virtual bool is_process_running(const std::string& process) = 0;
 };

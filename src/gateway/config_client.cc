@@ -143,6 +143,7 @@ void ConfigClient::send_request() {
 
 void ConfigClient::send_with_stall_reports(NodeId replica, proto::GatewayRequest& request) {
   request.set_credentials_revision(credentials_revision_);
+  request.set_max_format(to_number(kMaxFormat));
   request.set_shard_count(shard_count_);
   for (auto& [volume, report] : std::exchange(stall_reports_, {})) {
     *request.add_stalled_volumes() = std::move(report);
@@ -286,6 +287,7 @@ void ConfigClient::set_leader(NodeId leader) {
 }
 
 void ConfigClient::apply_update(const proto::GatewayUpdate& update) {
+  handler_.handle_zone_format(to_format(update.zone_format()));
   for (const proto::Volume& volume : update.volumes()) {
     if (const auto entry = subscriptions_.find(volume.spec().id()); entry != subscriptions_.end()) {
       entry->second.revision = std::max(entry->second.revision, volume.revision());

@@ -14,6 +14,7 @@
 #include "io/event_loop.h"
 #include "io/transport.h"
 #include "wire/gateway.pb.h"
+#include "wire/zone_format.h"
 
 namespace catena {
 
@@ -30,6 +31,8 @@ class ConfigClient {
   class Handler {
    public:
     virtual ~Handler() = default;
+    // Precedes the rest of each update. A replica may be behind an earlier one.
+    virtual void handle_zone_format(Format format) = 0;
     virtual void handle_volume(const proto::Volume& volume) = 0;
     virtual void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) = 0;
     // Adds the volumes that were last reported at least `interval` ago.

@@ -310,6 +310,13 @@ void Gateway::handle_connection_closed(NodeId peer, Lane lane) {
   }
 }
 
+void Gateway::handle_zone_format(Format format) {
+  if (format > context_.zone_format) {
+    context_.zone_format = format;
+    context_.client_store.save_zone_format(format);
+  }
+}
+
 void Gateway::handle_volume(const proto::Volume& record) {
   if (record.members_size() > kMaxChainLength) {
     return;

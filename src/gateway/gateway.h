@@ -55,11 +55,13 @@ class Gateway final : public VolumeDirectory,
                                             const proto::ClientIdentity& identity) override;
 
   [[nodiscard]] const GatewayStatistics& get_statistics() const { return context_.statistics; }
+  [[nodiscard]] bool is_format_3_enabled() const { return context_.is_format_3_enabled(); }
 
  private:
   void handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) override;
   void handle_storage_message(NodeId sender, MessageType type, Buffer body);
   void handle_connection_closed(NodeId peer, Lane lane) override;
+  void handle_zone_format(Format format) override;
   void handle_volume(const proto::Volume& record) override;
   void handle_credentials(const proto::GatewayUpdate::Credentials& credentials) override;
   void handle_revocations(NodeId server, const proto::RevocationExchange& message);

@@ -33,6 +33,9 @@ struct GatewayContext {
   BacklogPacer backlog_pacer{loop};
   GatewayStatistics statistics;
   absl::flat_hash_set<VolumeClient*> volumes;
+  Format zone_format = client_store.load_zone_format();
+
+  [[nodiscard]] bool is_format_3_enabled() const { return zone_format >= Format::k3; }
 };
 
 }  // namespace catena

@@ -32,6 +32,8 @@ class MemoryClientStore final : public ClientStore {
     return volumes.contains(volume) ? std::optional(volumes[volume]) : std::nullopt;
   }
   void save_volume(const proto::Volume& volume) override { volumes[volume.spec().id()] = volume; }
+  Format load_zone_format() override { return zone_format; }
+  void save_zone_format(Format format) override { zone_format = format; }
   bool is_process_running(const std::string& process) override {
     return !exited_processes.contains(process);
   }
@@ -40,6 +42,7 @@ class MemoryClientStore final : public ClientStore {
   Duration latency{};
   std::map<std::pair<std::uint64_t, std::uint32_t>, proto::ClientRecord> records;
   std::map<VolumeId, proto::Volume> volumes;
+  Format zone_format = Format::k2;
   std::set<std::string> exited_processes;
 };
 

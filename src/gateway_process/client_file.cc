@@ -89,6 +89,17 @@ class ClientFile::Store final : public ClientStore {
         });
   }
 
+  Format load_zone_format() override { return to_format(file_.initial_records_.zone_format()); }
+
+  void save_zone_format(Format format) override {
+    file_.background_.get().post([&file = file_, format] {
+      if (format > file.zone_format_) {
+        file.zone_format_ = format;
+        file.schedule_write();
+      }
+    });
+  }
+
   bool is_process_running(const std::string& process) override {
     return catena::is_process_running(process);
   }
@@ -162,6 +173,7 @@ void ClientFile::write_records() {
   proto::ClientRecords header;
   header.set_start_time(initial_records_.start_time());
   header.set_has_lost_records(initial_records_.has_lost_records());
+  header.set_zone_format(to_number(zone_format_));
   std::string content = header.SerializeAsString();
   for (const auto& [key, bytes] : encoded_records_) {
     content += bytes;

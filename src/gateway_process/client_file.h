@@ -42,6 +42,7 @@ class ClientFile {
   // Each is a ClientRecords message with one record, so that their concatenation has them all.
   std::map<Key, std::string> encoded_records_;
   std::map<VolumeId, std::string> encoded_volumes_;
+  Format zone_format_ = to_format(initial_records_.zone_format());
   std::vector<Callback> callbacks_;
   bool is_write_scheduled_ = false;
   bool has_failed_ = false;

@@ -18,7 +18,7 @@ struct VersionRange {
 };
 
 // A release that can be installed node by node keeps the previous release's maximum in its range.
-inline constexpr VersionRange kWireVersions{.minimum = 2, .maximum = 2};
+inline constexpr VersionRange kWireVersions{.minimum = 2, .maximum = 3};
 
 // The first bytes in each direction of a connection. Little-endian.
 struct Hello {

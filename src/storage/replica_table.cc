@@ -65,6 +65,7 @@ Status ReplicaTable::load() {
   for (RecoveredReplica& recovered : context_.store.take_recovered_replicas()) {
     const VolumeId volume = recovered.volume;
     if (volume == kServerMetadataVolume && metadata_.ParseFromString(recovered.metadata)) {
+      context_.zone_format = to_format(metadata_.zone_format());
       continue;
     }
     auto log = ReplicaLog::load(context_.store, std::move(recovered));
@@ -80,12 +81,22 @@ Status ReplicaTable::load() {
   return {};
 }
 
+void ReplicaTable::raise_zone_format(Format format) {
+  if (format > context_.zone_format) {
+    context_.zone_format = format;
+    metadata_.set_zone_format(to_number(format));
+    is_metadata_dirty_ = true;
+    store_metadata();
+  }
+}
+
 void ReplicaTable::handle_commands(NodeId sender, const proto::ServerCommands& commands) {
   if (commands.term() < metadata_.highest_term()) {
     count_probe("storage.stale_leader_ignored");
     return;
   }
   config_link_.observe_leader(sender, commands.term());
+  raise_zone_format(to_format(commands.zone_format()));
   is_metadata_dirty_ |= commands.term() > metadata_.highest_term() ||
                         commands.revision() > metadata_.highest_revision();
   metadata_.set_highest_term(commands.term());
@@ -265,6 +276,7 @@ void ReplicaTable::send_registration(proto::Registration registration, bool incl
   if (include_activations) {
     *registration.mutable_deleted_volume_ids() = metadata_.deleted_volume_ids();
     registration.mutable_deleted_volume_ids()->MergeFrom(metadata_.partly_deleted_volume_ids());
+    registration.set_zone_format(metadata_.zone_format());
     registration.set_zone_servers(metadata_.zone_servers());
     // The process's memory, which `registration` holds already, may reach further back.
     if (const std::uint64_t revision = metadata_.forgotten_revocation_revision();

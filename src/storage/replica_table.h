@@ -31,6 +31,8 @@ class ReplicaTable final : public ReplicaHost {
   void handle_connection_closed(NodeId peer, Lane lane);
   // Stores the latest of them for a rebuild of the config store.
   void store_revocations(const RevocationLog::Revocations& revocations);
+  // Does nothing unless `format` is above the known one.
+  void raise_zone_format(Format format);
   void fill_heartbeat(proto::Heartbeat& heartbeat);
   // Adds the inventory and sends `registration` once that is durable.
   void send_registration(proto::Registration registration, bool include_activations);

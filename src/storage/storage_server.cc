@@ -91,6 +91,7 @@ void StorageServer::handle_map_damage(VolumeId volume, Interval range) {
 
 void StorageServer::fill_heartbeat(proto::Heartbeat& heartbeat) {
   heartbeat.set_is_stopping(static_cast<bool>(on_stopped_));
+  heartbeat.set_max_format(to_number(kMaxFormat));
   heartbeat.set_is_disk_failed(!replicas_);
   heartbeat.set_revocation_revision(revocation_relay_.get_revision());
   if (replicas_) {
@@ -104,6 +105,7 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
       config_link_.handle_heartbeat_reply(sender, *reply);
       revocation_relay_.add_revocations(reply->revocations());
       if (replicas_ && reply->is_leader()) {
+        replicas_->raise_zone_format(to_format(reply->zone_format()));
         replicas_->store_revocations(reply->revocations());
         replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
         replicas_->get_context().ungranted_bandwidth =

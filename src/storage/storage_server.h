@@ -32,6 +32,9 @@ class StorageServer final : private TransportHandler,
   [[nodiscard]] std::uint64_t get_request_bytes() const {
     return replicas_ ? replicas_->get_context().request_memory.get_used_bytes() : 0;
   }
+  [[nodiscard]] bool is_format_3_enabled() const {
+    return replicas_ && replicas_->get_context().is_format_3_enabled();
+  }
 
  private:
   void handle_message(NodeId sender, Lane lane, MessageType type, Buffer body) override;

@@ -114,7 +114,7 @@ TEST_P(StoreMigrationTest, OpensWholeAfterAPowerLossAtAnyMomentOfTheUpgrade) {
     harness_.world.run_for(delay);
     harness_.lose_power();
     ASSERT_TRUE(harness_.open());
-    EXPECT_EQ(get_format_version(), 2);
+    EXPECT_EQ(get_format_version(), 3);
     expect_history(harness_, kImageLastIndex);
   }
 }

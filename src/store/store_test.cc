@@ -36,9 +36,9 @@ TEST(StoreOpenTest, TellsBlankForeignAndMisdirectedDisksApart) {
               FailsWith(ErrorCode::kFailedPrecondition, "cluster 0000000000000007"));
   EXPECT_THAT(harness.open({7, make_node_id(Role::kStorage, 4)}),
               FailsWith(ErrorCode::kFailedPrecondition, "storage-3"));
-  harness.image.flip_bit(8, 0);
-  harness.image.flip_bit(2048 + 8, 0);
-  EXPECT_THAT(harness.open(), FailsWith(ErrorCode::kFailedPrecondition, "format version 3"));
+  harness.image.flip_bit(8, 2);
+  harness.image.flip_bit(2048 + 8, 2);
+  EXPECT_THAT(harness.open(), FailsWith(ErrorCode::kFailedPrecondition, "format version 7"));
 }
 
 TEST(StoreOpenTest, RepairsOneSuperblockCopyAndReportsTheLossOfBoth) {

@@ -12,7 +12,7 @@ constexpr std::array<char, 8> kMagic = {'C', 'A', 'T', 'E', 'N', 'A', 'S', 'T'};
 // Each version can represent all that the earlier ones wrote, so an upgrade rewrites only this
 // number.
 constexpr std::uint32_t kOldestFormatVersion = 1;
-constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kFormatVersion = 3;
 constexpr std::array<std::size_t, 2> kCopyOffsets = {0, kBlockSize / 2};
 
 struct SuperblockSector {

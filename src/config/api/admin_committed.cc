@@ -65,6 +65,7 @@ admin::Response get_committed_status(const ReplicaContext& replica,
   status.mutable_servers()->set_unknown(status.servers().total());
   describe_recovery_settings(merge_settings(replica.options, state.get_cluster()),
                              state.get_cluster(), *status.mutable_recovery());
+  status.mutable_config()->set_format(to_number(state.get_format()));
   status.mutable_config()->set_term(state.get_cluster().term());
   status.mutable_config()->set_revision(state.get_cluster().revision());
   status.mutable_config()->set_rolled_back(state.get_cluster().is_rolled_back());

@@ -175,6 +175,7 @@ void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus
 void add_config(const Zone& zone, admin::ClusterStatus::Config& config) {
   config.set_leader(format_node_id(zone.options.self));
   config.set_term(zone.term);
+  config.set_format(to_number(zone.committed.get_format()));
   config.set_revision(zone.committed.get_cluster().revision());
   config.set_rolled_back(zone.phase == LeaderPhase::kRolledBack);
   config.set_running_chain_changes(zone.count_volumes(VolumePhase::kChanging) +

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "wire/codec.h"
+#include "wire/zone_format.h"
 
 namespace catena::config {
 namespace {
@@ -34,7 +35,7 @@ void ModelZone::subscribe_gateways(std::uint64_t volume_count) {
     requests[volume % kGatewayCount].add_subscriptions()->set_volume_id(volume);
   }
   for (std::uint32_t gateway = 0; gateway < kGatewayCount; ++gateway) {
-    deliver(make_node_id(Role::kGateway, gateway), MessageType::kGatewayRequest, requests[gateway]);
+    deliver_request(gateway, std::move(requests[gateway]));
   }
 }
 
@@ -91,8 +92,8 @@ void ModelZone::start_stalls() {
     stall.set_volume_id(id);
     stall.set_epoch(epoch);
   }
-  for (const auto& [gateway, request] : requests) {
-    deliver(make_node_id(Role::kGateway, gateway), MessageType::kGatewayRequest, request);
+  for (auto& [gateway, request] : requests) {
+    deliver_request(gateway, std::move(request));
   }
 }
 
@@ -113,10 +114,16 @@ void ModelZone::handle_tick() {
 
 void ModelZone::send_heartbeat(std::uint32_t number) {
   proto::Heartbeat heartbeat;
+  heartbeat.set_max_format(to_number(kMaxFormat));
   heartbeat.set_incarnation(kIncarnation);
   heartbeat.set_inventory_digest(servers_[number].inventory_digest);
   heartbeat.mutable_space()->set_capacity_bytes(kCapacityBytes);
   deliver(make_node_id(Role::kStorage, number), MessageType::kHeartbeat, heartbeat);
+}
+
+void ModelZone::deliver_request(std::uint32_t gateway, proto::GatewayRequest request) {
+  request.set_max_format(to_number(kMaxFormat));
+  deliver(make_node_id(Role::kGateway, gateway), MessageType::kGatewayRequest, request);
 }
 
 void ModelZone::report_stalls(std::uint32_t gateway) {
@@ -129,7 +136,7 @@ void ModelZone::report_stalls(std::uint32_t gateway) {
       stall.set_stalled_ns((loop_.get_time() - known.start_time).count());
     }
   }
-  deliver(make_node_id(Role::kGateway, gateway), MessageType::kGatewayRequest, request);
+  deliver_request(gateway, std::move(request));
 }
 
 void ModelZone::register_server(std::uint32_t number) {

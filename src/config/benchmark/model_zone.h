@@ -50,6 +50,7 @@ class ModelZone final : public Transport {
   void handle_tick();
   void start_stalls();
   void send_heartbeat(std::uint32_t number);
+  void deliver_request(std::uint32_t gateway, proto::GatewayRequest request);
   void report_stalls(std::uint32_t gateway);
   void register_server(std::uint32_t number);
   void execute_commands(std::uint32_t number, const proto::ServerCommands& commands);

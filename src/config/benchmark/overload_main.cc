@@ -13,6 +13,7 @@
 #include "settings/cluster_config.h"
 #include "wire/codec.h"
 #include "wire/gateway.pb.h"
+#include "wire/zone_format.h"
 
 namespace catena {
 namespace {
@@ -75,6 +76,7 @@ class LookupClient final : TransportHandler {
   void send_request(TimePoint due) {
     proto::GatewayRequest header;
     header.set_request_id(due.time_since_epoch().count());
+    header.set_max_format(to_number(kMaxFormat));
     transport_.send(target_.leader, Lane::kBulk, MessageType::kGatewayRequest,
                     to_bytes(header.SerializeAsString()), names_);
     ++result_.sent_count;

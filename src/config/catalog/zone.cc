@@ -312,6 +312,7 @@ void Zone::request_status(NodeId server, VolumeId volume) {
 void Zone::send_commands() {
   proto::ServerCommands header;
   header.set_term(term);
+  header.set_zone_format(to_number(committed.get_format()));
   header.set_are_deletions_complete(delete_order_count == 0);
   header.set_revision(committed.get_cluster().revision());
   for (const NodeId id : std::exchange(commanded_servers_, {})) {

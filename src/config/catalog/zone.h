@@ -7,6 +7,7 @@
 #include <map>
 #include <string>
 
+#include "config/catalog/format_gate.h"
 #include "config/catalog/zone_state.h"
 #include "config/chains/volume_queue.h"
 #include "config/config_options.h"
@@ -64,6 +65,7 @@ struct Zone : ReplicaContext {
        VolumeQueue::Handler volume_handler);
 
   [[nodiscard]] TimePoint get_time() const { return loop.get_time(); }
+  [[nodiscard]] bool is_format_3_enabled() const { return committed.get_format() >= Format::k3; }
 
   // Adds an unreachable server if `id` is unknown.
   ServerState& get_server(NodeId id);
@@ -124,6 +126,7 @@ struct Zone : ReplicaContext {
   std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();
   VolumeQueue queue;
   GuestMonitor guests;
+  FormatGate format_gate{committed, options};
 
   std::map<VolumeId, Blocker> blockers;
   absl::btree_set<VolumeId> creating_volumes;

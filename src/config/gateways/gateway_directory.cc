@@ -314,6 +314,7 @@ void GatewayDirectory::add_credentials(Gateway& gateway, proto::GatewayUpdate& u
 
 void GatewayDirectory::send_update(NodeId gateway, Update& update) {
   update.message.set_leader(std::to_underlying(leader_));
+  update.message.set_zone_format(to_number(state_.get_format()));
   update.message.set_is_backlogged(is_backlogged_);
   update.message.set_activity_interval_ns(activity_interval_.count());
   if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) {

@@ -26,7 +26,7 @@ Committer::Committer(EventLoop& loop, MetadataStore& store, proto::ClusterRecord
       commit_tokens_(kCommitsPerSecond, kMaxCommitBurst, loop.get_time()),
       pacing_timer_(loop),
       commit_task_(loop, [this] { commit_batch(); }) {
-  cluster_.set_format_version(kMetadataFormatVersion);
+  raise_format(Format::k2);
   commit_tokens_.fill();
 }
 
@@ -46,6 +46,10 @@ void Committer::discard_queued_changes() {
 bool Committer::is_stalled() const { return commit_start_time_ < loop_.get_time() - kStallTimeout; }
 
 void Committer::write_cluster() { enqueue({.key = std::string(kClusterKey)}); }
+
+void Committer::raise_format(Format format) {
+  cluster_.set_format_version(to_number(std::max(format, get_format())));
+}
 
 std::uint64_t Committer::allocate_revision() {
   cluster_.set_revision(cluster_.revision() + 1);

@@ -11,6 +11,7 @@
 #include "config/metadata/metadata_store.h"
 #include "config/metadata/records.pb.h"
 #include "config/task.h"
+#include "wire/zone_format.h"
 
 namespace catena::config {
 
@@ -39,6 +40,9 @@ class Committer {
   [[nodiscard]] proto::ClusterRecord& get_cluster() { return cluster_; }
   [[nodiscard]] const proto::ClusterRecord& get_cluster() const { return cluster_; }
   void write_cluster();
+  // Both concern the cluster record, so the format may be uncommitted.
+  [[nodiscard]] Format get_format() const { return to_format(cluster_.format_version()); }
+  void raise_format(Format format);
   std::uint64_t allocate_revision();
 
   void write(std::string key, const google::protobuf::MessageLite& record,

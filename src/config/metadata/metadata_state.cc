@@ -176,9 +176,8 @@ void MetadataState::apply_change(const MetadataChange& change, std::vector<Volum
     apply_map_change(requests_, change.key.substr(kRequestPrefix.size()), change);
   } else if (change.key == kClusterKey) {
     parse_record(change, cluster_);
-    CATENA_CHECK(cluster_.format_version() <= kMetadataFormatVersion,
-                 "metadata has format_version={}, expected at most {}", cluster_.format_version(),
-                 kMetadataFormatVersion);
+    CATENA_CHECK(get_format() <= kMaxFormat, "metadata has format_version={}, expected at most {}",
+                 cluster_.format_version(), to_number(kMaxFormat));
   }
 }
 

@@ -18,10 +18,10 @@
 #include "config/metadata/metadata_store.h"
 #include "config/metadata/records.pb.h"
 #include "wire/revocation_log.h"
+#include "wire/zone_format.h"
 
 namespace catena {
 
-inline constexpr std::uint32_t kMetadataFormatVersion = 2;  // Format 1 is a subset of it.
 inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr std::string_view kTenantPrefix = "tenant/";
 
@@ -63,6 +63,8 @@ class MetadataState {
   std::vector<VolumeId> apply_changes(const MetadataBatch& changes);
 
   [[nodiscard]] const proto::ClusterRecord& get_cluster() const { return cluster_; }
+  // Metadata of format 1 is a subset of format 2.
+  [[nodiscard]] Format get_format() const { return to_format(cluster_.format_version()); }
   [[nodiscard]] const auto& get_servers() const { return servers_; }
   // Of the servers that may hold replicas.
   [[nodiscard]] const IntervalSet& get_server_numbers() const { return server_numbers_; }

@@ -61,6 +61,7 @@ void Rebuild::handle_registration(NodeId server, const proto::Registration& regi
   highest_term_ = std::max(highest_term_, registration.highest_term());
   highest_revision_ = std::max(highest_revision_, registration.highest_revision());
   highest_volume_id_ = std::max<VolumeId>(highest_volume_id_, registration.highest_volume_id());
+  highest_format_ = std::max(highest_format_, to_format(registration.zone_format()));
   for (const proto::ReplicaStatus& status : registration.replicas()) {
     stored_volumes_[status.volume_id()].insert(server);
     session_gateways_.insert(status.session_gateways().begin(), status.session_gateways().end());
@@ -373,6 +374,7 @@ void Rebuild::write_state() {
   cluster.set_term(highest_term_ + kTermMargin);
   cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);
   cluster.set_credentials_revision(cluster.revision());
+  zone_.committer.raise_format(highest_format_);
   write_servers();
   write_gateways();
   write_volumes();

@@ -69,6 +69,7 @@ class Rebuild {
   std::uint64_t highest_term_;
   std::uint64_t highest_revision_;
   VolumeId highest_volume_id_ = 0;
+  Format highest_format_ = Format::k2;
   std::uint64_t volume_count_ = 0;
 };
 

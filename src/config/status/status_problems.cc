@@ -88,6 +88,29 @@ void add_config_problems(const Zone& zone, Problems& problems) {
   }
 }
 
+void add_format_problems(const Zone& zone, Problems& problems) {
+  const Format format = zone.committed.get_format();
+  if (format < kMaxFormat) {
+    if (const auto nodes = zone.format_gate.list_awaited_nodes(zone.get_time()); !nodes.empty()) {
+      problems.push_back(
+          {.kind = "upgrade_incomplete",
+           .severity = Severity::kNotice,
+           .reason = fmt::format("the zone stays at format {} until {} support{} format {}",
+                                 to_number(format), format_nodes(nodes),
+                                 nodes.size() == 1 ? "s" : "", to_number(kMaxFormat)),
+           .action = "Upgrade and start these nodes, or remove those that are retired",
+           .nodes = nodes});
+    }
+  } else if (const auto nodes = zone.format_gate.list_nodes_below(format, zone.get_time());
+             !nodes.empty()) {
+    problems.push_back({.kind = "node_outdated",
+                        .reason = fmt::format("the zone has format {} and refuses older nodes: {}",
+                                              to_number(format), format_nodes(nodes)),
+                        .action = "Upgrade and restart these nodes",
+                        .nodes = nodes});
+  }
+}
+
 // Returns why the volume serves no I/O, or nullopt if it does or only needs a chain change.
 std::optional<Problem> find_outage(Zone& zone, const VolumeState& volume) {
   const auto blocker = zone.blockers.find(volume.id);
@@ -273,6 +296,7 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
   add_drain_problems(zone, problems);
   std::ranges::move(list_server_problems(zone), std::back_inserter(problems));
   add_volume_problems(zone, problems);
+  add_format_problems(zone, problems);
   for (const Problem& problem : problems) {
     *status.add_problems() = describe_problem(zone, problem);
   }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/clock.h"
+#include "config/config_options.h"
+#include "config/metadata/metadata_state.h"
+#include "wire/zone_format.h"
+
+namespace catena::config {
+
+// The highest format that each node has reported to this leader.
+class FormatGate {
+ public:
+  FormatGate(const MetadataState& committed, const ConfigOptions& options)
+      : committed_(committed), options_(options) {}
+
+  void record_report(NodeId node, Format max_format, TimePoint now);
+
+  // Returns the nodes that keep the zone below kMaxFormat: those that are not removed and have not
+  // reported it. The zone may enter that format once this is empty.
+  [[nodiscard]] std::vector<NodeId> list_awaited_nodes(TimePoint now) const;
+  // Returns the running nodes that do not support `format`, without the removed servers.
+  [[nodiscard]] std::vector<NodeId> list_nodes_below(Format format, TimePoint now) const;
+  // Returns whether the last report of `node` was below `format`.
+  [[nodiscard]] bool is_below(NodeId node, Format format) const;
+
+ private:
+  struct Report {
+    Format max_format;
+    TimePoint time;
+  };
+
+  [[nodiscard]] bool is_removed(NodeId node) const;
+
+  const MetadataState& committed_;
+  const ConfigOptions& options_;
+  std::map<NodeId, Report> reports_;
+};
+
+}  // namespace catena::config

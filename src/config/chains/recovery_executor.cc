@@ -17,6 +17,14 @@ constexpr Duration kProgressSaveInterval = 10s;
 // Every server stores each new revision, so a zone without an outage commits less often.
 constexpr std::uint64_t kSavesPerIdleCommit = 60;
 
+// The next stall would drop an avoided server again, without the verdict that ends such a cycle.
+bool is_join_premature(const VolumeState& volume, NodeId server, TimePoint now) {
+  return find_member(volume.record.volume(), server) == nullptr &&
+         std::ranges::any_of(volume.avoided_servers, [&](const AvoidedServer& avoided) {
+           return avoided.server == server && now < avoided.end_time;
+         });
+}
+
 }  // namespace
 
 RecoveryExecutor::RecoveryExecutor(Zone& zone)
@@ -98,7 +106,8 @@ void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {
   const bool are_members_usable =
       std::ranges::all_of(request.members, [&](const PlannedMember& member) {
         return is_commandable(zone_.get_server(member.server)) &&
-               !has_delete_order(volume->record.volume(), member.server);
+               !has_delete_order(volume->record.volume(), member.server) &&
+               !is_join_premature(*volume, member.server, zone_.get_time());
       });
   if (are_members_usable && can_start_change(zone_, *volume) &&
       !find_rebuild_blocker(zone_, *volume) && !has_undelivered_rollbacks(zone_, *volume)) {

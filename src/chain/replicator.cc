@@ -164,9 +164,17 @@ void Replicator::release_credit() {
 }
 
 bool Replicator::may_allocate() const {
-  // A temporary member is replaced when it runs out of space, so guests never see its ENOSPC.
-  return (context_.ledger.may_allocate() || is_temporary()) &&
-         (!successor_state_ || successor_state_->may_allocate != 0);
+  return may_allocate_locally() && may_successors_allocate();
+}
+
+// A temporary member is replaced when it runs out of space, so guests never see its ENOSPC.
+bool Replicator::may_allocate_locally() const {
+  return context_.ledger.may_allocate() || is_temporary();
+}
+
+bool Replicator::is_space_expected() const {
+  return !may_allocate() && (may_allocate_locally() || context_.ledger.is_space_expected()) &&
+         (may_successors_allocate() || successor_state_->is_space_expected != 0);
 }
 
 bool Replicator::is_space_known(std::uint32_t probe_number) {
@@ -380,7 +388,8 @@ void Replicator::send_commit(bool is_urgent) {
                 .credit_round = credit_round_,
                 .probe_number = probe_number_,
                 .may_allocate = static_cast<std::uint16_t>(may_allocate()),
-                .is_urgent = static_cast<std::uint16_t>(is_urgent)};
+                .is_urgent = static_cast<std::uint8_t>(is_urgent),
+                .is_space_expected = static_cast<std::uint8_t>(is_space_expected())};
   if (successor_state_) {
     commit.credit_limit = std::min(commit.credit_limit, successor_state_->credit_limit);
     commit.probe_number = successor_state_->probe_number;

@@ -67,6 +67,8 @@ class Replicator {
   void release_credit();
   // Returns whether every member had free capacity when it last answered.
   [[nodiscard]] bool may_allocate() const;
+  // Returns whether a member is full, and recovery will free space on each such member.
+  [[nodiscard]] bool is_space_expected() const;
   // Returns a number for is_space_known, which tells when may_allocate is newer than this call.
   [[nodiscard]] std::uint32_t get_space_probe() const { return probe_number_ + 1; }
   // Sends the probe if that has not happened yet.
@@ -80,6 +82,10 @@ class Replicator {
     return std::max(local_contention_, predecessor_contention_);
   }
   [[nodiscard]] bool is_temporary() const;
+  [[nodiscard]] bool may_allocate_locally() const;
+  [[nodiscard]] bool may_successors_allocate() const {
+    return !successor_state_ || successor_state_->may_allocate != 0;
+  }
   [[nodiscard]] std::uint64_t get_remaining_credit() const;
   [[nodiscard]] bool needs_new_credit_round() const;
   [[nodiscard]] bool needs_prompt_commit(const Record& record) const;

@@ -214,8 +214,10 @@ bool Sequencer::try_append_write(QueuedRequest& queued) {
       if (!replicator_.is_space_known(queued.space_probe)) {
         return false;
       }
-      count_probe("chain.no_space");
-      reject(queued, ReplyStatus::kNoSpace);
+      // The write waits in its gateway, so that it delays no overwrite and no trim.
+      const bool is_space_expected = replicator_.is_space_expected();
+      count_probe(is_space_expected ? "chain.space_awaited" : "chain.no_space");
+      reject(queued, is_space_expected ? ReplyStatus::kRetryLater : ReplyStatus::kNoSpace);
       return true;
     }
   }

@@ -16,6 +16,8 @@ constexpr std::uint64_t kWindowDivisor = 8;
 constexpr std::uint64_t kMaxWindowBlocks = 16 * kMiB / kBlockSize;
 // A waiter then loses its priority, because stalled chains may hold the credit that it waits for.
 constexpr Duration kWaiterPriorityDuration = 500ms;
+// Outlasts an election. Without a leader nothing frees space, so writes then fail.
+constexpr Duration kExpectationDuration = 10s;
 
 std::uint64_t get_limit_blocks(const SpaceUsage& usage, SpaceLimit limit) {
   switch (limit) {
@@ -56,6 +58,10 @@ std::uint64_t SpaceLedger::get_available_blocks(SpaceLimit limit) const {
 bool SpaceLedger::may_allocate() const {
   const SpaceUsage usage = store_.get_space_usage();
   return usage.used_blocks < usage.capacity_blocks;
+}
+
+void SpaceLedger::set_space_expected(bool is_expected) {
+  expectation_end_time_ = is_expected ? loop_.get_time() + kExpectationDuration : TimePoint::min();
 }
 
 bool SpaceLedger::has_record_space(RecordLimit limit) const {

@@ -36,6 +36,9 @@ class SpaceLedger {
   [[nodiscard]] std::uint64_t get_available_blocks(SpaceLimit limit) const;
   // Returns whether live data is below the capacity.
   [[nodiscard]] bool may_allocate() const;
+  // Returns whether the config leader has recently said that recovery will free space here.
+  [[nodiscard]] bool is_space_expected() const { return loop_.get_time() < expectation_end_time_; }
+  void set_space_expected(bool is_expected);
   [[nodiscard]] bool has_record_space(RecordLimit limit) const;
   // Returns whether the largest write may be refused credit.
   [[nodiscard]] bool is_credit_scarce() const;
@@ -64,6 +67,7 @@ class SpaceLedger {
   std::uint64_t unused_recovery_credit_ = 0;  // The part that was granted under kRecovery.
   std::uint64_t standing_credit_pool_;
   std::uint64_t recovery_reservations_ = 0;
+  TimePoint expectation_end_time_ = TimePoint::min();
 };
 
 // One member's promise to its head that it can store data records. A chain that runs on credit

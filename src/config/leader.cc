@@ -106,6 +106,7 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
     zone_.scheduler.add_latency_sample(Duration(heartbeat.hop_latency_ns()));
   }
   reply.set_ungranted_bandwidth(zone_.scheduler.get_ungranted_bandwidth());
+  reply.set_is_space_expected(zone_.scheduler.is_space_expected(server.id));
   reply.set_zone_has_small_requests(small_request_time_ > zone_.get_time() - kSmallRequestMemory);
   google::protobuf::RepeatedPtrField<proto::StalledVolume> stalls;
   stalls.Swap(heartbeat.mutable_stalled_volumes());

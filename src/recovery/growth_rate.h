@@ -11,8 +11,9 @@ namespace catena::recovery {
 class GrowthRate {
  public:
   // `bytes` is negative after a trim.
-  void add_bytes(double bytes, TimePoint now) {
-    rate_ = std::max(get_rate(now) + (bytes / to_seconds(kTimeConstant)), 0.0);
+  void add_bytes(double bytes, TimePoint now) { add_rate(bytes / to_seconds(kTimeConstant), now); }
+  void add_rate(double rate, TimePoint now) {
+    rate_ = std::max(get_rate(now) + rate, 0.0);
     time_ = now;
   }
   [[nodiscard]] double get_rate(TimePoint now) const {

@@ -104,8 +104,9 @@ double MoveTable::get_projected_usage(const Server& server, double added_bytes) 
 
 double MoveTable::get_forecast_usage(const Server& server, double added_bytes) const {
   const Projection& projection = projections_[server.index];
-  return server.get_usage(added_bytes + projection.arriving_bytes +
-                          projection.arriving_growth_bytes + server.get_growth_bytes(zone_.now));
+  return server.get_usage(added_bytes + static_cast<double>(server.missed_bytes) +
+                          projection.arriving_bytes + projection.arriving_growth_bytes +
+                          server.get_growth_bytes(zone_.now));
 }
 
 }  // namespace catena::recovery

@@ -16,7 +16,7 @@ constexpr double kMemberRatioCost = 0.5;  // Thin volumes are empty when they ar
 }  // namespace
 
 Result<PlannedChain> Placement::place_volume() const {
-  PlacementRequest request{.floor_percent = kSpaceReservePercent};
+  PlacementRequest request{.floor_percent = kSpaceReservePercent, .is_empty_at_first = true};
   while (request.peers.size() < kCopyCount) {
     const ServerIndex server = choose_server(request);
     if (server != kNoServer) {
@@ -182,9 +182,9 @@ bool Placement::has_best_spread(const Server& server, const ServerList& peers) c
 }
 
 Placement::Cost Placement::get_cost(const Server& server, const PlacementRequest& request) const {
-  // New volumes add no growth until they are written. A forecast would therefore send all of one
-  // batch to the servers that the previous batch spared.
-  const double growth_bytes = request.volume != nullptr ? server.get_growth_bytes(zone_.now) : 0;
+  // New volumes and temporary members add no growth until they are written. A forecast would
+  // therefore send all of one batch to the server that has grown least.
+  const double growth_bytes = request.is_empty_at_first ? 0 : server.get_growth_bytes(zone_.now);
   double load =
       server.get_usage(growth_bytes) + (kMemberRatioCost * zone_.get_member_ratio(server));
   for (const ServerIndex index : request.peers) {

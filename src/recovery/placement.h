@@ -29,7 +29,8 @@ struct PlacementRequest {
   std::span<const NodeId> excluded;
   std::uint64_t bytes = 0;
   std::uint64_t floor_percent = kNewCopyFloorPercent;
-  bool is_backfilled = false;  // It then replaces the blocks of a replica that the server has.
+  bool is_backfilled = false;      // It then replaces the blocks of a replica that the server has.
+  bool is_empty_at_first = false;  // A new volume or a temporary member.
   std::function<bool(const Server&)> filter;  // If set, must accept the server.
 };
 

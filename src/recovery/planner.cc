@@ -492,7 +492,7 @@ Result<PlannedChain> plan_urgent_chain(const Zone& zone, const Placement& placem
   }
 
   PlannedChain chain = make_chain(zone, volume, members);
-  PlacementRequest request{.volume = &volume, .excluded = excluded};
+  PlacementRequest request{.volume = &volume, .excluded = excluded, .is_empty_at_first = true};
   for (const Replica* member : members) {
     request.peers.push_back(member->server);
   }

@@ -19,6 +19,7 @@
 #include "recovery/planner.h"
 #include "recovery/rebalancer.h"
 #include "recovery/role_balancer.h"
+#include "recovery/space_outlook.h"
 #include "recovery/space_problems.h"
 #include "recovery/space_relief.h"
 #include "recovery/zone.h"
@@ -58,6 +59,7 @@ class RecoveryScheduler::Implementation {
         moves_.update();
         space_relief_.relieve_servers();
       }
+      space_outlook_.update_servers();
     }
     if (topology_version_ != zone.get_topology_version()) {
       topology_version_ = zone.get_topology_version();
@@ -271,6 +273,7 @@ class RecoveryScheduler::Implementation {
 
   recovery::MoveTable moves_{zone};
   recovery::SpaceRelief space_relief_{zone, placement, moves_};
+  recovery::SpaceOutlook space_outlook_{zone};
   recovery::Rebalancer rebalancer_{zone, placement, moves_};
   absl::btree_set<std::pair<TimePoint, VolumeId>> timers_;  // When to plan a volume again.
   absl::flat_hash_map<VolumeId, Retry> retries_;
@@ -500,6 +503,11 @@ std::vector<BlockedVolume> RecoveryScheduler::list_blocked_volumes(std::size_t m
 bool RecoveryScheduler::is_server_full(NodeId server) const {
   const recovery::ServerIndex index = implementation_->zone.find_server(server);
   return index != recovery::kNoServer && implementation_->zone.get_server(index).is_full();
+}
+
+bool RecoveryScheduler::is_space_expected(NodeId server) const {
+  const recovery::ServerIndex index = implementation_->zone.find_server(server);
+  return index != recovery::kNoServer && implementation_->zone.get_server(index).is_space_expected;
 }
 
 std::optional<Advice> RecoveryScheduler::find_space_problem(VolumeId volume_id) const {

@@ -98,6 +98,7 @@ class RecoveryScheduler {
   [[nodiscard]] std::vector<BlockedVolume> list_blocked_volumes(std::size_t max_count) const;
   // Returns whether the server is reachable and has less than the reserve free.
   [[nodiscard]] bool is_server_full(NodeId server) const;
+  [[nodiscard]] bool is_space_expected(NodeId server) const;  // See proto::HeartbeatReply.
   // Returns why writes to the volume fail or may fail for lack of space, if they do.
   [[nodiscard]] std::optional<Advice> find_space_problem(VolumeId volume_id) const;
   // Returns the volumes that outgrow the servers, and the full servers.

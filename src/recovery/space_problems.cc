@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "recovery/space_outlook.h"
 
 namespace catena::recovery {
 namespace {
@@ -40,7 +41,8 @@ Advice describe_full_server(const Zone& zone, const Server& server) {
       subtract_saturating(server.view.capacity_bytes, server.view.used_bytes);
   const std::string state =
       free_bytes == 0
-          ? fmt::format("{} is full, so its volumes' writes to new blocks fail", server.view.id)
+          ? fmt::format("{} is full, so its volumes' writes to new blocks {}", server.view.id,
+                        server.is_space_expected ? "wait" : "fail")
           : fmt::format("{} is nearly full, with {} free", server.view.id, format_size(free_bytes));
   if (zone.settings.is_paused) {
     return {.reason = state + "; recovery is paused", .command = "catena recovery resume"};
@@ -50,6 +52,10 @@ Advice describe_full_server(const Zone& zone, const Server& server) {
   });
   if (move_count > 0) {
     return {.reason = fmt::format("{}; moving {} of its replicas", state, move_count)};
+  }
+  if (count_leaving_bytes(zone, server) > 0) {
+    return {.reason =
+                state + "; its temporary members are deleted once their volumes have two copies"};
   }
   return {.reason = state + "; no other server has space for any of its replicas",
           .command = "catena server add"};

@@ -75,8 +75,7 @@ SpaceRelief::Forecast SpaceRelief::make_forecast(const Server& server) {
     Volume& volume = *zone_.find_volume(id);
     const Replica& replica = *volume.find_replica(server.index);
     const auto bytes = static_cast<double>(replica.used_bytes);
-    if (replica.role == ReplicaRole::kDeleting ||
-        (replica.move && zone_.now < replica.move->due_time)) {
+    if (replica.is_departing(zone_.now)) {
       added_bytes -= bytes;
       continue;
     }
@@ -137,6 +136,11 @@ void SpaceRelief::move_replicas(const Server& server, Forecast& forecast, bool m
       continue;
     }
     count_probe("recovery.relieve_server");
+    // A replica that has not grown may only be stalled, and would otherwise cost its destination
+    // nothing.
+    zone_.get_server(destination)
+        .growth.add_rate(server.growth.get_rate(zone_.now) / std::max(server.member_count, 1U),
+                         zone_.now);
     total_bytes += candidate.bytes;
     const Duration delay = from_seconds(kOverdueFactor * total_bytes / get_copy_rate(zone_));
     moves_.start_move(*candidate.volume, server.index,

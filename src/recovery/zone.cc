@@ -405,6 +405,10 @@ void Zone::derive_volume_state(Volume& volume) const {
                                                    !volume.is_full(replica) && is_present(replica));
     replica.inbound_bytes =
         is_filling && volume.copy_count > 0 ? volume.get_allocation_bytes(replica) : 0;
+    const bool will_rejoin = replica.role == ReplicaRole::kRetained && !replica.is_temporary &&
+                             !is_destroyed(replica) && !is_leaving(replica) &&
+                             volume.copy_count < kCopyCount;
+    replica.missed_bytes = will_rejoin ? volume.get_allocation_bytes(replica) : 0;
   }
 }
 
@@ -503,6 +507,7 @@ void Zone::count_volume(const Volume& volume, int sign) {
   counts_.temporary_member_count += factor * volume.temporary_count;
   for (const Replica& replica : volume.replicas) {
     servers_[replica.server].inbound_bytes += factor * replica.inbound_bytes;
+    servers_[replica.server].missed_bytes += factor * replica.missed_bytes;
   }
 }
 

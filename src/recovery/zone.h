@@ -50,6 +50,7 @@ struct Server {
   bool is_overdue_while_held_down = false;  // That has lasted as long as an overdue outage.
 
   std::uint64_t inbound_bytes = 0;  // What its partial and joining members have yet to allocate.
+  std::uint64_t missed_bytes = 0;   // What its retained replicas will allocate when they rejoin.
   GrowthRate growth;                // Of its full members.
   std::uint32_t member_count = 0;
   std::uint32_t head_count = 0;
@@ -59,6 +60,7 @@ struct Server {
   // The server is the authority on its space. After it refuses a copy, it gets no new one until
   // this time.
   TimePoint refusal_end;
+  bool is_space_expected = true;    // See SpaceOutlook.
   VolumeId reservation_volume = 0;  // If not 0, the server is being emptied to take this volume.
 
   [[nodiscard]] RackIndex get_rack() const { return location[kRackLevel]; }
@@ -125,6 +127,7 @@ struct Replica {
   TimePoint exclusion_end;  // Until then its deletion is pending, or its copy has kept failing.
   std::optional<RejoinTimes> rejoin_times;
   std::uint64_t inbound_bytes = 0;  // Its share of Server::inbound_bytes.
+  std::uint64_t missed_bytes = 0;   // Its share of Server::missed_bytes.
   std::optional<Move> move;
   GrowthRate growth;
 
@@ -149,6 +152,10 @@ struct Replica {
            (has_status ? used_bytes != 0 && !is_new() : !is_temporary);
   }
   [[nodiscard]] bool is_moving_for_space() const { return move && move->kind == MoveKind::kRelief; }
+  // Whether its space is about to be freed.
+  [[nodiscard]] bool is_departing(TimePoint now) const {
+    return role == ReplicaRole::kDeleting || (move && now < move->due_time);
+  }
   [[nodiscard]] bool is_discarded() const { return move && move->kind == MoveKind::kDiscard; }
 };
 

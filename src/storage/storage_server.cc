@@ -108,6 +108,7 @@ void StorageServer::handle_config_message(NodeId sender, MessageType type, const
         replicas_->raise_zone_format(to_format(reply->zone_format()));
         replicas_->store_revocations(reply->revocations());
         replicas_->get_context().contention.set_zone_shared(reply->zone_has_small_requests());
+        replicas_->get_context().ledger.set_space_expected(reply->is_space_expected());
         replicas_->get_context().ungranted_bandwidth =
             std::max(reply->ungranted_bandwidth(), kMinUngrantedBandwidth);
         replicas_->get_peer_monitor().set_policy(reply->health_policy());

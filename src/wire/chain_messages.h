@@ -41,7 +41,10 @@ struct Commit {
   std::uint32_t probe_number = 0;
   std::uint32_t resend_count = 0;  // Of the Progress that revealed `resend_index`.
   std::uint16_t may_allocate = 0;  // 0 if a member is full, so that only overwrites are admitted.
-  std::uint16_t is_urgent = 0;     // 1 if the receiver must pass it on without delay.
+  std::uint8_t is_urgent = 0;      // 1 if the receiver must pass it on without delay.
+  // 1 if a member is full and each such member expects space. Set only with `is_urgent`, of which
+  // version 0.2.1 takes it for a part.
+  std::uint8_t is_space_expected = 0;
 };
 static_assert(sizeof(Commit) == 56);
 

@@ -264,6 +264,13 @@ bool FlowSimulation::is_out_of_space(VolumeId id) const {
   });
 }
 
+bool FlowSimulation::has_failing_writes(VolumeId id) const {
+  return std::ranges::any_of(list_members(id), [&](std::size_t index) {
+    return servers_[index].used_bytes >= servers_[index].capacity_bytes &&
+           !scheduler_->is_space_expected(get_node(index));
+  });
+}
+
 void FlowSimulation::apply_decisions(RecoveryDecisions decisions) {
   for (ChainRequest& request : decisions.chain_requests) {
     CATENA_CHECK(request.members.size() >= kMinMemberCount, "volume {} would have {} members",

@@ -81,6 +81,8 @@ class FlowSimulation {
   [[nodiscard]] TimePoint get_time() const { return now_; }
   // Returns whether a write to a new block of the volume would fail.
   [[nodiscard]] bool is_out_of_space(VolumeId id) const;
+  // Returns whether its writes fail for that reason, instead of waiting.
+  [[nodiscard]] bool has_failing_writes(VolumeId id) const;
   // Returns the bytes on reachable servers beyond three copies of each volume.
   [[nodiscard]] std::int64_t get_excess_bytes() const;
 

@@ -19,13 +19,5 @@ TEST(KnownIssuesTest, SlowChainChangesMissTheHealDeadline) {
   EXPECT_TRUE(simulation.run_until_healthy(10min));
 }
 
-TEST(KnownIssuesTest, VolumeThatOutgrowsTheRecoveryBudgetRunsOutOfSpaceInAHalfEmptyZone) {
-  FlowSimulation simulation({.usage = 0.5, .settings = {.server_bandwidth = 16 * kMiB}});
-  simulation.run_for(15s);
-  simulation.set_growth_rate(1, 64 * kMiB);
-  ASSERT_TRUE(simulation.run_until([&] { return simulation.is_out_of_space(1); }, 1min));
-  EXPECT_LT(simulation.get_volume_bytes(1), kGiB * 3 / 4);
-}
-
 }  // namespace
 }  // namespace catena::recovery

@@ -111,5 +111,13 @@ TEST_F(SpaceReliefTest, GrowthThatFitsMovesNothing) {
   EXPECT_EQ(simulation_->get_scheduler().get_status().new_copies_started, 0);
 }
 
+TEST(SpaceOutlookTest, VolumeThatOutgrowsTheBudgetFailsOnlyOnceItFillsItsServersAlone) {
+  FlowSimulation simulation({.usage = 0.5, .settings = {.server_bandwidth = 16 * kMiB}});
+  simulation.run_for(15s);
+  simulation.set_growth_rate(1, 64 * kMiB);
+  ASSERT_TRUE(simulation.run_until([&] { return simulation.has_failing_writes(1); }, 10min));
+  EXPECT_GT(simulation.get_volume_bytes(1), kGiB * 95 / 100);
+}
+
 }  // namespace
 }  // namespace catena::recovery

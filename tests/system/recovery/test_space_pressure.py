@@ -118,8 +118,6 @@ def test_zone_that_fills_evenly_has_no_write_error(make_cluster, volume_bandwidt
     assert report["no_space_errors"] == 0
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="depends on the progress of the fill when the servers pause")
 def test_zone_that_fills_during_a_pause_has_no_write_error(make_cluster):
     cluster = make_cluster(servers=20, racks=10, capacity="16M")
     cluster.run("volume", "create", "v", "--size", "1G", "--count", 400)

@@ -1,26 +1,66 @@
-# Two cases that recovery cannot decide
+# Two cases that one disk cannot decide
 
-**Found by** code review. Both remain open. In each, two histories leave the same bytes on the disk and need opposite answers,
-so no change to recovery can fix them.
+**Found by** code review. In each case two histories leave the same bytes on a disk and need opposite answers, so no change to
+the store's recovery can settle them. The other members can.
 
 ## Damage to the last group
 
-A group that was durable and acknowledged, and then lost a sector, equals one whose write a power loss tore. Refusing both would
-fail a store after an ordinary power loss. The replica therefore lacks the records, and the other members must supply them.
+**Why it is undecidable.** A power loss keeps any subset of the unflushed sectors. Take a group that was durable and
+acknowledged, and of which the medium later lost a sector. The same group, torn at that sector before anyone was told, leaves the
+same disk. The first history requires a refusal or a repair. The second is every power loss under load, and requires that the log
+ends before the group. Only a later group tells them apart, and the last group has none.
 
-Only the write path could remove the ambiguity, by acknowledging after a second durable write that confirms the first. This was
-not built. It puts two flushes in sequence into every write, and restores no data: it turns the dropped group into a corrupt
-store. That is the better outcome only if no other member has the records either.
+**Why one intact copy is enough.**
+
+1. An acknowledged record is durable on every member of its epoch.
+2. A member that drops its last group has restarted, and then looks like a member on a slightly old disk.
+3. A chain change accepts restarted witnesses only when every member has reported, has lost its disk or was removed. A witness
+   that has not restarted has dropped nothing.
+4. The longest log wins, so the record survives if any remaining member has it.
+5. If none has it, but the leader or a gateway knows of the acknowledgement, the volume waits for `volume confirm`.
+
+So a write is lost silently only if its group is damaged on every remaining member, each of those has crashed within 400 ms of
+writing it, and no gateway and no config leader remembers it. `docs/guarantees.md` states that as an assumption.
+
+| Option to shrink it further | Verdict |
+|---|---|
+| Confirm the log before a server exits on SIGTERM | Chosen. A planned stop within 400 ms of a write had left the same ambiguous tail as a crash, for as long as the server was down. It costs one log write for each stop, and waits at most 1 s for it |
+| Acknowledge after a second durable write that confirms the first | Two flushes in sequence in every write. It restores no data, and only turns the dropped group into a corrupt store |
+| Confirm after 20 ms instead of 200 ms | A further log write for each lone write, and the window remains on every busy store, which always has a last group |
+| If only a data block is wrong, drop only that volume's records | Needs a log entry for the drop. It helps only if three disks have damage in the same 400 ms of log, in different volumes |
+| Keep such a record as a damaged one | Every ordinary power loss would leave members that are no intact witnesses, and volumes would wait for an operator |
 
 ## A torn block of format 1
 
-"The guest wrote X" and "the guest wrote Y, which has the same CRC32C, and the location still holds X" leave the same disk.
+"The guest wrote X" and "the guest wrote Y, which has the same CRC32C, and the location still holds X" leave the same disk. All
+ext4 superblocks share one CRC32C, so X could be that of another tenant.
 
 | Option | Verdict |
 |---|---|
 | Drop the unconfirmed groups of format 1, or mark their blocks as lost | After a power loss of the whole chain they are unconfirmed on every member, so acknowledged writes would be lost |
-| Compare with the other members | The torn record may be the only copy, and if 0.1.0 has restarted since, it has copied the wrong block to them |
+| Treat a record with the CRC32C of an ext4 superblock as damaged | The first plan, with two faults. The superblock is the last thing that an unmount writes, so it is the likeliest record to be unconfirmed on all members at once; the volume would wait, and `volume confirm` would lose that write. And the list of constants has no end: a backup superblock is at another offset, PostgreSQL's control file ends with its CRC32C too, and an ext4 extent block has one constant for each inode. Any block is self-checksummed under some seed, so no test of the content finds them all |
+| Compare the members' data | Chosen. An earlier version of this entry rejected it because the torn record may be the only copy. But then it was not acknowledged, and may be dropped |
 
-A cluster that is stopped cleanly for the upgrade has no torn group.
+A restarted member reports a digest of the data of each uncommitted record of format 1. The rule needs no constant and no new
+durable state, because the record keeps its entry type until it is committed or replaced.
 
-**Tests.** The two `RecoveryTest.KnownIssue...` tests in `src/store/recovery_test.cc` assert that both still occur.
+| The record | Result |
+|---|---|
+| Is committed on any member | It was durable on all, so it is intact |
+| Has the same digest on two witnesses | It is used. A member with other data discards its own and fetches it |
+| Has no such pair | That member's log ends before it, and the member counts as one with a damaged record. Two other witnesses proceed. With only one other the volume waits, since that one may be on an old disk, and `volume confirm` of the holder keeps the record |
+
+A block that an unconfirmed group of format 1 installed for a backfill becomes a lost entry, in the same group that confirms the
+log. The source of the copy still has it, and a repair restores it.
+
+**What remains.** Two members would have to tear the same record and hold the same stale block at its locations. A block that an
+earlier release has already accepted after such a power loss is ordinary data by now; the changelog says so. If both other members
+return on old disks, an acknowledged record of format 1 that the third had not committed is dropped, like a damaged one.
+
+The Spin model has no block content. In its terms, a member with an unverified record is one whose restart has shortened its log.
+
+## Tests
+
+`sim/cluster/log_tail_test.cc` flips a bit in the header, the payload or the data of exactly the last group, on each subset of three
+members (21 combinations), and starts the intact ones a minute after the others. It also converts the last record to format 1 and
+tears it on each member. `src/store/recovery_test.cc` has the cases of one store.

@@ -30,6 +30,9 @@ class ObservedStore final : public Store {
   void scrub_metadata(VolumeId volume) override { store_->scrub_metadata(volume); }
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;
+  void confirm_mutations(Callback callback) override {
+    store_->confirm_mutations(report_durable_records(std::nullopt, std::move(callback)));
+  }
   void wait_for_hung_reads(Callback callback) override {
     store_->wait_for_hung_reads(std::move(callback));
   }

@@ -86,6 +86,9 @@ proto::SealReport Replica::make_seal_report(Epoch epoch) {
   report.set_epoch(epoch);
   *report.mutable_status() = make_status();
   report.set_first_prepared_epoch(first_prepared_epoch_);
+  if (log_) {
+    *report.mutable_unverified_records() = log_->list_unverified_records();
+  }
   leases_.fill_report(report, now);
   report.set_inherited_lease_ns(
       std::max(0ns, context_.start_time + context_.lease_duration - now).count());
@@ -139,6 +142,7 @@ void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completio
   if (log_->get_prepared_epoch() < prepare.previous_epoch()) {
     log_->discard_uncommitted();
   }
+  log_->discard_unverified_records(prepare, NodeId{prepare.source()} == context_.self);
   if (log_->get_commit_index() > prepare.base_index() ||
       log_->get_last_index() > prepare.last_index() ||
       prepare.base_index() > prepare.last_index()) {

@@ -67,6 +67,7 @@ std::optional<ReplicaLog> ReplicaLog::load(Store& store, RecoveredReplica recove
     log.uncommitted_blocks_ += record.blocks.get_block_count();
     log.records_.push_back(std::move(record));
   }
+  log.last_unverified_index_ = recovered.last_crc32c_index;
   if (recovered.dropped_last_index != 0) {
     spdlog::warn("volume={} has a damaged record at index={}; its log had last_index={}",
                  log.volume_, log.get_last_index() + 1, recovered.dropped_last_index);
@@ -115,13 +116,40 @@ void ReplicaLog::commit_through(LogIndex index) {
   }
 }
 
-void ReplicaLog::discard_uncommitted() {
-  if (!records_.empty()) {
+void ReplicaLog::discard_uncommitted(LogIndex first_index) {
+  first_index = std::max<LogIndex>(first_index, commit_index_ + 1);
+  if (first_index <= get_last_index()) {
     count_probe("chain.uncommitted_records_discarded");
-    store_->discard_uncommitted(volume_, commit_index_ + 1);
-    records_.clear();
-    uncommitted_blocks_ = 0;
+    store_->discard_uncommitted(volume_, first_index);
   }
+  for (; first_index <= get_last_index(); records_.pop_back()) {
+    uncommitted_blocks_ -= records_.back().blocks.get_block_count();
+  }
+  last_unverified_index_ = std::min(last_unverified_index_, get_last_index());
+}
+
+ReplicaLog::RecordDigests ReplicaLog::list_unverified_records() const {
+  RecordDigests digests;
+  for (const Record& record : records_) {
+    if (record.index <= last_unverified_index_ && !record.blocks.data.empty()) {
+      digests[record.index] = compute_crc32c(record.blocks.checksums.get_bytes());
+    }
+  }
+  return digests;
+}
+
+// A record that any member has committed was durable on all of them, so it is not torn.
+void ReplicaLog::discard_unverified_records(const proto::Prepare& prepare, bool is_source) {
+  LogIndex first_index = std::numeric_limits<LogIndex>::max();
+  for (const auto& [index, digest] : list_unverified_records()) {
+    const auto found = prepare.source_records().find(index);
+    const bool is_same =
+        is_source || (found != prepare.source_records().end() && found->second == digest);
+    if (index > prepare.base_index() && (index > prepare.last_index() || !is_same)) {
+      first_index = std::min<LogIndex>(first_index, index);
+    }
+  }
+  discard_uncommitted(first_index);
 }
 
 void ReplicaLog::discard_damaged_records() {
@@ -147,6 +175,7 @@ void ReplicaLog::skip_to(LogIndex index, const SessionTable& sessions) {
 void ReplicaLog::set_prepared_epoch(Epoch epoch, Epoch previous_epoch) {
   metadata_.set_prepared_epoch(epoch);
   metadata_.clear_dropped_last_index();
+  last_unverified_index_ = 0;
   set_previous_epoch(previous_epoch);
 }
 

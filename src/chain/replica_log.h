@@ -8,6 +8,7 @@
 #include "chain/session_table.h"
 #include "store/store.h"
 #include "wire/rollback.h"
+#include "wire/server.pb.h"
 
 namespace catena {
 
@@ -25,6 +26,8 @@ struct BackfillCursor {
 // except for its gaps.
 class ReplicaLog {
  public:
+  using RecordDigests = google::protobuf::Map<std::uint64_t, std::uint32_t>;
+
   static constexpr int kMaxStoredRetainedCount = 16;  // In the activation.
 
   // Creates an empty replica in the store.
@@ -46,10 +49,14 @@ class ReplicaLog {
   void append(Record record);
   // Does nothing if `index` is already committed. Requires index <= get_last_index().
   void commit_through(LogIndex index);
-  void discard_uncommitted();
+  void discard_uncommitted(LogIndex first_index = 0);
   // The store keeps a damaged record and the later ones until this call, since the next start may
   // be able to read them. It must precede the first append or skip_to after load.
   void discard_damaged_records();
+  // See SealReport.unverified_records.
+  [[nodiscard]] RecordDigests list_unverified_records() const;
+  // Discards the log from the first unverified record on that `prepare` does not confirm.
+  void discard_unverified_records(const proto::Prepare& prepare, bool is_source);
   // See ReplicaStatus.
   [[nodiscard]] LogIndex get_dropped_last_index() const { return metadata_.dropped_last_index(); }
   // Commits every record, then leaves a gap through `index`, at which the table is `sessions`.
@@ -130,6 +137,7 @@ class ReplicaLog {
   SessionTable sessions_;
   std::deque<Record> records_;
   std::uint64_t uncommitted_blocks_ = 0;
+  LogIndex last_unverified_index_ = 0;
   bool has_damaged_records_ = false;  // In the store, after `records_`.
 };
 

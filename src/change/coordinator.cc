@@ -131,8 +131,11 @@ proto::Prepare ChangeCoordinator::make_prepare() const {
   prepare.set_base_index(log.base_index);
   prepare.set_last_index(log.last_index);
   prepare.set_source(std::to_underlying(log.source));
-  prepare.set_source_address(
-      std::ranges::find(participants_, log.source, &Participant::server)->member.address());
+  const Participant& source = *std::ranges::find(participants_, log.source, &Participant::server);
+  prepare.set_source_address(source.member.address());
+  if (source.report) {
+    *prepare.mutable_source_records() = source.report->unverified_records();
+  }
   *prepare.mutable_rollbacks() = record_->rollbacks();
   if (rollback_) {
     *prepare.add_rollbacks() = *rollback_;

@@ -56,6 +56,27 @@ bool is_unsealed_reader(const Participant& participant, Epoch last_epoch) {
                                     has_restarted(*participant.report, last_epoch));
 }
 
+// An acknowledged record is intact on every member. So one whose data no other witness has may be
+// torn, and the log of `holder` ends before it, unless the operator has confirmed `holder`.
+LogIndex get_verified_index(std::span<const Participant> participants, const Participant& holder,
+                            Epoch last_epoch, LogIndex base_index) {
+  LogIndex last_index = get_usable_index(holder.report->status(), last_epoch);
+  for (const auto& record : holder.report->unverified_records()) {
+    const auto has_same_record = [&](const Participant& other) {
+      if (&other == &holder || !is_witness(other, last_epoch)) {
+        return false;
+      }
+      const auto found = other.report->unverified_records().find(record.first);
+      return found != other.report->unverified_records().end() && found->second == record.second;
+    };
+    if (record.first > base_index && !holder.is_confirmed &&
+        std::ranges::none_of(participants, has_same_record)) {
+      last_index = std::min<LogIndex>(last_index, record.first - 1);
+    }
+  }
+  return last_index;
+}
+
 }  // namespace
 
 bool is_witness(const Participant& participant, Epoch last_epoch) {
@@ -68,7 +89,8 @@ bool is_missing_member(const Participant& participant) {
 }
 
 bool has_dropped_records_above(const Participant& participant, LogIndex last_index) {
-  return participant.report && participant.report->status().dropped_last_index() > last_index;
+  return participant.report && std::max(participant.report->status().dropped_last_index(),
+                                        participant.report->status().last_index()) > last_index;
 }
 
 bool has_running_witness(std::span<const Participant> participants, Epoch last_epoch) {
@@ -117,20 +139,26 @@ std::optional<Reconciliation> reconcile_logs(std::span<const Participant> partic
 
 Reconciliation find_longest_log(std::span<const Participant> participants, Epoch last_epoch) {
   Reconciliation result;
+  for (const Participant& participant : participants) {
+    if (participant.report && !participant.is_divergent) {
+      result.base_index =
+          std::max<LogIndex>(result.base_index, participant.report->status().commit_index());
+    }
+  }
   std::tuple<LogIndex, bool, LogIndex> source_rank;
   for (const Participant& participant : participants) {
     if (!participant.report || participant.is_divergent) {
       continue;
     }
     const proto::ReplicaStatus& status = participant.report->status();
-    const LogIndex usable_index = get_usable_index(status, last_epoch);
+    const LogIndex usable_index =
+        get_verified_index(participants, participant, last_epoch, result.base_index);
     const std::tuple rank(usable_index, is_witness(participant, last_epoch), status.commit_index());
     if (result.source == NodeId::kNone || rank > source_rank) {
       source_rank = rank;
       result.source = participant.server;
       result.last_index = usable_index;
     }
-    result.base_index = std::max<LogIndex>(result.base_index, status.commit_index());
   }
   return result;
 }

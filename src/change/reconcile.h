@@ -46,7 +46,7 @@ bool is_witness(const Participant& participant, Epoch last_epoch);
 // may still exist.
 bool is_missing_member(const Participant& participant);
 
-// Returns whether `participant` has dropped damaged records that lie above `last_index`.
+// Returns whether `participant` has damaged or unverified records that lie above `last_index`.
 bool has_dropped_records_above(const Participant& participant, LogIndex last_index);
 
 // Returns whether some witness has run since it prepared `last_epoch`. Its log is then current.

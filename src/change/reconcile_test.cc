@@ -97,6 +97,32 @@ TEST(WitnessCheckTest, MemberThatDroppedRecordsCountsOnlyIfTheLogCoversThem) {
   EXPECT_TRUE(reconcile({damaged, make_restarted_member(2, {2, 11})}));
 }
 
+TEST(WitnessCheckTest, UnverifiedRecordCountsOnlyIfAnotherWitnessHasTheSameData) {
+  const auto make_holder = [](std::uint32_t number, std::uint32_t digest,
+                              LogIndex commit_index = 2) {
+    Participant holder = make_restarted_member(number, {commit_index, 6});
+    (*holder.report->mutable_unverified_records())[5] = digest;
+    return holder;
+  };
+  const auto get_last_index = [](const std::vector<Participant>& participants) {
+    return reconcile(participants).value_or(Reconciliation()).last_index;
+  };
+  const Participant short_member = make_restarted_member(3, {2, 4});
+  EXPECT_EQ(get_last_index({make_holder(1, 10), make_holder(2, 10)}), 6);
+  EXPECT_EQ(get_last_index({make_holder(1, 10), make_restarted_member(2, {5, 5})}), 6);
+  EXPECT_EQ(get_last_index({make_holder(1, 10), make_restarted_member(2, {2, 4}), short_member}),
+            4);
+  EXPECT_EQ(reconcile({make_holder(1, 11), make_holder(2, 10), make_holder(3, 10)})
+                .value_or(Reconciliation())
+                .source,
+            make_server(2));
+  // The other member may be on an old disk, so the record may be acknowledged.
+  Participant holder = make_holder(1, 10);
+  EXPECT_FALSE(reconcile({holder, short_member}));
+  holder.is_confirmed = true;
+  EXPECT_EQ(get_last_index({holder, short_member}), 6);
+}
+
 TEST(WitnessCheckTest, LoneRestartedMemberIsRefusedWhileAnotherIsMissing) {
   EXPECT_FALSE(reconcile({make_restarted_member(1), make_silent_member(2)}));
   EXPECT_FALSE(reconcile(

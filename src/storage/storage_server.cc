@@ -10,6 +10,7 @@ namespace catena {
 namespace {
 
 constexpr Duration kStopTimeout = 5s;
+constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kStopPollInterval = 20ms;
 
 }  // namespace
@@ -157,11 +158,24 @@ void StorageServer::send_registration(bool include_activations) {
   }
 }
 
+// After the confirmation, a restart tells damage to the last log group from a torn write.
+void StorageServer::confirm_and_stop() {
+  const auto stop = [this] {
+    stop_lifetime_.reset();
+    stop_timer_.cancel();
+    on_stopped_();
+  };
+  stop_timer_.start(replicas_ ? kConfirmationTimeout : 0s, stop);
+  if (replicas_) {
+    store_->confirm_mutations(stop_lifetime_.guard(stop));
+  }
+}
+
 void StorageServer::stop_when_idle(TimePoint deadline) {
   stop_timer_.start(kStopPollInterval, [this, deadline] {
     if (may_stop_ || !replicas_ || !replicas_->has_active_replica() || !config_link_.has_leader() ||
         loop_.get_time() >= deadline) {
-      on_stopped_();
+      confirm_and_stop();
     } else {
       stop_when_idle(deadline);
     }

@@ -55,6 +55,7 @@ class StorageServer final : private TransportHandler,
 
   void handle_config_message(NodeId sender, MessageType type, const Buffer& body);
   void send_registration(bool include_activations);
+  void confirm_and_stop();
   void stop_when_idle(TimePoint deadline);
 
   EventLoop& loop_;
@@ -68,6 +69,7 @@ class StorageServer final : private TransportHandler,
   Callback on_stopped_;  // Set once a stop was requested.
   bool may_stop_ = false;
   Timer stop_timer_;
+  Lifetime stop_lifetime_;
 };
 
 }  // namespace catena

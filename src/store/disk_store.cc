@@ -157,6 +157,7 @@ void DiskStore::start_sync(Callback callback) {
 
 void DiskStore::start() {
   state_->io.set_progress_handler([this] { make_progress(); });
+  mark_unverified_blocks_lost();
   state_->maps.set_frozen(false);
   trimmer_.record_activity();
   checkpoints_.add_replay_work(3 * state_->maps.get_overlay_size());
@@ -166,6 +167,28 @@ void DiskStore::start() {
   // This group overwrites a torn one and confirms the recovered ones, before any block is reused.
   run_when_space_is_free({.is_mutation = true}, [this] { journal_.seal_group(); });
   run_when_space_is_free({}, [this] { recovery_end_ = journal_.cut_log().position; });
+}
+
+// The source of the copy has these blocks, so a repair restores them. Recovery has merged no entry.
+void DiskStore::mark_unverified_blocks_lost() {
+  for (const auto& [volume, block] : std::exchange(state_->unverified_blocks, {})) {
+    const StoredReplica* replica = state_->replicas.find(volume);
+    if (replica == nullptr) {
+      continue;
+    }
+    const auto current = replica->map->overlay.find(block.get_begin());
+    if (current != replica->map->overlay.end() && current->is_data() &&
+        current->get_location() == block.get_location()) {
+      count_probe("store.unverified_block_lost");
+      const auto lost =
+          MapEntry::for_range(block.get_range(), block.get_version(), EntryKind::kLost);
+      run_when_space_is_free({.is_mutation = true, .entry_size = sizeof(lost)},
+                             [this, lost, map = replica->map] {
+                               apply_entries(*map, {&lost, 1});
+                               state_->maps.report_damage(*map, lost.get_range());
+                             });
+    }
+  }
 }
 
 Result<bool> DiskStore::is_started() const {
@@ -331,6 +354,14 @@ void DiskStore::sync(Callback callback) {
 void DiskStore::sync_volume(VolumeId volume, Callback callback) {
   submit(volume, {},
          [this, done = std::move(callback)]() mutable { journal_.sync(std::move(done)); });
+}
+
+void DiskStore::confirm_mutations(Callback callback) {
+  sync([this, callback = std::move(callback)]() mutable {
+    run_when_space_is_free({.is_mutation = true}, [this, done = std::move(callback)]() mutable {
+      journal_.confirm_groups(std::move(done));
+    });
+  });
 }
 
 void DiskStore::read(VolumeId volume, Interval range, Completion<ReadResult> completion) {

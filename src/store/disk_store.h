@@ -52,6 +52,7 @@ class DiskStore final : public Store {
   void scrub_metadata(VolumeId volume) override;
   void sync(Callback callback) override;
   void sync_volume(VolumeId volume, Callback callback) override;
+  void confirm_mutations(Callback callback) override;
   void wait_for_hung_reads(Callback callback) override {
     state_->io.wait_for_hung_reads(std::move(callback));
   }
@@ -81,6 +82,7 @@ class DiskStore final : public Store {
   };
 
   void start();
+  void mark_unverified_blocks_lost();
   void make_progress();
   void provide_page_locations();
   void run_backlog();

@@ -73,6 +73,13 @@ void Journal::sync(Callback callback) {
   io_.request_progress();
 }
 
+void Journal::confirm_groups(Callback callback) {
+  if (!io_.get_failure()) {
+    seal_group();
+    waiters_.push_back({end_.position, std::move(callback)});
+  }
+}
+
 void Journal::seal_group() {
   const bool is_inline = open_blocks_.size() <= max_inline_blocks_ &&
                          has_free_space(0, open_blocks_.size() * kBlockSize);

@@ -39,6 +39,8 @@ class Journal {
 
   // Never runs `callback` if the store has failed.
   void sync(Callback callback);
+  // Like sync, but writes a group also if it is empty. It confirms the groups that are durable now.
+  void confirm_groups(Callback callback);
   // Seals the open group, also if it is empty.
   void seal_group();
   // Seals the open group if it has entries, starts settling all groups, and returns their end.

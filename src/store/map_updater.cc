@@ -629,7 +629,7 @@ void MapUpdater::handle_page_load(BlockMap& map, Page page) {
   }
   Interval range = map.get_page_range(page);
   if (page->second.is_damaged && !map.is_removed && !map.is_covered_by_overlay(range)) {
-    damaged_pages_.push_back({maps_.at(map.id), range});
+    report_damage(map, range);
   }
   const std::uint64_t used_blocks = get_used_blocks();
   remaining_steps_ = kStepsPerIteration;

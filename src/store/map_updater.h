@@ -58,6 +58,9 @@ class MapUpdater {
     return mapped_.get_references().get_total() + overlay_data_count_;
   }
   [[nodiscard]] const MergePolicy& get_policy() const { return policy_; }
+  void report_damage(const BlockMap& map, Interval range) {
+    damaged_pages_.push_back({maps_.at(map.id), range});
+  }
   // Returns the damaged pages that were found since the previous call. Each is dropped once the
   // overlay covers its range.
   std::vector<DamagedPage> take_damaged_pages() { return std::exchange(damaged_pages_, {}); }

@@ -55,6 +55,9 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
     std::vector<Record>& records = replicas_[replica_index].uncommitted_records;
     const std::size_t record_index = records.size();
     records.push_back({header.index, header.first_block, header.block_count, header.tag, {}});
+    if (stored.checksum_type == ChecksumType::kCrc32c) {
+      replicas_[replica_index].last_crc32c_index = header.index;
+    }
     if (stored.blocks.empty()) {
       return;
     }

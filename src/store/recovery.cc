@@ -355,12 +355,30 @@ class Recovery : public std::enable_shared_from_this<Recovery> {
       return loaded.io_status;
     }
     if (loaded.damaged_indexes.empty()) {
+      const Buffer payload = groups_.front().payload;
       CATENA_RETURN_IF_ERROR(replay_through(groups_.front().header.get_end()));
+      CATENA_RETURN_IF_ERROR(collect_unverified_blocks(payload));
     } else {
       count_probe("store.torn_data");
       groups_.clear();
     }
     return verify_next_group();
+  }
+
+  // Lists the blocks that an unconfirmed group of format 1 has installed. Their CRC32C may also
+  // match the previous content of their locations.
+  Status collect_unverified_blocks(const Buffer& payload) {
+    return parse_entries(payload, [this](const LogEntry& entry) {
+      const auto entries = entry.type == EntryType::kPut
+                               ? decode_map_entries(entry.payload, get_geometry().get_data_blocks())
+                               : std::nullopt;
+      for (const MapEntry& block : entries.value_or(std::vector<MapEntry>())) {
+        if (block.is_data() && block.get_data_reference().checksum_type == ChecksumType::kCrc32c) {
+          state_->unverified_blocks.emplace_back(entry.key, block);
+        }
+      }
+      return true;
+    });
   }
 
   Status replay_through(std::uint64_t position) {

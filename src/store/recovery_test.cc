@@ -184,10 +184,9 @@ TEST_F(RecoveryTest, ScrubOfAllReplicasWritesOneCheckpoint) {
   EXPECT_EQ(get_probe_counts()["store.checkpoint"], start_count + 3);
 }
 
-// The following two assert that a known issue still occurs. See
-// journal/design/ambiguous-log-tail.md.
+// See journal/design/ambiguous-log-tail.md for the following tests.
 
-TEST_F(RecoveryTest, KnownIssueDamageToTheLastGroupDropsASyncedRecord) {
+TEST_F(RecoveryTest, DamageToAnUnconfirmedGroupEndsTheLogLikeATornWrite) {
   write({0, 1});
   sync();
   crash();
@@ -196,24 +195,63 @@ TEST_F(RecoveryTest, KnownIssueDamageToTheLastGroupDropsASyncedRecord) {
   EXPECT_TRUE(store->take_recovered_replicas().empty());
 }
 
-TEST_F(RecoveryTest, KnownIssueTornBlockOfFormat1PassesWithTheSameCrc) {
-  crash();
-  const Buffer old_block = make_self_checksummed_block('o');
-  const std::uint32_t new_checksum = compute_crc32c(make_self_checksummed_block('n').get_bytes());
+TEST_F(RecoveryTest, DamageToTheLastGroupIsDetectedAfterItsConfirmation) {
+  write({0, 1});
+  ASSERT_TRUE(wait_for<void>([&](auto done) { store->confirm_mutations([done] { done({}); }); }));
+  lose_power();
+  image.flip_bit(geometry.get_log_offset(1) + sizeof(GroupHeader));
+  EXPECT_THAT(open(), FailsWith(ErrorCode::kCorruption, "was durable"));
+}
+
+// The only group of the log has a block of format 1, whose location holds another with the same
+// CRC.
+class TornFormat1BlockTest : public RecoveryTest {
+ protected:
+  void write_group(EntryEncoder& entries) {
+    crash();
+    GroupHeader header{.disk_id = check()->disk_id,
+                       .payload_size = static_cast<std::uint32_t>(entries.size()),
+                       .payload_checksum = compute_crc32c(entries.get_bytes())};
+    header.header_checksum = header.compute_header_checksum();
+    std::vector<std::byte> group(kBlockSize);
+    copy_bytes(entries.get_bytes(), copy_bytes(get_object_bytes(header), group.data()));
+    image.write(geometry.get_log_offset(0), group);
+    image.write(geometry.get_data_offset(), make_self_checksummed_block('o').get_bytes());
+    image.flush(image.get_write_count());
+  }
+
+  std::uint32_t checksum_ = compute_crc32c(make_self_checksummed_block('n').get_bytes());
+};
+
+TEST_F(TornFormat1BlockTest, RecordIsReportedAsUnverifiedAtEveryStart) {
   EntryEncoder entries;
   entries.add_entry(EntryType::kMetadata, kVolume);
-  entries.add_record(kVolume, {{1, 0, 1}, {{0, new_checksum}}, ChecksumType::kCrc32c});
-  GroupHeader header{.disk_id = check()->disk_id,
-                     .payload_size = static_cast<std::uint32_t>(entries.size()),
-                     .payload_checksum = compute_crc32c(entries.get_bytes())};
-  header.header_checksum = header.compute_header_checksum();
-  std::vector<std::byte> group(kBlockSize);
-  copy_bytes(entries.get_bytes(), copy_bytes(get_object_bytes(header), group.data()));
-  image.write(geometry.get_log_offset(0), group);
-  image.write(geometry.get_data_offset(), old_block.get_bytes());
+  entries.add_record(kVolume, {{1, 0, 1}, {{0, checksum_}}, ChecksumType::kCrc32c});
+  write_group(entries);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(open());
+    EXPECT_EQ(store->take_recovered_replicas().at(0).last_crc32c_index, 1);
+    force_checkpoint();
+    lose_power();
+  }
+}
+
+TEST_F(TornFormat1BlockTest, InstalledBlockIsLostUntilItsRepair) {
+  EntryEncoder entries;
+  entries.add_entry(EntryType::kMetadata, kVolume);
+  entries.add_entry(EntryType::kCommit, kVolume, get_object_bytes(LogIndex{1}));
+  entries.add_entry(
+      EntryType::kPut, kVolume,
+      get_object_bytes(MapEntry::for_data(5, 1, {0, checksum_, ChecksumType::kCrc32c})));
+  write_group(entries);
   ASSERT_TRUE(open());
-  const Record record = store->take_recovered_replicas().at(0).uncommitted_records.at(0);
-  EXPECT_TRUE(std::ranges::equal(record.blocks.get_block(0), old_block.get_bytes()));
+  wait_until_idle();
+  EXPECT_THAT(damaged_ranges, ElementsAre(std::pair(kVolume, Interval{5, 6})));
+  ASSERT_TRUE(restart());
+  EXPECT_THAT(read(kVolume, {5, 6})->damaged_blocks, ElementsAre(5));
+  ASSERT_TRUE(install(kVolume, {{{5, 1, 1}}, make_test_blocks({5, 6}, 1), {{1, 2}}, true}, 1));
+  EXPECT_EQ(read_version(5), 1);
+  expect_clean(1);
 }
 
 }  // namespace

@@ -39,6 +39,9 @@ struct RecoveredReplica {
   // If a record is damaged, the index of the last stored record; otherwise 0. The store keeps the
   // records from the damaged one on. The caller discards them before it appends or commits there.
   LogIndex dropped_last_index = 0;
+  // The index of the last record of disk format 1, or 0. All blocks that embed their own CRC32C
+  // have the same one, so such a record may be torn and hold the previous content of its location.
+  LogIndex last_crc32c_index = 0;
 };
 
 // The values are those on the disk and on the wire.
@@ -231,6 +234,9 @@ class Store {
   // Like sync, but for the mutations of one volume, so it does not wait for the queued bulk data of
   // others. `callback` may run before that of an earlier sync, but not after that of a later one.
   virtual void sync_volume(VolumeId volume, Callback callback) = 0;
+  // Like sync, but also waits until a later group confirms the mutations. A restart then tells
+  // damage to them from a torn write.
+  virtual void confirm_mutations(Callback callback) = 0;
   // Runs `callback` once no read of the disk hangs, possibly at once. See ReadWatchdog.
   virtual void wait_for_hung_reads(Callback callback) = 0;
 

@@ -33,6 +33,8 @@ struct StoreState {
   ReplicaIndex replicas;
   // Of the last block of the disk, unless guest data needs that block.
   std::optional<std::uint64_t> backup_offset;
+  // Installed by an unconfirmed group of format 1, so they may be torn.
+  std::vector<std::pair<VolumeId, MapEntry>> unverified_blocks;
   LogCursor log_end;  // Where recovery stopped.
 };
 

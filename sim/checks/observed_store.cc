@@ -40,12 +40,22 @@ void ObservedStore::append(VolumeId volume, const Record& record) {
 }
 
 void ObservedStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
+  report_committed_records(volume, index);
+  store_->commit(volume, index, commit_state);
+}
+
+void ObservedStore::commit_layout(VolumeId volume, LogIndex index, ByteSpan commit_state,
+                                  const LayerLayout& layout, std::string table) {
+  report_committed_records(volume, index);
+  store_->commit_layout(volume, index, commit_state, layout, std::move(table));
+}
+
+void ObservedStore::report_committed_records(VolumeId volume, LogIndex index) {
   std::deque<RecordSummary>& records = uncommitted_records_[volume];
   for (; !records.empty() && records.front().index <= index; records.pop_front()) {
     monitor_.handle_committed_record(server_, volume, records.front());
   }
   commit_indexes_[volume] = index;
-  store_->commit(volume, index, commit_state);
 }
 
 void ObservedStore::discard_uncommitted(VolumeId volume, LogIndex first_index) {

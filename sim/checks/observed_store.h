@@ -21,6 +21,8 @@ class ObservedStore final : public Store {
   void remove_replica(VolumeId volume) override;
   void append(VolumeId volume, const Record& record) override;
   void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) override;
+  void commit_layout(VolumeId volume, LogIndex index, ByteSpan commit_state,
+                     const LayerLayout& layout, std::string table) override;
   void discard_uncommitted(VolumeId volume, LogIndex first_index) override;
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
@@ -45,7 +47,12 @@ class ObservedStore final : public Store {
   [[nodiscard]] std::uint64_t get_used_blocks(VolumeId volume) const override {
     return store_->get_used_blocks(volume);
   }
-  [[nodiscard]] bool can_add_replica() const override { return store_->can_add_replica(); }
+  [[nodiscard]] std::vector<LayerUsage> get_layer_usage(VolumeId volume) const override {
+    return store_->get_layer_usage(volume);
+  }
+  [[nodiscard]] std::uint64_t count_free_slots() const override {
+    return store_->count_free_slots();
+  }
   void set_metadata(VolumeId volume, std::string metadata) override {
     store_->set_metadata(volume, std::move(metadata));
   }
@@ -56,18 +63,26 @@ class ObservedStore final : public Store {
     store_->set_damaged_block_count(volume, block_count);
   }
   void mark_complete(VolumeId volume) override { store_->mark_complete(volume); }
-  void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override {
-    store_->read(volume, range, std::move(completion));
+  void read(VolumeId volume, LogIndex view_index, Interval range,
+            Completion<ReadResult> completion) override {
+    store_->read(volume, view_index, range, std::move(completion));
   }
   void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) override {
     store_->scan(volume, std::move(request), std::move(completion));
   }
-  void find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
+  void find_changes(VolumeId volume, Interval versions, Interval range,
+                    std::size_t max_interval_count,
+                    Completion<AllocatedBlocks> completion) override {
+    store_->find_changes(volume, versions, range, max_interval_count, std::move(completion));
+  }
+  void find_allocated(VolumeId volume, LogIndex view_index, Interval range,
+                      std::size_t max_interval_count,
                       Completion<AllocatedBlocks> completion) override {
-    store_->find_allocated(volume, range, max_interval_count, std::move(completion));
+    store_->find_allocated(volume, view_index, range, max_interval_count, std::move(completion));
   }
 
  private:
+  void report_committed_records(VolumeId volume, LogIndex index);
   Callback report_durable_records(std::optional<VolumeId> volume, Callback callback);
 
   std::unique_ptr<Store> store_;

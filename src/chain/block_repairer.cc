@@ -73,7 +73,7 @@ void BlockRepairer::read_repairing(Interval range, Store::Completion<ReadResult>
       });
     }
   };
-  context_.store.read(log_.get_volume(), range, lifetime_.guard(std::move(handle_read)));
+  context_.store.read(log_.get_volume(), kLiveView, range, lifetime_.guard(std::move(handle_read)));
 }
 
 void BlockRepairer::read_around_block(Interval range, std::uint64_t block, const BlockData& content,

@@ -221,7 +221,7 @@ void Reader::fetch_allocation(Read read) {
   const Interval range = get_range(read.request);
   const std::uint32_t max_interval_count = get_max_interval_count(read.request);
   context_.store.find_allocated(
-      position_.volume, range, max_interval_count,
+      position_.volume, kLiveView, range, max_interval_count,
       lifetime_.guard([this, read = std::move(read)](Result<AllocatedBlocks> result) mutable {
         if (result) {
           read.block_count = result->next_block - read.request.first_block;

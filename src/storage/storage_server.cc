@@ -83,7 +83,7 @@ void StorageServer::handle_store_failure(const Error& error) {
   config_link_.send_heartbeat();
 }
 
-void StorageServer::handle_map_damage(VolumeId volume, Interval range) {
+void StorageServer::handle_map_damage(VolumeId volume, LogIndex /*layer_version*/, Interval range) {
   count_probe("chain.map_damaged");
   if (Replica* replica = replicas_ ? replicas_->find_replica(volume) : nullptr) {
     replica->handle_damage({range});

@@ -41,7 +41,7 @@ class StorageServer final : private TransportHandler,
   void handle_connection_closed(NodeId peer, Lane lane) override;
 
   void handle_store_failure(const Error& error) override;
-  void handle_map_damage(VolumeId volume, Interval range) override;
+  void handle_map_damage(VolumeId volume, LogIndex layer_version, Interval range) override;
   void handle_readable_blocks(VolumeId volume) override {
     if (Replica* replica = replicas_ ? replicas_->find_replica(volume) : nullptr) {
       replica->handle_readable_blocks();

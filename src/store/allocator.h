@@ -27,6 +27,10 @@ class BlockAllocator {
   }
   // Requires a free location.
   Location allocate(Temperature temperature = Temperature::kCold);
+  // Adds a reference to an allocated location.
+  void add_reference(Location location) {
+    CATENA_CHECK(!allocated_.add(location), "location={} is not allocated", location);
+  }
   // Removes one reference.
   void free(Location location);
 

@@ -143,15 +143,20 @@ std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
   return range.end;
 }
 
-void compact_tombstones(std::vector<MapEntry>& entries, bool is_complete) {
+void compact_tombstones(std::vector<MapEntry>& entries, TombstoneMerging merging) {
   std::size_t count = 0;
   for (const MapEntry entry : entries) {
+    if (merging == TombstoneMerging::kAdjacent && entry.get_version() == 0) {
+      continue;  // It stands for unwritten blocks.
+    }
     if (count != 0 && !entry.is_data() && !entries[count - 1].is_data()) {
       MapEntry& previous = entries[count - 1];
-      const bool is_same_tombstone = previous.get_end() == entry.get_begin() &&
-                                     previous.get_version() == entry.get_version() &&
+      const bool is_adjacent = previous.get_end() == entry.get_begin();
+      const bool may_merge = merging == TombstoneMerging::kAcrossUnwritten ||
+                             (merging == TombstoneMerging::kAdjacent && is_adjacent);
+      const bool is_same_tombstone = is_adjacent && previous.get_version() == entry.get_version() &&
                                      previous.get_kind() == entry.get_kind();
-      if (is_same_tombstone || (is_complete && !entry.is_lost() && !previous.is_lost())) {
+      if (is_same_tombstone || (may_merge && !entry.is_lost() && !previous.is_lost())) {
         previous =
             MapEntry::for_range({previous.get_begin(), entry.get_end()},
                                 std::max(previous.get_version(), entry.get_version()),

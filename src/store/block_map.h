@@ -19,6 +19,11 @@ namespace catena {
 struct BlockMap;
 class OverlaySnapshot;
 
+inline constexpr LogIndex kBaseVersion = 1;  // The first version of a replica's lowest map.
+
+// Which tombstones with different versions may become one merged tombstone.
+enum class TombstoneMerging : std::uint8_t { kNone, kAdjacent, kAcrossUnwritten };
+
 // Orders disjoint entries. As a bound, a block number selects the first entry that ends above it.
 struct EntryOrder {
   using is_transparent = void;
@@ -86,23 +91,24 @@ struct MapLookup {
   bool needs_fetch = false;                  // If set, the output is incomplete.
 };
 
-// The committed blocks of one replica: pages that partition the block numbers, and an overlay of
-// newer entries that have not been merged into them yet.
+// The committed blocks of one layer of a replica: pages that partition the block numbers, and an
+// overlay of newer entries that have not been merged into them yet.
 struct BlockMap {
   using Overlay = absl::btree_set<MapEntry, EntryOrder>;
   using Directory = absl::btree_map<std::uint32_t, PageSummary>;  // By first block, from 0.
 
   std::uint64_t id = 0;  // Rises in order of creation.
   VolumeId volume = 0;
+  LogIndex first_version = kBaseVersion;  // Identifies the map in its LayerStack.
   Overlay overlay;
   // Lost entries for parts of unreadable pages, with a version below that of the page. They are
   // neither logged nor merged, so that they do not replace a page that becomes readable.
   Overlay lowered_entries;
-  Directory pages;                // Empty if the replica has no merged entry.
+  Directory pages;                // Empty if the map has no merged entry.
   std::uint64_t used_blocks = 0;  // Data entries in the overlay and in the pages.
   std::uint64_t overlay_data_count = 0;
   std::uint64_t written_end = 0;  // No page holds a write or trim from this block on.
-  bool is_complete = false;       // See Store::mark_complete.
+  TombstoneMerging tombstone_merging = TombstoneMerging::kNone;
   bool is_removed = false;
   RepairSpace repair_space;  // Changed through MapUpdater::update_repair_space.
 
@@ -167,8 +173,7 @@ Entries::iterator erase_range(Entries& entries, typename Entries::iterator first
   return position;
 }
 
-// Joins the pieces of each range. If `is_complete`, also replaces every sequence of tombstones
-// without a data or lost entry in between by one merged tombstone.
-void compact_tombstones(std::vector<MapEntry>& entries, bool is_complete);
+// Joins the pieces of each range, and merges the tombstones that `merging` allows.
+void compact_tombstones(std::vector<MapEntry>& entries, TombstoneMerging merging);
 
 }  // namespace catena

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "store/block_loader.h"
+#include "store/layer_lookup.h"
 #include "store/store.h"
 #include "store/store_state.h"
 
@@ -19,25 +20,29 @@ class BlockReader {
   // Receives a block for which a scan got an error from the disk.
   using ErrorHandler =
       std::move_only_function<void(const std::shared_ptr<BlockMap>&, std::uint64_t)>;
+  using Layers = std::shared_ptr<LayerStack>;
 
   BlockReader(StoreState& state, ErrorHandler error_handler)
       : state_(state), error_handler_(std::move(error_handler)) {}
 
   // See Store.
-  void read(const std::shared_ptr<BlockMap>& map, Interval range,
+  void read(const Layers& layers, LogIndex view_index, Interval range,
             Store::Completion<ReadResult> completion);
-  void scan(const std::shared_ptr<BlockMap>& map, const ScanRequest& request,
+  void scan(const Layers& layers, const ScanRequest& request,
             Store::Completion<ScanResult> completion);
-  void find_allocated(const std::shared_ptr<BlockMap>& map, Interval range,
+  void find_allocated(const Layers& layers, LogIndex view_index, Interval range,
                       std::size_t max_interval_count,
                       Store::Completion<AllocatedBlocks> completion);
+  void find_changes(const Layers& layers, Interval versions, Interval range,
+                    std::size_t max_interval_count, Store::Completion<AllocatedBlocks> completion);
 
  private:
-  // Returns true if `lookup` is complete. Otherwise it takes `completion`, and either fails it or
-  // passes it to `retry` when the missing pages are loaded.
+  // Returns true if `status` is a success. Otherwise it fails `completion`.
+  template <typename Value>
+  bool require_success(Status status, Store::Completion<Value>& completion);
+  // Passes `completion` to `retry` when the pages of `lookup` are loaded.
   template <typename Value, typename Retry>
-  bool require_complete(BlockMap& map, const MapLookup& lookup,
-                        Store::Completion<Value>& completion, Retry retry);
+  void fetch_pages(const LayerLookup& lookup, Store::Completion<Value> completion, Retry retry);
 
   // Like load_blocks, but joins a pending load of the same block.
   void load_single_block(DataReference block, LoadCallback callback);
@@ -48,8 +53,8 @@ class BlockReader {
   absl::flat_hash_map<Location, absl::InlinedVector<LoadCallback, 1>> pending_loads_;
 };
 
-// Returns kNotFound if `map` was removed.
-Status check_map_exists(const BlockMap& map);
+// Returns kNotFound if the replica was removed, or has no view with that index.
+Status check_view_exists(const LayerStack& layers, LogIndex view_index = kLiveView);
 
 // Runs `completion` with `result` in this iteration of the loop.
 template <typename Value>

@@ -10,13 +10,14 @@ namespace catena {
 struct ReplicaReport {
   VolumeId volume = 0;
   LogIndex commit_index = 0;
-  std::uint64_t used_blocks = 0;
+  std::uint64_t used_blocks = 0;  // Without those that a pending merge of layers will free.
   std::uint64_t uncommitted_blocks = 0;
   std::uint64_t damaged_blocks = 0;  // Committed blocks that fail their checksum.
   std::uint64_t damaged_pages = 0;   // Unreadable pages of the block map.
   std::uint64_t lost_ranges = 0;  // Map entries that read as damaged, and that the store knows of.
-  // Hash of the number, version and checksum of every committed data block. Replicas with the same
-  // committed content have the same digest.
+  // Hash of the number, version and checksum of each layer's data blocks, and of the trimmed ranges
+  // that hide a lower layer or a parent. Replicas with the same committed content have the same
+  // digest, however far their merges have come.
   std::uint64_t digest = 0;
 };
 

@@ -266,7 +266,7 @@ void CheckpointWriter::start_full_checkpoint() {
     const auto overlay =
         map->is_removed ? nullptr : std::make_shared<OverlaySnapshot>(map->overlay);
     map->snapshot = overlay;
-    maps_.push_back({map, overlay, map->is_complete});
+    maps_.push_back({map, overlay});
   }
   map_index_ = 0;
   word_index_ = 0;
@@ -283,18 +283,16 @@ bool CheckpointWriter::encode_map() {
 }
 
 void CheckpointWriter::encode_overlay(MapSnapshot& snapshot) {
-  const VolumeId volume = snapshot.map->volume;
+  BlockMap& map = *snapshot.map;
   const std::vector<MapEntry> entries =
       snapshot.overlay->take_entries(kChunkSize / sizeof(MapEntry));
   if (!entries.empty()) {
-    encoder_.add_entry(EntryType::kPut, volume, std::as_bytes(std::span(entries)));
+    encoder_.add_entry(EntryType::kMapPut, map.volume, get_object_bytes(map.first_version),
+                       std::as_bytes(std::span(entries)));
   }
   if (snapshot.overlay->is_finished()) {
     snapshot.overlay.reset();
-    snapshot.map->snapshot.reset();
-    if (snapshot.is_complete) {
-      encoder_.add_entry(EntryType::kComplete, volume);
-    }
+    map.snapshot.reset();
   }
 }
 
@@ -312,7 +310,6 @@ void CheckpointWriter::encode_pages(const BlockMap& map) {
   }
   if (page == pages.end() && !pages.empty()) {
     const std::uint64_t dropped_blocks = map.repair_space.count_dropped_blocks();
-    // Version 0.2.0 skips this type of entry.
     encoder_.add_entry(EntryType::kPadding, map_index_ + 1, get_object_bytes(map.written_end),
                        dropped_blocks == 0 ? ByteSpan() : get_object_bytes(dropped_blocks));
   }

@@ -42,7 +42,6 @@ class CheckpointWriter {
   struct MapSnapshot {
     std::shared_ptr<BlockMap> map;
     std::shared_ptr<OverlaySnapshot> overlay;  // Null if nothing remains to encode.
-    bool is_complete = false;
   };
 
   [[nodiscard]] bool is_due() const;

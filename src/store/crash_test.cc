@@ -3,13 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <deque>
 #include <map>
 #include <optional>
 #include <random>
 
-#include "base/probe.h"
+#include "store/testing/seeds.h"
 #include "store/testing/store_harness.h"
 
 namespace catena {
@@ -244,7 +243,7 @@ class CrashRun {
     const Interval range = draw_range(64);
     const auto expected = model_[volume].blocks;
     const std::uint64_t state_number = histories_[volume].get_last_number();
-    harness_.store->read(volume, range, [=, this](const Result<ReadResult>& result) {
+    harness_.store->read(volume, kLiveView, range, [=, this](const Result<ReadResult>& result) {
       const bool is_unchanged = state_number == histories_[volume].get_last_number() &&
                                 model_.contains(volume) && model_[volume].blocks == expected;
       if (!result) {
@@ -431,34 +430,21 @@ class CrashRun {
   std::uint64_t completed_sync_number_ = 0;  // Of the last Store::sync that completed.
 };
 
-std::uint64_t get_environment_number(const char* name, std::uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
-
-void run_seeds(bool has_small_page_area, std::initializer_list<const char*> expected_probes) {
-  const std::uint64_t first_seed = get_environment_number("CATENA_FIRST_SEED", 0);
-  const std::uint64_t seed_count = get_environment_number("CATENA_SEED_COUNT", 200);
-  for (std::uint64_t seed = first_seed;
-       seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    CrashRun(seed, has_small_page_area).run();
-  }
-  for (const char* probe : expected_probes) {
-    EXPECT_TRUE(seed_count < 100 || get_probe_counts()[probe] > 0) << probe;
-  }
+void run_crash_seeds(bool has_small_page_area, std::initializer_list<const char*> expected_probes) {
+  run_seeds(200, expected_probes,
+            [&](std::uint64_t seed) { CrashRun(seed, has_small_page_area).run(); });
 }
 
 TEST(StoreCrashTest, RecoversAPrefixThatIncludesEverySyncedMutation) {
-  run_seeds(false,
-            {"store.checkpoint", "store.backlog", "store.torn_data", "store.inline_block_recovered",
-             "store.bulk_waited", "store.pages_joined", "store.tombstones_compacted",
-             "store.deferred_merge", "store.deferral_ended", "store.overlay_entry_saved",
-             "store.checkpoint_increment", "store.pages_read_together"});
+  run_crash_seeds(false, {"store.checkpoint", "store.backlog", "store.torn_data",
+                          "store.inline_block_recovered", "store.bulk_waited", "store.pages_joined",
+                          "store.tombstones_compacted", "store.deferred_merge",
+                          "store.deferral_ended", "store.overlay_entry_saved",
+                          "store.checkpoint_increment", "store.pages_read_together"});
 }
 
 TEST(StoreCrashTest, RecoversWithMapPagesInTheDataArea) {
-  run_seeds(true, {"store.data_block_borrowed"});
+  run_crash_seeds(true, {"store.data_block_borrowed"});
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ namespace catena {
 namespace {
 
 constexpr std::size_t kMaxMetadataSize = 32 * kKiB;
+constexpr std::size_t kMaxTableSize = 32 * kKiB;
 constexpr std::size_t kMaxCommitStateSize = kKiB;
 // Of the 1 KiB per replica in a checkpoint slot, the rest is left for headers and for growth.
 constexpr std::size_t kStateSizePerReplica = 640;
@@ -19,12 +20,14 @@ constexpr VolumeId kInstallQueue = std::numeric_limits<VolumeId>::max();
 BlockAllocator make_data_allocator(StoreState& state) {
   ReferenceCounts allocated(state.superblock.geometry.get_data_blocks());
   allocated = state.maps.get_mapped_blocks().get_references();  // Keeps the reserved capacity.
-  for (const auto& [volume, replica] : state.replicas.get_replicas()) {
-    for (const MapEntry& entry : replica->map->overlay) {
+  for (const auto& [id, map] : state.maps.get_maps()) {
+    for (const MapEntry& entry : map->overlay) {
       if (entry.is_data()) {
         allocated.add(entry.get_location());
       }
     }
+  }
+  for (const auto& [volume, replica] : state.replicas.get_replicas()) {
     for (const StoredRecord& record : replica->uncommitted_records) {
       for (const StoredBlock& block : record.blocks) {
         allocated.add(block.location);
@@ -49,6 +52,8 @@ DiskStore::DiskStore(std::unique_ptr<StoreState> state, std::vector<RecoveredRep
       journal_(*state_, make_data_allocator(*state_)),
       checkpoints_(*state_, journal_),
       scrubber_(*state_, checkpoints_),
+      merger_(*state_, journal_, checkpoints_),
+      index_builder_(*state_),
       reader_(*state_, [this](const auto& map,
                               std::uint64_t block) { read_errors_.watch_block(map, block); }),
       read_errors_(*state_, reader_),
@@ -145,7 +150,7 @@ void DiskStore::submit_query(VolumeId volume, Completion<Value> completion, Func
               state_->io, std::move(completion),
               make_error(ErrorCode::kNotFound, "store has no replica of volume={}", volume));
         } else {
-          function(replica->map, std::move(completion));
+          function(replica->layers, std::move(completion));
         }
       });
 }
@@ -176,18 +181,29 @@ void DiskStore::mark_unverified_blocks_lost() {
     if (replica == nullptr) {
       continue;
     }
-    const auto current = replica->map->overlay.find(block.get_begin());
-    if (current != replica->map->overlay.end() && current->is_data() &&
+    const std::shared_ptr<BlockMap> map = replica->layers->get_maps().front();
+    const auto current = map->overlay.find(block.get_begin());
+    if (current != map->overlay.end() && current->is_data() &&
         current->get_location() == block.get_location()) {
       count_probe("store.unverified_block_lost");
       const auto lost =
           MapEntry::for_range(block.get_range(), block.get_version(), EntryKind::kLost);
-      run_when_space_is_free({.is_mutation = true, .entry_size = sizeof(lost)},
-                             [this, lost, map = replica->map] {
-                               apply_entries(*map, {&lost, 1});
+      run_when_space_is_free({.is_mutation = true, .entry_size = sizeof(LogIndex) + sizeof(lost)},
+                             [this, lost, map] {
+                               put_in_map(*map, {&lost, 1});
                                state_->maps.report_damage(*map, lost.get_range());
                              });
     }
+  }
+}
+
+void DiskStore::start_layer_tasks() {
+  for (const auto& [volume, replica] : state_->replicas.get_replicas()) {
+    // Recovery has read no page, so any map may have any block.
+    replica->layers->get_index().raise_bounds({0, kMaxVolumeBlockCount},
+                                              replica->layers->get_maps().back()->first_version);
+    index_builder_.add_replica(replica->layers);
+    merger_.add_replica(replica->layers);
   }
 }
 
@@ -229,19 +245,30 @@ SpaceUsage DiskStore::get_space_usage() const {
 }
 
 std::uint64_t DiskStore::get_used_blocks(VolumeId volume) const {
-  const StoredReplica* replica = state_->replicas.find(volume);
-  return replica == nullptr ? 0 : state_->maps.get_policy().estimate_live_blocks(*replica->map);
+  return estimate_live_blocks(get_maps(volume));
 }
 
-bool DiskStore::can_add_replica() const {
+std::vector<LayerUsage> DiskStore::get_layer_usage(VolumeId volume) const {
+  std::vector<LayerUsage> usage;
+  if (const StoredReplica* replica = state_->replicas.find(volume)) {
+    for (const LogIndex view_index : replica->layers->get_layout().list_views()) {
+      const MapSpan maps = replica->layers->get_layer(view_index).maps;
+      usage.push_back({view_index, estimate_live_blocks(maps), maps.size() > 1});
+    }
+  }
+  return usage;
+}
+
+std::uint64_t DiskStore::count_free_slots() const {
   const std::uint64_t limit = state_->superblock.geometry.max_replica_count;
-  return state_->replicas.get_replicas().size() + waiting_replicas_.size() < limit &&
-         state_->replicas.get_state_size() < limit * kStateSizePerReplica;
+  return subtract_saturating(limit,
+                             std::max(state_->replicas.get_slot_count() + waiting_replicas_.size(),
+                                      state_->replicas.get_state_size() / kStateSizePerReplica));
 }
 
 bool DiskStore::has_map_space(VolumeId volume) const {
-  const StoredReplica* replica = state_->replicas.find(volume);
-  return replica == nullptr || state_->maps.has_space(*replica->map);
+  return std::ranges::all_of(get_maps(volume),
+                             [this](const auto& map) { return state_->maps.has_space(*map); });
 }
 
 void DiskStore::set_metadata(VolumeId volume, std::string metadata) {
@@ -295,6 +322,16 @@ void DiskStore::commit(VolumeId volume, LogIndex index, ByteSpan commit_state) {
   });
 }
 
+void DiskStore::commit_layout(VolumeId volume, LogIndex index, ByteSpan commit_state,
+                              const LayerLayout& layout, std::string table) {
+  CATENA_CHECK(commit_state.size() <= kMaxCommitStateSize && table.size() <= kMaxTableSize,
+               "volume={} state_size={} table_size={}", volume, commit_state.size(), table.size());
+  LayoutCommit change{index, std::string(to_string_view(commit_state)), layout, std::move(table)};
+  const std::size_t size = change.encode().size();
+  submit_mutation(volume, size,
+                  [this, volume, change = std::move(change)] { apply_layout(volume, change); });
+}
+
 void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                         Completion<void> completion) {
   const std::size_t block_count = batch.blocks.get_block_count();
@@ -315,9 +352,9 @@ void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_all
   };
   submit_query(volume, std::move(finish),
                [this, batch = std::move(batch), max_allocated_blocks](
-                   const std::shared_ptr<BlockMap>& map, Completion<void> done) mutable {
-                 auto task = std::make_unique<InstallTask>(
-                     InstallTask{map, std::move(batch), max_allocated_blocks, std::move(done), {}});
+                   const std::shared_ptr<LayerStack>& layers, Completion<void> done) mutable {
+                 auto task = std::make_unique<InstallTask>(InstallTask{
+                     layers, std::move(batch), max_allocated_blocks, std::move(done), {}});
                  state_->io.defer(
                      [this, task = std::move(task)]() mutable { submit_install(std::move(task)); });
                });
@@ -326,23 +363,22 @@ void DiskStore::install(VolumeId volume, BlockBatch batch, std::uint64_t max_all
 void DiskStore::mark_complete(VolumeId volume) {
   submit_mutation(volume, 0, [this, volume] {
     const StoredReplica* replica = state_->replicas.find(volume);
-    if (replica != nullptr && !replica->map->is_complete) {
+    if (replica != nullptr && !replica->layers->is_complete()) {
       journal_.get_open_group().add_entry(EntryType::kComplete, volume);
-      state_->maps.mark_complete(*replica->map);
+      replica->layers->set_complete(true);
     }
   });
 }
 
 void DiskStore::set_damaged_block_count(VolumeId volume, std::uint64_t block_count) {
   if (const StoredReplica* replica = state_->replicas.find(volume)) {
-    state_->maps.update_repair_space(*replica->map, &RepairSpace::set_damaged_block_count,
-                                     block_count);
+    replica->layers->set_damaged_block_count(block_count);
   }
 }
 
 void DiskStore::scrub_metadata(VolumeId volume) {
   if (const StoredReplica* replica = state_->replicas.find(volume)) {
-    scrubber_.scrub_map(replica->map);
+    scrubber_.scrub_replica(*replica->layers);
   }
 }
 
@@ -364,32 +400,41 @@ void DiskStore::confirm_mutations(Callback callback) {
   });
 }
 
-void DiskStore::read(VolumeId volume, Interval range, Completion<ReadResult> completion) {
+void DiskStore::read(VolumeId volume, LogIndex view_index, Interval range,
+                     Completion<ReadResult> completion) {
   CATENA_CHECK(range.end - range.begin <= kMaxTransferBlockCount, "volume={} begin={} end={}",
                volume, range.begin, range.end);
   scheduler_.record_request(volume, range.end - range.begin);
-  submit_query(volume, std::move(completion),
-               [this, range](const std::shared_ptr<BlockMap>& map, Completion<ReadResult> done) {
-                 reader_.read(map, range, std::move(done));
-               });
+  submit_query(volume, std::move(completion), [=, this](const auto& layers, auto done) {
+    reader_.read(layers, view_index, range, std::move(done));
+  });
 }
 
 void DiskStore::scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) {
   submit_query(volume, std::move(completion),
-               [this, request = std::move(request)](const std::shared_ptr<BlockMap>& map,
-                                                    Completion<ScanResult> done) {
-                 reader_.scan(map, request, std::move(done));
+               [this, request = std::move(request)](const auto& layers, auto done) {
+                 reader_.scan(layers, request, std::move(done));
                });
 }
 
-void DiskStore::find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
+void DiskStore::find_allocated(VolumeId volume, LogIndex view_index, Interval range,
+                               std::size_t max_interval_count,
                                Completion<AllocatedBlocks> completion) {
   CATENA_CHECK(max_interval_count != 0, "volume={}", volume);
-  submit_query(volume, std::move(completion),
-               [this, range, max_interval_count](const std::shared_ptr<BlockMap>& map,
-                                                 Completion<AllocatedBlocks> done) {
-                 reader_.find_allocated(map, range, max_interval_count, std::move(done));
-               });
+  submit_query(volume, std::move(completion), [=, this](const auto& layers, auto done) {
+    reader_.find_allocated(layers, view_index, range, max_interval_count, std::move(done));
+  });
+}
+
+void DiskStore::find_changes(VolumeId volume, Interval versions, Interval range,
+                             std::size_t max_interval_count,
+                             Completion<AllocatedBlocks> completion) {
+  CATENA_CHECK(max_interval_count != 0 && versions.begin < versions.end,
+               "volume={} max_interval_count={} versions from {} to {}", volume, max_interval_count,
+               versions.begin, versions.end - 1);
+  submit_query(volume, std::move(completion), [=, this](const auto& layers, auto done) {
+    reader_.find_changes(layers, versions, range, max_interval_count, std::move(done));
+  });
 }
 
 void DiskStore::make_progress() {
@@ -398,6 +443,10 @@ void DiskStore::make_progress() {
   has_released_space_ |= get_occupied_blocks() < occupied_blocks;
   if (!state_->io.get_failure()) {
     state_->maps.make_progress();
+    index_builder_.make_progress();
+    if (backlog_.empty()) {
+      merger_.make_progress();
+    }
     journal_.make_progress(!backlog_.empty());
     read_errors_.make_progress();
     provide_page_locations();
@@ -446,7 +495,7 @@ void DiskStore::notify_listener() {
   }
   for (const DamagedPage& page : state_->maps.take_damaged_pages()) {
     if (!page.map->is_removed) {
-      listener_->handle_map_damage(page.map->volume, page.range);
+      listener_->handle_map_damage(page.map->volume, page.map->first_version, page.range);
       replace_damaged_page(page);
       read_errors_.watch_page(page);
     }
@@ -466,6 +515,19 @@ StoredReplica& DiskStore::get_replica(VolumeId volume) const {
   StoredReplica* replica = state_->replicas.find(volume);
   CATENA_CHECK(replica != nullptr, "store has no replica of volume={}", volume);
   return *replica;
+}
+
+MapSpan DiskStore::get_maps(VolumeId volume) const {
+  const StoredReplica* replica = state_->replicas.find(volume);
+  return replica == nullptr ? MapSpan() : replica->layers->get_maps();
+}
+
+std::uint64_t DiskStore::estimate_live_blocks(MapSpan maps) const {
+  std::uint64_t block_count = 0;
+  for (const auto& map : maps) {
+    block_count += state_->maps.get_policy().estimate_live_blocks(*map);
+  }
+  return block_count;
 }
 
 void DiskStore::apply_append(VolumeId volume, const Record& record) {
@@ -504,12 +566,39 @@ void DiskStore::apply_commit(VolumeId volume, LogIndex index, ByteSpan commit_st
   journal_.finish_mutation();
 }
 
-void DiskStore::apply_entries(BlockMap& map, std::span<const MapEntry> entries) {
-  journal_.get_open_group().add_entry(EntryType::kPut, map.volume, std::as_bytes(entries));
+void DiskStore::apply_layout(VolumeId volume, const LayoutCommit& change) {
+  StoredReplica& replica = get_replica(volume);
+  const Status status = validate_layout_change(replica.layers->get_layout(), replica.commit_index,
+                                               change.layout, change.index);
+  CATENA_CHECK(status, "volume={}: {}", volume, status.error().message);
+  const bool is_revert = !replica.layers->list_maps(change.layout.discarded_versions).empty();
+  journal_.get_open_group().add_entry(EntryType::kLayout, volume, to_bytes(change.encode()));
+  checkpoints_.add_replay_work(state_->replicas.commit_layout(replica, change));
+  merger_.add_replica(replica.layers);
+  if (is_revert) {
+    index_builder_.add_replica(replica.layers);
+  }
+}
+
+void DiskStore::put_in_map(BlockMap& map, std::span<const MapEntry> entries) {
+  journal_.get_open_group().add_entry(EntryType::kMapPut, map.volume,
+                                      get_object_bytes(map.first_version), std::as_bytes(entries));
+  LayerStack& layers = *get_replica(map.volume).layers;
   for (const MapEntry& entry : entries) {
-    state_->maps.put(map, entry);
+    layers.put_in_map(map, entry);
   }
   checkpoints_.add_replay_work(entries.size());
+}
+
+void DiskStore::put_in_layer(LayerStack& layers, LogIndex version,
+                             std::span<const MapEntry> entries) {
+  journal_.get_open_group().add_entry(EntryType::kLayerPut, layers.get_volume(),
+                                      get_object_bytes(version), std::as_bytes(entries));
+  const LayerStack::Layer layer = layers.prepare_layer(version);
+  for (const MapEntry& entry : entries) {
+    layers.put_in_layer(layer, entry);
+  }
+  checkpoints_.add_replay_work(entries.size() * layer.maps.size());
 }
 
 void DiskStore::discard_uncommitted(VolumeId volume, LogIndex first_index) {
@@ -526,11 +615,11 @@ void DiskStore::discard_uncommitted(VolumeId volume, LogIndex first_index) {
 // The lost entries are logged, because the locations of the page's blocks are reused afterwards.
 void DiskStore::replace_damaged_page(const DamagedPage& page) {
   const std::size_t size_limit = journal_.get_group_size_limit();
-  submit_mutation(page.map->volume, size_limit, [this, page, size_limit] {
+  submit_mutation(page.map->volume, sizeof(LogIndex) + size_limit, [this, page, size_limit] {
     const std::vector<MapEntry> entries =
         page.map->list_lost_entries(page.range.begin, size_limit / sizeof(MapEntry));
     if (!page.map->is_removed && !entries.empty()) {
-      apply_entries(*page.map, entries);
+      put_in_map(*page.map, entries);
       state_->io.defer([this, page] { replace_damaged_page(page); });
     }
   });
@@ -538,37 +627,39 @@ void DiskStore::replace_damaged_page(const DamagedPage& page) {
 
 void DiskStore::submit_install(std::unique_ptr<InstallTask> task) {
   const Demand demand{true, true, task->batch.blocks.get_block_count(),
-                      journal_.get_group_size_limit()};
+                      sizeof(LogIndex) + journal_.get_group_size_limit()};
   const bool is_bulk = demand.block_count >= BulkScheduler::kMinBulkBlocks;
-  const VolumeId queue = is_bulk ? kInstallQueue : task->map->volume;
+  const VolumeId queue = is_bulk ? kInstallQueue : task->layers->get_volume();
   submit(queue, demand, [this, task = std::move(task)]() mutable { run_install(std::move(task)); });
 }
 
 void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
-  InstallPlan plan = plan_install(*task->map, task->batch);
-  const StoreGeometry& geometry = state_->superblock.geometry;
-  if (plan.restored_blocks != 0 &&
-      get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
-    plan.allocated_blocks -=
-        std::min(plan.restored_blocks, state_->maps.count_replaceable_blocks(*task->map));
-  }
+  const LayerStack& layers = *task->layers;
   const std::optional<Error>& failure = state_->io.get_failure();
-  if (Status status = failure ? std::unexpected(*failure) : check_map_exists(*task->map); !status) {
+  Status status = failure ? std::unexpected(*failure) : check_view_exists(layers);
+  if (status) {
+    status = validate_batch_layer(task->batch, layers.get_layout(),
+                                  get_replica(layers.get_volume()).commit_index);
+  }
+  if (!status) {
     task->completion(std::move(status));
-  } else if (plan.lookup.needs_fetch) {
-    BlockMap& map = *task->map;
-    state_->cache.fetch(map, plan.lookup.page_keys,
+    return;
+  }
+  InstallPlan plan = plan_install(layers.list_maps(task->batch.layer_versions), task->batch);
+  if (plan.lookup.needs_fetch) {
+    state_->cache.fetch(plan.lookup.pages,
                         [this, task = std::move(task)](PageCache::Pins pins) mutable {
                           task->pins = std::move(pins);
                           submit_install(std::move(task));
                         });
   } else if (plan.needs_unreadable_page && !task->batch.is_repair) {
     task->completion(
-        make_error(ErrorCode::kIo, "a map page of volume={} is unreadable", task->map->volume));
-  } else if (plan.allocated_blocks > task->max_allocated_blocks) {
+        make_error(ErrorCode::kIo, "a map page of volume={} is unreadable", layers.get_volume()));
+  } else if (const std::uint64_t block_count = count_new_blocks(layers, plan);
+             block_count > task->max_allocated_blocks) {
     task->completion(make_error(ErrorCode::kNoSpace,
-                                "install needs {} blocks, but max_allocated_blocks={}",
-                                plan.allocated_blocks, task->max_allocated_blocks));
+                                "install needs {} blocks, but max_allocated_blocks={}", block_count,
+                                task->max_allocated_blocks));
   } else if (apply_install(*task, plan)) {
     task->completion({});
   } else {
@@ -577,21 +668,34 @@ void DiskStore::run_install(std::unique_ptr<InstallTask> task) {
   }
 }
 
-// Returns false if the plan exceeds one log entry. It then applies only tombstones, which the next
-// plan omits.
-bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
-  std::vector<MapEntry>& entries = plan.tombstones;
-  std::erase_if(entries, [&map = *task.map, &task](const MapEntry& entry) {
-    if (!task.batch.is_repair || !entry.is_lost() || !map.is_unreadable(entry.get_begin())) {
-      return false;
+// Returns the allocated blocks of `plan` for which no damaged page has left space.
+std::uint64_t DiskStore::count_new_blocks(const LayerStack& layers, const InstallPlan& plan) const {
+  const StoreGeometry& geometry = state_->superblock.geometry;
+  std::uint64_t block_count = plan.allocated_blocks;
+  for (const auto& [first_version, restored_count] : plan.restored_blocks) {
+    if (get_occupied_blocks() <= geometry.capacity_blocks + (geometry.withheld_blocks / 2)) {
+      block_count -= std::min(
+          restored_count, state_->maps.count_replaceable_blocks(*layers.find_map(first_version)));
     }
-    map.lowered_entries.insert(map.erase_lowered_entries(entry.get_range()), entry);
-    return true;
-  });
+  }
+  return block_count;
+}
+
+// Returns false if the plan needs more than one log entry. It then applies only entries without
+// data, which the next plan omits.
+bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
+  if (lower_lost_entries(plan)) {
+    return false;
+  }
+  LayerStack& layers = *task.layers;
+  std::vector<MapEntry>& entries = plan.tombstones;
   const std::size_t max_entry_count = journal_.get_group_size_limit() / sizeof(MapEntry);
   const bool is_complete = entries.size() + plan.data_entries.size() <= max_entry_count;
   if (is_complete) {
-    state_->maps.update_repair_space(*task.map, &RepairSpace::record_repair, plan.restored_blocks);
+    for (const auto& [first_version, block_count] : plan.restored_blocks) {
+      state_->maps.update_repair_space(*layers.find_map(first_version), &RepairSpace::record_repair,
+                                       block_count);
+    }
     for (const MapEntry& entry : plan.data_entries) {
       DataReference data = entry.get_data_reference();
       data.location =
@@ -601,14 +705,36 @@ bool DiskStore::apply_install(InstallTask& task, InstallPlan& plan) {
   } else {
     entries.resize(std::min(entries.size(), max_entry_count));
   }
+  const LogIndex version = task.batch.layer_versions.get_intervals().front().begin;
   if (!entries.empty()) {
-    apply_entries(*task.map, entries);
+    put_in_layer(layers, version, entries);
     journal_.finish_mutation();
   }
   if (is_complete && task.batch.is_repair && !plan.data_entries.empty()) {
-    read_errors_.verify_repair(task.map, entries, journal_.cut_log().position);
+    read_errors_.verify_repair(layers.get_layer(version).maps.front(), entries,
+                               journal_.cut_log().position);
   }
   return is_complete;
+}
+
+// Logs the lowered entries of at most one map, and returns whether there were any.
+bool DiskStore::lower_lost_entries(const InstallPlan& plan) {
+  BlockMap* map = nullptr;
+  std::vector<MapEntry> entries;
+  for (const LayerEntry& entry : plan.lowered_entries) {
+    if (entry.is_unreadable()) {
+      entry.map->lowered_entries.insert(entry.map->erase_lowered_entries(entry.get_range()), entry);
+    } else if ((map == nullptr || map == entry.map) &&
+               entries.size() < journal_.get_group_size_limit() / sizeof(MapEntry)) {
+      map = entry.map;
+      entries.push_back(entry);
+    }
+  }
+  if (map != nullptr) {
+    put_in_map(*map, entries);
+    journal_.finish_mutation();
+  }
+  return map != nullptr;
 }
 
 }  // namespace catena

@@ -9,6 +9,8 @@
 #include "store/checkpoint.h"
 #include "store/install_plan.h"
 #include "store/journal.h"
+#include "store/layer_index_builder.h"
+#include "store/layer_merger.h"
 #include "store/memory_trimmer.h"
 #include "store/metadata_scrubber.h"
 #include "store/read_error_monitor.h"
@@ -30,19 +32,24 @@ class DiskStore final : public Store {
   [[nodiscard]] bool is_merging() const { return state_->maps.is_busy(); }
   // Returns whether unmerged overwrites may make the store look full, or close to its reserve.
   [[nodiscard]] bool may_look_full() const;
+  // Resumes the merges of layers and rebuilds their indexes. The opening does not wait for these.
+  void start_layer_tasks();
 
   void set_listener(StoreListener* listener) override;
   [[nodiscard]] std::uint64_t get_disk_id() const override { return state_->superblock.disk_id; }
   std::vector<RecoveredReplica> take_recovered_replicas() override { return std::move(recovered_); }
   [[nodiscard]] SpaceUsage get_space_usage() const override;
   [[nodiscard]] std::uint64_t get_used_blocks(VolumeId volume) const override;
-  [[nodiscard]] bool can_add_replica() const override;
+  [[nodiscard]] std::vector<LayerUsage> get_layer_usage(VolumeId volume) const override;
+  [[nodiscard]] std::uint64_t count_free_slots() const override;
   [[nodiscard]] bool has_map_space(VolumeId volume) const override;
 
   void set_metadata(VolumeId volume, std::string metadata) override;
   void remove_replica(VolumeId volume) override;
   void append(VolumeId volume, const Record& record) override;
   void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) override;
+  void commit_layout(VolumeId volume, LogIndex index, ByteSpan commit_state,
+                     const LayerLayout& layout, std::string table) override;
   void discard_uncommitted(VolumeId volume, LogIndex first_index) override;
   void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                Completion<void> completion) override;
@@ -56,9 +63,14 @@ class DiskStore final : public Store {
   void wait_for_hung_reads(Callback callback) override {
     state_->io.wait_for_hung_reads(std::move(callback));
   }
-  void read(VolumeId volume, Interval range, Completion<ReadResult> completion) override;
+  void read(VolumeId volume, LogIndex view_index, Interval range,
+            Completion<ReadResult> completion) override;
   void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) override;
-  void find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
+  void find_changes(VolumeId volume, Interval versions, Interval range,
+                    std::size_t max_interval_count,
+                    Completion<AllocatedBlocks> completion) override;
+  void find_allocated(VolumeId volume, LogIndex view_index, Interval range,
+                      std::size_t max_interval_count,
                       Completion<AllocatedBlocks> completion) override;
 
  private:
@@ -74,7 +86,7 @@ class DiskStore final : public Store {
     Callback run;
   };
   struct InstallTask {
-    std::shared_ptr<BlockMap> map;
+    std::shared_ptr<LayerStack> layers;
     BlockBatch batch;
     std::uint64_t max_allocated_blocks;
     Completion<void> completion;
@@ -104,18 +116,28 @@ class DiskStore final : public Store {
   void start_sync(Callback callback);
 
   [[nodiscard]] StoredReplica& get_replica(VolumeId volume) const;
+  // Returns none if the replica does not exist.
+  [[nodiscard]] MapSpan get_maps(VolumeId volume) const;
+  [[nodiscard]] std::uint64_t estimate_live_blocks(MapSpan maps) const;
   void apply_append(VolumeId volume, const Record& record);
   void apply_commit(VolumeId volume, LogIndex index, ByteSpan commit_state);
-  void apply_entries(BlockMap& map, std::span<const MapEntry> entries);
+  void apply_layout(VolumeId volume, const LayoutCommit& change);
+  void put_in_map(BlockMap& map, std::span<const MapEntry> entries);
+  void put_in_layer(LayerStack& layers, LogIndex version, std::span<const MapEntry> entries);
   void replace_damaged_page(const DamagedPage& page);
   void submit_install(std::unique_ptr<InstallTask> task);
   void run_install(std::unique_ptr<InstallTask> task);
+  [[nodiscard]] std::uint64_t count_new_blocks(const LayerStack& layers,
+                                               const InstallPlan& plan) const;
   bool apply_install(InstallTask& task, InstallPlan& plan);
+  bool lower_lost_entries(const InstallPlan& plan);
 
   std::unique_ptr<StoreState> state_;
   Journal journal_;
   CheckpointWriter checkpoints_;
   MetadataScrubber scrubber_;
+  LayerMerger merger_;
+  LayerIndexBuilder index_builder_;
   BlockReader reader_;
   ReadErrorMonitor read_errors_;
   BulkScheduler scheduler_;

@@ -5,7 +5,7 @@ namespace {
 
 // Returns the highest version that a block of `extent` can have where the map has `entry`.
 LogIndex get_version_bound(const BlockBatch& batch, const Extent& extent, const MapEntry& entry) {
-  IntervalSet versions{{0, entry.get_version() + 1}};
+  IntervalSet versions = batch.layer_versions.intersect({{0, entry.get_version() + 1}});
   versions.remove_all(batch.covered_versions);
   versions.add({0, extent.version + 1});
   return versions.get_intervals().back().end - 1;
@@ -35,19 +35,29 @@ bool replaces_entry(const BlockBatch& batch, const Extent& extent, const MapEntr
 
 // Plans the lowest version for `entry`, which survives `extent`, if it is lost.
 void plan_lower_bound(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
-                      const MapEntry& entry) {
+                      const LayerEntry& entry) {
   if (!entry.is_lost() || !batch.is_repair) {
     return;
   }
   if (const LogIndex version = get_version_bound(batch, extent, entry);
       version < entry.get_version()) {
-    plan.tombstones.push_back(MapEntry::for_range(entry.get_range(), version, EntryKind::kLost));
+    plan.lowered_entries.push_back(
+        {MapEntry::for_range(entry.get_range(), version, EntryKind::kLost), entry.map});
   }
+}
+
+// Returns whether the lowest of `maps` has data that `entry` hides. Its page is in `plan.lookup`.
+bool hides_data(MapSpan maps, const LayerEntry& entry, std::uint64_t block) {
+  MapLookup lookup;
+  if (entry.map != maps.front().get()) {
+    maps.front()->look_up({block, block + 1}, lookup);
+  }
+  return !lookup.entries.empty() && lookup.entries.front().is_data();
 }
 
 // The following two expect the existing entries in the range of `extent` in `plan.lookup`.
 
-void plan_data(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
+void plan_data(InstallPlan& plan, MapSpan maps, const BlockBatch& batch, const Extent& extent,
                Location& block_index) {
   const auto& existing = plan.lookup.entries;
   for (std::uint64_t block = extent.first_block; block < extent.get_range().end;
@@ -57,10 +67,14 @@ void plan_data(InstallPlan& plan, const BlockBatch& batch, const Extent& extent,
     if (!is_mapped || replaces_entry(batch, extent, *entry)) {
       plan.data_entries.push_back(MapEntry::for_data(
           block, extent.version, {block_index, batch.blocks.get_checksum(block_index)}));
-      plan.allocated_blocks += is_mapped && entry->is_data() ? 0 : 1;
-      plan.restored_blocks += is_mapped && entry->is_lost() ? 1 : 0;
+      if (!is_mapped || !(entry->is_data() || hides_data(maps, *entry, block))) {
+        ++plan.allocated_blocks;
+        if (is_mapped && entry->is_lost()) {
+          ++plan.restored_blocks[entry->map->first_version];
+        }
+      }
     } else {
-      plan_lower_bound(plan, batch, extent, entry->clip({block, block + 1}));
+      plan_lower_bound(plan, batch, extent, {entry->clip({block, block + 1}), entry->map});
     }
   }
 }
@@ -73,7 +87,7 @@ void plan_range(InstallPlan& plan, const BlockBatch& batch, const Extent& extent
                                                     static_cast<EntryKind>(extent.kind)));
     }
   };
-  for (const MapEntry& entry : plan.lookup.entries) {
+  for (const LayerEntry& entry : plan.lookup.entries) {
     if (!replaces_entry(batch, extent, entry)) {
       add_piece(entry.get_begin());
       plan_lower_bound(plan, batch, extent, entry);
@@ -109,23 +123,47 @@ Status validate_batch(const BlockBatch& batch) {
   return {};
 }
 
-InstallPlan plan_install(BlockMap& map, const BlockBatch& batch) {
+Status validate_batch_layer(const BlockBatch& batch, const LayerLayout& layout,
+                            LogIndex commit_index) {
+  if (batch.layout_index != layout.index) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "batch has layout_index={}, but the replica has layout_index={}",
+                      batch.layout_index, layout.index);
+  }
+  const IntervalSet& versions = batch.layer_versions;
+  if (versions.empty() ||
+      versions != layout.get_layer_versions(versions.get_intervals().front().begin)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the layer_versions of the batch are no layer of layout_index={}",
+                      layout.index);
+  }
+  for (const Extent& extent : batch.extents) {
+    // A later snapshot could otherwise find a version above its index in its layer.
+    const bool is_committed = layout.index == 0 || extent.version <= commit_index;
+    if (extent.version != 0 && (!versions.contains(extent.version) || !is_committed)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "extent with first_block={} has version={}, which is outside its layer or "
+                        "above commit_index={}",
+                        extent.first_block, extent.version, commit_index);
+    }
+  }
+  return {};
+}
+
+InstallPlan plan_install(MapSpan maps, const BlockBatch& batch) {
   InstallPlan plan;
   Location block_index = 0;
   for (const Extent& extent : batch.extents) {
     // A range needs only the entries that may survive it, so older pages are not loaded.
-    plan.lookup.min_version = extent.kind == ExtentKind::kData || ranks_below_data(batch, extent)
-                                  ? LogIndex{0}
-                                  : extent.version;
-    plan.lookup.entries.clear();
-    map.look_up(extent.get_range(), plan.lookup);
+    const bool needs_all = extent.kind == ExtentKind::kData || ranks_below_data(batch, extent);
+    look_up_range(maps, extent.get_range(),
+                  {.min_version = needs_all ? LogIndex{0} : extent.version}, plan.lookup);
     plan.needs_unreadable_page |=
-        std::ranges::any_of(plan.lookup.entries, [&](const MapEntry& entry) {
-          return entry.is_lost() && map.is_unreadable(entry.get_begin()) &&
-                 !replaces_entry(batch, extent, entry);
+        std::ranges::any_of(plan.lookup.entries, [&](const LayerEntry& entry) {
+          return entry.is_unreadable() && !replaces_entry(batch, extent, entry);
         });
     if (extent.kind == ExtentKind::kData) {
-      plan_data(plan, batch, extent, block_index);
+      plan_data(plan, maps, batch, extent, block_index);
     } else {
       plan_range(plan, batch, extent);
     }

@@ -21,6 +21,13 @@ DataReferences StoredRecord::list_data_references() const {
   return references;
 }
 
+std::string LayoutCommit::encode() const {
+  std::string bytes(to_string_view(get_object_bytes(index)));
+  bytes += layout.encode();
+  bytes += to_string_view(get_object_bytes(static_cast<std::uint32_t>(table.size())));
+  return bytes + table + commit_state;
+}
+
 void EntryEncoder::add_entry(EntryType type, std::uint64_t key, ByteSpan first, ByteSpan second) {
   const EntryHeader header{type, static_cast<std::uint32_t>(first.size() + second.size()), key};
   for (const ByteSpan part : {get_object_bytes(header), first, second}) {
@@ -61,9 +68,9 @@ void GroupEncoder::add_commit(VolumeId volume, LogIndex index, ByteSpan commit_s
   commits_.add_entry(EntryType::kCommit, volume, get_object_bytes(index), commit_state);
 }
 
-void GroupEncoder::add_entry(EntryType type, VolumeId volume, ByteSpan payload) {
+void GroupEncoder::add_entry(EntryType type, VolumeId volume, ByteSpan first, ByteSpan second) {
   finish();
-  entries_.add_entry(type, volume, payload);
+  entries_.add_entry(type, volume, first, second);
 }
 
 ByteSpan GroupEncoder::finish() {
@@ -122,6 +129,18 @@ std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t d
   return record;
 }
 
+std::optional<LayoutCommit> decode_layout_commit(Buffer payload) {
+  const auto index = payload.take_value<LogIndex>();
+  auto layout = LayerLayout::decode(payload);
+  const auto table_size = payload.take_value<std::uint32_t>();
+  if (!index || !layout || !table_size || *table_size > payload.size()) {
+    return std::nullopt;
+  }
+  const Buffer table = payload.take_prefix(*table_size);
+  return LayoutCommit{*index, std::string(to_string_view(payload.get_bytes())), std::move(*layout),
+                      std::string(to_string_view(table.get_bytes()))};
+}
+
 std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uint64_t data_blocks) {
   auto entries = decode_array<MapEntry>(std::move(payload));
   const auto is_valid = [&](const MapEntry& entry) { return entry.is_valid(data_blocks); };
@@ -140,7 +159,9 @@ Result<DataReferences> list_group_blocks(Buffer payload, std::uint64_t data_bloc
         return false;
       }
       std::ranges::copy(record->list_data_references(), std::back_inserter(blocks));
-    } else if (entry.type == EntryType::kPut) {
+    } else if (entry.type == EntryType::kPut ||
+               (entry.type == EntryType::kLayerPut && entry.payload.take_value<LogIndex>())) {
+      // The blocks of a kMove were written with an earlier group.
       const auto entries = decode_map_entries(entry.payload, data_blocks);
       if (!entries) {
         return false;

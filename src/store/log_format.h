@@ -12,6 +12,7 @@
 
 #include "base/buffer.h"
 #include "base/error.h"
+#include "store/layer_layout.h"
 #include "store/map_entry.h"
 
 namespace catena {
@@ -23,7 +24,7 @@ enum class EntryType : std::uint32_t {
   kAppendWithCrc32c,  // A record of disk format 1.
   kCommit,
   kDiscard,
-  kPut,
+  kPut,  // Disk formats 1 and 2 have it instead of kMapPut and kLayerPut.
   kComplete,
   // The following occur only in checkpoints.
   kPages,
@@ -35,6 +36,13 @@ enum class EntryType : std::uint32_t {
   // The following occur only in checkpoints.
   kPadding,
   kCompressed,
+  kRemovedMap,
+  // The following occur anywhere.
+  kLayout,
+  kMapPut,
+  kLayerPut,
+  kMove,
+  kRemoveMap,
 };
 
 struct EntryHeader {
@@ -59,6 +67,16 @@ struct StoredRecord {
   ChecksumType checksum_type = ChecksumType::kXxh3;
 
   [[nodiscard]] DataReferences list_data_references() const;
+};
+
+// The payload of kLayout.
+struct LayoutCommit {
+  LogIndex index = 0;
+  std::string commit_state;
+  LayerLayout layout;
+  std::string table;
+
+  [[nodiscard]] std::string encode() const;
 };
 
 // A PageSummary in a checkpoint.
@@ -127,7 +145,7 @@ class GroupEncoder {
     entries_.add_record(volume, record);
   }
   void add_commit(VolumeId volume, LogIndex index, ByteSpan commit_state);
-  void add_entry(EntryType type, VolumeId volume, ByteSpan payload = {});
+  void add_entry(EntryType type, VolumeId volume, ByteSpan first = {}, ByteSpan second = {});
   // Returns the payload, which is valid until the next call of another function.
   ByteSpan finish();
   void clear() { entries_.erase_prefix(entries_.size()); }
@@ -168,6 +186,7 @@ std::optional<std::vector<Value>> decode_array(Buffer payload) {
 
 std::optional<Buffer> decompress_entries(const LogEntry& entry);
 std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t data_blocks);
+std::optional<LayoutCommit> decode_layout_commit(Buffer payload);
 std::optional<std::vector<MapEntry>> decode_map_entries(Buffer payload, std::uint64_t data_blocks);
 // Returns the data blocks that were written together with a group.
 Result<DataReferences> list_group_blocks(Buffer payload, std::uint64_t data_blocks);

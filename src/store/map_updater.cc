@@ -67,10 +67,11 @@ MapUpdater::MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases,
   cache_.set_load_handler([this](BlockMap& map, Page page) { handle_page_load(map, page); });
 }
 
-std::shared_ptr<BlockMap> MapUpdater::create_map(VolumeId volume) {
+std::shared_ptr<BlockMap> MapUpdater::create_map(VolumeId volume, LogIndex first_version) {
   auto map = std::make_shared<BlockMap>();
   map->id = next_map_id_++;
   map->volume = volume;
+  map->first_version = first_version;
   maps_.emplace(map->id, map);
   return map;
 }
@@ -83,9 +84,6 @@ void MapUpdater::remove_map(BlockMap& map) {
 
 void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
   map.used_blocks += entry.is_data() ? 1 : 0;
-  if (entry.get_kind() == EntryKind::kHole) {
-    map.is_complete = false;
-  }
   policy_.record_put();
   const bool is_deferred = can_defer(map, entry);
   const auto newer = find_in_overlay(map, entry.get_begin());
@@ -105,6 +103,12 @@ void MapUpdater::put(BlockMap& map, const MapEntry& entry) {
   }
 }
 
+void MapUpdater::erase_entries(BlockMap& map, Interval range) {
+  put(map, MapEntry::for_range(range, 0, EntryKind::kHole));
+  remaining_steps_ = kStepsPerIteration;
+  merge_range(map, range);
+}
+
 // Entries of the last page are merged in the order of arrival, so that a sequential fill leaves
 // full pages.
 bool MapUpdater::can_defer(const BlockMap& map, const MapEntry& entry) const {
@@ -118,9 +122,11 @@ void MapUpdater::request_merge(BlockMap& map, Interval range) {
   enqueue(map);
 }
 
-void MapUpdater::mark_complete(BlockMap& map) {
-  map.is_complete = true;
-  find_sparse_pages(map);
+void MapUpdater::set_tombstone_merging(BlockMap& map, TombstoneMerging merging) {
+  if (std::exchange(map.tombstone_merging, merging) != merging &&
+      merging == TombstoneMerging::kAcrossUnwritten) {
+    find_sparse_pages(map);
+  }
 }
 
 void MapUpdater::update_repair_space(BlockMap& map, void (RepairSpace::*update)(std::uint64_t),
@@ -283,8 +289,10 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
     summary.lost_count = std::ranges::count_if(entries, &MapEntry::is_lost);
   }
   const std::size_t previous_count = std::exchange(summary.entry_count, entries.size());
-  if (can_compact(map, summary)) {
-    compact_tombstones(entries, true);
+  // A summary does not show whether tombstones are adjacent, so those merge only to avoid a split.
+  if (can_compact(map, summary) || (map.tombstone_merging == TombstoneMerging::kAdjacent &&
+                                    entries.size() > max_page_entries_)) {
+    compact_tombstones(entries, map.tombstone_merging);
     summary.entry_count = entries.size();
     summary.lost_count = std::ranges::count_if(entries, &MapEntry::is_lost);
   }
@@ -347,7 +355,7 @@ bool MapUpdater::can_join(const BlockMap& map, Page right) const {
 }
 
 bool MapUpdater::can_compact(const BlockMap& map, const PageSummary& summary) const {
-  return map.is_complete && !summary.is_damaged &&
+  return map.tombstone_merging == TombstoneMerging::kAcrossUnwritten && !summary.is_damaged &&
          std::cmp_greater(summary.count_excess_tombstones(), max_page_entries_ / 32);
 }
 
@@ -487,26 +495,30 @@ bool MapUpdater::shrink_sparse_pages(BlockMap& map) {
     if (!can_start_load() || !consume_step()) {
       return false;
     }
-    const std::uint32_t key = map.sparse_pages.extract(map.sparse_pages.begin()).value();
-    const auto page = map.pages.find(key);
-    if (page == map.pages.end()) {
-      continue;
-    }
-    if (can_join(map, page)) {
-      if (require_pages(map, {std::prev(page)->first, key})) {
-        join_pages(map, page);
-      }
-    } else if (can_compact(map, page->second) && require_pages(map, {key})) {
-      cache_.mark_dirty(page->second);
-      compact_tombstones(page->second.cached->entries, true);
-      summarize_page(page->second);
-      check_density(map, page);
-    }
+    shrink_page(map, map.sparse_pages.extract(map.sparse_pages.begin()).value());
   }
   return true;
 }
 
-// Returns whether the pages are loaded. If not, it loads them and then queues the last one again.
+void MapUpdater::shrink_page(BlockMap& map, std::uint32_t key) {
+  const auto page = map.pages.find(key);
+  if (page == map.pages.end()) {
+    return;
+  }
+  if (can_join(map, page)) {
+    if (require_pages(map, {std::prev(page)->first, key})) {
+      join_pages(map, page);
+    }
+  } else if (can_compact(map, page->second) && require_pages(map, {key})) {
+    cache_.mark_dirty(page->second);
+    compact_tombstones(page->second.cached->entries, map.tombstone_merging);
+    summarize_page(page->second);
+    check_density(map, page);
+  }
+}
+
+// Returns whether the pages are loaded. If not, it loads them and shrinks the last one while they
+// are pinned. By the next turn of `map`, the other maps' pages might have evicted them.
 bool MapUpdater::require_pages(BlockMap& map, const PageKeys& keys) {
   if (std::ranges::all_of(keys, [&](std::uint32_t key) { return map.pages.at(key).is_loaded(); })) {
     return true;
@@ -515,10 +527,15 @@ bool MapUpdater::require_pages(BlockMap& map, const PageKeys& keys) {
   cache_.fetch(map, keys,
                [this, key = keys.back(), owner = maps_.at(map.id)](const PageCache::Pins&) {
                  --load_count_;
-                 if (owner->pages.contains(key)) {
-                   owner->sparse_pages.insert(key);
-                   enqueue(*owner);
+                 if (!owner->pages.contains(key)) {
+                   return;
                  }
+                 if (can_merge()) {
+                   shrink_page(*owner, key);
+                 } else {
+                   owner->sparse_pages.insert(key);
+                 }
+                 enqueue(*owner);
                });
   return false;
 }
@@ -529,15 +546,15 @@ void MapUpdater::join_pages(BlockMap& map, Page right) {
   std::vector<MapEntry>& entries = left.cached->entries;
   const std::vector<MapEntry>& moved = right->second.cached->entries;
   entries.insert(entries.end(), moved.begin(), moved.end());
-  compact_tombstones(entries, false);
+  compact_tombstones(entries, TombstoneMerging::kNone);
   cache_.mark_dirty(left);
   summarize_page(left);
   cache_.remove_page(right->second);
   check_density(map, std::prev(map.pages.erase(right)));
 }
 
-// Excess pages last only where tombstones cannot merge: in an incomplete map or between lost
-// entries.
+// Excess pages last only where tombstones cannot merge: in an incomplete replica, between lost
+// entries, or above another map or a parent.
 bool MapUpdater::has_space(const BlockMap& map) {
   // The entries above an unreadable page stay in the overlay, which must fit into a checkpoint, and
   // the blocks that they replace stay allocated.
@@ -617,6 +634,9 @@ void MapUpdater::drop_page(BlockMap& map, Page page) {
 void MapUpdater::handle_page_load(BlockMap& map, Page page) {
   if (page->second.is_damaged) {
     update_repair_space(map, &RepairSpace::add_damaged_page, page->second.data_count);
+    if (!map.is_removed) {
+      damage_handler_(map, page);
+    }
   }
   if (page->second.is_loaded() && std::next(page) == map.pages.end()) {
     const std::vector<MapEntry>& entries = page->second.cached->entries;

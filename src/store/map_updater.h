@@ -23,16 +23,22 @@ struct DamagedPage {
 // beyond the map's limit. Entries without data are never deferred, because they free space.
 class MapUpdater {
  public:
+  // Runs when a page of a map that is not removed was found damaged.
+  using DamageHandler = std::move_only_function<void(BlockMap&, PageCache::Page)>;
+
   MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases, const StoreGeometry& geometry,
              const StoreOptions& options);
 
-  std::shared_ptr<BlockMap> create_map(VolumeId volume);
+  void set_damage_handler(DamageHandler handler) { damage_handler_ = std::move(handler); }
+  std::shared_ptr<BlockMap> create_map(VolumeId volume, LogIndex first_version);
   // Releases the blocks of `map` in the background, and then unregisters it.
   void remove_map(BlockMap& map);
   // Replaces whatever `map` holds in the range of `entry`, and releases the replaced data.
   void put(BlockMap& map, const MapEntry& entry);
+  // Puts a hole, and merges it at once as far as its pages are loaded.
+  void erase_entries(BlockMap& map, Interval range);
 
-  void mark_complete(BlockMap& map);
+  void set_tombstone_merging(BlockMap& map, TombstoneMerging merging);
   void update_repair_space(BlockMap& map, void (RepairSpace::*update)(std::uint64_t),
                            std::uint64_t block_count);
   // Returns the sum of RepairSpace::count_reserved_blocks over all maps.
@@ -98,6 +104,7 @@ class MapUpdater {
   std::uint64_t load_pages_to_merge(BlockMap& map, Page first);
   bool merge_range(BlockMap& map, Interval& range);
   bool shrink_sparse_pages(BlockMap& map);
+  void shrink_page(BlockMap& map, std::uint32_t key);
   bool require_pages(BlockMap& map, const PageKeys& keys);
   void join_pages(BlockMap& map, Page right);
   void remove_empty_page(BlockMap& map);
@@ -114,6 +121,7 @@ class MapUpdater {
   StoreGeometry geometry_;
   std::uint64_t excess_page_count_ = 0;  // Of all maps.
   std::uint64_t reserved_blocks_ = 0;
+  DamageHandler damage_handler_;
   MergePolicy policy_;
   MappedBlocks mapped_;
   MapRegistry maps_;

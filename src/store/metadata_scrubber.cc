@@ -9,13 +9,15 @@ constexpr Duration kRewriteRetryDelay = 100ms;
 
 }  // namespace
 
-void MetadataScrubber::scrub_map(const std::shared_ptr<BlockMap>& map) {
+void MetadataScrubber::scrub_replica(const LayerStack& layers) {
   // A round begins when a volume is scrubbed again. One checkpoint replaces the shared structures.
-  if (scrubbed_volumes_.empty() || !scrubbed_volumes_.insert(map->volume).second) {
-    scrubbed_volumes_ = {map->volume};
+  if (scrubbed_volumes_.empty() || !scrubbed_volumes_.insert(layers.get_volume()).second) {
+    scrubbed_volumes_ = {layers.get_volume()};
     checkpoints_.request_full_checkpoint();
   }
-  verify_cached_pages(map, map->pages.begin());
+  for (const auto& map : layers.get_maps()) {
+    verify_cached_pages(map, map->pages.begin());
+  }
 }
 
 void MetadataScrubber::verify_cached_pages(const std::shared_ptr<BlockMap>& map,

@@ -16,7 +16,7 @@ class MetadataScrubber {
       : state_(state), checkpoints_(checkpoints) {}
 
   // See Store::scrub_metadata.
-  void scrub_map(const std::shared_ptr<BlockMap>& map);
+  void scrub_replica(const LayerStack& layers);
 
  private:
   void verify_cached_pages(const std::shared_ptr<BlockMap>& map,

@@ -169,5 +169,26 @@ TEST(MetadataSpaceTest, MetadataMayListManyLongAddresses) {
   EXPECT_EQ(test.store->take_recovered_replicas().at(1).metadata, metadata);
 }
 
+// The pages that a map loads for a join must not be evicted while the other maps have their turns.
+TEST(MetadataSpaceTest, MoreMapsThanCachedPagesAreRemovedTogether) {
+  constexpr std::uint64_t kReplicaCount = 60;
+  StoreGeometry geometry = StoreGeometry::for_test(3000, 64, kReplicaCount);
+  geometry.page_blocks = 1000;
+  TestStore test(geometry, {.map_cache_pages = 1, .max_page_entries = 8});
+  for (VolumeId volume = 1; volume <= kReplicaCount; ++volume) {
+    test.store->set_metadata(volume, "");
+    test.write({0, 48}, volume);
+  }
+  test.wait_until_idle();
+  for (VolumeId volume = 1; volume <= kReplicaCount; ++volume) {
+    test.store->remove_replica(volume);
+  }
+  test.wait_until_idle();
+  const std::uint64_t read_count = test.disk->get_counters().read_count;
+  test.wait_until_idle();
+  EXPECT_EQ(test.disk->get_counters().read_count, read_count);
+  test.expect_clean(0);
+}
+
 }  // namespace
 }  // namespace catena

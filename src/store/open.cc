@@ -25,6 +25,7 @@ void wait_until_started(EventLoop& loop, std::unique_ptr<DiskStore> store, TimeP
       completion(std::unexpected(is_started.error()));
     } else if (*is_started && (!store->is_merging() ||
                                (loop.get_time() >= merge_deadline && !store->may_look_full()))) {
+      store->start_layer_tasks();
       completion(std::move(store));
     } else {
       wait_until_started(loop, std::move(store), merge_deadline, std::move(completion));
@@ -40,8 +41,12 @@ class RecordLoader : public std::enable_shared_from_this<RecordLoader> {
 
   void start() {
     for (const auto& [volume, stored] : state_->replicas.get_replicas()) {
-      replicas_.push_back(
-          {volume, stored->metadata, stored->commit_index, stored->commit_state, {}});
+      replicas_.push_back({.volume = volume,
+                           .metadata = stored->metadata,
+                           .commit_index = stored->commit_index,
+                           .commit_state = stored->commit_state,
+                           .layout = stored->layers->get_layout(),
+                           .table = stored->table});
       for (const StoredRecord& record : stored->uncommitted_records) {
         load_record(replicas_.size() - 1, record);
       }

@@ -30,6 +30,9 @@ struct StoreOptions {
   // Used blocks per entry whose merge may be deferred, from 2. Tests lower it to defer with little
   // data.
   std::uint32_t blocks_per_deferred_entry = 64;
+  // The most memory for all layer indexes. The default is 256 MiB per TiB of capacity, and at least
+  // 4 MiB.
+  std::optional<std::uint64_t> layer_index_bytes;
 };
 
 // In both functions `loop` and `disk` must outlive the operation and the store.

@@ -80,7 +80,7 @@ void PageCache::adjust_borrowed_blocks(BlockAllocator& data_allocator, bool is_u
   }
 }
 
-void PageCache::fetch(BlockMap& map, const PageKeys& keys, FetchCallback callback) {
+void PageCache::fetch(const Requests& requests, FetchCallback callback) {
   struct Fetch {
     FetchCallback callback;
     Pins pins;
@@ -89,7 +89,7 @@ void PageCache::fetch(BlockMap& map, const PageKeys& keys, FetchCallback callbac
   const auto fetch = std::make_shared<Fetch>(Fetch{std::move(callback), {}});
   std::vector<CachedPage*> run;
   Location run_location = 0;
-  for (const std::uint32_t key : keys) {
+  const auto request_page = [&](BlockMap& map, std::uint32_t key) {
     const auto page = map.pages.find(key);
     if (page->second.cached == nullptr) {
       add_page(map, page, State::kLoading);
@@ -109,9 +109,14 @@ void PageCache::fetch(BlockMap& map, const PageKeys& keys, FetchCallback callbac
         }
       });
     }
+  };
+  for (const Request& request : requests) {
+    for (const std::uint32_t key : request.keys) {
+      request_page(*request.map, key);
+    }
   }
   read_adjacent_pages(run_location, std::move(run));
-  CATENA_CHECK(fetch->pending_count != 0, "all {} pages are loaded", keys.size());
+  CATENA_CHECK(fetch->pending_count != 0, "all {} pages are loaded", fetch->pins.size());
 }
 
 bool PageCache::can_modify_pages() const {

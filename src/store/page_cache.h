@@ -26,6 +26,11 @@ class PageCache {
   using FetchCallback = std::move_only_function<void(Pins)>;
   // Runs when a load has succeeded or has marked the page as damaged.
   using LoadHandler = std::move_only_function<void(BlockMap&, Page)>;
+  struct Request {
+    BlockMap* map;
+    PageKeys keys;
+  };
+  using Requests = absl::InlinedVector<Request, 1>;
 
   PageCache(StoreIo& io, const StoreGeometry& geometry, std::uint64_t max_page_count);
   PageCache(const PageCache&) = delete;
@@ -52,7 +57,10 @@ class PageCache {
 
   // Loads the pages with the given first blocks, of which at least one is neither loaded nor
   // damaged. They stay in memory as long as the pins that `callback` receives.
-  void fetch(BlockMap& map, const PageKeys& keys, FetchCallback callback);
+  void fetch(const Requests& requests, FetchCallback callback);
+  void fetch(BlockMap& map, const PageKeys& keys, FetchCallback callback) {
+    fetch({{&map, keys}}, std::move(callback));
+  }
 
   // Returns whether there is memory and disk space to modify a few more pages.
   [[nodiscard]] bool can_modify_pages() const;

@@ -1,5 +1,7 @@
 #include "store/read_error_monitor.h"
 
+#include <algorithm>
+
 #include "base/probe.h"
 
 namespace catena {
@@ -46,20 +48,32 @@ void ReadErrorMonitor::watch_block(const std::shared_ptr<BlockMap>& map, std::ui
 void ReadErrorMonitor::poll_block(const std::shared_ptr<BlockMap>& map, std::uint64_t block,
                                   Backoff backoff) {
   const Duration delay = backoff.take_delay(state_.io.get_loop().get_random());
-  state_.io.start_timer(delay, [=, this] {
-    reader_.read(map, {block, block + 1}, [=, this](const Result<ReadResult>& result) {
-      if (result && !result->damaged_blocks.empty()) {
-        poll_block(map, block, backoff);
-      } else {
-        watched_map_ids_.erase(map->id);
-        report_readable_blocks(*map);
-      }
-    });
+  const auto handle_scan = [=, this](const Result<ScanResult>& result) {
+    if (result &&
+        std::ranges::count(result->batch.extents, ExtentKind::kLost, &Extent::kind) != 0) {
+      poll_block(map, block, backoff);
+    } else {
+      watched_map_ids_.erase(map->id);
+      report_readable_blocks(*map);
+    }
+  };
+  state_.io.start_timer(delay, [this, map, block, handle_scan] {
+    if (map->is_removed) {
+      watched_map_ids_.erase(map->id);
+      report_readable_blocks(*map);
+      return;
+    }
+    reader_.scan(state_.replicas.find(map->volume)->layers,
+                 {.range = {block, block + 1},
+                  .versions = {kVersionRange},
+                  .layer_versions = {{map->first_version, map->first_version + 1}},
+                  .layout_index = kLiveView},
+                 handle_scan);
   });
 }
 
 void ReadErrorMonitor::report_readable_blocks(const BlockMap& map) {
-  if (listener_ != nullptr && !map.is_removed) {
+  if (listener_ != nullptr && state_.replicas.find(map.volume) != nullptr) {
     listener_->handle_readable_blocks(map.volume);
   }
 }
@@ -104,7 +118,7 @@ void ReadErrorMonitor::handle_read_back(const Repair& repair, const LoadedBlocks
          fmt::format("disk did not return the blocks of {} consecutive repairs: {}", failure_count_,
                      loaded.io_status ? "checksum mismatch" : loaded.io_status.error().message)});
   } else if (listener_ != nullptr && !repair.map->is_removed) {
-    listener_->handle_map_damage(repair.map->volume,
+    listener_->handle_map_damage(repair.map->volume, repair.map->first_version,
                                  {repair.entries[loaded.damaged_indexes.front()].get_begin(),
                                   repair.entries[loaded.damaged_indexes.back()].get_end()});
   }

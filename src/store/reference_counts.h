@@ -12,8 +12,9 @@
 
 namespace catena {
 
-// A reference count per location, in one bit while it is at most 1. It is higher only after
-// recovery, when a checkpointed page still refers to a location that was released and reused.
+// A reference count per location, in one bit while it is at most 1. It is higher only while an
+// entry moves between maps, and after recovery, when a checkpointed page still refers to a location
+// that was released and reused.
 // Memory is resident only up to the highest location that has had a reference.
 class ReferenceCounts {
  public:

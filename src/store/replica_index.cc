@@ -1,6 +1,48 @@
 #include "store/replica_index.h"
 
+#include <algorithm>
+
 namespace catena {
+namespace {
+
+bool is_upper_map(const LayerStack& layers, LogIndex first_version) {
+  const BlockMap* map = layers.find_map(first_version);
+  return map != nullptr && map == layers.find_upper_map(first_version);
+}
+
+// A hole in a log of format 1 stands for a damaged page.
+void replay_base_entries(LayerStack& layers, std::span<const MapEntry> entries) {
+  for (const MapEntry& entry : entries) {
+    if (entry.get_kind() == EntryKind::kHole) {
+      layers.set_complete(false);
+    }
+    layers.put_in_map(*layers.get_maps().front(), entry);
+  }
+}
+
+bool replay_layer_entries(LayerStack& layers, LogIndex version, std::span<const MapEntry> entries) {
+  const IntervalSet versions = layers.get_layout().get_layer_versions(version);
+  if (!std::ranges::all_of(entries, [&](const MapEntry& entry) {
+        return entry.get_version() == 0 || versions.contains(entry.get_version());
+      })) {
+    return false;
+  }
+  const LayerStack::Layer layer = layers.prepare_layer(version);
+  for (const MapEntry& entry : entries) {
+    layers.put_in_layer(layer, entry);
+  }
+  return true;
+}
+
+}  // namespace
+
+ReplicaIndex::ReplicaIndex(MapUpdater& maps, ReleaseQueue& releases, IndexMemory& index_memory)
+    : maps_(maps), releases_(releases), index_memory_(index_memory) {
+  maps_.set_damage_handler([this](BlockMap& map, PageCache::Page page) {
+    const StoredReplica& replica = *replicas_.at(map.volume);
+    replica.layers->handle_damaged_page(map, page, replica.commit_index);
+  });
+}
 
 StoredReplica* ReplicaIndex::find(VolumeId volume) const {
   const auto replica = replicas_.find(volume);
@@ -11,7 +53,8 @@ void ReplicaIndex::set_metadata(VolumeId volume, std::string_view metadata) {
   std::unique_ptr<StoredReplica>& replica = replicas_[volume];
   if (!replica) {
     replica = std::make_unique<StoredReplica>();
-    replica->map = maps_.create_map(volume);
+    replica->layers = std::make_shared<LayerStack>(maps_, index_memory_, volume);
+    update_slot_count(*replica);
   }
   assign_state(replica->metadata, metadata);
 }
@@ -19,8 +62,9 @@ void ReplicaIndex::set_metadata(VolumeId volume, std::string_view metadata) {
 void ReplicaIndex::remove(VolumeId volume) {
   StoredReplica& replica = *replicas_.at(volume);
   discard_records(replica, 0);
-  state_size_ -= replica.metadata.size() + replica.commit_state.size();
-  maps_.remove_map(*replica.map);
+  state_size_ -= replica.metadata.size() + replica.commit_state.size() + replica.table.size();
+  slot_count_ -= replica.slot_count;
+  replica.layers->remove_all_maps();
   replicas_.erase(volume);
 }
 
@@ -34,15 +78,32 @@ std::size_t ReplicaIndex::commit(StoredReplica& replica, LogIndex index, ByteSpa
   std::size_t entry_count = 0;
   for (auto& records = replica.uncommitted_records;
        !records.empty() && records.front().header.index <= index; records.pop_front()) {
-    replica.map->is_complete &= records.front().header.index == replica.commit_index + 1;
+    if (records.front().header.index != replica.commit_index + 1) {
+      replica.layers->set_complete(false);
+    }
     replica.commit_index = records.front().header.index;
     record_bytes_ -= get_record_entry_size(records.front().blocks.size());
-    entry_count += apply_record(*replica.map, records.front());
+    entry_count += apply_record(*replica.layers, records.front());
   }
-  replica.map->is_complete &= replica.commit_index == index;
+  if (replica.commit_index != index) {
+    replica.layers->set_complete(false);
+  }
   replica.commit_index = index;
   assign_state(replica.commit_state, to_string_view(commit_state));
   return entry_count;
+}
+
+std::size_t ReplicaIndex::commit_layout(StoredReplica& replica, const LayoutCommit& change) {
+  replica.layers->set_layout(change.layout);
+  assign_state(replica.table, change.table);
+  update_slot_count(replica);
+  return commit(replica, change.index, to_bytes(change.commit_state));
+}
+
+void ReplicaIndex::remove_merged_map(BlockMap& map) {
+  StoredReplica& replica = *replicas_.at(map.volume);
+  replica.layers->remove_map(map);
+  update_slot_count(replica);
 }
 
 void ReplicaIndex::discard_records(StoredReplica& replica, LogIndex first_index) {
@@ -50,15 +111,17 @@ void ReplicaIndex::discard_records(StoredReplica& replica, LogIndex first_index)
        !records.empty() && records.back().header.index >= first_index; records.pop_back()) {
     uncommitted_blocks_ -= records.back().blocks.size();
     record_bytes_ -= get_record_entry_size(records.back().blocks.size());
-    for (const StoredBlock& block : records.back().blocks) {
-      releases_.release(block.location);
-    }
+    release_blocks(records.back());
   }
 }
 
 bool ReplicaIndex::replay(LogEntry& entry, std::uint64_t data_blocks) {
   if (entry.type == EntryType::kMetadata) {
     set_metadata(entry.key, to_string_view(entry.payload.get_bytes()));
+    return true;
+  }
+  if (entry.type == EntryType::kRemovedMap) {
+    maps_.remove_map(*maps_.create_map(entry.key, kBaseVersion));
     return true;
   }
   StoredReplica* replica = find(entry.key);
@@ -70,7 +133,7 @@ bool ReplicaIndex::replay(LogEntry& entry, std::uint64_t data_blocks) {
       remove(entry.key);
       return true;
     case EntryType::kComplete:
-      maps_.mark_complete(*replica->map);
+      replica->layers->set_complete(true);
       return true;
     case EntryType::kAppend:
     case EntryType::kAppendWithCrc32c:
@@ -91,14 +154,55 @@ bool ReplicaIndex::replay(LogEntry& entry, std::uint64_t data_blocks) {
         return true;
       }
       return false;
-    case EntryType::kPut:
-      if (const auto entries = decode_map_entries(entry.payload, data_blocks)) {
-        for (const MapEntry& map_entry : *entries) {
-          maps_.put(*replica->map, map_entry);
-        }
+    case EntryType::kLayout:
+      if (const auto change = decode_layout_commit(entry.payload);
+          change && validate_layout_change(replica->layers->get_layout(), replica->commit_index,
+                                           change->layout, change->index)) {
+        commit_layout(*replica, *change);
         return true;
       }
       return false;
+    default:
+      return replay_map_entries(*replica, entry, data_blocks);
+  }
+}
+
+bool ReplicaIndex::replay_map_entries(StoredReplica& replica, LogEntry& entry,
+                                      std::uint64_t data_blocks) {
+  LayerStack& layers = *replica.layers;
+  const LogIndex version = entry.type == EntryType::kPut
+                               ? kBaseVersion
+                               : entry.payload.take_value<LogIndex>().value_or(0);
+  const auto entries = decode_map_entries(entry.payload, data_blocks);
+  if (!entries || version == 0 || version > MapEntry::kMaxVersion ||
+      layers.get_layout().discarded_versions.contains(version)) {
+    return false;
+  }
+  switch (entry.type) {
+    case EntryType::kPut:
+      replay_base_entries(layers, *entries);
+      return true;
+    case EntryType::kLayerPut:
+      return replay_layer_entries(layers, version, *entries);
+    case EntryType::kMapPut: {
+      BlockMap* map = layers.find_map(version);
+      if (map == nullptr) {
+        map = &layers.add_map(version);
+        update_slot_count(replica);
+      }
+      for (const MapEntry& map_entry : *entries) {
+        layers.put_in_map(*map, map_entry);
+      }
+      return true;
+    }
+    case EntryType::kMove:
+    case EntryType::kRemoveMap:
+      if (!is_upper_map(layers, version)) {
+        return false;
+      }
+      entry.type == EntryType::kMove ? layers.move_entries(*layers.find_map(version), *entries)
+                                     : remove_merged_map(*layers.find_map(version));
+      return true;
     default:
       return false;
   }
@@ -108,14 +212,21 @@ void ReplicaIndex::encode_snapshot(EntryEncoder& encoder) const {
   for (const auto& [id, map] : maps_.get_maps()) {
     const VolumeId volume = map->volume;
     if (map->is_removed) {
-      encoder.add_entry(EntryType::kMetadata, volume);
-      encoder.add_entry(EntryType::kRemove, volume);
+      encoder.add_entry(EntryType::kRemovedMap, volume);
+      continue;
+    }
+    if (map->first_version != kBaseVersion) {
+      encoder.add_entry(EntryType::kMapPut, volume, get_object_bytes(map->first_version));
       continue;
     }
     const StoredReplica& replica = *replicas_.at(volume);
+    const LayoutCommit commit{replica.commit_index, replica.commit_state,
+                              replica.layers->get_layout(), replica.table};
     encoder.add_entry(EntryType::kMetadata, volume, to_bytes(replica.metadata));
-    encoder.add_entry(EntryType::kCommit, volume, get_object_bytes(replica.commit_index),
-                      to_bytes(replica.commit_state));
+    encoder.add_entry(EntryType::kLayout, volume, to_bytes(commit.encode()));
+    if (replica.layers->is_complete()) {
+      encoder.add_entry(EntryType::kComplete, volume);
+    }
     for (const StoredRecord& record : replica.uncommitted_records) {
       encoder.add_record(volume, record);
     }
@@ -127,19 +238,36 @@ void ReplicaIndex::assign_state(std::string& state, std::string_view value) {
   state.assign(value);
 }
 
-std::size_t ReplicaIndex::apply_record(BlockMap& map, const StoredRecord& record) {
+void ReplicaIndex::update_slot_count(StoredReplica& replica) {
+  const std::size_t count =
+      1 + replica.layers->get_layout().snapshot_indexes.size() + replica.layers->count_upper_maps();
+  slot_count_ += count - std::exchange(replica.slot_count, count);
+}
+
+std::size_t ReplicaIndex::apply_record(LayerStack& layers, const StoredRecord& record) {
   const StoredRecordHeader& header = record.header;
-  if (record.blocks.empty() && header.block_count != 0) {
+  uncommitted_blocks_ -= record.blocks.size();
+  if (header.block_count == 0 || layers.get_layout().discarded_versions.contains(header.index)) {
+    release_blocks(record);
+    return 0;
+  }
+  const LayerStack::Layer layer = layers.prepare_layer(header.index);
+  if (record.blocks.empty()) {
     const Interval range{header.first_block, header.first_block + header.block_count};
-    maps_.put(map, MapEntry::for_range(range, header.index, EntryKind::kTombstone));
+    layers.put_in_layer(layer, MapEntry::for_range(range, header.index, EntryKind::kTombstone));
     return 1;
   }
   std::uint64_t block = header.first_block;
   for (const DataReference& data : record.list_data_references()) {
-    maps_.put(map, MapEntry::for_data(block++, header.index, data));
+    layers.put_in_layer(layer, MapEntry::for_data(block++, header.index, data));
   }
-  uncommitted_blocks_ -= record.blocks.size();
   return record.blocks.size();
+}
+
+void ReplicaIndex::release_blocks(const StoredRecord& record) {
+  for (const StoredBlock& block : record.blocks) {
+    releases_.release(block.location);
+  }
 }
 
 }  // namespace catena

@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "base/interval_set.h"
 #include "io/event_loop.h"
+#include "store/layer_layout.h"
 
 namespace catena {
 
@@ -34,6 +35,8 @@ struct RecoveredReplica {
   std::string metadata;
   LogIndex commit_index = 0;
   std::string commit_state;
+  LayerLayout layout;
+  std::string table;  // See Store::commit_layout.
   // Contiguous from commit_index + 1, with verified data. Ends before the first damaged record.
   std::vector<Record> uncommitted_records;
   // If a record is damaged, the index of the last stored record; otherwise 0. The store keeps the
@@ -76,13 +79,16 @@ struct Extent {
   }
 };
 
-// Committed blocks with their versions, in ascending order of block.
+// Committed blocks of one layer with their versions, in ascending order of block.
 struct BlockBatch {
   std::vector<Extent> extents;
   BlockData blocks;  // The blocks of the data extents, concatenated.
   // No write with one of these versions is later than its block's extent.
   IntervalSet covered_versions;
   bool is_repair = false;
+  // A layer of the receiver, and the index of the layout that defines it.
+  IntervalSet layer_versions{kVersionRange};
+  LogIndex layout_index = 0;
 };
 
 inline constexpr std::size_t kMaxBatchExtentCount = 4096;
@@ -93,6 +99,11 @@ struct ScanRequest {
   // At most kMaxTransferBlockCount if `include_data` is set.
   std::uint32_t max_block_count = kMaxTransferBlockCount;
   bool include_data = true;  // If false, the batch has only extents, and no data is read.
+  // A layer of the requester, and the index of the layout that defines it. The scan sees only the
+  // newest entry of each block within these versions, which may span several layers of an older
+  // layout. It fails with kFailedPrecondition if the replica's layout is newer.
+  IntervalSet layer_versions{kVersionRange};
+  LogIndex layout_index = 0;
 };
 
 struct ScanResult {
@@ -104,7 +115,7 @@ struct ScanResult {
 };
 
 struct AllocatedBlocks {
-  IntervalSet blocks;  // Those with data or lost, below `next_block`.
+  IntervalSet blocks;  // Those that were found, below `next_block`.
   // Above range.begin. It is below range.end after a bounded amount of work, or if the next
   // interval would exceed the requested count.
   std::uint64_t next_block = 0;
@@ -114,6 +125,16 @@ struct ReadResult {
   BlockData blocks;  // Unmapped blocks are zero. Empty if the whole range is unmapped.
   std::vector<std::uint64_t> damaged_blocks;  // If not empty, `blocks` must not be used.
   std::uint32_t disk_request_count = 0;
+  std::vector<LogIndex> damaged_versions;  // For each damaged block, a version of its layer.
+  // If the layout has a parent, the blocks that the view has neither written nor trimmed. They are
+  // zero in `blocks`.
+  IntervalSet unwritten_blocks;
+};
+
+struct LayerUsage {
+  LogIndex view_index = 0;  // The snapshot that ends the layer, or kLiveView.
+  std::uint64_t used_blocks = 0;
+  bool is_merging = false;  // If set, `used_blocks` may include those of deleted snapshots.
 };
 
 struct SpaceUsage {
@@ -140,9 +161,10 @@ class StoreListener {
 
   // A write or flush failed, or shared metadata is damaged. No later sync completes.
   virtual void handle_store_failure(const Error& error) = 0;
-  // Blocks in `range` of `volume` read as damaged: those of an unreadable page of the block map
-  // that were not written since, or repaired blocks that the disk did not return.
-  virtual void handle_map_damage(VolumeId volume, Interval range) = 0;
+  // Blocks in `range` of the layer with `layer_version` read as damaged: those of an unreadable
+  // page of the block map that were not written since, or repaired blocks that the disk did not
+  // return.
+  virtual void handle_map_damage(VolumeId volume, LogIndex layer_version, Interval range) = 0;
   // Read errors have ended, so blocks of `volume` that read as damaged may be intact.
   virtual void handle_readable_blocks(VolumeId volume) = 0;
   // SpaceUsage has more free blocks than before, for a reason other than a call that just returned.
@@ -162,6 +184,12 @@ class StoreListener {
 // record_bytes within max_record_bytes. The store then never fails or blocks indefinitely for lack
 // of space.
 //
+// The committed blocks of a replica form layers, as its LayerLayout says. A write or an install
+// replaces only what its own layer holds. A view is a snapshot or the live volume: it shows, for
+// each block, the entry of the highest layer up to its index. An entry with version 0 counts as
+// none, but any other tombstone hides the lower layers and the parent. Without commit_layout, a
+// replica has one layer.
+//
 // Callbacks never run from inside a call. They also run if the replica was removed meanwhile,
 // possibly with kNotFound.
 class Store {
@@ -180,12 +208,16 @@ class Store {
   // Exact when the store is idle. Under load it may include recently overwritten blocks, and lack
   // new ones up to 1/32 of the result. Tenants are charged by it, so it has no lasting excess.
   [[nodiscard]] virtual std::uint64_t get_used_blocks(VolumeId volume) const = 0;
-  // Returns whether the metadata area can hold one more replica.
-  [[nodiscard]] virtual bool can_add_replica() const = 0;
+  // Returns the same for each layer, oldest first, or nothing if the replica does not exist.
+  [[nodiscard]] virtual std::vector<LayerUsage> get_layer_usage(VolumeId volume) const = 0;
+  // Returns for how many more replicas and snapshots the metadata area has space. A deleted
+  // snapshot keeps its slot until its layer is merged.
+  [[nodiscard]] virtual std::uint64_t count_free_slots() const = 0;
+  [[nodiscard]] bool can_add_replica() const { return count_free_slots() != 0; }
   // Returns false if the replica has more tombstones than its share, and the space for such excess
   // is used up, or if writes above its unreadable map pages would fill the store. If it is
   // incomplete or has lost blocks, the caller then adds no record to it, and no extent except for a
-  // repair.
+  // repair. If it has snapshots or a parent, the caller adds no trim.
   [[nodiscard]] virtual bool has_map_space(VolumeId volume) const = 0;
 
   // Replaces the replica's metadata (at most 32 KiB), and creates an empty replica if none exists.
@@ -199,20 +231,28 @@ class Store {
   // Applies the records through `index` to the committed blocks and stores `commit_state` (at most
   // 1 KiB) atomically with the new commit index. `index` may exceed the last record's index.
   virtual void commit(VolumeId volume, LogIndex index, ByteSpan commit_state) = 0;
+  // Like commit, and stores `layout` and the opaque `table` (at most 32 KiB) in the same log entry.
+  // Each record enters its layer of the new layout, so one call may commit several changes of it.
+  // Requires that validate_layout_change accepts the change, and a slot for each new snapshot.
+  // It needs no free block and no page. The background frees the discarded layers, and merges each
+  // layer that has lost its snapshot with the next one, which frees the blocks that no view shows.
+  // A merge waits for the repair of lost blocks.
+  virtual void commit_layout(VolumeId volume, LogIndex index, ByteSpan commit_state,
+                             const LayerLayout& layout, std::string table) = 0;
   // Discards the uncommitted records from `first_index` on.
   virtual void discard_uncommitted(VolumeId volume, LogIndex first_index) = 0;
 
-  // Replaces each committed block or tombstone whose version is not above that in `batch`; an equal
-  // version repairs a damaged block, and a lost extent needs a higher one. No version may exceed
-  // the commit index. If batch.covered_versions has every version above an extent's, up to that of
-  // an entry, the extent also replaces a lost entry, and its data a merged tombstone. A repair
-  // lowers the version of any other lost entry by them, makes no block lost, and replaces no data
-  // by a merged tombstone.
-  // The mutation takes effect just before `completion` runs. Fails, and changes nothing, with
-  // kInvalidArgument if `batch` is malformed, and with kNoSpace if more than `max_allocated_blocks`
-  // of its blocks would replace no data. Unless it is a repair, it fails with kIo while an
-  // unreadable page hides whether an extent is newer.
-  // Lost blocks count as data up to the number that the replica's damaged map pages held.
+  // Replaces each block or tombstone of the batch's layer whose version is not above that in
+  // `batch`; an equal version repairs a damaged block, and a lost extent needs a higher one. No
+  // version may exceed the commit index. If batch.covered_versions has every version above an
+  // extent's, up to that of an entry, the extent also replaces a lost entry, and its data a merged
+  // tombstone. A repair lowers the version of any other lost entry by them, makes no block lost,
+  // and replaces no data by a merged tombstone. The mutation takes effect just before `completion`
+  // runs. Fails, and changes nothing, with kFailedPrecondition if batch.layout_index is not the
+  // replica's by then, with kInvalidArgument if `batch` is malformed or has a version outside its
+  // layer, and with kNoSpace if more than `max_allocated_blocks` of its blocks would replace no
+  // data. Unless it is a repair, it fails with kIo while an unreadable page hides whether an extent
+  // is newer. Lost blocks count as data up to the number that the replica's damaged map pages held.
   virtual void install(VolumeId volume, BlockBatch batch, std::uint64_t max_allocated_blocks,
                        Completion<void> completion) = 0;
   // Declares that the replica holds every write through its commit index, which allows the store to
@@ -242,12 +282,21 @@ class Store {
 
   // Each block that the following return was its committed content at some time between the call
   // and the completion. A read covers at most kMaxTransferBlockCount blocks.
-  virtual void read(VolumeId volume, Interval range, Completion<ReadResult> completion) = 0;
+  // Each fails with kNotFound if a snapshot that it names is deleted before it has looked it up.
+  virtual void read(VolumeId volume, LogIndex view_index, Interval range,
+                    Completion<ReadResult> completion) = 0;
   virtual void scan(VolumeId volume, ScanRequest request, Completion<ScanResult> completion) = 0;
-  // Lists at most `max_interval_count` (at least 1) intervals of blocks with data. Reads no page of
-  // the block map whose range is all data or has none.
-  virtual void find_allocated(VolumeId volume, Interval range, std::size_t max_interval_count,
+  // Lists at most `max_interval_count` (at least 1) intervals of blocks that have data or are lost.
+  // Reads no page of the lowest layer whose range is all data or has none.
+  virtual void find_allocated(VolumeId volume, LogIndex view_index, Interval range,
+                              std::size_t max_interval_count,
                               Completion<AllocatedBlocks> completion) = 0;
+  // Lists in the same way the blocks that were written, trimmed or lost with one of `versions`,
+  // which begin at 1 or after a snapshot and end with a later view. Reads only the pages of those
+  // layers. From version 1 and without a parent, it may add unwritten blocks between trimmed ones.
+  virtual void find_changes(VolumeId volume, Interval versions, Interval range,
+                            std::size_t max_interval_count,
+                            Completion<AllocatedBlocks> completion) = 0;
 };
 
 }  // namespace catena

@@ -23,8 +23,9 @@ struct StoreState {
     return std::min<std::uint64_t>(superblock.geometry.get_data_blocks(), get_backup_location());
   }
 
-  Superblock superblock;  // As it is on the disk.
-  StoreOptions options;   // With the defaults filled in, except map_cache_pages.
+  Superblock superblock;     // As it is on the disk.
+  StoreOptions options;      // With the defaults filled in, except map_cache_pages.
+  IndexMemory index_memory;  // Callbacks in the following members may own an index.
   StoreIo io;
   DataWriter data;
   ReleaseQueue releases;

@@ -113,7 +113,7 @@ TEST(StoreTest, ConcurrentReadsShareARequestOnlyForTheSameVersion) {
   const std::uint64_t start_count = test.disk->get_counters().read_count;
   std::map<int, std::uint32_t> checksums;
   const auto start_read = [&](int read_index) {
-    test.store->read(kVolume, {5, 6}, [&, read_index](const Result<ReadResult>& result) {
+    test.store->read(kVolume, kLiveView, {5, 6}, [&, read_index](const Result<ReadResult>& result) {
       checksums[read_index] = compute_block_checksum(result->blocks.get_block(0));
     });
   };

@@ -102,7 +102,7 @@ class Benchmark final : public StoreListener {
   void handle_store_failure(const Error& error) override {
     CATENA_CHECK(false, "{}", error.message);
   }
-  void handle_map_damage(VolumeId volume, Interval /*range*/) override {
+  void handle_map_damage(VolumeId volume, LogIndex /*layer_version*/, Interval /*range*/) override {
     CATENA_CHECK(false, "volume={}", volume);
   }
   void handle_readable_blocks(VolumeId /*volume*/) override {}

@@ -118,7 +118,7 @@ void StoreLoad::start_request(TimePoint start_time) {
   const std::uint64_t block_count = access.length / kBlockSize;
   result_.block_count += block_count;
   if (access.kind == AccessKind::kRead) {
-    store_->read(volume, {first_block, first_block + block_count},
+    store_->read(volume, kLiveView, {first_block, first_block + block_count},
                  [this, start_time](const Result<ReadResult>& result) {
                    CATENA_CHECK(result && result->damaged_blocks.empty(), "a read failed");
                    finish_request(start_time);

@@ -79,8 +79,9 @@ class StoreHarness : public StoreListener {
     wait_for<void>([&](auto done) { store->sync([done] { done(Status()); }); }).value();
   }
 
-  Result<ReadResult> read(VolumeId volume, Interval range) {
-    return wait_for<ReadResult>([&](auto done) { store->read(volume, range, std::move(done)); });
+  Result<ReadResult> read(VolumeId volume, Interval range, LogIndex view_index = kLiveView) {
+    return wait_for<ReadResult>(
+        [&](auto done) { store->read(volume, view_index, range, std::move(done)); });
   }
 
   Result<ScanResult> scan(VolumeId volume, const ScanRequest& request) {
@@ -88,9 +89,17 @@ class StoreHarness : public StoreListener {
   }
 
   Result<AllocatedBlocks> find_allocated(VolumeId volume, Interval range,
-                                         std::size_t max_interval_count) {
+                                         std::size_t max_interval_count,
+                                         LogIndex view_index = kLiveView) {
     return wait_for<AllocatedBlocks>([&](auto done) {
-      store->find_allocated(volume, range, max_interval_count, std::move(done));
+      store->find_allocated(volume, view_index, range, max_interval_count, std::move(done));
+    });
+  }
+
+  Result<AllocatedBlocks> find_changes(VolumeId volume, Interval versions, Interval range,
+                                       std::size_t max_interval_count) {
+    return wait_for<AllocatedBlocks>([&](auto done) {
+      store->find_changes(volume, versions, range, max_interval_count, std::move(done));
     });
   }
 
@@ -100,8 +109,9 @@ class StoreHarness : public StoreListener {
   }
 
   void handle_store_failure(const Error& error) override { failure = error; }
-  void handle_map_damage(VolumeId volume, Interval range) override {
+  void handle_map_damage(VolumeId volume, LogIndex layer_version, Interval range) override {
     damaged_ranges.emplace_back(volume, range);
+    damaged_layer_versions.push_back(layer_version);
   }
   void handle_readable_blocks(VolumeId /*volume*/) override { ++readable_report_count; }
   void handle_space_released() override { ++release_count; }
@@ -116,6 +126,7 @@ class StoreHarness : public StoreListener {
 
   std::optional<Error> failure;
   std::vector<std::pair<VolumeId, Interval>> damaged_ranges;
+  std::vector<LogIndex> damaged_layer_versions;  // For each of `damaged_ranges`.
   std::size_t readable_report_count = 0;
   std::size_t release_count = 0;
 };

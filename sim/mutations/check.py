@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Applies each mistake of mutations.toml to a temporary copy, where the simulator must catch it."""
+"""Applies each listed mistake to a temporary copy, where the simulator or a test must catch it."""
 
 import argparse
 import os
@@ -10,9 +10,11 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections.abc import Callable
+from typing import NamedTuple
 
-MUTATIONS_PATH = pathlib.Path(__file__).resolve().with_name("mutations.toml")
-REPOSITORY = MUTATIONS_PATH.parents[2]
+DIRECTORY = pathlib.Path(__file__).resolve().parent
+REPOSITORY = DIRECTORY.parents[1]
 
 Edits = list[dict[str, str]]
 
@@ -47,16 +49,14 @@ def write_files(texts: dict[pathlib.Path, str]) -> dict[pathlib.Path, str]:
     return originals
 
 
-def build_simulator(root: pathlib.Path, job_count: int) -> pathlib.Path:
-    """Returns the path of the program."""
-    command = ["ninja", "-C", "build", f"-j{job_count}", "catena_simulator"]
+def build_target(root: pathlib.Path, target: str, job_count: int) -> None:
+    command = ["ninja", "-C", "build", f"-j{job_count}", target]
     build = subprocess.run(command, cwd=root, capture_output=True, text=True)
     if build.returncode != 0:
         sys.exit(f"the build failed:\n{build.stdout}")
-    return root / "build" / "catena_sim"
 
 
-def find_failure(
+def find_simulator_failure(
     mutant: pathlib.Path, original: pathlib.Path, seed_count: int, job_count: int
 ) -> str | None:
     """Returns the report of the lowest seed that fails in `mutant` and passes in `original`."""
@@ -69,20 +69,60 @@ def find_failure(
     return None
 
 
+def find_store_failure(
+    mutant: pathlib.Path, original: pathlib.Path, seed_count: int, _job_count: int
+) -> str | None:
+    """Returns the first failure of the layers' crash model in `mutant`, if `original` has none."""
+    def run_seeds(program: pathlib.Path, count: int) -> subprocess.CompletedProcess[str]:
+        command = [str(program), "--gtest_filter=LayerCrashTest.*", "--gtest_fail_fast"]
+        return subprocess.run(command, env=os.environ | {"CATENA_SEED_COUNT": str(count)},
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+    for count in sorted({min(seed_count, limit) for limit in (4, 40, 400)} | {seed_count}):
+        if (result := run_seeds(mutant, count)).returncode != 0:
+            if run_seeds(original, count).returncode != 0:
+                sys.exit(f"the unchanged source fails one of the first {count} seeds")
+            report = re.sub(r"(?s).*\[ +OK \].*?\n", "", result.stdout).split("[ RUN      ]")[1]
+            return f"within {count} seeds: {' '.join(report.split())[:200]}"
+    return None
+
+
+class Suite(NamedTuple):
+    file_name: str
+    target: str
+    program_name: str
+    default_seed_count: int
+    find_failure: Callable[[pathlib.Path, pathlib.Path, int, int], str | None]
+
+
+SUITES = {
+    "simulator": Suite("mutations.toml", "catena_simulator", "catena_sim", 20000,
+                       find_simulator_failure),
+    "store": Suite("store_mutations.toml", "store_test", "store_test", 1000, find_store_failure),
+}
+
+
+def load_mutations(suite: Suite) -> dict[str, Edits]:
+    return tomllib.loads((DIRECTORY / suite.file_name).read_text())
+
+
 def main() -> int:
-    mutations: dict[str, Edits] = tomllib.loads(MUTATIONS_PATH.read_text())
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="mistakes to check; default: all")
-    parser.add_argument("--count", type=int, default=20000, help="seeds per mistake")
+    parser.add_argument("names", nargs="*", help="mistakes to check; default: all of the suite")
+    parser.add_argument("--suite", choices=SUITES, default="simulator")
+    parser.add_argument("--count", type=int, help="seeds per mistake")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--match-only", action="store_true",
-                        help="build nothing, and check only that the mistakes match the source")
+                        help="build nothing, and check only that all suites match the source")
     arguments = parser.parse_args()
+    suite = SUITES[arguments.suite]
+    mutations = load_mutations(suite)
     if unknown_names := set(arguments.names) - set(mutations):
         parser.error(f"unknown mistakes: {', '.join(sorted(unknown_names))}")
 
-    for name in arguments.names or mutations:
-        mutate_sources(REPOSITORY, mutations[name])
+    for checked_suite in SUITES.values() if arguments.match_only else [suite]:
+        for edits in load_mutations(checked_suite).values():
+            mutate_sources(REPOSITORY, edits)
     if arguments.match_only:
         return 0
 
@@ -90,11 +130,14 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as directory:
         root = pathlib.Path(directory)
         copy_sources(root)
-        original = build_simulator(root, arguments.jobs).rename(root / "original")
+        build_target(root, suite.target, arguments.jobs)
+        program = root / "build" / suite.program_name
+        original = program.rename(root / "original")
         for name in arguments.names or mutations:
             original_texts = write_files(mutate_sources(root, mutations[name]))
-            mutant = build_simulator(root, arguments.jobs)
-            failure = find_failure(mutant, original, arguments.count, arguments.jobs)
+            build_target(root, suite.target, arguments.jobs)
+            failure = suite.find_failure(
+                program, original, arguments.count or suite.default_seed_count, arguments.jobs)
             write_files(original_texts)
             missed_count += failure is None
             print(f"caught {name}: {failure}" if failure else f"MISSED {name}", flush=True)

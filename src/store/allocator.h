@@ -27,9 +27,9 @@ class BlockAllocator {
   }
   // Requires a free location.
   Location allocate(Temperature temperature = Temperature::kCold);
-  // Adds a reference to an allocated location.
-  void add_reference(Location location) {
-    CATENA_CHECK(!allocated_.add(location), "location={} is not allocated", location);
+  // Adds a reference. Returns false, and changes nothing, if `location` is free.
+  [[nodiscard]] bool add_reference(Location location) {
+    return allocated_.contains(location) && !allocated_.add(location);
   }
   // Removes one reference.
   void free(Location location);

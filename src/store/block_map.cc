@@ -146,7 +146,7 @@ std::uint64_t BlockMap::look_up_page(Interval range, MapLookup& lookup) {
 void compact_tombstones(std::vector<MapEntry>& entries, TombstoneMerging merging) {
   std::size_t count = 0;
   for (const MapEntry entry : entries) {
-    if (merging == TombstoneMerging::kAdjacent && entry.get_version() == 0) {
+    if (merging == TombstoneMerging::kAdjacent && entry.get_version() == 0 && !entry.is_data()) {
       continue;  // It stands for unwritten blocks.
     }
     if (count != 0 && !entry.is_data() && !entries[count - 1].is_data()) {

@@ -237,6 +237,7 @@ void BlockReader::scan(const Layers& layers, const ScanRequest& request,
   select_entries(lookup.entries, request, result.next_block);
   DataReferences blocks;
   for (const LayerEntry& entry : lookup.entries) {
+    layers->check_index(*entry.map, entry);
     result.has_read_error |= entry.is_unreadable();
     if (entry.is_data()) {
       blocks.push_back(entry.get_data_reference());

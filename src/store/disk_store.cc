@@ -295,12 +295,13 @@ void DiskStore::remove_replica(VolumeId volume) {
 
 void DiskStore::append(VolumeId volume, const Record& record) {
   const std::size_t block_count = record.blocks.get_block_count();
-  CATENA_CHECK(is_valid_block_range(record.first_block, record.block_count) &&
-                   record.index <= MapEntry::kMaxVersion && block_count <= kMaxTransferBlockCount &&
-                   (block_count == 0 || block_count == record.block_count) &&
-                   record.blocks.data.size() == block_count * kBlockSize,
-               "volume={} index={} first_block={} block_count={} data_size={}", volume,
-               record.index, record.first_block, record.block_count, record.blocks.data.size());
+  CATENA_CHECK(
+      is_valid_block_range(record.first_block, record.block_count) &&
+          record.index <= MapEntry::kMaxVersion && block_count <= kMaxTransferBlockCount &&
+          (block_count == 0 || block_count == std::max<std::uint64_t>(record.block_count, 1)) &&
+          record.blocks.data.size() == block_count * kBlockSize,
+      "volume={} index={} first_block={} block_count={} data_size={}", volume, record.index,
+      record.first_block, record.block_count, record.blocks.data.size());
   const Demand demand{true, true, block_count,
                       sizeof(StoredRecordHeader) + (block_count * sizeof(StoredBlock))};
   scheduler_.record_request(volume, block_count);
@@ -445,7 +446,7 @@ void DiskStore::make_progress() {
     state_->maps.make_progress();
     index_builder_.make_progress();
     if (backlog_.empty()) {
-      merger_.make_progress();
+      has_released_space_ |= merger_.make_progress();
     }
     journal_.make_progress(!backlog_.empty());
     read_errors_.make_progress();

@@ -105,7 +105,8 @@ Status validate_batch(const BlockBatch& batch) {
   for (const Extent& extent : batch.extents) {
     if (extent.first_block < previous_end || extent.block_count == 0 ||
         !is_valid_block_range(extent.first_block, extent.block_count) ||
-        extent.version > MapEntry::kMaxVersion || !extent.has_valid_kind()) {
+        extent.version > MapEntry::kMaxVersion || !extent.has_valid_kind() ||
+        (extent.version == 0 && extent.kind == ExtentKind::kData)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "invalid extent: first_block={} block_count={} version={} kind={}",
                         extent.first_block, extent.block_count, extent.version,

@@ -524,6 +524,10 @@ class LayerRun {
     EXPECT_TRUE(recovered.layout == get_layout(replica));
     EXPECT_EQ(recovered.table, std::to_string(recovered.layout.index));
     EXPECT_EQ(recovered.commit_state, std::to_string(index));
+    for (const Record& record : recovered.uncommitted_records) {
+      EXPECT_TRUE(std::ranges::equal(record.blocks.data.get_bytes(),
+                                     log_.make_record(record.index).blocks.data.get_bytes()));
+    }
     const auto gaps = decode_array<Interval>(Buffer::copy_from(to_bytes(recovered.metadata)));
     for (const Interval gap : gaps.value_or(std::vector<Interval>())) {
       replica.gaps.add({gap.begin, std::min(gap.end, index + 1)});

@@ -46,7 +46,8 @@ void look_up_blocks(BlockMap& map, Interval range, LayerLookup& lookup, auto res
 // on.
 void add_upper_entries(BlockMap& map, const MapLookup& part, std::uint64_t end,
                        LayerEntries& entries) {
-  const LayerEntries lower_entries = std::exchange(entries, {});
+  LayerEntries lower_entries;
+  lower_entries.swap(entries);
   const auto* lower = lower_entries.begin();
   const auto add_lower_entries = [&](Interval gap) {
     for (; gap.begin < gap.end && lower != lower_entries.end() && lower->get_begin() < gap.end;

@@ -47,13 +47,14 @@ void LayerMerger::add_replica(const std::shared_ptr<LayerStack>& layers) {
   }
 }
 
-void LayerMerger::make_progress() {
+bool LayerMerger::make_progress() {
   if (tasks_.empty() || is_fetching_ || !state_.maps.can_merge()) {
-    return;
+    return false;
   }
+  const std::uint64_t used_blocks = state_.maps.get_used_blocks();
   const Outcome outcome = run_step(tasks_.front());
   if (outcome == Outcome::kWaiting) {
-    return;
+    return false;
   }
   Task task = std::move(tasks_.front());
   tasks_.pop_front();
@@ -70,6 +71,7 @@ void LayerMerger::make_progress() {
     });
   }
   state_.io.request_progress_after_poll();
+  return state_.maps.get_used_blocks() < used_blocks;
 }
 
 LayerMerger::Outcome LayerMerger::run_step(Task& task) {
@@ -116,12 +118,11 @@ LayerMerger::Outcome LayerMerger::move_next_entries(Task& task, BlockMap& source
     return Outcome::kAdvanced;
   }
   for (const MapEntry& entry : plan) {
-    CATENA_CHECK(entry.get_version() == 0 ||
-                     layers.get_index().get_bound(entry.get_begin()) >= source.first_version,
-                 "the index of volume={} omits block={} of the map with first_version={}",
-                 source.volume, entry.get_begin(), source.first_version);
-    if (entry.is_data()) {  // The hole releases the reference of `source`.
-      journal_.get_allocator().add_reference(entry.get_location());
+    layers.check_index(source, entry);
+    // The hole releases the reference of `source`.
+    if (entry.is_data() && !journal_.get_allocator().add_reference(entry.get_location())) {
+      state_.io.fail(describe_unallocated_block(source, entry));
+      return Outcome::kWaiting;
     }
     task.has_progress |= entry.get_version() != 0;
   }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <memory>
-#include <vector>
 
 #include "store/checkpoint.h"
 #include "store/layer_lookup.h"
@@ -22,8 +23,8 @@ class LayerMerger {
 
   // Call when `layers` may have a new upper map.
   void add_replica(const std::shared_ptr<LayerStack>& layers);
-  // Runs at most one step, for the replicas in turn.
-  void make_progress();
+  // Runs at most one step, for the replicas in turn. Returns whether it has freed blocks.
+  bool make_progress();
 
  private:
   struct Task {

@@ -169,10 +169,18 @@ void LayerStack::handle_damaged_page(BlockMap& map, PageCache::Page page, LogInd
       layout_.get_layer_versions(map.first_version).intersect({{1, commit_index + 1}});
   if (get_layer(map.first_version).maps.size() > 1 && !committed_versions.empty()) {
     count_probe("store.merging_page_damaged");
-    lost_version = committed_versions.get_intervals().back().end - 1;
+    lost_version =
+        std::max<LogIndex>(lost_version, committed_versions.get_intervals().back().end - 1);
   }
-  const Interval range = map.get_page_range(page);
-  index_.raise_bounds({range.begin, std::min(range.end, map.written_end)}, map.first_version);
+  index_.raise_bounds(map.get_page_range(page), map.first_version);
+}
+
+void LayerStack::check_index(const BlockMap& map, const MapEntry& entry) const {
+  for (const std::uint64_t block : {entry.get_begin(), entry.get_end() - 1}) {
+    CATENA_CHECK(entry.get_version() == 0 || index_.get_bound(block) >= map.first_version,
+                 "the index of volume={} omits block={} of the map with first_version={}", volume_,
+                 block, map.first_version);
+  }
 }
 
 // A tombstone across unwritten blocks would hide their content in a lower map or in the parent.

@@ -68,6 +68,8 @@ class LayerStack {
 
   // Must precede each lookup in a page of `map` that was just found damaged.
   void handle_damaged_page(BlockMap& map, PageCache::Page page, LogIndex commit_index);
+  // Aborts unless a read would consult `map` for `entry`, which is one of its current entries.
+  void check_index(const BlockMap& map, const MapEntry& entry) const;
 
  private:
   void put_in_maps(MapSpan maps, const MapEntry& entry);

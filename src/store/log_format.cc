@@ -114,8 +114,9 @@ std::optional<StoredRecord> decode_record(const LogEntry& entry, std::uint64_t d
   const std::optional<StoredRecordHeader> header = payload.take_value<StoredRecordHeader>();
   if (!header || header->index > MapEntry::kMaxVersion ||
       !is_valid_block_range(header->first_block, header->block_count) ||
-      (!payload.empty() && (header->block_count > kMaxTransferBlockCount ||
-                            payload.size() != header->block_count * sizeof(StoredBlock)))) {
+      (!payload.empty() &&
+       (header->block_count > kMaxTransferBlockCount ||
+        payload.size() != std::max<std::uint64_t>(header->block_count, 1) * sizeof(StoredBlock)))) {
     return std::nullopt;
   }
   StoredRecord record{

@@ -55,6 +55,12 @@ auto list_overlay_entries(const BlockMap& map, Interval range) {
 
 }  // namespace
 
+Error describe_unallocated_block(const BlockMap& map, const MapEntry& entry) {
+  return {ErrorCode::kCorruption,
+          fmt::format("block {} of volume={} is at location {}, which is not allocated",
+                      entry.get_begin(), map.volume, entry.get_location())};
+}
+
 MapUpdater::MapUpdater(StoreIo& io, PageCache& cache, ReleaseQueue& releases,
                        const StoreGeometry& geometry, const StoreOptions& options)
     : io_(io),
@@ -123,6 +129,8 @@ void MapUpdater::request_merge(BlockMap& map, Interval range) {
 }
 
 void MapUpdater::set_tombstone_merging(BlockMap& map, TombstoneMerging merging) {
+  CATENA_CHECK(merging != TombstoneMerging::kAcrossUnwritten || map.first_version == kBaseVersion,
+               "volume={} first_version={}", map.volume, map.first_version);
   if (std::exchange(map.tombstone_merging, merging) != merging &&
       merging == TombstoneMerging::kAcrossUnwritten) {
     find_sparse_pages(map);
@@ -257,9 +265,7 @@ void MapUpdater::apply_to_page(BlockMap& map, Page page, const MapEntry& entry) 
   }
   const auto handle_removed = [&](const MapEntry& removed) {
     if (!mapped_.remove(map, removed)) {
-      io_.fail({ErrorCode::kCorruption,
-                fmt::format("block {} of volume={} is at location {}, which is not allocated",
-                            removed.get_begin(), map.volume, removed.get_location())});
+      io_.fail(describe_unallocated_block(map, removed));
     }
     --map.used_blocks;
     --summary.data_count;

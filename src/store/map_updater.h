@@ -17,6 +17,9 @@ struct DamagedPage {
   Interval range;
 };
 
+// Returns the failure of a store whose checkpoint contradicts the data entry in a page of `map`.
+Error describe_unallocated_block(const BlockMap& map, const MapEntry& entry);
+
 // Owns the block maps and makes every change to them. A change never waits: if its page cannot be
 // modified now, it enters the overlay, and a background merge loads the page and applies it.
 // While the MergePolicy defers merges, a cursor circles over each map and merges only the entries

@@ -19,6 +19,7 @@ namespace catena {
 
 // One entry of a volume's log. With data it writes `block_count` blocks (at most
 // kMaxTransferBlockCount). Without data it zeroes them, which may be any number, also none.
+// A record with block_count=0 may have one block as a payload, which the commit frees.
 struct Record {
   LogIndex index = 0;
   std::uint64_t first_block = 0;

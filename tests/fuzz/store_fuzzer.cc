@@ -1,4 +1,4 @@
-// Builds a disk whose checksums are valid but whose map page, checkpoint and log group are
+// Builds a disk whose checksums are valid but whose map pages, checkpoint and log group are
 // arbitrary, then checks, opens and uses it.
 
 #include <algorithm>
@@ -13,11 +13,22 @@ namespace {
 
 constexpr VolumeId kVolume = 0;
 
+constexpr LogIndex kSnapshotIndex = 3;
+constexpr LogIndex kCommitIndex = 6;
+
+enum class Layers : std::uint8_t { kOne, kSnapshot, kMerging, kClone };
+
+struct PageSizes {
+  std::uint8_t entry_count;
+  std::uint8_t data_count;
+};
+
 struct InputHeader {
-  std::uint8_t page_entry_count;
-  std::uint8_t page_data_count;
+  std::array<PageSizes, 2> pages;  // Of the base map, and of the upper map if there is one.
   std::uint8_t inline_block_count;
   std::uint8_t checkpoint_size;
+  std::uint8_t layers;
+  std::uint8_t mapped_blocks;  // A bitmap of the first data locations.
 };
 
 // Returns the checksum of the first block.
@@ -32,15 +43,36 @@ ByteSpan take_bytes(Buffer& input, std::size_t size) {
   return input.take_prefix(std::min(size, input.size())).get_bytes();
 }
 
-void build_image(DiskImage& image, const StoreGeometry& geometry, InputHeader sizes, Buffer input) {
-  const std::uint32_t page_checksum =
-      write_padded(image, geometry.get_page_offset(),
-                   take_bytes(input, sizes.page_entry_count * sizeof(MapEntry)));
-  const PageRecord page{1, {0, page_checksum}, 0, sizes.page_entry_count, sizes.page_data_count};
+// Writes the pages, and returns the start of a checkpoint that refers to them.
+std::string encode_replica(DiskImage& image, const StoreGeometry& geometry, InputHeader sizes,
+                           Buffer& input) {
+  const auto layers = static_cast<Layers>(sizes.layers % 4);
   EntryEncoder encoder;
   encoder.add_entry(EntryType::kMetadata, kVolume);
-  encoder.add_entry(EntryType::kPages, 0, get_object_bytes(page));
-  std::string checkpoint(to_string_view(encoder.get_bytes()));
+  if (layers != Layers::kOne) {
+    LayoutCommit commit{
+        kCommitIndex, "", {.index = kCommitIndex, .has_parent = layers == Layers::kClone}};
+    commit.layout.snapshot_indexes.resize(layers == Layers::kMerging ? 0 : 1, kSnapshotIndex);
+    encoder.add_entry(EntryType::kLayout, kVolume, to_bytes(commit.encode()));
+    encoder.add_entry(EntryType::kComplete, kVolume);
+    encoder.add_entry(EntryType::kMapPut, kVolume, get_object_bytes(LogIndex{kSnapshotIndex + 1}));
+  }
+  for (Location location = 0; location < (layers == Layers::kOne ? 1 : 2); ++location) {
+    const auto [entry_count, data_count] = sizes.pages[location];
+    const std::uint32_t checksum = write_padded(
+        image, geometry.get_page_offset() + (location * kBlockSize),
+        take_bytes(input, std::min<std::size_t>(entry_count, kMaxPageEntries) * sizeof(MapEntry)));
+    const PageRecord page{
+        kSnapshotIndex + location, {location, checksum}, 0, entry_count, data_count};
+    encoder.add_entry(EntryType::kPages, location, get_object_bytes(page));
+  }
+  encoder.add_entry(EntryType::kMappedBlocks, 0,
+                    get_object_bytes(std::uint64_t{sizes.mapped_blocks}));
+  return std::string(to_string_view(encoder.get_bytes()));
+}
+
+void build_image(DiskImage& image, const StoreGeometry& geometry, InputHeader sizes, Buffer input) {
+  std::string checkpoint = encode_replica(image, geometry, sizes, input);
   checkpoint += to_string_view(take_bytes(input, sizes.checkpoint_size));
   write_padded(image, geometry.get_checkpoint_offset(0), to_bytes(checkpoint));
 
@@ -63,10 +95,30 @@ void build_image(DiskImage& image, const StoreGeometry& geometry, InputHeader si
   write_padded(image, geometry.get_log_offset(0), to_bytes(group.append(to_string_view(payload))));
 }
 
+void query_layers(StoreHarness& harness, VolumeId volume, const LayerLayout& layout) {
+  constexpr Interval kAllBlocks{0, kMaxVolumeBlockCount};
+  for (const LogIndex view_index : layout.list_views()) {
+    std::ignore = harness.scan(volume, {.range = kAllBlocks,
+                                        .versions = {{0, ~LogIndex{0}}},
+                                        .layer_versions = layout.get_layer_versions(view_index),
+                                        .layout_index = layout.index});
+    std::ignore = harness.read(volume, {0, 4}, view_index);
+    std::ignore = harness.find_allocated(volume, kAllBlocks, 4, view_index);
+    std::ignore = harness.find_changes(volume, layout.get_layer_bounds(view_index), kAllBlocks, 4);
+  }
+}
+
+// Deletes all snapshots of each replica, and then the replica.
 void use_store(StoreHarness& harness) {
   for (const RecoveredReplica& replica : harness.store->take_recovered_replicas()) {
-    std::ignore = harness.scan(replica.volume, {{0, kMaxVolumeBlockCount}, {{0, ~LogIndex{0}}}});
-    std::ignore = harness.read(replica.volume, {0, 4});
+    query_layers(harness, replica.volume, replica.layout);
+    const LayerLayout layout{.index = replica.commit_index + 1,
+                             .discarded_versions = replica.layout.discarded_versions};
+    if (validate_layout_change(replica.layout, replica.commit_index, layout, layout.index)) {
+      harness.store->commit_layout(replica.volume, layout.index, {}, layout, "");
+      query_layers(harness, replica.volume, layout);
+    }
+    harness.world.run_for(1s);
     harness.store->remove_replica(replica.volume);
   }
   harness.world.run_for(1s);

@@ -34,15 +34,16 @@ class LayeredLog {
   }
   [[nodiscard]] std::uint64_t count_record_blocks(LogIndex index) const {
     const Entry& entry = entries_.at(index);
-    return entry.is_data ? entry.range.end - entry.range.begin : 0;
+    return entry.is_data ? std::max<std::uint64_t>(entry.range.end - entry.range.begin, 1) : 0;
   }
   [[nodiscard]] Record make_record(LogIndex index) const {
-    const auto& [range, is_data, layout, content] = entries_.at(index);
+    const Interval range = entries_.at(index).range;
+    const Interval data_range{range.begin, range.begin + count_record_blocks(index)};
     return {index,
             range.begin,
             range.end - range.begin,
             {},
-            is_data ? make_test_blocks(range, index) : BlockData()};
+            entries_.at(index).is_data ? make_test_blocks(data_range, index) : BlockData()};
   }
   // Returns the number of distinct data blocks in all views that exist at `index`.
   [[nodiscard]] std::uint64_t count_visible_blocks(LogIndex index) const {
@@ -68,8 +69,9 @@ class LayeredLog {
     entries_.push_back({range, is_data, entry.layout, entry.content});
   }
   void create_snapshot() {
-    LayerLayout& layout = add_layout_record().layout;
-    layout.snapshot_indexes.push_back(layout.index);
+    Entry& entry = add_layout_record();
+    entry.is_data = true;  // The record has a payload.
+    entry.layout.snapshot_indexes.push_back(entry.layout.index);
   }
   void delete_snapshot(LogIndex index) {
     std::erase(add_layout_record().layout.snapshot_indexes, index);

@@ -31,13 +31,15 @@ class TestStore : public StoreHarness {
     store->set_metadata(kVolume, "metadata");
   }
 
-  void append(VolumeId volume, Interval range, bool has_data) {
+  // Returns the index of the record.
+  LogIndex append(VolumeId volume, Interval range, bool has_data) {
     const LogIndex index = ++last_indexes_[volume];
     store->append(volume, {index,
                            range.begin,
                            range.end - range.begin,
                            {},
                            has_data ? make_test_blocks(range, index) : BlockData()});
+    return index;
   }
 
   void write(Interval range, VolumeId volume = kVolume, bool has_data = true) {
@@ -67,8 +69,8 @@ class TestStore : public StoreHarness {
   }
 
   // Returns the version in the content of `block`, which is 0 if it reads as zeroes.
-  LogIndex read_version(std::uint64_t block) {
-    const ReadResult result = read(kVolume, {block, block + 1}).value();
+  LogIndex read_version(std::uint64_t block, LogIndex view_index = kLiveView) {
+    const ReadResult result = read(kVolume, {block, block + 1}, view_index).value();
     EXPECT_TRUE(result.damaged_blocks.empty());
     Buffer data = result.blocks.data;
     return data.empty() ? LogIndex{0} : data.take_value<std::array<LogIndex, 2>>()->back();

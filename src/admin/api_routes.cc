@@ -13,7 +13,7 @@
 #include "admin/message_json.h"
 #include "base/assign_or_return.h"
 #include "base/check.h"
-#include "config/api/admin_operation.h"
+#include "config/common/admin_operation.h"
 
 namespace catena {
 namespace {

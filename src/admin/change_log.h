@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "config/api/admin_operation.h"
+#include "config/common/admin_operation.h"
 #include "http/message.h"
 
 // Writes each API request that can change something to the process's log, and never drops a line.

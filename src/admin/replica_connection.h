@@ -5,7 +5,7 @@
 
 #include "admin/staleness.h"
 #include "base/clock.h"
-#include "config/api/admin_operation.h"
+#include "config/common/admin_operation.h"
 #include "http/client.h"
 
 namespace catena {

@@ -6,11 +6,11 @@
 #include <array>
 
 #include "base/probe.h"
-#include "config/api/admin_committed.h"
 #include "config/gateways/gateway_directory.h"
 #include "config/leader.h"
 #include "config/liveness/reachability_monitor.h"
 #include "config/request_lane.h"
+#include "config/status/admin_committed.h"
 #include "health/probe_messages.h"
 #include "wire/codec.h"
 

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "base/error.h"
-#include "config/api/admin_operation.h"
-#include "config/config_options.h"
+#include "config/common/admin_operation.h"
+#include "config/common/config_options.h"
 #include "config/metadata/metadata_store.h"
 #include "config/metadata/records.pb.h"
 #include "io/event_loop.h"

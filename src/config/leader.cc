@@ -6,12 +6,12 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "config/catalog/volume_prefetch.h"
 #include "config/chains/chain_change.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/dropped_replicas.h"
 #include "config/chains/inventory.h"
 #include "config/chains/volume_controller.h"
+#include "config/chains/volume_prefetch.h"
 #include "config/rebuild/missed_specs.h"
 
 namespace catena::config {

@@ -10,7 +10,7 @@
 #include "config/chains/recovery_executor.h"
 #include "config/gateways/guest_accounting.h"
 #include "config/liveness/automatic_drain.h"
-#include "config/liveness/failure_detector.h"
+#include "config/liveness/server_health.h"
 #include "config/rebuild/rebuild.h"
 
 namespace catena::config {

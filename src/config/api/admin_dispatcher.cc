@@ -1,17 +1,17 @@
 #include "config/api/admin_dispatcher.h"
 
 #include "base/checksum.h"
-#include "config/api/admin_committed.h"
-#include "config/api/admin_reports.h"
 #include "config/api/admin_servers.h"
 #include "config/api/admin_tenants.h"
-#include "config/api/admin_top.h"
 #include "config/api/admin_volumes.h"
+#include "config/api/revocation_delivery.h"
 #include "config/catalog/incomplete_volumes.h"
 #include "config/chains/salvage.h"
 #include "config/chains/write_position.h"
 #include "config/gateways/guest_accounting.h"
-#include "config/gateways/revocation_delivery.h"
+#include "config/status/admin_committed.h"
+#include "config/status/admin_reports.h"
+#include "config/status/admin_top.h"
 
 namespace catena::config {
 namespace {

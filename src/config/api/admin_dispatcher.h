@@ -2,10 +2,10 @@
 
 #include <list>
 
-#include "config/api/admin_operation.h"
 #include "config/api/request_log.h"
 #include "config/catalog/zone.h"
-#include "config/liveness/failure_detector.h"
+#include "config/common/admin_operation.h"
+#include "config/liveness/server_health.h"
 
 namespace catena::config {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
-#include "config/api/admin_reports.h"
 #include "config/chains/inventory.h"
+#include "config/status/admin_reports.h"
 #include "config/status/server_problems.h"
 
 namespace catena::config {

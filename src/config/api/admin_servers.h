@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/api/admin_operation.h"
 #include "config/catalog/zone.h"
+#include "config/common/admin_operation.h"
 
 // The operator requests that change servers and settings.
 

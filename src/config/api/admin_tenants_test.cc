@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "config/catalog/zone_fixture.h"
+#include "config/testing/leader_fixture.h"
 
 namespace catena::config {
 namespace {
@@ -29,7 +29,7 @@ TEST(CredentialCapacityTest, RefusesTheCredentialThatWouldOverflowAGatewayUpdate
   EXPECT_FALSE(check_credential_capacity(tenants, credential));
 }
 
-using CredentialTest = ZoneFixture;
+using CredentialTest = LeaderFixture;
 
 TEST_F(CredentialTest, RefusesCertificatesFromOverAnHourBeforeItsCreation) {
   options_.get_unix_time = [] { return 10'000.0; };

@@ -7,17 +7,17 @@
 
 #include "base/assign_or_return.h"
 #include "base/units.h"
-#include "config/api/admin_reports.h"
 #include "config/api/admin_tenants.h"
 #include "config/catalog/incomplete_volumes.h"
 #include "config/catalog/volume_ids.h"
+#include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/urgent_change.h"
 #include "config/chains/volume_controller.h"
-#include "config/gateways/attachments.h"
 #include "config/rebuild/missed_specs.h"
-#include "config/rebuild/rebuild_blocker.h"
+#include "config/status/admin_reports.h"
 
 namespace catena::config {
 namespace {

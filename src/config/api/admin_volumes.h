@@ -1,8 +1,8 @@
 #pragma once
 
-#include "config/api/admin_operation.h"
 #include "config/catalog/zone.h"
-#include "config/liveness/failure_detector.h"
+#include "config/common/admin_operation.h"
+#include "config/liveness/server_health.h"
 
 // The operator requests that change volumes.
 

@@ -3,13 +3,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "config/catalog/zone_fixture.h"
+#include "config/testing/leader_fixture.h"
 
 namespace catena::config {
 namespace {
 
 // A leader's state in which no chain changes by itself, so a creation stays pending.
-class VolumeCreationTest : public ZoneFixture {
+class VolumeCreationTest : public LeaderFixture {
  protected:
   VolumeCreationTest() {
     for (std::uint32_t number = 1; number <= kCopyCount; ++number) {

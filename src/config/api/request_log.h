@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "config/api/admin_operation.h"
 #include "config/catalog/zone.h"
+#include "config/common/admin_operation.h"
 
 namespace catena::config {
 

@@ -5,7 +5,7 @@
 #include <functional>
 #include <vector>
 
-#include "config/task.h"
+#include "config/common/task.h"
 #include "io/transport.h"
 #include "wire/gateway.pb.h"
 

@@ -8,7 +8,7 @@
 #include "admin/admin_client.h"
 #include "base/assign_or_return.h"
 #include "bench/histogram.h"
-#include "config/task.h"
+#include "config/common/task.h"
 #include "node/node_transport.h"
 #include "settings/cluster_config.h"
 #include "wire/codec.h"

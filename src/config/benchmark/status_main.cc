@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <chrono>
 
-#include "config/api/admin_reports.h"
-#include "config/api/admin_top.h"
-#include "config/gateways/guest_fixture.h"
+#include "config/status/admin_reports.h"
+#include "config/status/admin_top.h"
+#include "config/testing/guest_fixture.h"
 #include "nbd/authenticator.h"
 
 namespace catena::config {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "config/config_options.h"
+#include "config/common/config_options.h"
 #include "config/metadata/metadata_state.h"
 #include "wire/zone_format.h"
 

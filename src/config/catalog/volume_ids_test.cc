@@ -2,13 +2,13 @@
 
 #include <gtest/gtest.h>
 
-#include "config/catalog/zone_fixture.h"
 #include "config/chains/inventory.h"
+#include "config/testing/leader_fixture.h"
 
 namespace catena::config {
 namespace {
 
-class VolumeIdsTest : public ZoneFixture {
+class VolumeIdsTest : public LeaderFixture {
  protected:
   // Returns the first id of a leader at `unix_time` whose store has `last_id`.
   VolumeId allocate_first_id(double unix_time, VolumeId last_id) {

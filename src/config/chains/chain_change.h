@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/catalog/zone.h"
-#include "config/liveness/failure_detector.h"
+#include "config/liveness/server_health.h"
 
 // The leader as the host of a ChangeCoordinator: it sends the commands, abandons a change whose
 // servers fail, revokes leases or waits for them, and commits the decision.

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "config/catalog/zone.h"
-#include "config/liveness/failure_detector.h"
+#include "config/liveness/server_health.h"
 
 // Decides when a volume needs a chain change that cannot wait for the recovery scheduler: its
 // first activation, waiting I/O, a member that stops gracefully, a resize, or an abandoned change.

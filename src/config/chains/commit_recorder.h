@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/catalog/zone.h"
-#include "config/task.h"
+#include "config/common/task.h"
 
 namespace catena::config {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/catalog/zone.h"
-#include "config/liveness/failure_detector.h"
+#include "config/liveness/server_health.h"
 
 // The leader's side of a chain change that the head of a working chain runs (ChangeRunner).
 // The leader commits the new epoch afterwards, when a participant reports the decision.

@@ -6,11 +6,11 @@
 
 #include "base/probe.h"
 #include "config/catalog/host_groups.h"
-#include "config/catalog/volume_prefetch.h"
+#include "config/chains/attachments.h"
 #include "config/chains/chain_change.h"
 #include "config/chains/delegated_change.h"
 #include "config/chains/rollback_policy.h"
-#include "config/gateways/attachments.h"
+#include "config/chains/volume_prefetch.h"
 #include "wire/codec.h"
 
 namespace catena::config {

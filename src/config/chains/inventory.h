@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/catalog/zone.h"
-#include "config/liveness/failure_detector.h"
+#include "config/liveness/server_health.h"
 
 // Keeps the leader's view of each server's replicas equal to what the server stores.
 

@@ -5,9 +5,9 @@
 #include "base/probe.h"
 #include "config/chains/chain_change.h"
 #include "config/chains/delegated_change.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/volume_controller.h"
-#include "config/rebuild/rebuild_blocker.h"
 
 namespace catena::config {
 namespace {

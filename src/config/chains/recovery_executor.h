@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "config/catalog/zone.h"
-#include "config/task.h"
+#include "config/common/task.h"
 
 namespace catena::config {
 

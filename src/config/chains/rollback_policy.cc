@@ -9,8 +9,8 @@
 
 #include "base/probe.h"
 #include "config/chains/chain_planner.h"
-#include "config/gateways/gateway_fences.h"
-#include "config/rebuild/rebuild_blocker.h"
+#include "config/chains/gateway_fences.h"
+#include "config/chains/rebuild_blocker.h"
 #include "wire/rollback.h"
 
 namespace catena::config {

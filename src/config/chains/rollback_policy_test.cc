@@ -1,12 +1,12 @@
 #include "config/chains/rollback_policy.h"
 
-#include "config/catalog/zone_fixture.h"
+#include "config/testing/leader_fixture.h"
 #include "wire/rollback.h"
 
 namespace catena::config {
 namespace {
 
-using RollbackPolicyTest = ZoneFixture;
+using RollbackPolicyTest = LeaderFixture;
 
 TEST_F(RollbackPolicyTest, UnrecordedFormat1ReplicaLeavesARetainedOneValid) {
   VolumeState& volume = zone_.add_volume(1);

@@ -8,9 +8,9 @@
 #include "config/chains/chain_change.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/delegated_change.h"
+#include "config/chains/gateway_fences.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/chains/urgent_change.h"
-#include "config/gateways/gateway_fences.h"
-#include "config/rebuild/rebuild_blocker.h"
 
 namespace catena::config {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/catalog/zone.h"
-#include "config/liveness/failure_detector.h"
+#include "config/liveness/server_health.h"
 #include "wire/volume_record.h"
 
 namespace catena::config {

@@ -4,9 +4,9 @@
 
 #include <gtest/gtest.h>
 
-#include "config/catalog/zone_fixture.h"
 #include "config/chains/chain_change.h"
 #include "config/chains/delegated_change.h"
+#include "config/testing/leader_fixture.h"
 
 namespace catena::config {
 namespace {
@@ -16,7 +16,7 @@ constexpr Epoch kOldEpoch = 5;
 constexpr Epoch kNewEpoch = 6;
 
 // A leader whose only volume is active in kOldEpoch. It commits and sends nothing.
-class VolumeControllerTest : public ZoneFixture {
+class VolumeControllerTest : public LeaderFixture {
  protected:
   VolumeControllerTest() {
     proto::Volume& record = *volume_.record.mutable_volume();

@@ -6,9 +6,9 @@
 #include <functional>
 #include <span>
 
-#include "config/catalog/record_prefetch.h"
 #include "config/catalog/zone_state.h"
-#include "config/task.h"
+#include "config/common/task.h"
+#include "config/metadata/record_prefetch.h"
 
 namespace catena::config {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
-#include "config/api/admin_reports.h"
+#include "config/status/admin_reports.h"
 
 namespace catena::config {
 namespace {

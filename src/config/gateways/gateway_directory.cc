@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "config/catalog/record_prefetch.h"
+#include "config/metadata/record_prefetch.h"
 #include "wire/codec.h"
 
 namespace catena::config {

@@ -8,9 +8,9 @@
 
 #include "base/lifetime.h"
 #include "base/token_bucket.h"
+#include "config/common/task.h"
 #include "config/metadata/metadata_store.h"
 #include "config/metadata/records.pb.h"
-#include "config/task.h"
 #include "wire/zone_format.h"
 
 namespace catena::config {

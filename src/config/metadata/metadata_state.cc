@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "base/check.h"
-#include "config/catalog/record_prefetch.h"
+#include "config/metadata/record_prefetch.h"
 
 namespace catena {
 namespace {

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "config/api/admin_operation.h"
 #include "config/catalog/zone.h"
+#include "config/common/admin_operation.h"
 
 namespace catena::config {
 

@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "base/units.h"
-#include "config/gateways/attachments.h"
-#include "config/gateways/gateway_fences.h"
+#include "config/chains/attachments.h"
+#include "config/chains/gateway_fences.h"
 #include "config/gateways/guest_accounting.h"
 
 namespace catena::config {

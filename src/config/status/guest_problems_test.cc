@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "config/gateways/guest_fixture.h"
+#include "config/testing/guest_fixture.h"
 
 namespace catena::config {
 namespace {

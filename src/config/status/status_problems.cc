@@ -4,13 +4,13 @@
 #include <ranges>
 
 #include "base/units.h"
-#include "config/api/admin_reports.h"
 #include "config/api/admin_tenants.h"
 #include "config/catalog/incomplete_volumes.h"
+#include "config/chains/attachments.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
-#include "config/gateways/attachments.h"
 #include "config/liveness/automatic_drain.h"
-#include "config/rebuild/rebuild_blocker.h"
+#include "config/status/admin_reports.h"
 #include "config/status/damage_report.h"
 #include "config/status/guest_problems.h"
 #include "config/status/server_problems.h"

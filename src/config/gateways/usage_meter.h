@@ -3,9 +3,9 @@
 #include <map>
 #include <string>
 
-#include "config/api/admin_operation.h"
 #include "config/catalog/zone.h"
-#include "config/task.h"
+#include "config/common/admin_operation.h"
+#include "config/common/task.h"
 
 namespace catena::config {
 

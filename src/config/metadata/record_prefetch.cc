@@ -1,4 +1,4 @@
-#include "config/catalog/record_prefetch.h"
+#include "config/metadata/record_prefetch.h"
 
 #include "base/prefetch.h"
 

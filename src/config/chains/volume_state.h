@@ -12,7 +12,7 @@
 #include "base/backoff.h"
 #include "base/interval_set.h"
 #include "change/coordinator.h"
-#include "config/catalog/volume_phase.h"
+#include "config/chains/volume_phase.h"
 #include "config/metadata/records.pb.h"
 #include "recovery/types.h"
 
@@ -68,7 +68,7 @@ struct ServerState {
   Duration peak_heartbeat_delay{0};  // To the leader and back. It decays.
   std::map<NodeId, LinkFailure> link_failures;
 
-  // See lag_judge.h.
+  // See slow_server_detector.h.
   Duration lag{0};
   TimePoint lag_start_time = kNever;
   bool is_slow = false;    // It leaves each chain that has requests and two other copies.

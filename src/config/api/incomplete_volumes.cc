@@ -3,10 +3,10 @@
 #include <vector>
 
 #include "base/assign_or_return.h"
-#include "config/api/admin_reports.h"
+#include "config/chains/attachments.h"
+#include "config/chains/rebuild_blocker.h"
 #include "config/chains/volume_controller.h"
-#include "config/gateways/attachments.h"
-#include "config/rebuild/rebuild_blocker.h"
+#include "config/status/admin_reports.h"
 
 namespace catena::config {
 namespace {

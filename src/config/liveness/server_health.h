@@ -4,7 +4,7 @@
 
 #include "base/token_bucket.h"
 #include "config/catalog/zone.h"
-#include "config/liveness/lag_judge.h"
+#include "config/liveness/slow_server_detector.h"
 
 namespace catena::config {
 

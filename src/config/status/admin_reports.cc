@@ -1,4 +1,4 @@
-#include "config/api/admin_reports.h"
+#include "config/status/admin_reports.h"
 
 #include <absl/strings/ascii.h>
 
@@ -8,9 +8,9 @@
 #include "base/arithmetic.h"
 #include "base/assign_or_return.h"
 #include "config/catalog/incomplete_volumes.h"
+#include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/rollback_policy.h"
-#include "config/gateways/attachments.h"
 #include "config/status/damage_report.h"
 #include "config/status/server_problems.h"
 #include "config/status/status_problems.h"

@@ -9,7 +9,7 @@
 namespace catena::config {
 
 // A leader's state that commits nothing, and in which no volume is evaluated unless the test does.
-class ZoneFixture : public testing::Test {
+class LeaderFixture : public testing::Test {
  protected:
   sim::World world_{1};
   sim::Network network_{world_};

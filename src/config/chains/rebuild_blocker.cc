@@ -1,4 +1,4 @@
-#include "config/rebuild/rebuild_blocker.h"
+#include "config/chains/rebuild_blocker.h"
 
 #include <fmt/format.h>
 

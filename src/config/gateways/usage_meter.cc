@@ -1,9 +1,8 @@
-#include "config/gateways/guest_accounting.h"
-
 #include <algorithm>
 
 #include "base/assign_or_return.h"
 #include "base/block.h"
+#include "config/gateways/guest_accounting.h"
 
 namespace catena::config {
 namespace {

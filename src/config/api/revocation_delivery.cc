@@ -1,4 +1,4 @@
-#include "config/gateways/revocation_delivery.h"
+#include "config/api/revocation_delivery.h"
 
 #include <algorithm>
 #include <ranges>

@@ -1,5 +1,3 @@
-#include "config/catalog/zone.h"
-
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -8,7 +6,8 @@
 #include "config/catalog/host_groups.h"
 #include "config/catalog/incomplete_volumes.h"
 #include "config/catalog/volume_ids.h"
-#include "config/catalog/volume_prefetch.h"
+#include "config/catalog/zone.h"
+#include "config/chains/volume_prefetch.h"
 #include "wire/codec.h"
 #include "wire/server_set.h"
 

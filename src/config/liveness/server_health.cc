@@ -1,4 +1,4 @@
-#include "config/liveness/failure_detector.h"
+#include "config/liveness/server_health.h"
 
 #include <spdlog/spdlog.h>
 

@@ -10,7 +10,7 @@
 #include "config/catalog/format_gate.h"
 #include "config/catalog/zone_state.h"
 #include "config/chains/volume_queue.h"
-#include "config/config_options.h"
+#include "config/common/config_options.h"
 #include "config/gateways/gateway_directory.h"
 #include "config/gateways/guest_monitor.h"
 #include "config/metadata/committer.h"

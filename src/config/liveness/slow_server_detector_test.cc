@@ -1,6 +1,6 @@
-#include "config/liveness/lag_judge.h"
+#include "config/liveness/slow_server_detector.h"
 
-#include "config/catalog/zone_fixture.h"
+#include "config/testing/leader_fixture.h"
 
 namespace catena::config {
 namespace {
@@ -9,7 +9,7 @@ constexpr Duration kInterval = 10ms;
 constexpr std::uint64_t kMedianWork = 10;  // In each interval.
 constexpr std::uint64_t kBusyWork = 14;
 
-class FirstVerdictTest : public ZoneFixture {
+class FirstVerdictTest : public LeaderFixture {
  protected:
   void run_zone(Duration duration, Duration busy_lag, std::uint64_t busy_work) {
     for (; duration > 0ns; duration -= kInterval) {

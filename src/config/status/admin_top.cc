@@ -1,4 +1,4 @@
-#include "config/api/admin_top.h"
+#include "config/status/admin_top.h"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "config/catalog/volume_prefetch.h"
+#include "config/chains/volume_prefetch.h"
 
 #include "base/prefetch.h"
 

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "config/catalog/zone_fixture.h"
 #include "config/gateways/guest_accounting.h"
+#include "config/testing/leader_fixture.h"
 
 namespace catena::config {
 
 // A leader's state to which the test adds volumes and the reports of gateways.
-class GuestFixture : public ZoneFixture {
+class GuestFixture : public LeaderFixture {
  protected:
   void add_volume(VolumeId id, const std::string& tenant,
                   std::initializer_list<std::uint32_t> server_numbers) {

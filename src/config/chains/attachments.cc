@@ -1,12 +1,12 @@
-#include "config/gateways/attachments.h"
+#include "config/chains/attachments.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "base/probe.h"
-#include "config/api/admin_operation.h"
 #include "config/catalog/incomplete_volumes.h"
+#include "config/common/admin_operation.h"
 
 namespace catena::config {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
-#include "config/api/admin_operation.h"
 #include "config/catalog/zone.h"
+#include "config/common/admin_operation.h"
 
 // A volume that is being filled, for example by an import, has a temporary name that no request can
 // choose. It gets its final name in one commit, so no interruption leaves partial content under it.

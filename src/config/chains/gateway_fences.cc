@@ -1,4 +1,4 @@
-#include "config/gateways/gateway_fences.h"
+#include "config/chains/gateway_fences.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "config/liveness/lag_judge.h"
+#include "config/liveness/slow_server_detector.h"
 
 #include <spdlog/spdlog.h>
 

@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "config/catalog/record_prefetch.h"
 #include "config/catalog/zone.h"
+#include "config/metadata/record_prefetch.h"
 
 namespace catena::config {
 

@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "config/api/admin_operation.h"
 #include "config/catalog/zone.h"
-#include "config/liveness/lag_judge.h"
+#include "config/common/admin_operation.h"
+#include "config/liveness/slow_server_detector.h"
 
 namespace catena::config {
 

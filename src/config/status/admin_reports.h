@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/api/admin_operation.h"
 #include "config/catalog/zone.h"
+#include "config/common/admin_operation.h"
 
 // The operator requests that only read. What an operator can change is reported as it is committed,
 // because a leader that fails loses the rest. Health, chains and usage are the leader's own view.

@@ -1,4 +1,4 @@
-#include "config/api/admin_operation.h"
+#include "config/common/admin_operation.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>

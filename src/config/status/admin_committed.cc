@@ -1,10 +1,10 @@
-#include "config/api/admin_committed.h"
+#include "config/status/admin_committed.h"
 
 #include "base/assign_or_return.h"
-#include "config/api/admin_reports.h"
 #include "config/api/admin_servers.h"
 #include "config/api/admin_tenants.h"
 #include "config/gateways/guest_accounting.h"
+#include "config/status/admin_reports.h"
 
 namespace catena::config {
 namespace {

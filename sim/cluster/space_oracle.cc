@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "config/catalog/zone.h"
+#include "config/catalog/volume_records.h"
 #include "wire/grant.h"
 
 namespace catena::sim {

@@ -17,7 +17,7 @@
 #include "cli/qemu_img.h"
 #include "cli/volume_access.h"
 #include "command/command.h"
-#include "config/catalog/incomplete_volumes.h"
+#include "config/catalog/volume_names.h"
 #include "deploy/wait_until.h"
 #include "wire/export_name.h"
 

@@ -83,7 +83,7 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
                         options_.self);
     }
     if (!leader_) {
-      return answer_from_committed_state(get_context(), request);
+      return answer_from_committed_state({options_, committed_, gateways_}, request);
     }
     AdminResult result;  // The leader answers a query before it returns.
     handle_admin_request(request, [&result](AdminResult value) { result = std::move(value); });

@@ -6,18 +6,12 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "config/chains/chain_change.h"
-#include "config/chains/chain_planner.h"
-#include "config/chains/dropped_replicas.h"
-#include "config/chains/inventory.h"
-#include "config/chains/volume_controller.h"
-#include "config/chains/volume_prefetch.h"
 #include "config/rebuild/missed_specs.h"
 
 namespace catena::config {
 namespace {
 
-constexpr Duration kSmallRequestMemory = 400ms;  // More than a heartbeat interval.
+constexpr Duration kSmallRequestWindow = 400ms;  // More than a heartbeat interval.
 // A leader that has found no rollback in this time refuses a rebuild.
 constexpr Duration kRollbackDetectionTime = 3s;
 constexpr Duration kMaxScheduleDelay = 250ms;
@@ -27,24 +21,21 @@ constexpr Duration kAnnouncementInterval = 1s;
 
 Leader::Leader(const ReplicaContext& context, Host& host)
     : host_(host),
-      zone_(
-          context, [this](Result<MetadataBatch> batch) { handle_commit(std::move(batch)); },
-          [this](VolumeState& volume) { evaluate_volume(zone_, detector_, volume); }),
-      detector_(zone_),
-      automatic_drain_(zone_),
-      recovery_(zone_),
+      transport_(context.transport),
+      components_(context,
+                  [this](Result<MetadataBatch> batch) { handle_commit(std::move(batch)); }),
       start_revision_(context.committed.get_cluster().revision()),
-      admin_(zone_, detector_),
-      tick_time_(zone_.start_time),
+      admin_(context.loop, context.counters, components_.admin_context),
+      tick_time_(catalog_.start_time),
       tick_task_(context.loop, kScheduleInterval, [this] { handle_tick(); }),
-      announcement_task_(context.loop, kAnnouncementInterval, [this] { announce_revision(); }) {
+      announcement_task_(context.loop, kAnnouncementInterval,
+                         [this] { components_.commands.announce_revision(); }) {
   spdlog::info("{} is the leader with term={} revision={} volume_count={}", context.options.self,
-               zone_.term, start_revision_, zone_.volume_names.size());
+               catalog_.term, start_revision_, catalog_.get_volume_names().size());
   if (context.committed.get_cluster().is_rolled_back()) {
     enter_rolled_back_phase();
   } else if (is_store_empty(context.committed.get_cluster())) {
     spdlog::info("{}", kEmptyStoreMessage);
-    zone_.phase = LeaderPhase::kEmpty;
   }
 }
 
@@ -52,13 +43,13 @@ void Leader::handle_peer_status(const proto::PeerStatus& status) {
   handle_gateway_stalls(status.stalled_volumes());
   highest_peer_revision_ = std::max(highest_peer_revision_, status.highest_revision());
   // A bootstrap waits for no server, so the term may start before a peer reports.
-  if (status.highest_revision() > zone_.committer.get_cluster().revision()) {
+  if (status.highest_revision() > catalog_.get_cluster().revision()) {
     enter_rolled_back_phase();
   }
-  if (zone_.phase == LeaderPhase::kActive && !status.has_seen_commit()) {
-    zone_.committer.write_cluster();  // The replica answers no gateway until it sees a commit.
+  if (catalog_.get_phase() == LeaderPhase::kActive && !status.has_seen_commit()) {
+    catalog_.write_cluster();  // The replica answers no gateway until it sees a commit.
   }
-  if (zone_.phase != LeaderPhase::kVerifying) {
+  if (catalog_.get_phase() != LeaderPhase::kVerifying) {
     return;
   }
   if (status.highest_revision() > start_revision_) {
@@ -73,17 +64,17 @@ bool Leader::is_store_unchecked() const {
   const auto is_witness = [](const ServerState& server) {
     return server.is_registered && !server.heartbeat.is_disk_failed();
   };
-  return zone_.phase == LeaderPhase::kRolledBack ||
-         (zone_.phase == LeaderPhase::kVerifying &&
-          std::ranges::none_of(zone_.servers | std::views::values, is_witness));
+  return catalog_.get_phase() == LeaderPhase::kRolledBack ||
+         (catalog_.get_phase() == LeaderPhase::kVerifying &&
+          std::ranges::none_of(zone_.health.get_servers() | std::views::values, is_witness));
 }
 
 proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat heartbeat) {
   proto::HeartbeatReply reply;
   reply.set_is_leader(true);
-  reply.set_term(zone_.term);
+  reply.set_term(catalog_.term);
   reply.set_heartbeat_clock_ns(heartbeat.clock_ns());
-  reply.set_is_backlogged(zone_.queue.is_backlogged());
+  reply.set_is_backlogged(zone_.chains.queue.is_backlogged());
   reply.set_zone_format(to_number(zone_.committed.get_format()));
   handle_format_report(sender, to_format(heartbeat.max_format()));
   if (is_outdated(sender)) {
@@ -92,7 +83,8 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
   }
   zone_.committed.get_revocation_log().copy_after(heartbeat.revocation_revision(),
                                                   *reply.mutable_revocations());
-  ServerState& server = zone_.get_server(sender);
+  catalog_.add_server(sender);
+  const ServerState& server = zone_.get_server(sender);
   // A delayed heartbeat of a dead process may have been taken for a restart. That server then falls
   // silent, and its live process is heard again.
   if (heartbeat.incarnation() == server.previous_incarnation &&
@@ -103,23 +95,17 @@ proto::HeartbeatReply Leader::handle_heartbeat(NodeId sender, proto::Heartbeat h
     small_request_time_ = zone_.get_time();
   }
   if (heartbeat.hop_latency_ns() != 0) {
-    zone_.scheduler.add_latency_sample(Duration(heartbeat.hop_latency_ns()));
+    components_.chains.handle_latency_sample(Duration(heartbeat.hop_latency_ns()));
   }
   reply.set_ungranted_bandwidth(zone_.scheduler.get_ungranted_bandwidth());
   reply.set_is_space_expected(zone_.scheduler.is_space_expected(server.id));
-  reply.set_zone_has_small_requests(small_request_time_ > zone_.get_time() - kSmallRequestMemory);
-  google::protobuf::RepeatedPtrField<proto::StalledVolume> stalls;
-  stalls.Swap(heartbeat.mutable_stalled_volumes());
-  detector_.handle_heartbeat(server, std::move(heartbeat));
-  if (is_commandable(server)) {
-    handle_stalls(sender, stalls);
-    reclaim_space_credit(zone_, server);
-  }
-  *reply.mutable_health_policy() = detector_.get_lag_judge().make_policy(sender);
-  check_inventory_digest(zone_, server);
-  reply.set_needs_registration(!server.is_registered || server.is_inventory_stale);
+  reply.set_zone_has_small_requests(small_request_time_ > zone_.get_time() - kSmallRequestWindow);
+  components_.apply_heartbeat(sender, std::move(heartbeat));
+  *reply.mutable_health_policy() = zone_.health.make_policy(sender);
+  reply.set_needs_registration(needs_registration(server));
   reply.set_may_stop(server.heartbeat.is_stopping() &&
-                     (zone_.phase != LeaderPhase::kActive || !has_pending_handover(zone_, server)));
+                     (catalog_.get_phase() != LeaderPhase::kActive ||
+                      !has_pending_handover(zone_.chains, server)));
   return reply;
 }
 
@@ -128,10 +114,11 @@ proto::RegistrationReply Leader::handle_registration(NodeId sender,
   proto::RegistrationReply reply;
   if (is_outdated(sender)) {
     reply.set_error(fmt::format("the zone has format={}, which {} does not support; upgrade it",
-                                to_number(zone_.committer.get_format()), sender));
+                                to_number(catalog_.get_format()), sender));
     return reply;
   }
-  ServerState& server = zone_.get_server(sender);
+  catalog_.add_server(sender);
+  const ServerState& server = zone_.get_server(sender);
   if (registration.incarnation() != server.heartbeat.incarnation()) {
     return reply;
   }
@@ -148,72 +135,39 @@ proto::RegistrationReply Leader::handle_registration(NodeId sender,
   }
   // Once it is registered, it gets the rebuilt records, which replace its activations.
   if (server.record.is_missed_by_rebuild() && registration.disk_id() != 0 &&
-      zone_.phase != LeaderPhase::kRolledBack) {
+      catalog_.get_phase() != LeaderPhase::kRolledBack) {
     if (!registration.is_for_rebuild()) {
-      send_activation_request(zone_, server);
+      send_activation_request(transport_, server);
       return reply;
     }
-    merge_missed_specs(zone_, registration);
+    merge_missed_specs(catalog_, registration);
   }
-  if (!server.is_registered || server.is_inventory_stale) {
-    apply_registration(zone_, server, registration);
-    detector_.handle_registered(server);
+  if (needs_registration(server)) {
+    components_.apply_registration(sender, registration);
   }
   return reply;
 }
 
 std::size_t Leader::handle_reports(NodeId sender, const proto::ServerReports& reports) {
-  const auto entry = zone_.servers.find(sender);
-  if (entry == zone_.servers.end() || !entry->second.is_registered ||
-      reports.incarnation() != entry->second.heartbeat.incarnation()) {
+  const ServerState* server = zone_.health.find_server(sender);
+  if (server == nullptr || !server->is_registered ||
+      reports.incarnation() != server->heartbeat.incarnation()) {
     return 0;
   }
   if (!reports.grants().empty() && is_scheduling()) {
-    recovery_.schedule_reassignment();
+    components_.chains.schedule_reassignment();
   }
-  return apply_reports(zone_, detector_, entry->second, reports);
-}
-
-void Leader::handle_gateway_stalls(
-    const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
-  handle_stalls(NodeId::kNone, stalls);
-}
-
-void Leader::handle_subscriptions(const proto::GatewayRequest& request) {
-  for (const auto& subscription : request.subscriptions()) {
-    if (VolumeState* volume = zone_.find_volume(subscription.volume_id())) {
-      const proto::VolumeSpec& spec = volume->record.volume().spec();
-      if (subscription.writer_generation() < spec.rollback_session_version() &&
-          subscription.writer_generation() > spec.fence().generation()) {
-        zone_.queue.push(*volume);
-      }
-    }
-  }
-}
-
-void Leader::handle_stalls(NodeId reporter,
-                           const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls) {
-  for_each_prefetched(stalls, &proto::StalledVolume::volume_id,
-                      make_prefetcher(zone_, PrefetchPurpose::kStallReport),
-                      [&](const proto::StalledVolume& stall) {
-                        if (VolumeState* volume = zone_.find_volume(stall.volume_id())) {
-                          detector_.handle_stall_report(reporter, *volume, stall);
-                        }
-                      });
-}
-
-void Leader::handle_lease_revocation_reply(const LeaseRevocation& revocation) {
-  config::handle_lease_revocation_reply(zone_, revocation);
+  return components_.chains.handle_reports(*server, reports);
 }
 
 void Leader::handle_connection_closed(NodeId server) {
-  if (const auto entry = zone_.servers.find(server); entry != zone_.servers.end()) {
-    detector_.handle_connection_closed(entry->second);
+  if (zone_.health.find_server(server) != nullptr) {
+    components_.health.handle_connection_closed(server);
   }
 }
 
 void Leader::handle_admin_request(const admin::Request& request, AdminCallback callback) {
-  const bool is_bootstrap = request.has_bootstrap() && zone_.phase == LeaderPhase::kEmpty;
+  const bool is_bootstrap = request.has_bootstrap() && catalog_.get_phase() == LeaderPhase::kEmpty;
   if (!is_bootstrap && !request.has_rebuild()) {
     admin_.handle_request(request, std::move(callback));
   } else if (rebuild_) {
@@ -223,9 +177,9 @@ void Leader::handle_admin_request(const admin::Request& request, AdminCallback c
     admin::Response response;
     response.mutable_bootstrapped()->set_was_empty(true);
     admin_.run_operation(make_finished_operation(response), std::move(callback));
-  } else if (zone_.phase == LeaderPhase::kStarting ||
-             (zone_.phase != LeaderPhase::kRolledBack &&
-              zone_.get_time() - zone_.start_time < kRollbackDetectionTime)) {
+  } else if (catalog_.get_phase() == LeaderPhase::kStarting ||
+             (catalog_.get_phase() != LeaderPhase::kRolledBack &&
+              zone_.get_time() - catalog_.start_time < kRollbackDetectionTime)) {
     callback(make_error(ErrorCode::kUnavailable, "{} is still checking the config store",
                         zone_.options.self));
   } else {
@@ -234,22 +188,23 @@ void Leader::handle_admin_request(const admin::Request& request, AdminCallback c
 }
 
 void Leader::start_rebuild(bool is_forced, AdminCallback callback) {
-  if (zone_.phase == LeaderPhase::kVerifying && !is_forced) {
+  if (catalog_.get_phase() == LeaderPhase::kVerifying && !is_forced) {
     callback(make_error(ErrorCode::kFailedPrecondition,
                         "a majority of the servers has not reported; start them or use --force"));
     return;
   }
-  if (zone_.phase == LeaderPhase::kActive && zone_.unknown_volumes.empty()) {
+  if (catalog_.get_phase() == LeaderPhase::kActive && zone_.chains.unknown_volumes.empty()) {
     callback(make_error(ErrorCode::kFailedPrecondition,
                         "the config store at revision={} is current and needs no rebuild",
                         zone_.committed.get_cluster().revision()));
     return;
   }
   // An active or empty store stays so until the rebuild can no longer be refused.
-  if (zone_.phase == LeaderPhase::kVerifying) {
+  if (catalog_.get_phase() == LeaderPhase::kVerifying) {
     enter_rolled_back_phase();
   }
-  rebuild_ = std::make_unique<Rebuild>(zone_, is_forced, highest_peer_revision_);
+  rebuild_ = std::make_unique<Rebuild>(catalog_, zone_.health, transport_, is_forced,
+                                       highest_peer_revision_);
   admin_.run_operation([this] { return rebuild_->collect_reports(); },
                        [this, callback = std::move(callback)](AdminResult result) mutable {
                          if (result) {
@@ -280,100 +235,72 @@ void Leader::handle_commit(Result<MetadataBatch> batch) {
     host_.request_resignation();
     return;
   }
-  const auto prefetch = [this](std::span<const VolumeId> ids) {
-    zone_.committed.prefetch_volumes(ids);
-    make_prefetcher(zone_, PrefetchPurpose::kStallReport)(ids);
-  };
-  for_each_prefetched(host_.apply_commit(*batch), std::identity(), prefetch,
-                      [this](VolumeId id) { handle_volume_commit(id); });
-  if (zone_.phase == LeaderPhase::kStarting) {
-    zone_.phase = LeaderPhase::kActive;
-    zone_.queue.start();
+  components_.chains.handle_commit(host_.apply_commit(*batch));
+  if (catalog_.get_phase() == LeaderPhase::kStarting) {
+    catalog_.confirm_term();
+    components_.chains.start();
   }
   // Only the servers can reveal that a restored store has forgotten a revocation.
   if (const proto::ClusterRecord& cluster = zone_.committed.get_cluster();
       cluster.credentials_revision() == cluster.revision()) {
-    announce_revision();
-  }
-}
-
-void Leader::handle_volume_commit(VolumeId id) {
-  VolumeState* volume = zone_.find_volume(id);
-  const proto::VolumeRecord* record = zone_.committed.find_volume(id);
-  if (volume != nullptr && record != nullptr) {
-    volume->committed_revision = record->volume().revision();
-    if (volume->phase == VolumePhase::kCommitting &&
-        record->volume().epoch() == volume->record.volume().epoch()) {
-      zone_.set_phase(*volume, VolumePhase::kActivating);
-    }
-    if (!volume->change) {
-      reset_resend_timer(*volume);
-    }
-    zone_.queue.push(*volume);
+    components_.commands.announce_revision();
   }
 }
 
 void Leader::handle_tick() {
   const TimePoint now = zone_.get_time();
   const Duration lateness = now - std::exchange(tick_time_, now) - kScheduleInterval;
-  detector_.check_servers(
-      std::max({lateness, host_.get_backlog_delay(), zone_.transport.measure_receive_delay()}));
-  if (zone_.needs_new_term) {
+  components_.health.check_servers(
+      std::max({lateness, host_.get_backlog_delay(), transport_.measure_receive_delay()}));
+  if (zone_.chains.needs_new_term) {
     host_.request_resignation();
   }
-  if (zone_.phase == LeaderPhase::kVerifying) {
+  if (catalog_.get_phase() == LeaderPhase::kVerifying) {
     verify_by_majority();
   }
   open_format_gate();
-  has_heard_all_servers_ =
-      has_heard_all_servers_ || std::ranges::none_of(zone_.servers, [&](const auto& entry) {
-        return entry.second.liveness == Liveness::kUnknown &&
-               entry.second.failure_time == kDistantPast;
-      });
+  has_heard_all_servers_ = has_heard_all_servers_ ||
+                           std::ranges::none_of(zone_.health.get_servers(), [&](const auto& entry) {
+                             return entry.second.liveness == Liveness::kUnknown &&
+                                    entry.second.failure_time == kDistantPast;
+                           });
   // A change of a working chain would stall its I/O until the store commits again.
   // Planning waits for a backlog of stalls, but never so long that grants expire.
-  if (is_scheduling() && !zone_.committer.is_stalled() &&
-      (!zone_.queue.is_backlogged() || now - schedule_time_ >= kMaxScheduleDelay)) {
+  if (is_scheduling() && !catalog_.is_commit_stalled() &&
+      (!zone_.chains.queue.is_backlogged() || now - schedule_time_ >= kMaxScheduleDelay)) {
     schedule_time_ = now;
-    recovery_.run_scheduler();
+    components_.chains.run_scheduler();
   }
+}
+
+bool Leader::needs_registration(const ServerState& server) const {
+  return !server.is_registered || zone_.chains.get_inventory(server.id).is_stale;
 }
 
 bool Leader::is_scheduling() const {
-  return zone_.phase == LeaderPhase::kActive && has_heard_all_servers_;
-}
-
-// Any majority of the servers then proves a rollback, also those that took part in no change.
-void Leader::announce_revision() {
-  for (auto& [id, server] : zone_.servers) {
-    if (is_commandable(server) && server.sent_revision < zone_.committed.get_cluster().revision()) {
-      zone_.queue_commands(server, {});
-    }
-  }
+  return catalog_.get_phase() == LeaderPhase::kActive && has_heard_all_servers_;
 }
 
 void Leader::open_format_gate() {
-  if (zone_.phase == LeaderPhase::kActive && zone_.committer.get_format() < kMaxFormat &&
+  if (catalog_.get_phase() == LeaderPhase::kActive && catalog_.get_format() < kMaxFormat &&
       zone_.format_gate.list_awaited_nodes(zone_.get_time()).empty()) {
     count_probe("config.format_gate_opened");
     spdlog::info("every node supports format={}, which the zone now uses", to_number(kMaxFormat));
-    zone_.committer.raise_format(kMaxFormat);
-    zone_.committer.write_cluster();
+    catalog_.raise_format(kMaxFormat);
+    catalog_.write_cluster();
   }
 }
 
 // The refusal starts before the format is committed, so that no older server joins meanwhile.
 bool Leader::is_outdated(NodeId server) const {
-  return zone_.format_gate.is_below(server, zone_.committer.get_format());
+  return zone_.format_gate.is_below(server, catalog_.get_format());
 }
 
 void Leader::start_term() {
-  zone_.phase = LeaderPhase::kStarting;
   if (start_revision_ == 0) {
-    zone_.committer.raise_format(zone_.options.max_format);  // A new zone.
+    catalog_.raise_format(zone_.options.max_format);  // A new zone.
   }
-  zone_.committer.write_cluster();
-  zone_.committer.start();
+  catalog_.start_term();
 }
 
 // A server without its disk remembers no revision, so half of the others are needed too. A drained
@@ -389,7 +316,8 @@ void Leader::verify_by_majority() {
     }
     if (server.is_registered) {
       ++(is_disk_lost(server, record.disk_id()) ? diskless_count : intact_count);
-    } else if (record.mode() != proto::ServerRecord::DRAINING || !server.volumes.empty()) {
+    } else if (record.mode() != proto::ServerRecord::DRAINING ||
+               !zone_.chains.get_inventory(id).volumes.empty()) {
       ++missing_count;
     }
   }
@@ -403,9 +331,10 @@ void Leader::verify_by_majority() {
 // A later leader explains the same evidence, but then committing the flag fails.
 bool Leader::proves_rollback(const ServerState& server,
                              const proto::Registration& registration) const {
-  const proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-  if (registration.highest_term() > zone_.term - (server.sent_revision == 0 ? 1 : 0) ||
-      registration.highest_revision() > std::max(server.sent_revision, start_revision_)) {
+  const proto::ClusterRecord& cluster = catalog_.get_cluster();
+  const std::uint64_t sent_revision = components_.commands.get_sent_revision(server.id);
+  if (registration.highest_term() > catalog_.term - (sent_revision == 0 ? 1 : 0) ||
+      registration.highest_revision() > std::max(sent_revision, start_revision_)) {
     return true;
   }
   return std::ranges::any_of(registration.replicas(), [&](const proto::ReplicaStatus& status) {
@@ -414,7 +343,7 @@ bool Leader::proves_rollback(const ServerState& server,
 }
 
 void Leader::enter_rolled_back_phase() {
-  if (std::exchange(zone_.phase, LeaderPhase::kRolledBack) == LeaderPhase::kRolledBack) {
+  if (catalog_.get_phase() == LeaderPhase::kRolledBack) {
     return;
   }
   count_probe("config.rollback_detected");
@@ -422,12 +351,9 @@ void Leader::enter_rolled_back_phase() {
       "the config store at revision={} is behind the cluster; nothing changes until "
       "`catena config rebuild`",
       start_revision_);
-  zone_.queue.stop();
-  zone_.committer.discard_queued_changes();
+  components_.chains.stop();
+  catalog_.mark_rolled_back();
   admin_.abort_requests();
-  zone_.committer.get_cluster().set_is_rolled_back(true);
-  zone_.committer.write_cluster();
-  zone_.committer.start();
 }
 
 }  // namespace catena::config

@@ -3,14 +3,8 @@
 #include <memory>
 
 #include "config/api/admin_dispatcher.h"
-#include "config/catalog/zone.h"
 #include "config/chains/chain_planner.h"
-#include "config/chains/commit_query.h"
-#include "config/chains/commit_recorder.h"
-#include "config/chains/recovery_executor.h"
-#include "config/gateways/guest_accounting.h"
-#include "config/liveness/automatic_drain.h"
-#include "config/liveness/server_health.h"
+#include "config/leader_components.h"
 #include "config/rebuild/rebuild.h"
 
 namespace catena::config {
@@ -35,7 +29,7 @@ class Leader {
   void handle_peer_status(const proto::PeerStatus& status);
 
   void handle_format_report(NodeId node, Format max_format) {
-    zone_.format_gate.record_report(node, max_format, zone_.get_time());
+    components_.format_gate.record_report(node, max_format, zone_.get_time());
   }
 
   proto::HeartbeatReply handle_heartbeat(NodeId sender, proto::Heartbeat heartbeat);
@@ -44,19 +38,22 @@ class Leader {
   // Returns the number of reports that it applied.
   std::size_t handle_reports(NodeId sender, const proto::ServerReports& reports);
   void handle_health_report(NodeId observer, proto::HealthReport report) {
-    detector_.get_lag_judge().handle_report(observer, std::move(report));
+    components_.health.handle_health_report(observer, std::move(report));
   }
-  void handle_gateway_stalls(
-      const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
+  void handle_gateway_stalls(const StalledVolumes& stalls) {
+    components_.chains.handle_gateway_stalls(stalls);
+  }
   // Returns the interval at which gateways should report each volume.
   Duration handle_guest_report(NodeId gateway, proto::GuestReport report, bool has_report) {
-    commit_recorder_.handle_report(report);
-    accounting_.handle_report(gateway, std::move(report), has_report);
+    components_.chains.handle_guest_report(report);
+    components_.registry.handle_report(gateway, std::move(report), has_report);
     return zone_.guests.get_report_interval();
   }
   // Follows GatewayDirectory::answer_request.
-  void handle_subscriptions(const proto::GatewayRequest& request);
-  bool renew_authority() { return zone_.committer.renew_authority(); }
+  void handle_subscriptions(const proto::GatewayRequest& request) {
+    components_.chains.handle_subscriptions(request);
+  }
+  bool renew_authority() { return catalog_.renew_authority(); }
   void add_session_version(proto::Volume& answer) {
     if (const VolumeState* volume = zone_.find_volume(answer.spec().id());
         volume != nullptr && volume->session_version) {
@@ -67,32 +64,30 @@ class Leader {
   }
   // See ConfigService::is_store_unchecked.
   [[nodiscard]] bool is_store_unchecked() const;
-  [[nodiscard]] bool is_backlogged() const { return zone_.queue.is_backlogged(); }
+  [[nodiscard]] bool is_backlogged() const { return zone_.chains.queue.is_backlogged(); }
   // Returns whether the heartbeats of `server` have timed out.
   [[nodiscard]] bool is_silent(NodeId server) const {
-    const auto entry = zone_.servers.find(server);
-    return entry != zone_.servers.end() &&
-           entry->second.record.mode() != proto::ServerRecord::REMOVED &&
-           detector_.is_silent(entry->second, zone_.get_time());
+    const ServerState* state = zone_.health.find_server(server);
+    return state != nullptr && state->record.mode() != proto::ServerRecord::REMOVED &&
+           zone_.health.is_silent(*state, zone_.get_time());
   }
   [[nodiscard]] bool has_unfinished_changes() const {
-    return config::has_unfinished_changes(zone_);
+    return config::has_unfinished_changes(zone_.chains);
   }
-  void handle_lease_revocation_reply(const LeaseRevocation& revocation);
+  void handle_lease_revocation_reply(const LeaseRevocation& revocation) {
+    components_.chains.handle_lease_revocation_reply(revocation);
+  }
   void handle_commit_query_reply(NodeId gateway, const CommitQuery& reply) {
-    config::handle_commit_query_reply(zone_, gateway, reply);
+    components_.chains.handle_commit_query_reply(gateway, reply);
   }
   void handle_connection_closed(NodeId server);
   void handle_admin_request(const admin::Request& request, AdminCallback callback);
 
  private:
-  void handle_stalls(NodeId reporter,
-                     const google::protobuf::RepeatedPtrField<proto::StalledVolume>& stalls);
   void handle_commit(Result<MetadataBatch> batch);
-  void handle_volume_commit(VolumeId id);
   void handle_tick();
+  [[nodiscard]] bool needs_registration(const ServerState& server) const;
   [[nodiscard]] bool is_scheduling() const;
-  void announce_revision();
   void open_format_gate();
   [[nodiscard]] bool is_outdated(NodeId server) const;
   void start_term();
@@ -104,12 +99,10 @@ class Leader {
   void commit_rebuild(AdminCallback callback);
 
   Host& host_;
-  Zone zone_;
-  FailureDetector detector_;
-  AutomaticDrain automatic_drain_;
-  RecoveryExecutor recovery_;
-  GuestAccounting accounting_{zone_};
-  CommitRecorder commit_recorder_{zone_};
+  Transport& transport_;
+  LeaderComponents components_;
+  Catalog& catalog_ = components_.catalog;
+  const ZoneView& zone_ = components_.view;
   const std::uint64_t start_revision_;
   std::uint64_t highest_peer_revision_ = 0;
   bool has_heard_all_servers_ = false;  // Or has waited long enough for them.

@@ -4,11 +4,8 @@
 #include "config/api/admin_servers.h"
 #include "config/api/admin_tenants.h"
 #include "config/api/admin_volumes.h"
+#include "config/api/incomplete_volumes.h"
 #include "config/api/revocation_delivery.h"
-#include "config/catalog/incomplete_volumes.h"
-#include "config/chains/salvage.h"
-#include "config/chains/write_position.h"
-#include "config/gateways/guest_accounting.h"
 #include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
 #include "config/status/admin_top.h"
@@ -46,7 +43,7 @@ void AdminDispatcher::handle_request(const admin::Request& request, AdminCallbac
   } else if (Status status = admit_change(); !status) {
     callback(std::unexpected(std::move(status.error())));
   } else if (request.has_get_write_position()) {
-    run_operation(start_write_position_query(zone_, request.get_write_position()),
+    run_operation(context_.chains.start_write_position_query(request.get_write_position()),
                   std::move(callback));
   } else {
     const auto start_operation = [&] {
@@ -87,19 +84,19 @@ std::optional<AdminResult> AdminDispatcher::answer_query(const admin::Request& r
 }
 
 Status AdminDispatcher::admit_change() {
-  if (zone_.phase == LeaderPhase::kEmpty) {
+  if (zone_.catalog.get_phase() == LeaderPhase::kEmpty) {
     return make_error(ErrorCode::kFailedPrecondition, "{}", kEmptyStoreMessage);
   }
-  if (zone_.phase == LeaderPhase::kRolledBack) {
+  if (zone_.catalog.get_phase() == LeaderPhase::kRolledBack) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the config store was lost or rolled back; run `catena config rebuild`");
   }
-  if (zone_.phase != LeaderPhase::kActive) {
+  if (zone_.catalog.get_phase() != LeaderPhase::kActive) {
     return make_error(ErrorCode::kUnavailable, "{} is starting as the leader; see `catena status`",
                       zone_.options.self);
   }
   if (requests_.size() >= kMaxPendingRequestCount) {
-    ++zone_.counters.shed_request_count;
+    ++counters_.shed_request_count;
     return make_error(ErrorCode::kUnavailable, "{} operator requests are already in progress",
                       requests_.size());
   }
@@ -109,23 +106,23 @@ Status AdminDispatcher::admit_change() {
 Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kCreateVolume:
-      return start_volume_creation(zone_, add_request_id(request));
+      return start_volume_creation(context_, add_request_id(request));
     case admin::Request::kUpdateVolume:
-      return start_volume_update(zone_, detector_, request.update_volume());
+      return start_volume_update(context_, request.update_volume());
     case admin::Request::kDeleteVolume:
-      return start_volume_deletion(zone_, request.delete_volume());
+      return start_volume_deletion(context_, request.delete_volume());
     case admin::Request::kAttachVolume:
-      return start_volume_attachment(zone_, detector_, request.attach_volume());
+      return start_volume_attachment(context_, request.attach_volume());
     case admin::Request::kConfirmWitness:
-      return confirm_witness(zone_, detector_, request.confirm_witness());
+      return confirm_witness(context_, request.confirm_witness());
     case admin::Request::kSalvageVolume:
-      return start_salvage(zone_, request.salvage_volume());
+      return context_.chains.start_salvage(request.salvage_volume());
     case admin::Request::kRevokeCredential:
-      return wait_for_revocation(zone_, detector_.get_lag_judge(),
-                                 request.revoke_credential().identity(), apply_change(request));
+      return wait_for_revocation(context_, request.revoke_credential().identity(),
+                                 apply_change(request));
     case admin::Request::kDeleteTenant:
-      return wait_for_tenant_revocations(zone_, detector_.get_lag_judge(),
-                                         request.delete_tenant().name(), apply_change(request));
+      return wait_for_tenant_revocations(context_, request.delete_tenant().name(),
+                                         apply_change(request));
     default:
       return make_finished_operation(apply_change(request));
   }
@@ -134,33 +131,33 @@ Result<AdminOperation> AdminDispatcher::start_change(const admin::Request& reque
 AdminResult AdminDispatcher::apply_change(const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kCompleteVolume:
-      return complete_volume(zone_, request.complete_volume());
+      return complete_volume(context_, request.complete_volume());
     case admin::Request::kAddServer:
-      return add_server(zone_, request.add_server());
+      return add_server(context_, request.add_server());
     case admin::Request::kDrainServer:
-      return drain_server(zone_, request.drain_server());
+      return drain_server(context_, request.drain_server());
     case admin::Request::kRemoveServer:
-      return remove_server(zone_, request.remove_server());
+      return remove_server(context_, request.remove_server());
     case admin::Request::kRemoveGateway:
-      return remove_gateway(zone_, request.remove_gateway());
+      return remove_gateway(context_, request.remove_gateway());
     case admin::Request::kSetMaintenance:
-      return set_maintenance(zone_, request.set_maintenance());
+      return set_maintenance(context_, request.set_maintenance());
     case admin::Request::kSetTenant:
-      return set_tenant(zone_, request.set_tenant());
+      return set_tenant(context_.catalog, request.set_tenant());
     case admin::Request::kDeleteTenant:
-      return delete_tenant(zone_, request.delete_tenant());
+      return delete_tenant(context_.catalog, request.delete_tenant());
     case admin::Request::kAddCredential:
-      return add_credential(zone_, request.add_credential());
+      return add_credential(context_.catalog, request.add_credential());
     case admin::Request::kRevokeCredential:
-      return revoke_credential(zone_, request.revoke_credential());
+      return revoke_credential(context_.catalog, request.revoke_credential());
     case admin::Request::kResumeCredentials:
-      return resume_credentials(zone_, request.resume_credentials());
+      return resume_credentials(context_.catalog, request.resume_credentials());
     case admin::Request::kSetSetting:
-      return set_setting(zone_, request.set_setting().key(), request.set_setting().value());
+      return set_setting(context_, request.set_setting().key(), request.set_setting().value());
     case admin::Request::kPauseRecovery:
-      return set_recovery_paused(zone_, true);
+      return set_recovery_paused(context_, true);
     case admin::Request::kResumeRecovery:
-      return set_recovery_paused(zone_, false);
+      return set_recovery_paused(context_, false);
     case admin::Request::kBootstrap: {
       admin::Response response;
       response.mutable_bootstrapped()->set_was_empty(false);
@@ -182,14 +179,15 @@ void AdminDispatcher::poll_request(std::list<PendingRequest>::iterator request) 
   }
   request->operation = nullptr;
   // An error may be caused by an earlier change, which is lost unless it is committed.
-  const bool needs_commit = !is_retryable(*result) && zone_.phase != LeaderPhase::kEmpty;
+  const bool needs_commit =
+      !is_retryable(*result) && zone_.catalog.get_phase() != LeaderPhase::kEmpty;
   Callback answer = [this, request, result = std::move(*result)]() mutable {
     AdminCallback callback = std::move(request->callback);
     requests_.erase(request);
     callback(std::move(result));
   };
   if (needs_commit) {
-    zone_.committer.call_after_commit(std::move(answer));
+    context_.catalog.call_after_commit(std::move(answer));
   } else {
     answer();
   }

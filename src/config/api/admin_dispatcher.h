@@ -2,18 +2,17 @@
 
 #include <list>
 
+#include "config/api/admin_context.h"
 #include "config/api/request_log.h"
-#include "config/catalog/zone.h"
 #include "config/common/admin_operation.h"
-#include "config/liveness/server_health.h"
 
 namespace catena::config {
 
 // Runs the operator requests of one leadership, and answers a change once it is committed.
 class AdminDispatcher {
  public:
-  AdminDispatcher(Zone& zone, FailureDetector& detector)
-      : zone_(zone), detector_(detector), request_log_(zone), poll_timer_(zone.loop) {}
+  AdminDispatcher(EventLoop& loop, ServiceCounters& counters, const AdminContext& context)
+      : context_(context), request_log_(context.catalog), poll_timer_(loop), counters_(counters) {}
   ~AdminDispatcher() { abort_requests(); }
 
   void handle_request(const admin::Request& request, AdminCallback callback);
@@ -35,11 +34,12 @@ class AdminDispatcher {
   void poll_request(std::list<PendingRequest>::iterator request);
   void poll_requests();
 
-  Zone& zone_;
-  FailureDetector& detector_;
+  const AdminContext& context_;
+  const ZoneView& zone_ = context_.zone;
   RequestLog request_log_;
   std::list<PendingRequest> requests_;
   Timer poll_timer_;
+  ServiceCounters& counters_;
 };
 
 }  // namespace catena::config

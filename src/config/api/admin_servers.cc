@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
-#include "config/chains/inventory.h"
+#include "config/status/admin_committed.h"
 #include "config/status/admin_reports.h"
 #include "config/status/server_problems.h"
 
@@ -22,17 +22,17 @@ Result<NodeId> parse_server_id(const std::string& name) {
   return id;
 }
 
-Result<ServerState*> find_server(Zone& zone, const std::string& name) {
+Result<const ServerState*> find_server(const ZoneView& zone, const std::string& name) {
   CATENA_ASSIGN_OR_RETURN(const NodeId id, parse_server_id(name));
-  const auto entry = zone.servers.find(id);
-  if (entry == zone.servers.end()) {
+  const auto entry = zone.health.get_servers().find(id);
+  if (entry == zone.health.get_servers().end()) {
     return make_error(ErrorCode::kNotFound, "server {} does not exist", id);
   }
   return &entry->second;
 }
 
-Result<ServerState*> find_unremoved_server(Zone& zone, const std::string& name) {
-  CATENA_ASSIGN_OR_RETURN(ServerState * server, find_server(zone, name));
+Result<const ServerState*> find_unremoved_server(const ZoneView& zone, const std::string& name) {
+  CATENA_ASSIGN_OR_RETURN(const ServerState* server, find_server(zone, name));
   if (server->record.mode() == proto::ServerRecord::REMOVED) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{0} has been removed; `catena server add {0}` readmits it", server->id);
@@ -40,16 +40,17 @@ Result<ServerState*> find_unremoved_server(Zone& zone, const std::string& name) 
   return server;
 }
 
-admin::Response set_mode(Zone& zone, ServerState& server, Mode mode) {
-  zone.set_server_mode(server, mode);
+admin::Response set_mode(const AdminContext& context, const ServerState& server, Mode mode) {
+  const ZoneView& zone = context.zone;
+  context.catalog.set_server_mode(server.id, mode);
   admin::Response response;
   *response.mutable_server() = describe_server(zone, server.record, server);
   return response;
 }
 
 // Returns a volume that has no reachable full member other than `server`.
-const VolumeState* find_dependent_volume(Zone& zone, const ServerState& server) {
-  for (const VolumeId id : server.volumes) {
+const VolumeState* find_dependent_volume(const ZoneView& zone, const ServerState& server) {
+  for (const VolumeId id : zone.chains.get_inventory(server.id).volumes) {
     const VolumeState& volume = zone.get_volume(id);
     const proto::Member* member = find_member(volume.record.volume(), server.id);
     if (member != nullptr && member->is_full() && count_copies(zone, volume) == 1) {
@@ -78,7 +79,8 @@ Status check_no_missed_replica(const ServerState& server) {
 
 }  // namespace
 
-AdminResult add_server(Zone& zone, const admin::AddServerRequest& request) {
+AdminResult add_server(const AdminContext& context, const admin::AddServerRequest& request) {
+  const ZoneView& zone = context.zone;
   CATENA_ASSIGN_OR_RETURN(const NodeId id, parse_server_id(request.server()));
   for (const std::string& text : {request.address(), request.rack(), request.row()}) {
     if (text.size() > kMaxServerFieldLength) {
@@ -86,38 +88,47 @@ AdminResult add_server(Zone& zone, const admin::AddServerRequest& request) {
                         kMaxServerFieldLength);
     }
   }
-  ServerState& server = zone.get_server(id);
+  context.catalog.add_server(id);
+  const ServerState& server = zone.get_server(id);
   // A registered server has reported these itself.
-  if (!server.is_registered && !request.address().empty()) {
-    server.record.set_address(request.address());
+  if (!server.is_registered) {
+    context.catalog.change_server(id, [&](proto::ServerRecord& record) {
+      if (!request.address().empty()) {
+        record.set_address(request.address());
+      }
+      if (!request.rack().empty()) {
+        record.set_rack(request.rack());
+      }
+      if (!request.row().empty()) {
+        record.set_row(request.row());
+      }
+    });
   }
-  if (!server.is_registered && !request.rack().empty()) {
-    server.record.set_rack(request.rack());
-  }
-  if (!server.is_registered && !request.row().empty()) {
-    server.record.set_row(request.row());
-  }
-  return set_mode(zone, server, proto::ServerRecord::ACTIVE);
+  return set_mode(context, server, proto::ServerRecord::ACTIVE);
 }
 
-AdminResult drain_server(Zone& zone, const admin::ServerName& request) {
-  CATENA_ASSIGN_OR_RETURN(ServerState * server, find_unremoved_server(zone, request.server()));
+AdminResult drain_server(const AdminContext& context, const admin::ServerName& request) {
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const ServerState* server, find_unremoved_server(zone, request.server()));
   CATENA_RETURN_IF_ERROR(check_no_missed_replica(*server));
-  const auto remaining_count = std::ranges::count_if(zone.servers, [&](const auto& entry) {
-    const Mode mode = entry.second.record.mode();
-    return entry.first != server->id &&
-           (mode == proto::ServerRecord::ACTIVE || mode == proto::ServerRecord::MAINTENANCE);
-  });
-  if (!server->volumes.empty() && std::cmp_less(remaining_count, kCopyCount)) {
+  const auto remaining_count =
+      std::ranges::count_if(zone.health.get_servers(), [&](const auto& entry) {
+        const Mode mode = entry.second.record.mode();
+        return entry.first != server->id &&
+               (mode == proto::ServerRecord::ACTIVE || mode == proto::ServerRecord::MAINTENANCE);
+      });
+  if (!zone.chains.get_inventory(server->id).volumes.empty() &&
+      std::cmp_less(remaining_count, kCopyCount)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "cannot drain {}: {} servers would remain for {} copies", server->id,
                       remaining_count, kCopyCount);
   }
-  return set_mode(zone, *server, proto::ServerRecord::DRAINING);
+  return set_mode(context, *server, proto::ServerRecord::DRAINING);
 }
 
-AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request) {
-  CATENA_ASSIGN_OR_RETURN(ServerState * server, find_server(zone, request.server()));
+AdminResult remove_server(const AdminContext& context, const admin::RemoveServerRequest& request) {
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const ServerState* server, find_server(zone, request.server()));
   if (const VolumeState* volume =
           is_commandable(*server) ? find_dependent_volume(zone, *server) : nullptr) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -136,9 +147,10 @@ AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request)
                       quote_text(zone.get_volume(ids.front()).record.volume().spec().name()),
                       ids.size() > 1 ? fmt::format(" and {} more", ids.size() - 1) : "");
   }
+  const absl::btree_set<VolumeId>& volumes = zone.chains.get_inventory(server->id).volumes;
   const auto sole_volume = std::ranges::find_if(
-      server->volumes, [&](VolumeId id) { return zone.scheduler.is_sole_holder(id, server->id); });
-  if (sole_volume != server->volumes.end() && !request.force()) {
+      volumes, [&](VolumeId id) { return zone.scheduler.is_sole_holder(id, server->id); });
+  if (sole_volume != volumes.end() && !request.force()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} may hold writes of volume {} that no other server has, so removing it "
                       "gives up data; let it run until another server has them, or use --force "
@@ -149,47 +161,52 @@ AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request)
   if (!request.force() && server->record.mode() != proto::ServerRecord::REMOVED) {
     CATENA_RETURN_IF_ERROR(check_no_missed_replica(*server));
   }
-  discard_registration(zone, *server);
-  return set_mode(zone, *server, proto::ServerRecord::REMOVED);
+  context.health.discard_registration(server->id);
+  context.chains.discard_registration(server->id);
+  return set_mode(context, *server, proto::ServerRecord::REMOVED);
 }
 
-AdminResult set_maintenance(Zone& zone, const admin::SetMaintenanceRequest& request) {
-  CATENA_ASSIGN_OR_RETURN(ServerState * server, find_unremoved_server(zone, request.server()));
+AdminResult set_maintenance(const AdminContext& context,
+                            const admin::SetMaintenanceRequest& request) {
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const ServerState* server, find_unremoved_server(zone, request.server()));
   if (server->record.mode() == proto::ServerRecord::DRAINING) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{0} is draining; `catena server add {0}` cancels the drain", server->id);
   }
   return set_mode(
-      zone, *server,
+      context, *server,
       request.enabled() ? proto::ServerRecord::MAINTENANCE : proto::ServerRecord::ACTIVE);
 }
 
-admin::Response list_settings(const RecoverySettings& values) {
-  admin::Response response;
-  auto& settings = *response.mutable_settings()->mutable_settings();
-  for (const RecoverySettingEntry& entry : list_recovery_settings(values)) {
-    settings[std::string(entry.key)] = entry.value;
-  }
-  return response;
+AdminResult remove_gateway(const AdminContext& context, const admin::GatewayName& request) {
+  CATENA_ASSIGN_OR_RETURN(const NodeId id, parse_node_id(request.gateway()));
+  CATENA_RETURN_IF_ERROR(context.registry.remove_gateway(id));
+  return make_empty_response();
 }
 
-AdminResult set_setting(Zone& zone, const std::string& key, const std::string& value) {
-  RecoverySettings settings = zone.get_settings();
-  auto& overrides = *zone.committer.get_cluster().mutable_settings();
-  if (value.empty()) {
-    CATENA_RETURN_IF_ERROR(get_recovery_setting(settings, key));
-    overrides.erase(key);
-  } else {
+AdminResult set_setting(const AdminContext& context, const std::string& key,
+                        const std::string& value) {
+  Catalog& catalog = context.catalog;
+  RecoverySettings settings = catalog.get_settings();
+  if (!value.empty()) {
     CATENA_RETURN_IF_ERROR(set_recovery_setting(settings, key, value));
-    CATENA_ASSIGN_OR_RETURN(overrides[key], get_recovery_setting(settings, key));
   }
-  zone.committer.write_cluster();
-  zone.scheduler.set_settings(zone.get_settings());
-  return list_settings(zone.get_settings());
+  CATENA_ASSIGN_OR_RETURN(const std::string text, get_recovery_setting(settings, key));
+  catalog.change_cluster([&](proto::ClusterRecord& cluster) {
+    if (value.empty()) {
+      cluster.mutable_settings()->erase(key);
+    } else {
+      (*cluster.mutable_settings())[key] = text;
+    }
+  });
+  catalog.write_cluster();
+  context.chains.handle_settings_change();
+  return list_settings(catalog.get_settings());
 }
 
-AdminResult set_recovery_paused(Zone& zone, bool is_paused) {
-  CATENA_RETURN_IF_ERROR(set_setting(zone, "recovery.paused", is_paused ? "true" : "false"));
+AdminResult set_recovery_paused(const AdminContext& context, bool is_paused) {
+  CATENA_RETURN_IF_ERROR(set_setting(context, "recovery.paused", is_paused ? "true" : "false"));
   return make_empty_response();
 }
 

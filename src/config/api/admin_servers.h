@@ -1,19 +1,21 @@
 #pragma once
 
-#include "config/catalog/zone.h"
+#include "config/api/admin_context.h"
 #include "config/common/admin_operation.h"
 
-// The operator requests that change servers and settings.
+// The operator requests that change servers, gateways and settings.
 
 namespace catena::config {
 
-AdminResult add_server(Zone& zone, const admin::AddServerRequest& request);
-AdminResult drain_server(Zone& zone, const admin::ServerName& request);
-AdminResult remove_server(Zone& zone, const admin::RemoveServerRequest& request);
-AdminResult set_maintenance(Zone& zone, const admin::SetMaintenanceRequest& request);
+AdminResult add_server(const AdminContext& context, const admin::AddServerRequest& request);
+AdminResult drain_server(const AdminContext& context, const admin::ServerName& request);
+AdminResult remove_server(const AdminContext& context, const admin::RemoveServerRequest& request);
+AdminResult set_maintenance(const AdminContext& context,
+                            const admin::SetMaintenanceRequest& request);
+AdminResult remove_gateway(const AdminContext& context, const admin::GatewayName& request);
 
-admin::Response list_settings(const RecoverySettings& values);
-AdminResult set_setting(Zone& zone, const std::string& key, const std::string& value);
-AdminResult set_recovery_paused(Zone& zone, bool is_paused);
+AdminResult set_setting(const AdminContext& context, const std::string& key,
+                        const std::string& value);
+AdminResult set_recovery_paused(const AdminContext& context, bool is_paused);
 
 }  // namespace catena::config

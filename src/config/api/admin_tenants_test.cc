@@ -36,8 +36,9 @@ TEST_F(CredentialTest, RefusesCertificatesFromOverAnHourBeforeItsCreation) {
   admin::AddCredentialRequest request;
   request.set_tenant("default");
   request.set_identity("vm");
-  ASSERT_TRUE(add_credential(zone_, request));
-  EXPECT_EQ(zone_.tenants["default"].record.credentials(0).min_certificate_time(), 6'400);
+  ASSERT_TRUE(add_credential(catalog_, request));
+  EXPECT_EQ(catalog_.get_tenants().at("default").record.credentials(0).min_certificate_time(),
+            6'400);
 }
 
 }  // namespace

@@ -8,13 +8,11 @@
 #include "base/assign_or_return.h"
 #include "base/units.h"
 #include "config/api/admin_tenants.h"
-#include "config/catalog/incomplete_volumes.h"
-#include "config/catalog/volume_ids.h"
+#include "config/api/incomplete_volumes.h"
 #include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
-#include "config/chains/urgent_change.h"
 #include "config/chains/volume_controller.h"
 #include "config/rebuild/missed_specs.h"
 #include "config/status/admin_reports.h"
@@ -53,11 +51,11 @@ Result<NameRange> make_name_range(const std::string& name, std::uint64_t count) 
   return NameRange{name, count};
 }
 
-std::vector<VolumeId> list_named_volumes(const Zone& zone, const NameRange& names) {
+std::vector<VolumeId> list_named_volumes(const Catalog& catalog, const NameRange& names) {
   std::vector<VolumeId> ids;
   for (std::uint64_t index = 0; index < names.get_size(); ++index) {
-    if (const auto named = zone.volume_names.find(names.get_name(index));
-        named != zone.volume_names.end()) {
+    if (const auto named = catalog.get_volume_names().find(names.get_name(index));
+        named != catalog.get_volume_names().end()) {
       ids.push_back(named->second);
     }
   }
@@ -76,11 +74,11 @@ Status validate_size(std::uint64_t size_bytes) {
 
 class VolumeCreation {
  public:
-  VolumeCreation(Zone& zone, admin::CreateVolumeRequest request, NameRange names)
-      : zone_(zone),
+  VolumeCreation(const AdminContext& context, admin::CreateVolumeRequest request, NameRange names)
+      : context_(context),
         request_(std::move(request)),
         names_(std::move(names)),
-        start_time_(zone.get_time()) {}
+        start_time_(zone_.get_time()) {}
 
   // Refuses a request that would fail halfway.
   Status validate() {
@@ -89,7 +87,7 @@ class VolumeCreation {
       CATENA_ASSIGN_OR_RETURN(const VolumeId id, find_own_volume(names_.get_name(index)));
       new_count += id == 0 ? 1 : 0;
     }
-    return check_quota(zone_, request_.tenant(), new_count * request_.size_bytes());
+    return check_quota(context_.catalog, request_.tenant(), new_count * request_.size_bytes());
   }
 
   std::optional<AdminResult> operator()() {
@@ -119,9 +117,9 @@ class VolumeCreation {
       return response;
     }
     // Behind the creations of other requests, waiting is no failure.
-    const std::size_t creating_count = zone_.creating_volumes.size();
+    const std::size_t creating_count = zone_.catalog.get_creating_volumes().size();
     if (std::exchange(creating_count_, creating_count) > creating_count &&
-        !zone_.blockers.contains(pending_.front())) {
+        !zone_.chains.blockers.contains(pending_.front())) {
       progress_time_ = zone_.get_time();
     }
     if (zone_.get_time() - progress_time_ > kProgressTimeout) {
@@ -144,7 +142,8 @@ class VolumeCreation {
     bool are_released = true;
     for (std::uint64_t index = 0; index < names_.get_size(); ++index) {
       const std::string name = request_.incomplete() ? request_.name() : names_.get_name(index);
-      CATENA_ASSIGN_OR_RETURN(const bool is_released, is_name_released(zone_, name, start_time_));
+      CATENA_ASSIGN_OR_RETURN(const bool is_released,
+                              context_.catalog.is_name_released(name, start_time_));
       are_released = are_released && is_released;
     }
     return are_released;
@@ -152,8 +151,8 @@ class VolumeCreation {
 
   // Returns the volume that an earlier attempt of this request created, or 0 if `name` is free.
   Result<VolumeId> find_own_volume(const std::string& name) {
-    const auto named = zone_.volume_names.find(name);
-    if (named == zone_.volume_names.end()) {
+    const auto named = zone_.catalog.get_volume_names().find(name);
+    if (named == zone_.catalog.get_volume_names().end()) {
       return 0;
     }
     if (request_.request_id() == 0 ||
@@ -167,33 +166,26 @@ class VolumeCreation {
     if (Result<VolumeId> own = find_own_volume(name); !own || *own != 0) {
       return own;
     }
-    CATENA_RETURN_IF_ERROR(check_quota(zone_, request_.tenant(), request_.size_bytes()));
-    proto::Volume record;
-    CATENA_RETURN_IF_ERROR(place_new_volume(zone_, record));
-    proto::VolumeSpec& spec = *record.mutable_spec();
-    spec.set_id(allocate_volume_id(zone_));
-    spec.set_name(name);
+    CATENA_RETURN_IF_ERROR(check_quota(context_.catalog, request_.tenant(), request_.size_bytes()));
+    proto::VolumeRecord record;
+    record.set_create_request_id(request_.request_id());
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
     spec.set_tenant(request_.tenant());
-    spec.set_tenant_id(zone_.tenants[request_.tenant()].record.id());
+    spec.set_tenant_id(zone_.catalog.get_tenants().at(request_.tenant()).record.id());
     spec.set_size_bytes(request_.size_bytes());
     spec.set_is_read_only(request_.read_only());
     spec.set_iops_limit(request_.iops_limit());
     spec.set_bandwidth_limit(request_.bandwidth_limit());
     spec.set_burst_seconds(request_.burst_seconds());
-    take_name_history(zone_, spec);
-    VolumeState& volume = zone_.add_volume(spec.id());
-    *volume.record.mutable_volume() = std::move(record);
-    volume.record.set_create_request_id(request_.request_id());
-    zone_.list_volume(volume);
-    zone_.write_volume(volume);
-    return volume.id;
+    context_.catalog.assign_name(spec, name);
+    return context_.chains.create_volume(std::move(record));
   }
 
   // A chain that lost a member right after its activation counts as created.
   bool is_finished(VolumeId id) {
     const VolumeState* volume = zone_.find_volume(id);
     return volume == nullptr || volume->record.volume().is_deleted() ||
-           is_delivered(zone_, *volume) ||
+           is_delivered(zone_.chains, *volume) ||
            (volume->record.volume().epoch() != 0 &&
             zone_.get_time() - volume->activation_time > 2 * kDeliveryTimeout);
   }
@@ -207,7 +199,8 @@ class VolumeCreation {
                         names_.get_size())};
   }
 
-  Zone& zone_;
+  const AdminContext& context_;
+  const ZoneView& zone_ = context_.zone;
   admin::CreateVolumeRequest request_;
   NameRange names_;
   bool are_names_released_ = false;
@@ -218,20 +211,20 @@ class VolumeCreation {
   TimePoint progress_time_ = start_time_;
 };
 
-Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
+Status check_detached(const ZoneView& zone, const std::vector<VolumeId>& ids) {
   for (const VolumeId id : ids) {
     const VolumeState* volume = zone.find_volume(id);
     if (volume == nullptr) {
       continue;
     }
-    if (const std::vector<NodeId> gateways = list_attached_gateways(zone, *volume);
+    if (const std::vector<NodeId> gateways = list_attached_gateways(zone.chains, *volume);
         !gateways.empty()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "volume {} is attached on {}; use --force to delete it anyway",
                         quote_text(volume->record.volume().spec().name()),
                         fmt::join(gateways, ", "));
     }
-    CATENA_RETURN_IF_ERROR(check_unreported_clients(zone, *volume));
+    CATENA_RETURN_IF_ERROR(check_unreported_clients(zone.chains, *volume));
     const proto::Volume& record = volume->record.volume();
     if (!record.is_deleted() && volume->session_position.first < record.epoch()) {
       return make_error(
@@ -246,7 +239,7 @@ Status check_detached(Zone& zone, const std::vector<VolumeId>& ids) {
 
 // Returns an operation that ends when `is_finished` holds for the volume, and then describes it.
 template <typename Predicate>
-AdminOperation wait_for_volume(Zone& zone, VolumeId id, Predicate is_finished) {
+AdminOperation wait_for_volume(const ZoneView& zone, VolumeId id, Predicate is_finished) {
   return [&zone, id, is_finished]() mutable -> std::optional<AdminResult> {
     const VolumeState* volume = zone.find_volume(id);
     if (volume == nullptr || volume->record.volume().is_deleted()) {
@@ -262,54 +255,80 @@ AdminOperation wait_for_volume(Zone& zone, VolumeId id, Predicate is_finished) {
   };
 }
 
+void apply_update(const admin::UpdateVolumeRequest& request, proto::VolumeRecord& record) {
+  proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+  if (request.size_bytes() > get_provisioned_bytes(record)) {
+    record.set_pending_size_bytes(request.size_bytes());
+  }
+  if (request.has_read_only()) {
+    spec.set_is_read_only(request.read_only());
+  }
+  if (request.has_iops_limit()) {
+    spec.set_iops_limit(request.iops_limit());
+  }
+  if (request.has_bandwidth_limit()) {
+    spec.set_bandwidth_limit(request.bandwidth_limit());
+  }
+  if (request.has_burst_seconds()) {
+    spec.set_burst_seconds(request.burst_seconds());
+  }
+  record_updated_settings(record, request);
+}
+
 // Returns false until kProgressTimeout after `start_time`, and then an error that names `effect`.
-Result<bool> wait_for_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+Result<bool> wait_for_chain(const AdminContext& context, const VolumeState& volume,
                             TimePoint start_time, std::string_view effect) {
+  const ZoneView& zone = context.zone;
   if (zone.get_time() - start_time > kProgressTimeout) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "volume {0} is {1} once its chain works; see `catena volume explain {0}`",
                       volume.record.volume().spec().name(), effect);
   }
-  request_working_chain(zone, detector, volume, start_time);
+  context.chains.request_working_chain(volume.id, start_time);
   return false;
 }
 
-void reconnect_clients(Zone& zone, VolumeState& volume) {
-  proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
-  spec.set_reconnect_sequence(allocate_sequence(zone, volume.record, spec.reconnect_sequence()));
-  zone.write_volume_for_members(volume);
+void reconnect_clients(Catalog& catalog, VolumeId id) {
+  catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+    spec.set_reconnect_sequence(allocate_sequence(catalog, record, spec.reconnect_sequence()));
+  });
 }
 
-Result<AdminOperation> attach_volume(Zone& zone, FailureDetector& detector, const std::string& name,
+Result<AdminOperation> attach_volume(const AdminContext& context, const std::string& name,
                                      VolumeId id, NodeId gateway) {
-  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, name));
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone.chains, name));
   if (volume->id != id) {
     return make_error(ErrorCode::kNotFound, "volume {} has id={}, expected id={}", quote_text(name),
                       volume->id, id);
   }
-  proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
-  spec.set_attached_gateway(std::to_underlying(gateway));
-  spec.set_attachment_sequence(allocate_sequence(zone, volume->record, spec.attachment_sequence()));
-  spec.set_attachment_time(zone.options.get_unix_time());
-  zone.write_volume_for_members(*volume);
-  const auto is_attached = [&zone, &detector, sequence = spec.attachment_sequence(),
-                            start_time =
-                                zone.get_time()](const VolumeState& current) -> Result<bool> {
+  context.catalog.change_volume(id, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
+    proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
+    spec.set_attached_gateway(std::to_underlying(gateway));
+    spec.set_attachment_sequence(
+        allocate_sequence(context.catalog, record, spec.attachment_sequence()));
+    spec.set_attachment_time(zone.options.get_unix_time());
+  });
+  const auto is_attached =
+      [&context, &zone, sequence = volume->record.volume().spec().attachment_sequence(),
+       start_time = zone.get_time()](const VolumeState& current) -> Result<bool> {
     if (std::ranges::any_of(current.replicas, [&](const ReplicaState& replica) {
           return replica.attachment_sequence >= sequence;
         })) {
       return true;
     }
-    return wait_for_chain(zone, detector, current, start_time, "attached");
+    return wait_for_chain(context, current, start_time, "attached");
   };
   return wait_for_volume(zone, volume->id, is_attached);
 }
 
 // Returns an operation that ends once a new epoch serves the whole volume after the confirmation of
 // `server`. Unless `is_confirmation_stored`, only that epoch makes it outlast this leader.
-AdminOperation wait_until_resumed(Zone& zone, FailureDetector& detector, const VolumeState& volume,
+AdminOperation wait_until_resumed(const AdminContext& context, const VolumeState& volume,
                                   NodeId server, bool is_confirmation_stored) {
-  return [&zone, &detector, server, is_confirmation_stored, id = volume.id,
+  const ZoneView& zone = context.zone;
+  return [&context, &zone, server, is_confirmation_stored, id = volume.id,
           epoch = volume.record.volume().epoch(),
           start_time = zone.get_time()]() -> std::optional<AdminResult> {
     const VolumeState* current = zone.find_volume(id);
@@ -323,7 +342,7 @@ AdminOperation wait_until_resumed(Zone& zone, FailureDetector& detector, const V
     if (zone.get_time() - start_time < kProgressTimeout) {
       // An idle volume has nobody else who asks for a change, or repeats one that has failed.
       if (!has_changed) {
-        request_working_chain(zone, detector, *current, start_time);
+        context.chains.request_working_chain(id, start_time);
       }
       return std::nullopt;
     }
@@ -339,35 +358,27 @@ AdminOperation wait_until_resumed(Zone& zone, FailureDetector& detector, const V
 
 }  // namespace
 
-void request_working_chain(Zone& zone, FailureDetector& detector, const VolumeState& volume,
-                           TimePoint start_time) {
-  proto::StalledVolume stall;
-  stall.set_volume_id(volume.id);
-  stall.set_epoch(volume.record.volume().epoch());
-  stall.set_stalled_ns((zone.get_time() - start_time).count());
-  detector.handle_stall_report(NodeId::kNone, zone.get_volume(volume.id), stall);
-}
-
-std::vector<VolumeId> list_target_volumes(const Zone& zone, const admin::Request& request) {
+std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kDeleteVolume:
-      return list_named_volumes(zone,
+      return list_named_volumes(catalog,
                                 {request.delete_volume().name(),
                                  std::min(request.delete_volume().count(), kMaxVolumesPerRequest)});
     case admin::Request::kUpdateVolume:
-      return list_named_volumes(zone, {request.update_volume().name()});
+      return list_named_volumes(catalog, {request.update_volume().name()});
     case admin::Request::kAttachVolume:
-      return list_named_volumes(zone, {request.attach_volume().name()});
+      return list_named_volumes(catalog, {request.attach_volume().name()});
     case admin::Request::kConfirmWitness:
-      return list_named_volumes(zone, {request.confirm_witness().name()});
+      return list_named_volumes(catalog, {request.confirm_witness().name()});
     case admin::Request::kSalvageVolume:
-      return list_named_volumes(zone, {request.salvage_volume().name()});
+      return list_named_volumes(catalog, {request.salvage_volume().name()});
     default:
       return {};
   }
 }
 
-Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequest request) {
+Result<AdminOperation> start_volume_creation(const AdminContext& context,
+                                             admin::CreateVolumeRequest request) {
   CATENA_ASSIGN_OR_RETURN(NameRange names, make_name_range(request.name(), request.count()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", request.name()));
   CATENA_RETURN_IF_ERROR(validate_name("volume", names.get_name(names.get_size() - 1)));
@@ -381,29 +392,32 @@ Result<AdminOperation> start_volume_creation(Zone& zone, admin::CreateVolumeRequ
                         "incomplete=true has count={} request_id={}, expected 0 and nonzero",
                         request.count(), request.request_id());
     }
-    CATENA_RETURN_IF_ERROR(prepare_incomplete_volume(zone, request.name(), request.request_id()));
+    CATENA_RETURN_IF_ERROR(
+        prepare_incomplete_volume(context, request.name(), request.request_id()));
     names.name = make_incomplete_name(request.name(), request.request_id());
   }
-  VolumeCreation creation(zone, std::move(request), std::move(names));
+  VolumeCreation creation(context, std::move(request), std::move(names));
   CATENA_RETURN_IF_ERROR(creation.validate());
   return creation;
 }
 
-Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequest request) {
+Result<AdminOperation> start_volume_deletion(const AdminContext& context,
+                                             admin::DeleteVolumeRequest request) {
+  const ZoneView& zone = context.zone;
   CATENA_ASSIGN_OR_RETURN(const NameRange names, make_name_range(request.name(), request.count()));
-  if (!request.force() && zone.term > 1 &&
-      zone.get_time() - zone.start_time < kGatewayDiscoveryTime) {
+  if (!request.force() && zone.catalog.term > 1 &&
+      zone.get_time() - zone.catalog.start_time < kGatewayDiscoveryTime) {
     return make_error(ErrorCode::kUnavailable, "{} does not know yet which volumes are attached",
                       zone.options.self);
   }
   // Missing names are skipped, so that an interrupted request can be repeated.
-  std::vector<VolumeId> ids = list_named_volumes(zone, names);
+  std::vector<VolumeId> ids = list_named_volumes(context.catalog, names);
   if (ids.empty()) {
-    return std::unexpected(find_named_volume(zone, names.get_name(0)).error());
+    return std::unexpected(find_named_volume(zone.chains, names.get_name(0)).error());
   }
   admin::Response response;
   response.mutable_deleted()->set_deleted_count(ids.size());
-  return [&zone, ids = std::move(ids), response, is_allowed = request.force(),
+  return [&context, &zone, ids = std::move(ids), response, is_allowed = request.force(),
           deadline = zone.get_time() + kDeliveryTimeout]() mutable -> std::optional<AdminResult> {
     // A gateway may not have reported yet that its client has just disconnected.
     if (Status status = is_allowed ? Status() : check_detached(zone, ids); !status) {
@@ -411,22 +425,24 @@ Result<AdminOperation> start_volume_deletion(Zone& zone, admin::DeleteVolumeRequ
                                         : std::unexpected(std::move(status.error()));
     }
     is_allowed = true;
-    while (!ids.empty() && zone.committer.get_queue_length() < kMaxVolumesInProgress) {
-      VolumeState* volume = zone.find_volume(ids.back());
+    while (!ids.empty() && zone.catalog.get_queue_length() < kMaxVolumesInProgress) {
+      const VolumeState* volume = zone.find_volume(ids.back());
       ids.pop_back();
       if (volume != nullptr && !volume->record.volume().is_deleted()) {
-        reserve_name(zone, *volume);
-        delete_volume(zone, *volume);
+        context.catalog.reserve_name(volume->id, list_last_members(*volume));
+        context.chains.delete_volume(volume->id);
       }
     }
     return ids.empty() ? std::optional<AdminResult>(response) : std::nullopt;
   };
 }
 
-Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector,
+Result<AdminOperation> start_volume_update(const AdminContext& context,
                                            const admin::UpdateVolumeRequest& request) {
-  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
-  proto::VolumeSpec& spec = *volume->record.mutable_volume()->mutable_spec();
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_named_volume(zone.chains, request.name()));
+  const proto::VolumeSpec& spec = volume->record.volume().spec();
   if (request.has_size_bytes()) {
     CATENA_RETURN_IF_ERROR(validate_size(request.size_bytes()));
     const std::uint64_t size_bytes = get_provisioned_bytes(volume->record);
@@ -435,56 +451,43 @@ Result<AdminOperation> start_volume_update(Zone& zone, FailureDetector& detector
                         quote_text(spec.name()), size_bytes, request.size_bytes());
     }
     const std::uint64_t growth = request.size_bytes() - size_bytes;
-    CATENA_RETURN_IF_ERROR(check_quota(zone, spec.tenant(), growth));
-    zone.tenants[spec.tenant()].provisioned_bytes += growth;
-    if (growth != 0) {
-      volume->record.set_pending_size_bytes(request.size_bytes());
-    }
+    CATENA_RETURN_IF_ERROR(check_quota(context.catalog, spec.tenant(), growth));
   }
-  if (request.has_read_only()) {
-    spec.set_is_read_only(request.read_only());
-  }
-  if (request.has_iops_limit()) {
-    spec.set_iops_limit(request.iops_limit());
-  }
-  if (request.has_bandwidth_limit()) {
-    spec.set_bandwidth_limit(request.bandwidth_limit());
-  }
-  if (request.has_burst_seconds()) {
-    spec.set_burst_seconds(request.burst_seconds());
-  }
-  record_updated_settings(volume->record, request);
-  zone.write_volume_for_members(*volume);
+  context.catalog.change_volume(
+      volume->id, VolumeWrite::kForMembers,
+      [&](proto::VolumeRecord& record) { apply_update(request, record); });
   // A gateway that is cut off gets the read-only flag from the chain.
   auto is_updated =
-      [&zone, &detector, needs_chain = request.has_read_only() || request.has_size_bytes(),
+      [&context, &zone, needs_chain = request.has_read_only() || request.has_size_bytes(),
        size_bytes = request.size_bytes(), needs_reconnect = request.reconnect_clients(),
        start_time = zone.get_time()](const VolumeState& current) mutable -> Result<bool> {
     const bool has_size = current.record.volume().spec().size_bytes() >= size_bytes;
     if (has_size && std::exchange(needs_reconnect, false)) {
-      reconnect_clients(zone, zone.get_volume(current.id));
+      reconnect_clients(context.catalog, current.id);
     }
-    if (has_size && is_delivered(zone, current)) {
+    if (has_size && is_delivered(zone.chains, current)) {
       return true;
     }
     if (zone.get_time() - start_time < kDeliveryTimeout) {
       return false;
     }
-    return needs_chain ? wait_for_chain(zone, detector, current, start_time, "updated") : true;
+    return needs_chain ? wait_for_chain(context, current, start_time, "updated") : true;
   };
   return wait_for_volume(zone, volume->id, is_updated);
 }
 
-Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& detector,
+Result<AdminOperation> start_volume_attachment(const AdminContext& context,
                                                const admin::AttachVolumeRequest& request) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume, find_named_volume(zone, request.name()));
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_named_volume(zone.chains, request.name()));
   // The name may be reused while this request waits for the gateway.
   const VolumeId id = request.volume_id() == 0 ? volume->id : VolumeId{request.volume_id()};
   CATENA_ASSIGN_OR_RETURN(const NodeId gateway, parse_node_id(request.gateway()));
   if (get_role(gateway) != Role::kGateway) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a gateway", gateway);
   }
-  return [&zone, &detector, name = request.name(), id, gateway,
+  return [&context, &zone, name = request.name(), id, gateway,
           deadline = zone.get_time() + kGatewayDiscoveryTime,
           attachment = AdminOperation()]() mutable -> std::optional<AdminResult> {
     // A mistyped name would fence the volume's writer in favor of nobody.
@@ -495,32 +498,33 @@ Result<AdminOperation> start_volume_attachment(Zone& zone, FailureDetector& dete
       return make_error(ErrorCode::kNotFound, "{} has not connected to the config leader", gateway);
     }
     if (!attachment) {
-      CATENA_ASSIGN_OR_RETURN(attachment, attach_volume(zone, detector, name, id, gateway));
+      CATENA_ASSIGN_OR_RETURN(attachment, attach_volume(context, name, id, gateway));
     }
     return attachment();
   };
 }
 
-Result<AdminOperation> confirm_witness(Zone& zone, FailureDetector& detector,
+Result<AdminOperation> confirm_witness(const AdminContext& context,
                                        const admin::ConfirmWitnessRequest& request) {
-  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
+  const ZoneView& zone = context.zone;
+  CATENA_ASSIGN_OR_RETURN(const VolumeState* volume,
+                          find_named_volume(zone.chains, request.name()));
   CATENA_ASSIGN_OR_RETURN(const NodeId server, parse_node_id(request.server()));
   if (server == find_unverified_replica(*volume)) {
-    confirm_unverified_replica(zone, *volume, server);
-    return wait_until_resumed(zone, detector, *volume, server, /*is_confirmation_stored=*/true);
+    context.chains.confirm_unverified_replica(volume->id, server);
+    return wait_until_resumed(context, *volume, server, /*is_confirmation_stored=*/true);
   }
   const proto::Member* member = find_member(volume->record.volume(), server);
   const MemberState state =
-      member == nullptr ? MemberState::kLost : get_member_state(zone, *volume, *member);
+      member == nullptr ? MemberState::kLost : get_member_state(zone.chains, *volume, *member);
   if (state != MemberState::kInactive &&
-      (state != MemberState::kActive || !find_rebuild_blocker(zone, *volume))) {
+      (state != MemberState::kActive || !find_rebuild_blocker(zone.chains, *volume))) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is not a reachable, restarted member of volume {}", server,
                       quote_text(request.name()));
   }
-  volume->confirmed_witness = server;
-  volume->retry_time = kDistantPast;
-  return wait_until_resumed(zone, detector, *volume, server, /*is_confirmation_stored=*/false);
+  context.chains.confirm_witness(volume->id, server);
+  return wait_until_resumed(context, *volume, server, /*is_confirmation_stored=*/false);
 }
 
 }  // namespace catena::config

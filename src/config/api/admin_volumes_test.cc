@@ -12,13 +12,11 @@ namespace {
 class VolumeCreationTest : public LeaderFixture {
  protected:
   VolumeCreationTest() {
+    proto::SpaceStatus space;
+    space.set_capacity_bytes(kGiB);
+    space.set_max_replica_count(100);
     for (std::uint32_t number = 1; number <= kCopyCount; ++number) {
-      ServerState& server = zone_.get_server(make_node_id(Role::kStorage, number));
-      server.record.set_rack(std::to_string(number));
-      server.record.set_capacity_bytes(kGiB);
-      server.heartbeat.mutable_space()->set_max_replica_count(100);
-      server.liveness = Liveness::kReachable;
-      zone_.publish_server(server);
+      register_server(number, std::to_string(number), space);
     }
   }
 
@@ -27,7 +25,7 @@ class VolumeCreationTest : public LeaderFixture {
     request.set_name(name);
     request.set_count(count);
     request.set_size_bytes(kMiB);
-    AdminOperation operation = start_volume_creation(zone_, request).value();
+    AdminOperation operation = start_volume_creation(leader_.admin_context, request).value();
     EXPECT_FALSE(operation());
     return operation;
   }
@@ -37,7 +35,9 @@ class VolumeCreationTest : public LeaderFixture {
     while (true) {
       world_.run_for(1s);
       if (has_progress) {
-        zone_.creating_volumes.erase(zone_.creating_volumes.begin());
+        catalog_.change_volume(
+            *catalog_.get_creating_volumes().begin(), VolumeWrite::kDeferred,
+            [](proto::VolumeRecord& record) { record.mutable_volume()->set_epoch(1); });
       }
       if (const std::optional<AdminResult> result = operation()) {
         return result->error();
@@ -61,7 +61,7 @@ TEST_F(VolumeCreationTest, FailsIfNoCreationProgresses) {
 TEST_F(VolumeCreationTest, FailsIfItsVolumeIsBlockedWhileOthersProgress) {
   const AdminOperation earlier = start_creation("earlier", 20);
   AdminOperation later = start_creation("later", 1);
-  zone_.blockers[zone_.volume_names.at("later0")] = {"no server is reachable"};
+  chains_.blockers[catalog_.get_volume_names().at("later0")] = {"no server is reachable"};
   EXPECT_EQ(wait_for_error(later, true).code, ErrorCode::kFailedPrecondition);
 }
 

@@ -27,10 +27,10 @@ std::string make_request_id(const admin::Request& request) {
   return fmt::format("{}/{:08x}", key, compute_crc32c(to_bytes(bytes)));
 }
 
-std::uint32_t compute_tenant_checksum(const Zone& zone, const std::vector<VolumeId>& ids) {
+std::uint32_t compute_tenant_checksum(const Catalog& catalog, const std::vector<VolumeId>& ids) {
   std::set<std::string> tenants;
   for (const VolumeId id : ids) {
-    const proto::VolumeSpec& spec = zone.get_volume(id).record.volume().spec();
+    const proto::VolumeSpec& spec = catalog.get_volume(id).volume().spec();
     tenants.insert(fmt::format("{}/{}", spec.tenant(), spec.tenant_id()));
   }
   return compute_crc32c(to_bytes(fmt::format("{}", fmt::join(tenants, "/"))));
@@ -38,8 +38,8 @@ std::uint32_t compute_tenant_checksum(const Zone& zone, const std::vector<Volume
 
 }  // namespace
 
-RequestLog::RequestLog(Zone& zone) : zone_(zone) {
-  for (const auto& [name, record] : zone.committed.get_requests()) {
+RequestLog::RequestLog(Catalog& catalog) : catalog_(catalog) {
+  for (const auto& [name, record] : catalog.committed.get_requests()) {
     Entry& entry = get_or_add_entry(name.substr(0, name.rfind('/')));
     if (name.ends_with(kStartSuffix)) {
       entry.volume_ids = {record.first_volume_id(), record.last_volume_id() + 1};
@@ -58,7 +58,7 @@ RequestLog::Entry& RequestLog::get_or_add_entry(const std::string& id) {
   if (is_new) {
     expiry_queue_.push_back(id);
   }
-  entry->second.attempt_time = zone_.get_time();
+  entry->second.attempt_time = catalog_.get_time();
   return entry->second;
 }
 
@@ -99,17 +99,17 @@ AdminOperation RequestLog::start_attempt(const admin::Request& request,
 // An equal request for the same tenant at the same leader counts as new, because a program may
 // create and delete one name in a loop.
 Status RequestLog::admit_request_without_key(const admin::Request& request) {
-  const std::vector<VolumeId> ids = list_target_volumes(zone_, request);
+  const std::vector<VolumeId> ids = list_target_volumes(catalog_, request);
   if (ids.empty()) {
     return {};
   }
   const auto [first_id, last_id] = std::ranges::minmax(ids);
-  const std::uint32_t tenant_checksum = compute_tenant_checksum(zone_, ids);
+  const std::uint32_t tenant_checksum = compute_tenant_checksum(catalog_, ids);
   const std::string id = make_request_id(request);
   if (const auto found = entries_.find(id); found != entries_.end()) {
     const Entry& entry = found->second;
-    const Duration age = std::max(zone_.get_time() - entry.attempt_time,
-                                  from_seconds(zone_.options.get_unix_time() - entry.unix_time));
+    const Duration age = std::max(catalog_.get_time() - entry.attempt_time,
+                                  from_seconds(catalog_.options.get_unix_time() - entry.unix_time));
     if (age < kRetentionTime && entry.tenant_checksum != tenant_checksum &&
         (first_id < entry.volume_ids.begin || last_id >= entry.volume_ids.end)) {
       return make_error(ErrorCode::kFailedPrecondition,
@@ -126,19 +126,19 @@ Status RequestLog::admit_request_without_key(const admin::Request& request) {
 void RequestLog::record_volumes(const std::string& id, Interval volume_ids) {
   Entry& entry = entries_.at(id);
   entry.volume_ids = volume_ids;
-  entry.unix_time = zone_.options.get_unix_time();
+  entry.unix_time = catalog_.options.get_unix_time();
   proto::RequestRecord record;
   record.set_first_volume_id(volume_ids.begin);
   record.set_last_volume_id(volume_ids.end - 1);
   record.set_time(entry.unix_time);
-  zone_.committer.write(make_request_key(id + kStartSuffix), record);
+  catalog_.write_request(id + kStartSuffix, record);
 }
 
 // Records the volumes of a first attempt. Returns the result of a later one that must not run.
 std::optional<AdminResult> RequestLog::check_volumes(const std::string& id,
                                                      const admin::Request& request) {
   Interval& expected_ids = entries_.at(id).volume_ids;
-  const std::vector<VolumeId> ids = list_target_volumes(zone_, request);
+  const std::vector<VolumeId> ids = list_target_volumes(catalog_, request);
   if (ids.empty()) {
     admin::Response response;
     response.mutable_deleted();
@@ -149,10 +149,11 @@ std::optional<AdminResult> RequestLog::check_volumes(const std::string& id,
   if (expected_ids.end == 0) {
     record_volumes(id, {first_id, last_id + 1});
   } else if (first_id < expected_ids.begin || last_id >= expected_ids.end) {
-    const VolumeState& volume = zone_.get_volume(last_id >= expected_ids.end ? last_id : first_id);
+    const proto::VolumeSpec& spec =
+        catalog_.get_volume(last_id >= expected_ids.end ? last_id : first_id).volume().spec();
     return make_error(ErrorCode::kFailedPrecondition,
                       "the name {} has passed to the volume with id={} since the request began",
-                      quote_text(volume.record.volume().spec().name()), volume.id);
+                      quote_text(spec.name()), spec.id());
   }
   return std::nullopt;
 }
@@ -160,8 +161,8 @@ std::optional<AdminResult> RequestLog::check_volumes(const std::string& id,
 // Like check_volumes, for the deletion of the tenant `name`.
 std::optional<AdminResult> RequestLog::check_tenant(const std::string& id,
                                                     const std::string& name) {
-  const auto tenant = zone_.tenants.find(name);
-  if (tenant == zone_.tenants.end()) {
+  const auto tenant = catalog_.get_tenants().find(name);
+  if (tenant == catalog_.get_tenants().end()) {
     return std::nullopt;
   }
   const std::uint64_t tenant_id = tenant->second.record.id();
@@ -189,7 +190,7 @@ void RequestLog::finish_attempt(const std::string& id, const AdminResult& result
     record.set_error_code(std::to_underlying(result.error().code));
     record.set_error_message(result.error().message);
   }
-  zone_.committer.write(make_request_key(id + kResultSuffix), record);
+  catalog_.write_request(id + kResultSuffix, record);
 }
 
 void RequestLog::erase_expired_entries() {
@@ -197,12 +198,12 @@ void RequestLog::erase_expired_entries() {
     const std::string id = std::move(expiry_queue_.front());
     expiry_queue_.pop_front();
     if (const Entry& entry = entries_.at(id);
-        entry.is_running || zone_.get_time() - entry.attempt_time < kRetentionTime) {
+        entry.is_running || catalog_.get_time() - entry.attempt_time < kRetentionTime) {
       expiry_queue_.push_back(id);
       continue;
     }
-    zone_.committer.erase(make_request_key(id + kStartSuffix));
-    zone_.committer.erase(make_request_key(id + kResultSuffix));
+    catalog_.erase_request(id + kStartSuffix);
+    catalog_.erase_request(id + kResultSuffix);
     entries_.erase(id);
   }
 }

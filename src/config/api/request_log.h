@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "config/catalog/zone.h"
+#include "config/catalog/catalog.h"
 #include "config/common/admin_operation.h"
 
 namespace catena::config {
@@ -18,7 +18,7 @@ class RequestLog {
   // How long a request is remembered after its last attempt, at least.
   static constexpr Duration kRetentionTime = 300s;
 
-  explicit RequestLog(Zone& zone);
+  explicit RequestLog(Catalog& catalog);
 
   // Returns the operation that answers `request`. Calls `start_change` only if no earlier attempt
   // has ended or still runs, and no volume name of the request has been reused since.
@@ -44,7 +44,7 @@ class RequestLog {
   void finish_attempt(const std::string& id, const AdminResult& result);
   void erase_expired_entries();
 
-  Zone& zone_;
+  Catalog& catalog_;
   std::map<std::string, Entry> entries_;
   std::deque<std::string> expiry_queue_;  // The keys of `entries_`, in the order of their checks.
 };

@@ -4,8 +4,7 @@
 #include <ranges>
 #include <set>
 
-#include "config/status/problem.h"
-#include "wire/codec.h"
+#include "config/common/node_list.h"
 
 namespace catena::config {
 namespace {
@@ -15,7 +14,7 @@ constexpr int kCopyCount = 3;
 constexpr Duration kDeliveryTimeout = 5s;
 constexpr Duration kReminderInterval = 10ms;
 
-std::set<NodeId> list_tenant_servers(const Zone& zone, const std::string& tenant) {
+std::set<NodeId> list_tenant_servers(const ZoneView& zone, const std::string& tenant) {
   std::set<NodeId> servers;
   for (const auto& [id, record] : zone.committed.get_volumes()) {
     if (record.volume().spec().tenant() == tenant) {
@@ -31,21 +30,20 @@ std::set<NodeId> list_tenant_servers(const Zone& zone, const std::string& tenant
 // confirm that, but it learns the revocation from any server that it uses.
 class RevocationDelivery {
  public:
-  RevocationDelivery(Zone& zone, const LagJudge& lag_judge, const proto::RevocationRecord& record,
+  RevocationDelivery(const AdminContext& context, const proto::RevocationRecord& record,
                      AdminResult result)
-      : zone_(zone),
-        lag_judge_(lag_judge),
+      : context_(context),
         revision_(record.revision()),
-        tenant_servers_(list_tenant_servers(zone, record.tenant())),
+        tenant_servers_(list_tenant_servers(zone_, record.tenant())),
         result_(std::move(result)),
-        deadline_(zone.get_time() + kDeliveryTimeout) {}
+        deadline_(zone_.get_time() + kDeliveryTimeout) {}
 
   std::optional<AdminResult> operator()() {
     if (zone_.committed.get_revocation_log().get_highest_revision() < revision_) {
       return std::nullopt;
     }
     std::set<NodeId> expected_servers = tenant_servers_;
-    for (const ServerState& server : zone_.servers | std::views::values |
+    for (const ServerState& server : zone_.health.get_servers() | std::views::values |
                                          std::views::filter(is_commandable) |
                                          std::views::take(kCopyCount)) {
       expected_servers.insert(server.id);
@@ -73,8 +71,7 @@ class RevocationDelivery {
     for (const NodeId id : servers) {
       if (const ServerState& server = zone_.get_server(id);
           is_commandable(server) && !is_informed(server)) {
-        send_protobuf(zone_.transport, id, Lane::kControl, MessageType::kHealthPolicy,
-                      lag_judge_.make_policy(id));
+        context_.health.request_heartbeat(id);
       }
     }
   }
@@ -92,7 +89,7 @@ class RevocationDelivery {
                         "those servers. A gateway that is stopped learns it before it serves",
                         format_nodes(gateways), format_nodes(servers));
     }
-    const auto states = zone_.servers | std::views::values;
+    const auto states = zone_.health.get_servers() | std::views::values;
     const std::ptrdiff_t reachable_count = std::ranges::count_if(states, is_commandable);
     const std::ptrdiff_t informed_count =
         std::ranges::count_if(states, [this](const auto& server) { return is_informed(server); });
@@ -105,8 +102,8 @@ class RevocationDelivery {
     return {};
   }
 
-  Zone& zone_;
-  const LagJudge& lag_judge_;
+  const AdminContext& context_;
+  const ZoneView& zone_ = context_.zone;
   std::uint64_t revision_;
   std::set<NodeId> tenant_servers_;
   AdminResult result_;
@@ -116,27 +113,29 @@ class RevocationDelivery {
 
 }  // namespace
 
-AdminOperation wait_for_revocation(Zone& zone, const LagJudge& lag_judge,
-                                   const std::string& identity, AdminResult result) {
+AdminOperation wait_for_revocation(const AdminContext& context, const std::string& identity,
+                                   AdminResult result) {
   if (!result) {
     return make_finished_operation(std::move(result));
   }
-  return RevocationDelivery(zone, lag_judge, zone.revocations.at(identity), std::move(result));
+  return RevocationDelivery(context, context.catalog.get_revocations().at(identity),
+                            std::move(result));
 }
 
-AdminOperation wait_for_tenant_revocations(Zone& zone, const LagJudge& lag_judge,
-                                           const std::string& tenant, AdminResult result) {
+AdminOperation wait_for_tenant_revocations(const AdminContext& context, const std::string& tenant,
+                                           AdminResult result) {
+  const ZoneView& zone = context.zone;
   const proto::RevocationRecord* latest = nullptr;
-  for (const auto& [identity, record] : zone.revocations) {
+  for (const auto& [identity, record] : zone.catalog.get_revocations()) {
     if (record.tenant() == tenant &&
         (latest == nullptr || record.revision() > latest->revision())) {
       latest = &record;
     }
   }
-  if (latest == nullptr || zone.tenants.contains(tenant)) {
+  if (latest == nullptr || zone.catalog.get_tenants().contains(tenant)) {
     return make_finished_operation(std::move(result));
   }
-  return RevocationDelivery(zone, lag_judge, *latest, std::move(result));
+  return RevocationDelivery(context, *latest, std::move(result));
 }
 
 }  // namespace catena::config

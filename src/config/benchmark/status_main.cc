@@ -39,11 +39,13 @@ class StatusBenchmark : public GuestFixture {
       for (std::uint32_t index = 0; index < reports.size(); ++index) {
         proto::GuestReport report;
         report.ParseFromString(reports[index]);
-        accounting_.handle_report(make_node_id(Role::kGateway, 1 + (index / 4)), std::move(report));
+        leader_.registry.handle_report(make_node_id(Role::kGateway, 1 + (index / 4)),
+                                       std::move(report));
       }
     });
     fmt::print("interval between reports: {} s\n", to_seconds(zone_.guests.get_report_interval()));
-    print_duration("expiry", [this] { zone_.guests.expire_reports(zone_.get_time()); });
+    GuestMonitor guests = zone_.guests;
+    print_duration("expiry", [&] { guests.expire_reports(zone_.get_time()); });
     for (const char* group : {"volumes", "tenants", "servers"}) {
       admin::TopRequest request;
       request.set_group(group);
@@ -51,24 +53,24 @@ class StatusBenchmark : public GuestFixture {
     }
     print_duration("status", [this] { get_status(zone_, {}); });
     for (std::uint32_t number = 1; number <= kServerCount; ++number) {
-      set_liveness(number, number % 10 < 3 ? Liveness::kUnreachable : Liveness::kReachable);
+      if (number % 10 < 3) {
+        leader_.health.handle_connection_closed(make_node_id(Role::kStorage, number));
+      }
     }
     print_duration("status with 30% of the servers down", [this] { get_status(zone_, {}); });
   }
 
  private:
-  void set_liveness(std::uint32_t number, Liveness liveness) {
-    ServerState& server = zone_.get_server(make_node_id(Role::kStorage, number));
-    server.liveness = liveness;
-    server.record.set_rack(std::to_string(number % 30));
-    zone_.publish_server(server);
+  void add_server(std::uint32_t number) {
+    const ServerState& server =
+        zone_.get_server(register_server(number, std::to_string(number % 30)));
     committed_.apply_changes(
         {{.key = make_server_key(server.id), .value = server.record.SerializeAsString()}});
   }
 
   void add_zone() {
     for (std::uint32_t number = 1; number <= kServerCount; ++number) {
-      set_liveness(number, Liveness::kReachable);
+      add_server(number);
     }
     for (std::uint32_t id = 1; id <= kVolumeCount; ++id) {
       const auto get_server = [id](std::uint32_t offset) {

@@ -1,50 +1,26 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
-#include <array>
 #include <map>
+#include <memory>
+#include <optional>
 #include <string>
 
-#include "config/catalog/format_gate.h"
-#include "config/catalog/zone_state.h"
-#include "config/chains/volume_queue.h"
+#include "config/catalog/host_groups.h"
+#include "config/catalog/tenants.h"
+#include "config/catalog/volume_names.h"
+#include "config/catalog/volume_records.h"
 #include "config/common/config_options.h"
-#include "config/gateways/gateway_directory.h"
-#include "config/gateways/guest_monitor.h"
+#include "config/common/types.h"
 #include "config/metadata/committer.h"
 #include "config/metadata/metadata_state.h"
-#include "io/transport.h"
-#include "recovery/scheduler.h"
-#include "wire/repeated_field.h"
+#include "recovery/settings.h"
 
 namespace catena::config {
-
-// An epoch is its leader's term times this, plus a counter.
-inline constexpr Epoch kEpochsPerTerm = 1'000'000;
-
-// A leader sends grants for this long after the start of its last successful commit.
-inline constexpr Duration kGrantAuthorityDuration = kAuthorityDuration;
-
-inline constexpr std::string_view kDefaultTenant = "default";  // Exists without a record.
-
-struct ServiceCounters {
-  std::uint64_t completed_chain_change_count = 0;
-  std::uint64_t request_count = 0;
-  std::uint64_t shed_request_count = 0;
-};
-
-// The parts of a config replica that outlast a leadership.
-struct ReplicaContext {
-  EventLoop& loop;
-  Transport& transport;
-  MetadataStore& store;
-  const ConfigOptions& options;
-  const MetadataState& committed;
-  const GatewayDirectory& gateways;
-  ServiceCounters& counters;
-};
 
 enum class LeaderPhase : std::uint8_t {
   kEmpty,      // The store is new or lost. Only a bootstrap or a rebuild changes anything.
@@ -54,128 +30,201 @@ enum class LeaderPhase : std::uint8_t {
   kRolledBack,  // Only a rebuild changes anything.
 };
 
-struct NameReservation {
-  VolumeId volume = 0;
-  TimePoint release_time = kNever;
+// What follows a change of a volume's record. A later value includes the earlier ones.
+enum class VolumeWrite : std::uint8_t {
+  kNone,        // The record is unchanged.
+  kDeferred,    // The change is committed with the next write of the record, if there is one.
+  kBackground,  // See CommitPriority.
+  kPrompt,
+  kForMembers,  // The members are sent the committed record.
 };
 
-// The state of one leadership, which the leader's components share.
-struct Zone : ReplicaContext {
-  Zone(const ReplicaContext& context, Committer::Listener commit_listener,
-       VolumeQueue::Handler volume_handler);
+// The records of one leadership, including the changes that are not committed yet. Nothing else
+// writes to the metadata store or can modify a record. Changes are committed in call order.
+class Catalog {
+ public:
+  // Runs inside the call that caused it.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // `server` is valid for as long as the catalog.
+    virtual void handle_new_server(const ServerEntry& server) = 0;
+    virtual void handle_host_group_change(NodeId server) = 0;
+    virtual void handle_mode_change(NodeId server) = 0;
+    // `is_written` is false if the change is not queued for a commit.
+    virtual void handle_volume_change(VolumeId id, bool is_written) = 0;
+  };
 
-  [[nodiscard]] TimePoint get_time() const { return loop.get_time(); }
+  template <typename Return, typename Record>
+  using Editor = absl::FunctionRef<Return(Record&)>;
+
+  // Loads `committed_state` without calling `listener`.
+  Catalog(EventLoop& loop, MetadataStore& store, const MetadataState& committed_state,
+          const ConfigOptions& config_options, Listener& listener,
+          Committer::Listener commit_listener);
+
+  [[nodiscard]] TimePoint get_time() const { return loop_.get_time(); }
+
+  // The leadership.
+
+  [[nodiscard]] LeaderPhase get_phase() const { return phase_; }
+  // Starts to commit. The phase is kStarting until confirm_term reports the first commit.
+  void start_term();
+  void confirm_term() { phase_ = LeaderPhase::kActive; }
+  // Drops the queued changes and their callbacks, and commits the flag.
+  void mark_rolled_back();
+  // See Committer for these.
+  void call_after_commit(Callback callback) { committer_.call_after_commit(std::move(callback)); }
+  bool renew_authority() { return committer_.renew_authority(); }
+  std::uint64_t allocate_revision() { return committer_.allocate_revision(); }
+  [[nodiscard]] bool is_commit_stalled() const { return committer_.is_stalled(); }
+  [[nodiscard]] std::size_t get_queue_length() const { return committer_.get_queue_length(); }
+
+  // The cluster record. It is part of every commit, and only write_cluster causes one.
+
+  [[nodiscard]] const proto::ClusterRecord& get_cluster() const { return committer_.get_cluster(); }
+  void change_cluster(Editor<void, proto::ClusterRecord> edit) { edit(committer_.get_cluster()); }
+  void write_cluster() { committer_.write_cluster(); }
+  [[nodiscard]] RecoverySettings get_settings() const;
+  [[nodiscard]] Format get_format() const { return committer_.get_format(); }  // Maybe uncommitted.
+  void raise_format(Format format) { committer_.raise_format(format); }
   [[nodiscard]] bool is_format_3_enabled() const { return committed.get_format() >= Format::k3; }
 
-  // Adds an unreachable server if `id` is unknown.
-  ServerState& get_server(NodeId id);
-  // Requires a known server, as is every one that a volume names.
-  [[nodiscard]] const ServerState& get_server(NodeId id) const { return *server_index_.at(id); }
-  VolumeState* find_volume(VolumeId id);
-  VolumeState& get_volume(VolumeId id) { return *volumes.at(id); }
-  [[nodiscard]] const VolumeState& get_volume(VolumeId id) const { return *volumes.at(id); }
-  VolumeState& add_volume(VolumeId id, VolumePhase initial_phase = VolumePhase::kCommitting);
-  // Aborts on an invalid transition. Tells the scheduler whether it may decide about the volume.
-  void set_phase(VolumeState& volume, VolumePhase next_phase);
-  [[nodiscard]] std::uint64_t count_volumes(VolumePhase volume_phase) const {
-    return phase_counts_[std::to_underlying(volume_phase)];
-  }
-  // Adds the volume to the names and to its tenant's totals, or removes it from them.
-  void list_volume(const VolumeState& volume);
-  void unlist_volume(const VolumeState& volume);
+  // Servers. In kRolledBack their changes are not committed.
 
-  // Each queues the record for the next commit and updates what is derived from it.
-  void write_server(ServerState& server);
+  [[nodiscard]] const std::map<NodeId, ServerEntry>& get_servers() const { return servers_; }
+  // Adds a blank record, without writing it, unless `id` is known.
+  void add_server(NodeId id) { get_or_add_server(id); }
+  // Writes the record if `edit` has changed it.
+  void change_server(NodeId id, Editor<void, proto::ServerRecord> edit);
   // `drain_reason` is empty if an operator has chosen `mode`.
-  void set_server_mode(ServerState& server, proto::ServerRecord::Mode mode,
+  void set_server_mode(NodeId id, proto::ServerRecord::Mode mode,
                        std::string_view drain_reason = {});
-  void write_volume(VolumeState& volume, CommitPriority priority = CommitPriority::kPrompt);
-  // As write_volume, and has the record delivered to the members.
-  void write_volume_for_members(VolumeState& volume);
-  void erase_volume(VolumeState& volume);
+  // Returns those that a rebuild has missed, and that have neither returned nor been removed.
+  [[nodiscard]] std::vector<NodeId> list_missed_servers() const;
 
-  // Updates ServerState::volumes and the counts after the servers that `volume` names have changed.
-  void index_volume(VolumeState& volume);
-  void publish_server(const ServerState& server);
-  // Publishes `server` and has each of its volumes evaluated without delay.
-  void handle_server_change(const ServerState& server);
+  // Volumes. A reference to a record is valid until erase_volume. In kRolledBack their changes are
+  // not committed.
 
-  // Adds `commands` to the message that `server` is sent in the next iteration of the event loop.
-  void queue_commands(ServerState& server, const proto::ServerCommands& commands);
-  // The same for one element of the field of ServerCommands with `field_number`, without a copy.
-  void queue_command(ServerState& server, int field_number,
-                     const google::protobuf::MessageLite& command);
-  void request_status(NodeId server, VolumeId volume);
+  [[nodiscard]] const proto::VolumeRecord& get_volume(VolumeId id) const {
+    return volumes_.at(id)->record;
+  }
+  [[nodiscard]] const proto::VolumeRecord* find_volume(VolumeId id) const;
+  void prefetch_volume(VolumeId id) const { volumes_.prefetch(id); }
+  VolumeId allocate_volume_id();  // See volume_ids.h.
+  // Adds `record`, whose spec has a new id, without writing it.
+  const proto::VolumeRecord& add_volume(proto::VolumeRecord record);
+  // `edit` returns what its change requires, and so does this. The names, the tenants' totals and
+  // the sets below follow the record.
+  VolumeWrite change_volume(VolumeId id, Editor<VolumeWrite, proto::VolumeRecord> edit);
+  void change_volume(VolumeId id, VolumeWrite write, Editor<void, proto::VolumeRecord> edit);
+  // Writes the deferred changes, if any, with a new revision.
+  void write_volume(VolumeId id, VolumeWrite write);
+  // The volume's revision stays, because neither its members nor its gateways need the position.
+  void write_commit_position(VolumeId id, Epoch epoch, LogIndex commit_index);
+  // Requires a deleted volume.
+  void erase_volume(VolumeId id);
 
-  [[nodiscard]] RecoverySettings get_settings() const;
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_creating_volumes() const {
+    return creating_volumes_;
+  }
+  [[nodiscard]] const absl::btree_set<VolumeId>& get_incomplete_volumes() const {
+    return incomplete_volumes_;
+  }
 
+  // Names, in volume_names.cc.
+
+  // Excludes deleted volumes.
+  [[nodiscard]] const VolumeNames& get_volume_names() const { return volume_names_; }
+  // Gives `spec` the free `name`, and continues that name's history in it.
+  void assign_name(proto::VolumeSpec& spec, const std::string& name) const;
+  // Precedes the deletion. A gateway that is cut off from the config service can use the chain
+  // under its name until one of `last_members` has deleted its replica, so the name stays reserved
+  // until then. Also records the name's history for its next volume.
+  void reserve_name(VolumeId id, const ServerList& last_members);
+  // Returns false while a deleted volume reserves `name`, and fails once that has lasted for long
+  // since `wait_start_time`.
+  Result<bool> is_name_released(const std::string& name, TimePoint wait_start_time);
+
+  // Tenants.
+
+  [[nodiscard]] const TenantStates& get_tenants() const { return tenants_; }
+  void write_tenant(const proto::TenantRecord& record);
+  void erase_tenant(const std::string& name);
+  // By the credential's identity.
+  [[nodiscard]] const auto& get_revocations() const { return revocations_; }
+  void write_revocation(const std::string& identity, const std::string& tenant);
+
+  // The records that are read from `committed`.
+
+  void write_gateway(NodeId id, CommitPriority priority);
+  void erase_gateway(NodeId id) { committer_.erase(make_gateway_key(id)); }
+  void write_usage(const admin::TenantUsage& usage);
+  void write_request(std::string_view name, const proto::RequestRecord& record);
+  void erase_request(std::string_view name) { committer_.erase(make_request_key(name)); }
+  // Makes `ids` tracked. Each of their live volumes must have an earlier record.
+  void write_id_range(Interval ids);
+  void erase_id_range(VolumeId first_id) { committer_.erase(make_id_range_key(first_id)); }
+
+  // A rebuild, which requires kRolledBack. Only the next leader loads the volumes that it writes.
+
+  void write_rebuilt_servers();
+  void write_rebuilt_volume(VolumeId id, const proto::VolumeRecord& record);
+  void erase_rebuilt_volume(VolumeId id);
+
+  const MetadataState& committed;
+  const ConfigOptions& options;
   const std::uint64_t term;
   const TimePoint start_time;
-  LeaderPhase phase = LeaderPhase::kVerifying;
-  Duration failure_timeout;  // The configured one plus the leader's own delays.
-  Committer committer;
-  RecoveryScheduler scheduler;
-
-  std::map<NodeId, ServerState> servers;
-  // Never iterated: it has no fixed order.
-  absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeState>> volumes;
-  absl::btree_map<std::string, VolumeId> volume_names;           // Excludes deleted volumes.
-  absl::btree_map<std::string, NameReservation> reserved_names;  // Of deleted volumes.
-  std::map<std::string, proto::NameRecord> deleted_names = committed.get_deleted_names();
-  TenantStates tenants;
-  std::map<std::string, proto::RevocationRecord> revocations = committed.get_revocations();
-  VolumeQueue queue;
-  GuestMonitor guests;
-  FormatGate format_gate{committed, options};
-
-  std::map<VolumeId, Blocker> blockers;
-  absl::btree_set<VolumeId> creating_volumes;
-  absl::btree_set<VolumeId> incomplete_volumes;
-  absl::btree_set<VolumeId> unknown_volumes;  // Have replicas with data, but a rebuild missed them.
-  std::uint64_t retained_replica_count = 0;
-  std::uint64_t delete_order_count = 0;
-  // The earliest of the last rebuild and the first uses of the names that this leader has loaded.
-  double earliest_unix_time = static_cast<double>(committed.get_cluster().rebuild_time());
-  bool has_id_range = false;    // This leadership has assigned a volume id.
-  bool needs_new_term = false;  // A volume has used up the epochs of this term.
 
  private:
-  std::string& get_command_bytes(ServerState& server);
-  void send_commands();
+  // What the names, the totals and the sets hold of a volume that is not deleted.
+  struct Listing {
+    std::string name;
+    std::string tenant;
+    std::uint64_t size_bytes = 0;
+    bool is_creating = false;
+  };
+  struct VolumeEntry {
+    proto::VolumeRecord record;
+    std::optional<Listing> listing;
+  };
+  struct NameReservation {
+    VolumeId volume = 0;
+    TimePoint release_time = kNever;
+  };
 
-  absl::flat_hash_map<NodeId, ServerState*> server_index_;
-  std::array<std::uint64_t, kVolumePhaseCount> phase_counts_{};
-  std::vector<NodeId> commanded_servers_;
-  Task send_task_;
+  ServerEntry& get_or_add_server(NodeId id);
+  void write_server(const proto::ServerRecord& record);
+  void load_volume(VolumeId id, const proto::VolumeRecord& record);
+  void update_listing(VolumeId id, VolumeEntry& entry);
+  void start_id_range();
+  void require_rebuild() const;
+
+  EventLoop& loop_;
+  Listener& listener_;
+  Committer committer_;
+  LeaderPhase phase_ =
+      is_store_empty(committed.get_cluster()) ? LeaderPhase::kEmpty : LeaderPhase::kVerifying;
+
+  std::map<NodeId, ServerEntry> servers_;
+  // Never iterated: it has no fixed order.
+  absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeEntry>> volumes_;
+  absl::btree_set<VolumeId> creating_volumes_;
+  absl::btree_set<VolumeId> incomplete_volumes_;
+  bool has_id_range_ = false;  // This leadership has assigned a volume id.
+
+  VolumeNames volume_names_;
+  absl::btree_map<std::string, NameReservation> reserved_names_;  // Of deleted volumes.
+  std::map<std::string, proto::NameRecord> deleted_names_ = committed.get_deleted_names();
+  // The earliest of the last rebuild and the first uses of the names that this leader has loaded.
+  double earliest_unix_time_ = static_cast<double>(committed.get_cluster().rebuild_time());
+
+  TenantStates tenants_ = load_tenants(committed);
+  std::map<std::string, proto::RevocationRecord> revocations_ = committed.get_revocations();
 };
 
 // Returns the configured recovery settings with the overrides in `cluster`.
 RecoverySettings merge_settings(const ConfigOptions& options, const proto::ClusterRecord& cluster);
-
-// Returns the committed tenants and the default one, without their volumes.
-TenantStates load_tenants(const MetadataState& committed);
-
-// Returns whether the leader can send `server` commands and expect reports.
-bool is_commandable(const ServerState& server);
-// Returns whether `server` is known to have a disk other than `disk_id`. The disk of a server that
-// a rebuild has missed is unknown until it registers.
-bool has_other_disk(const ServerState& server, std::uint64_t disk_id);
-// Returns whether the disk with `disk_id` was replaced, or `server` was removed.
-bool is_disk_gone(const ServerState& server, std::uint64_t disk_id);
-// Returns whether the disk with `disk_id` is gone, or has failed in the current process.
-bool is_disk_lost(const ServerState& server, std::uint64_t disk_id);
-
-const ReplicaState* find_replica(const VolumeState& volume, NodeId server);
-const proto::Member* find_member(const proto::Volume& volume, NodeId server);
-const proto::RetainedReplica* find_retained(const proto::Volume& volume, NodeId server);
-bool has_delete_order(const proto::Volume& volume, NodeId server);
-// The condition of I5 under which every other replica is redundant.
-bool has_two_full_members(const proto::Volume& volume);
-// Retains the replicas with a delete order again, or only that on `server`, because they may be
-// needed. Returns whether there was an order.
-bool withdraw_delete_orders(proto::Volume& volume, NodeId server = NodeId::kNone);
-
-// Returns an epoch that is at least every one that was proposed for `volume`.
-Epoch get_highest_epoch(const Zone& zone, const VolumeState& volume);
 
 }  // namespace catena::config

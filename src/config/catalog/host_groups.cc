@@ -8,7 +8,7 @@
 
 namespace catena::config {
 
-std::vector<NodeId> assign_host_groups(std::map<NodeId, ServerState>& servers) {
+std::vector<NodeId> assign_host_groups(std::map<NodeId, ServerEntry>& servers) {
   // A disjoint-set forest, whose roots are the lowest ids and have no entry.
   absl::flat_hash_map<NodeId, NodeId> parents;
   const auto find_root = [&parents](NodeId id) {

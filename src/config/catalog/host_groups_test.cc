@@ -28,7 +28,7 @@ class HostGroupsTest : public testing::Test {
     return hosts;
   }
 
-  std::map<NodeId, ServerState> servers_;
+  std::map<NodeId, ServerEntry> servers_;
 };
 
 TEST_F(HostGroupsTest, RecordsOfFormatOneAreGroupedByAddress) {

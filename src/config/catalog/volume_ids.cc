@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "config/catalog/catalog.h"
+
 namespace catena::config {
 namespace {
 
@@ -11,32 +13,32 @@ Interval get_open_range(const proto::ClusterRecord& cluster) {
   return {cluster.last_rebuilt_volume_id() + 1, cluster.last_volume_id() + 1};
 }
 
-void start_id_range(Zone& zone) {
-  proto::ClusterRecord& cluster = zone.committer.get_cluster();
+}  // namespace
+
+std::uint64_t get_clock_id(const ConfigOptions& options) {
+  return static_cast<std::uint64_t>(options.get_unix_time() * kVolumeIdsPerSecond);
+}
+
+void Catalog::start_id_range() {
+  proto::ClusterRecord& cluster = committer_.get_cluster();
   if (const Interval range = get_open_range(cluster); range.begin < range.end) {
-    write_id_range(zone, range);
+    write_id_range(range);
   }
-  VolumeId base_id = get_clock_id(zone);
+  VolumeId base_id = get_clock_id(options);
   if (base_id < cluster.last_volume_id()) {
     // The clock is behind, and commits that the store has lost may have used the next ids.
-    base_id = cluster.last_volume_id() + kVolumeIdsPerSecond +
-              (zone.loop.get_random() % kRandomSkipCount);
+    base_id =
+        cluster.last_volume_id() + kVolumeIdsPerSecond + (loop_.get_random() % kRandomSkipCount);
   }
   cluster.set_last_rebuilt_volume_id(base_id);
   cluster.set_last_volume_id(base_id);
 }
 
-}  // namespace
-
-std::uint64_t get_clock_id(const Zone& zone) {
-  return static_cast<std::uint64_t>(zone.options.get_unix_time() * kVolumeIdsPerSecond);
-}
-
-VolumeId allocate_volume_id(Zone& zone) {
-  if (!std::exchange(zone.has_id_range, true)) {
-    start_id_range(zone);
+VolumeId Catalog::allocate_volume_id() {
+  if (!std::exchange(has_id_range_, true)) {
+    start_id_range();
   }
-  proto::ClusterRecord& cluster = zone.committer.get_cluster();
+  proto::ClusterRecord& cluster = committer_.get_cluster();
   cluster.set_last_volume_id(cluster.last_volume_id() + 1);
   return cluster.last_volume_id();
 }
@@ -52,11 +54,11 @@ IntervalSet list_tracked_ids(const MetadataState& state) {
   return ids;
 }
 
-void write_id_range(Zone& zone, Interval ids) {
+void Catalog::write_id_range(Interval ids) {
   proto::IdRangeRecord range;
   range.set_last_id(ids.end - 1);
-  range.set_rebuild_time(zone.committer.get_cluster().rebuild_time());
-  zone.committer.write(make_id_range_key(ids.begin), range);
+  range.set_rebuild_time(committer_.get_cluster().rebuild_time());
+  committer_.write(make_id_range_key(ids.begin), range);
 }
 
 }  // namespace catena::config

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "base/interval_set.h"
-#include "config/catalog/zone.h"
+#include "config/common/config_options.h"
+#include "config/metadata/metadata_state.h"
 
 // Volume ids, and the evidence that a volume without a record has been deleted.
 //
@@ -16,12 +17,8 @@ namespace catena::config {
 inline constexpr std::uint64_t kVolumeIdsPerSecond = 1U << 20U;
 
 // Returns the Unix time in units of 1 / kVolumeIdsPerSecond.
-std::uint64_t get_clock_id(const Zone& zone);
-
-VolumeId allocate_volume_id(Zone& zone);
+std::uint64_t get_clock_id(const ConfigOptions& options);
 
 IntervalSet list_tracked_ids(const MetadataState& state);
-// Queues the record that makes `ids` tracked. Each of their live volumes must have an earlier one.
-void write_id_range(Zone& zone, Interval ids);
 
 }  // namespace catena::config

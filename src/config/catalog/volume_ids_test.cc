@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "config/chains/inventory.h"
 #include "config/testing/leader_fixture.h"
 
 namespace catena::config {
@@ -13,21 +12,22 @@ class VolumeIdsTest : public LeaderFixture {
   // Returns the first id of a leader at `unix_time` whose store has `last_id`.
   VolumeId allocate_first_id(double unix_time, VolumeId last_id) {
     options_.get_unix_time = [unix_time] { return unix_time; };
-    zone_.has_id_range = false;
-    zone_.committer.get_cluster().set_last_rebuilt_volume_id(0);
-    zone_.committer.get_cluster().set_last_volume_id(last_id);
-    return allocate_volume_id(zone_);
+    proto::ClusterRecord cluster;
+    cluster.set_last_volume_id(last_id);
+    load_cluster(cluster);
+    return next_leader_.emplace(make_context(), nullptr).catalog.allocate_volume_id();
   }
 
   void load_cluster(const proto::ClusterRecord& cluster) {
-    zone_.committer.get_cluster() = cluster;
     committed_.apply_changes({{std::string(kClusterKey), cluster.SerializeAsString()}});
   }
+
+  std::optional<LeaderComponents> next_leader_;
 };
 
 TEST_F(VolumeIdsTest, EmptyOrRestoredStoreRepeatsNoIdOfTheLostOne) {
   const VolumeId saved_id = allocate_first_id(1.8e9, 0);
-  const VolumeId lost_id = allocate_volume_id(zone_);
+  const VolumeId lost_id = next_leader_->catalog.allocate_volume_id();
   EXPECT_GT(allocate_first_id(1.8e9 + 0.1, 0), lost_id);
   EXPECT_GT(allocate_first_id(1.8e9 + 0.1, saved_id), lost_id);
   EXPECT_GT(allocate_first_id(1e9, saved_id), lost_id);  // With a wrong clock.
@@ -35,7 +35,7 @@ TEST_F(VolumeIdsTest, EmptyOrRestoredStoreRepeatsNoIdOfTheLostOne) {
 
 TEST_F(VolumeIdsTest, SkippedIdsAreNotTracked) {
   const VolumeId id = allocate_first_id(1.8e9, 0);
-  load_cluster(zone_.committer.get_cluster());
+  load_cluster(next_leader_->catalog.get_cluster());
   EXPECT_TRUE(committed_.is_purged(id));
   EXPECT_FALSE(committed_.is_purged(1));
 }
@@ -67,9 +67,10 @@ TEST_F(VolumeIdsTest, EmptyReplicaOfAMissedVolumeIsNoProofOfItsDeletion) {
     status.set_prepared_epoch(2);
     status.set_activated_epoch(activated_epoch);
   }
-  apply_registration(zone_, zone_.get_server(make_node_id(Role::kStorage, 1)), registration);
-  EXPECT_TRUE(zone_.volumes.empty());
-  EXPECT_EQ(zone_.unknown_volumes, absl::btree_set<VolumeId>{7});
+  leader_.apply_registration(register_server(1), registration);
+  EXPECT_EQ(chains_.find_volume(5), nullptr);
+  EXPECT_EQ(chains_.find_volume(7), nullptr);
+  EXPECT_EQ(chains_.unknown_volumes, absl::btree_set<VolumeId>{7});
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "config/chains/retry_policy.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/salvage.h"
+#include "config/chains/stall_reports.h"
 #include "config/liveness/penalty.h"
 #include "wire/message_type.h"
 #include "wire/volume_record.h"
@@ -25,7 +26,7 @@ constexpr int kUnresponsiveFactor = 3;
 constexpr int kAbandonFactor = 20;
 
 constexpr Duration kWitnessRetryDelay = 2s;
-constexpr Duration kJoinFailureMemory = 180s;
+constexpr Duration kJoinFailureWindow = 180s;
 
 // Returns `server` if a report of its current process for `epoch` is expected.
 Participant* find_reporter(VolumeState& volume, const ServerState& server, Epoch epoch) {
@@ -47,16 +48,16 @@ proto::Member make_member(const ServerState& server, bool is_temporary) {
   return member;
 }
 
-void abandon_change_with_backoff(Zone& zone, VolumeState& volume) {
-  abandon_change(zone, volume, volume.retry_backoff.take_delay(zone.loop.get_random()));
+void abandon_change_with_backoff(ChainTable& chains, VolumeState& volume) {
+  abandon_change(chains, volume, volume.retry_backoff.take_delay(chains.get_loop().get_random()));
 }
 
 // Returns false if a server that the change depends on has failed or restarted. Members that leave
 // the chain may come and go.
-bool bind_participants(Zone& zone, VolumeState& volume) {
+bool bind_participants(ChainTable& chains, VolumeState& volume) {
   ChangeCoordinator& coordinator = volume.change->coordinator;
   for (Participant& participant : coordinator.get_participants()) {
-    const ServerState& server = zone.get_server(participant.server);
+    const ServerState& server = chains.get_server(participant.server);
     const std::uint64_t incarnation = is_commandable(server) ? server.heartbeat.incarnation() : 0;
     const bool is_source = coordinator.get_log() && coordinator.get_log()->source == server.id;
     if (incarnation != participant.incarnation &&
@@ -81,27 +82,27 @@ bool awaits_member(const ChangeCoordinator& coordinator) {
   return coordinator.is_any_awaited(coordinator.get_members());
 }
 
-void handle_progress(Zone& zone, VolumeState& volume) {
+void handle_progress(ChainTable& chains, VolumeState& volume) {
   if (!awaits_member(volume.change->coordinator)) {
-    zone.queue.push(volume);
+    chains.queue.push(volume);
   }
 }
 
 // Returns whether the old chain may still work, and its members would reach the leader's decision.
 // A full head makes the order independent of which other members become full during the change.
-bool can_members_finish(const Zone& zone, const VolumeState& volume) {
+bool can_members_finish(const ChainTable& chains, const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   const proto::Member* head = find_member(record, volume.change->members.front().server);
   const auto may_be_active = [&](const proto::Member& member) {
-    const MemberState state = get_member_state(zone, volume, member);
+    const MemberState state = get_member_state(chains, volume, member);
     return state != MemberState::kInactive && state != MemberState::kLost;
   };
   return record.epoch() != 0 && !volume.record.is_rebuilt() && !volume.change->is_salvage &&
          std::ranges::all_of(record.members(), may_be_active) && head != nullptr && head->is_full();
 }
 
-void send_phase_commands(Zone& zone, VolumeState& volume) {
-  if (!check_resend_timer(zone, volume)) {
+void send_phase_commands(ChainTable& chains, VolumeState& volume) {
+  if (!check_resend_timer(chains, volume)) {
     return;
   }
   const ChangeCoordinator& coordinator = volume.change->coordinator;
@@ -109,28 +110,29 @@ void send_phase_commands(Zone& zone, VolumeState& volume) {
       coordinator.get_log() ? std::optional(coordinator.make_prepare()) : std::nullopt;
   if (prepare && volume.session_version && !coordinator.get_rollback()) {
     prepare->set_session_version(*volume.session_version);
-    prepare->set_session_version_age_ns((zone.get_time() - volume.session_version_time).count());
+    prepare->set_session_version_age_ns((chains.get_time() - volume.session_version_time).count());
   }
-  const bool has_standby = !prepare && can_members_finish(zone, volume);
+  const bool has_standby = !prepare && can_members_finish(chains, volume);
   for (const Participant& participant : coordinator.get_participants()) {
     if (!coordinator.is_awaited(participant)) {
       continue;
     }
-    ServerState& server = zone.get_server(participant.server);
+    const ServerState& server = chains.get_server(participant.server);
     if (prepare) {
-      zone.queue_command(server, proto::ServerCommands::kPreparesFieldNumber, *prepare);
+      chains.get_actions().queue_command(server.id, proto::ServerCommands::kPreparesFieldNumber,
+                                         *prepare);
     } else {
       proto::Seal seal = coordinator.make_seal(participant);
       if (has_standby && participant.was_member && coordinator.is_member(participant)) {
-        *seal.mutable_standby_change() = make_delegation(zone, volume);
+        *seal.mutable_standby_change() = make_delegation(chains, volume);
       }
-      zone.queue_command(server, proto::ServerCommands::kSealsFieldNumber, seal);
+      chains.get_actions().queue_command(server.id, proto::ServerCommands::kSealsFieldNumber, seal);
     }
   }
 }
 
 // The replies arrive while the members prepare. Without one, the change waits for the expiry.
-void revoke_leases(Zone& zone, const VolumeState& volume) {
+void revoke_leases(ChainTable& chains, const VolumeState& volume) {
   std::set<std::tuple<NodeId, std::uint64_t, Epoch>> clients;
   for (const proto::LeaseExpiry& lease : list_unsealed_leases(
            volume.change->coordinator.get_participants(), volume.record.volume().epoch())) {
@@ -138,56 +140,58 @@ void revoke_leases(Zone& zone, const VolumeState& volume) {
   }
   for (const auto& [gateway, client_id, epoch] : clients) {
     const LeaseRevocation revocation{volume.id, epoch, client_id};
-    zone.transport.send(gateway, Lane::kBulk, MessageType::kLeaseRevocation,
-                        get_object_bytes(revocation));
+    chains.get_actions().send_to_gateway(gateway, MessageType::kLeaseRevocation,
+                                         get_object_bytes(revocation));
   }
 }
 
 // Returns false if it abandoned the change.
-bool advance_seal_phase(Zone& zone, VolumeState& volume) {
+bool advance_seal_phase(ChainTable& chains, VolumeState& volume) {
   ChainChange& change = *volume.change;
   ChangeCoordinator& coordinator = change.coordinator;
   if (awaits_member(coordinator)) {
     return true;
   }
   if (change.is_salvage) {
-    reconcile_salvage(zone, volume);
-  } else if (query_gateway_commits(zone, volume, kUnresponsiveFactor * zone.failure_timeout)) {
+    reconcile_salvage(chains, volume);
+  } else if (query_gateway_commits(chains, volume,
+                                   kUnresponsiveFactor * chains.get_failure_timeout())) {
     return true;
   } else if (coordinator.reconcile(get_known_commit_index(volume))) {
-    change.data_loss = find_possible_data_loss(zone, volume);
+    change.data_loss = find_possible_data_loss(chains, volume);
   }
   if (coordinator.get_log()) {
-    change.phase_start_time = zone.get_time();
+    change.phase_start_time = chains.get_time();
     reset_resend_timer(volume);
-    revoke_leases(zone, volume);
+    revoke_leases(chains, volume);
   } else if (!coordinator.is_any_awaited(coordinator.get_participants())) {
     count_probe("config.witness_check_failed");
-    zone.blockers[volume.id] = describe_missing_witness(volume);
-    abandon_change(zone, volume, kWitnessRetryDelay);
+    chains.blockers[volume.id] = describe_missing_witness(volume);
+    abandon_change(chains, volume, kWitnessRetryDelay);
     return false;
-  } else if (zone.get_time() - change.phase_start_time >
-             kUnresponsiveFactor * zone.failure_timeout) {
+  } else if (chains.get_time() - change.phase_start_time >
+             kUnresponsiveFactor * chains.get_failure_timeout()) {
     // A leaving member sends heartbeats, but no report.
-    zone.blockers[volume.id] = describe_missing_witness(volume);
+    chains.blockers[volume.id] = describe_missing_witness(volume);
   }
   return true;
 }
 
 // Returns whether the change waits for a server that sends heartbeats but makes no progress while
 // another one does, and then avoids that server.
-bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+bool avoid_unresponsive_servers(ChainTable& chains, VolumeState& volume) {
   const ChainChange& change = *volume.change;
-  const TimePoint now = zone.get_time();
+  const TimePoint now = chains.get_time();
   const Duration timeout =
-      (kUnresponsiveFactor * zone.failure_timeout) + detector.get_noise_delay();
+      (kUnresponsiveFactor * chains.get_failure_timeout()) + chains.health.get_noise_delay();
   if (now - change.phase_start_time < timeout) {
     return false;
   }
   ServerList unresponsive;
   for (const Participant& member : change.coordinator.get_members()) {
-    const ServerState& server = zone.get_server(member.server);
-    if (change.coordinator.is_awaited(member) && now - server.report_time > timeout) {
+    const ServerState& server = chains.get_server(member.server);
+    if (change.coordinator.is_awaited(member) &&
+        now - chains.get_inventory(server.id).report_time > timeout) {
       unresponsive.push_back(server.id);
     }
   }
@@ -195,69 +199,71 @@ bool avoid_unresponsive_servers(Zone& zone, FailureDetector& detector, VolumeSta
     return false;
   }
   for (const NodeId server : unresponsive) {
-    avoid_server(zone, volume, server);
-    detector.evict_server(zone.get_server(server), "it does not answer commands");
+    avoid_server(chains, volume, server);
+    chains.get_actions().evict_server(server, "it does not answer commands");
   }
   return true;
 }
 
 // Without a verdict, each attempt to add `joining` would stall a working chain again. A drain
 // suggests that `source` is the faulty one.
-void evict_link_end(Zone& zone, FailureDetector& detector, VolumeState& volume,
-                    ServerState& joining, ServerState& source) {
+void evict_link_end(ChainTable& chains, VolumeState& volume, const ServerState& joining,
+                    const ServerState& source) {
   const auto get_rank = [&](const ServerState& server) {
-    return std::pair(detector.count_reported_links(server),
+    return std::pair(chains.health.count_reported_links(server),
                      server.record.mode() == proto::ServerRecord::DRAINING);
   };
-  ServerState& faulty = get_rank(source) > get_rank(joining) ? source : joining;
-  const TimePoint now = zone.get_time();
-  if (now - std::exchange(faulty.last_join_failure_time, now) > kJoinFailureMemory) {
-    faulty.first_join_failure_time = now;
+  const ServerState& faulty = get_rank(source) > get_rank(joining) ? source : joining;
+  const TimePoint now = chains.get_time();
+  ServerInventory& inventory = chains.get_inventory(faulty.id);
+  if (now - std::exchange(inventory.last_join_failure_time, now) > kJoinFailureWindow) {
+    inventory.first_join_failure_time = now;
   }
   // Retries that have backed off are too far apart to confirm the failure of a link.
-  const bool is_repeated =
-      now - faulty.first_join_failure_time > kUnresponsiveFactor * zone.failure_timeout &&
-      faulty.penalty > kEvictionPenalty && is_commandable(joining) && is_commandable(source);
+  const bool is_repeated = now - inventory.first_join_failure_time >
+                               kUnresponsiveFactor * chains.get_failure_timeout() &&
+                           faulty.penalty > kEvictionPenalty && is_commandable(joining) &&
+                           is_commandable(source);
   if (is_repeated ||
-      std::ranges::count(detector.list_unlinked_servers(joining.id), source.id) != 0) {
-    detector.evict_server(faulty, "it cannot reach its chain neighbors");
+      std::ranges::count(chains.health.list_unlinked_servers(joining.id), source.id) != 0) {
+    chains.get_actions().evict_server(faulty.id, "it cannot reach its chain neighbors");
   }
   if (faulty.is_held_down) {
-    avoid_server(zone, volume, faulty.id);
+    avoid_server(chains, volume, faulty.id);
   }
 }
 
-void commit_activation(Zone& zone, VolumeState& volume) {
+void commit_activation(ChainTable& chains, VolumeState& volume) {
   const std::optional<proto::Rollback> rollback = volume.change->coordinator.get_rollback();
   const std::optional<proto::DataLoss> data_loss = volume.change->data_loss;
   const bool may_lack_writes = data_loss || !volume.change->coordinator.is_log_proven();
   volume.is_sealed = false;
-  finish_change(zone, volume, volume.change->coordinator.make_decision());
+  finish_change(chains, volume, volume.change->coordinator.make_decision());
   if (rollback) {
-    record_rollback(volume, *rollback, may_lack_writes, data_loss);
-    advance_fence_recovery(zone, volume);
+    record_rollback(chains, volume, *rollback, may_lack_writes, data_loss);
+    advance_fence_recovery(chains, volume);
   }
-  zone.write_volume_for_members(volume);
+  chains.write_volume(volume, VolumeWrite::kForMembers);
 }
 
 }  // namespace
 
-bool can_start_change(const Zone& zone, const VolumeState& volume) {
+bool can_start_change(const ChainTable& chains, const VolumeState& volume) {
   return is_between_changes(volume.phase) && !volume.decision &&
-         zone.get_time() >= volume.retry_time && !zone.needs_new_term &&
-         !zone.unknown_volumes.contains(volume.id);
+         chains.get_time() >= volume.retry_time && !chains.needs_new_term &&
+         !chains.unknown_volumes.contains(volume.id);
 }
 
-void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
+void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& members) {
   const proto::Volume& record = volume.record.volume();
   CATENA_CHECK(members.size() >= kMinMemberCount && members.size() <= kMaxMemberCount,
                "volume={} is planned with member_count={}", volume.id, members.size());
   volume.change = std::make_unique<ChainChange>(
-      ChangeCoordinator(record, allocate_epoch(zone, volume), volume.record.is_rebuilt()), members,
-      zone.get_time());
+      ChangeCoordinator(record, allocate_epoch(chains, volume), volume.record.is_rebuilt()),
+      members, chains.get_time());
   ChangeCoordinator& coordinator = volume.change->coordinator;
   for (const PlannedMember& member : members) {
-    const ServerState& server = zone.get_server(member.server);
+    const ServerState& server = chains.get_server(member.server);
     coordinator.add_member(make_member(server, member.is_temporary),
                            server.heartbeat.incarnation());
   }
@@ -267,110 +273,104 @@ void start_change(Zone& zone, VolumeState& volume, const PlannedChain& members) 
     witness->is_confirmed = true;
   }
   volume.is_sealed = true;
-  zone.set_phase(volume, VolumePhase::kChanging);
+  chains.set_phase(volume, VolumePhase::kChanging);
   reset_resend_timer(volume);
-  zone.index_volume(volume);
+  chains.index_volume(volume);
 }
 
-void advance_change(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+void advance_change(ChainTable& chains, VolumeState& volume) {
   const ChainChange& change = *volume.change;
   const ChangeCoordinator& coordinator = change.coordinator;
-  const TimePoint now = zone.get_time();
-  if (!bind_participants(zone, volume) || zone.unknown_volumes.contains(volume.id)) {
+  const TimePoint now = chains.get_time();
+  if (!bind_participants(chains, volume) || chains.unknown_volumes.contains(volume.id)) {
     count_probe("config.change_lost_participant");
-    abandon_change(zone, volume, 0ns);
+    abandon_change(chains, volume, 0ns);
     return;
   }
-  if (!coordinator.get_log() && !advance_seal_phase(zone, volume)) {
+  if (!coordinator.get_log() && !advance_seal_phase(chains, volume)) {
     return;
   }
   if (coordinator.get_log() && !awaits_member(coordinator)) {
     const TimePoint lease_expiry =
         get_lease_expiry(coordinator.get_participants(), volume.record.volume().epoch());
     if (now >= lease_expiry) {
-      commit_activation(zone, volume);
+      commit_activation(chains, volume);
     } else {
       count_probe("config.lease_wait");
-      zone.queue.push_at(volume, lease_expiry);
+      chains.queue.push_at(volume, lease_expiry);
     }
-  } else if (avoid_unresponsive_servers(zone, detector, volume) ||
-             has_phase_timed_out(zone, change, kAbandonFactor * zone.failure_timeout)) {
+  } else if (avoid_unresponsive_servers(chains, volume) ||
+             has_phase_timed_out(chains, change, kAbandonFactor * chains.get_failure_timeout())) {
     count_probe("config.change_timed_out");
-    abandon_change(zone, volume, take_restart_delay(zone, volume));
+    abandon_change(chains, volume, take_restart_delay(chains, volume));
   } else {
-    send_phase_commands(zone, volume);
+    send_phase_commands(chains, volume);
   }
 }
 
-void cancel_change(Zone& zone, VolumeState& volume) {
+void cancel_change(ChainTable& chains, VolumeState& volume) {
   if (volume.change) {
     volume.change.reset();
-    zone.set_phase(volume, VolumePhase::kRetrying);
-    zone.index_volume(volume);
+    chains.set_phase(volume, VolumePhase::kRetrying);
+    chains.index_volume(volume);
   }
 }
 
-void abandon_change(Zone& zone, VolumeState& volume, Duration retry_delay) {
-  cancel_change(zone, volume);
-  volume.retry_time = zone.get_time() + retry_delay;
-  zone.queue.push(volume);
+void abandon_change(ChainTable& chains, VolumeState& volume, Duration retry_delay) {
+  cancel_change(chains, volume);
+  volume.retry_time = chains.get_time() + retry_delay;
+  chains.queue.push(volume);
 }
 
-void finish_change(Zone& zone, VolumeState& volume, proto::ChainDecision decision) {
-  proto::Volume& record = *volume.record.mutable_volume();
-  // The decision may have a size whose request a rebuild has lost.
-  const std::uint64_t previous_size_bytes = get_provisioned_bytes(volume.record);
-  apply_decision(record, std::move(decision));
-  if (volume.record.pending_size_bytes() <= record.spec().size_bytes()) {
-    volume.record.clear_pending_size_bytes();
-  }
-  if (const std::uint64_t growth = get_provisioned_bytes(volume.record) - previous_size_bytes) {
-    zone.tenants[record.spec().tenant()].provisioned_bytes += growth;
-  }
-  if (!has_two_full_members(record)) {
-    withdraw_delete_orders(record);
-  }
+void finish_change(ChainTable& chains, VolumeState& volume, proto::ChainDecision decision) {
   volume.change.reset();
-  zone.set_phase(volume, VolumePhase::kCommitting);
-  zone.index_volume(volume);
-  volume.activation_time = zone.get_time();
+  chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& record) {
+    apply_decision(*record.mutable_volume(), std::move(decision));
+    if (record.pending_size_bytes() <= record.volume().spec().size_bytes()) {
+      record.clear_pending_size_bytes();
+    }
+    if (!has_two_full_members(record.volume())) {
+      withdraw_delete_orders(*record.mutable_volume());
+    }
+  });
+  chains.set_phase(volume, VolumePhase::kCommitting);
+  volume.activation_time = chains.get_time();
   volume.confirmed_witness = NodeId::kNone;
   volume.stall = {};
   volume.retry_backoff.reset();
-  zone.blockers.erase(volume.id);
-  zone.creating_volumes.erase(volume.id);
-  ++zone.counters.completed_chain_change_count;
+  chains.blockers.erase(volume.id);
+  ++chains.get_counters().completed_chain_change_count;
 }
 
-void handle_member_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,
-                           ServerState& server, NodeId unreachable_source, bool is_out_of_space) {
+void handle_member_failure(ChainTable& chains, VolumeState& volume, const ServerState& server,
+                           NodeId unreachable_source, bool is_out_of_space) {
   count_probe("config.prepare_failed");
   const bool is_joining = find_member(volume.record.volume(), server.id) == nullptr;
   if (unreachable_source != NodeId::kNone) {
-    detector.handle_link_failure(server.id, unreachable_source);
+    chains.get_actions().report_link_failure(server.id, unreachable_source);
     if (is_joining && !std::ranges::find(volume.change->members, server.id, &PlannedMember::server)
                            ->is_temporary) {
-      evict_link_end(zone, detector, volume, server, zone.get_server(unreachable_source));
+      evict_link_end(chains, volume, server, chains.get_server(unreachable_source));
     }
   }
   if (is_out_of_space) {
-    zone.blockers[volume.id] = {fmt::format("{} has no space for the replica", server.id),
-                                "catena server add"};
+    chains.blockers[volume.id] = {fmt::format("{} has no space for the replica", server.id),
+                                  "catena server add"};
   }
   if (is_out_of_space || is_joining) {
-    avoid_server(zone, volume, server.id);
+    avoid_server(chains, volume, server.id);
   }
-  abandon_change_with_backoff(zone, volume);
+  abandon_change_with_backoff(chains, volume);
 }
 
-Epoch allocate_epoch(Zone& zone, VolumeState& volume) {
-  volume.proposed_epoch = get_highest_epoch(zone, volume) + 1;
+Epoch allocate_epoch(ChainTable& chains, VolumeState& volume) {
+  volume.proposed_epoch = get_highest_epoch(chains, volume) + 1;
   // A delegated change takes two epochs.
-  zone.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm >= kEpochsPerTerm - 2;
+  chains.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm >= kEpochsPerTerm - 2;
   return volume.proposed_epoch;
 }
 
-proto::DelegatedChange make_delegation(const Zone& zone, const VolumeState& volume) {
+proto::DelegatedChange make_delegation(const ChainTable& chains, const VolumeState& volume) {
   const ChainChange& change = *volume.change;
   const proto::Volume& record = volume.record.volume();
   proto::DelegatedChange command;
@@ -382,28 +382,28 @@ proto::DelegatedChange make_delegation(const Zone& zone, const VolumeState& volu
   *command.mutable_retained() = list_former_replicas(record);
   for (const Participant& participant : change.coordinator.get_participants()) {
     proto::DelegatedChange::Participant& identity = *command.add_participants();
-    identity.set_incarnation(zone.get_server(participant.server).heartbeat.incarnation());
+    identity.set_incarnation(chains.get_server(participant.server).heartbeat.incarnation());
     *identity.mutable_member() = participant.member;
   }
   return command;
 }
 
-void handle_seal_report(Zone& zone, VolumeState& volume, const ServerState& server,
+void handle_seal_report(ChainTable& chains, VolumeState& volume, const ServerState& server,
                         const proto::SealReport& report) {
   Participant* participant = find_reporter(volume, server, report.epoch());
   if (participant == nullptr) {
     return;
   }
-  if (volume.change->coordinator.handle_seal_report(*participant, report, zone.get_time())) {
-    handle_progress(zone, volume);
+  if (volume.change->coordinator.handle_seal_report(*participant, report, chains.get_time())) {
+    handle_progress(chains, volume);
   } else {
     count_probe("config.seal_refused");
-    abandon_change_with_backoff(zone, volume);
+    abandon_change_with_backoff(chains, volume);
   }
 }
 
-void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& volume,
-                           ServerState& server, const proto::PrepareReport& report) {
+void handle_prepare_report(ChainTable& chains, VolumeState& volume, const ServerState& server,
+                           const proto::PrepareReport& report) {
   Participant* participant = find_reporter(volume, server, report.epoch());
   if (participant == nullptr) {
     return;
@@ -415,30 +415,30 @@ void handle_prepare_report(Zone& zone, FailureDetector& detector, VolumeState& v
   }
   if (report.status().prepared_epoch() == coordinator.get_epoch()) {
     ChangeCoordinator::handle_prepared(*participant, report.status().gaps().empty());
-    handle_progress(zone, volume);
+    handle_progress(chains, volume);
   } else {
-    handle_member_failure(zone, detector, volume, server,
+    handle_member_failure(chains, volume, server,
                           report.is_source_unreachable() ? log->source : NodeId::kNone,
                           report.is_out_of_space());
   }
 }
 
-void handle_lease_revocation_reply(Zone& zone, const LeaseRevocation& revocation) {
-  if (VolumeState* volume = zone.find_volume(revocation.volume);
+void handle_lease_revocation_reply(ChainTable& chains, const LeaseRevocation& revocation) {
+  if (VolumeState* volume = chains.find_volume(revocation.volume);
       volume != nullptr && volume->change) {
     count_probe("config.lease_revoked");
     erase_revoked_leases(volume->change->coordinator.get_participants(), revocation);
-    handle_progress(zone, *volume);
+    handle_progress(chains, *volume);
   }
 }
 
-bool check_resend_timer(Zone& zone, VolumeState& volume) {
-  const TimePoint now = zone.get_time();
+bool check_resend_timer(ChainTable& chains, VolumeState& volume) {
+  const TimePoint now = chains.get_time();
   const bool is_due = now >= volume.resend_time;
   if (is_due) {
-    volume.resend_time = now + take_resend_delay(zone, volume);
+    volume.resend_time = now + take_resend_delay(chains, volume);
   }
-  zone.queue.push_at(volume, volume.resend_time);
+  chains.queue.push_at(volume, volume.resend_time);
   return is_due;
 }
 

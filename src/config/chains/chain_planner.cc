@@ -25,10 +25,10 @@ struct ChainSurvey {
   bool is_broken = false;  // It serves no I/O until it changes.
 };
 
-ChainSurvey survey_chain(const Zone& zone, const VolumeState& volume) {
+ChainSurvey survey_chain(const ChainTable& chains, const VolumeState& volume) {
   ChainSurvey survey{.is_broken = volume.is_sealed};
   for (const proto::Member& member : volume.record.volume().members()) {
-    const MemberState state = get_member_state(zone, volume, member);
+    const MemberState state = get_member_state(chains, volume, member);
     survey.has_unknown_member |= state == MemberState::kUnknown;
     survey.is_broken |= state == MemberState::kInactive || state == MemberState::kLost;
     if (state == MemberState::kUnreachable) {
@@ -61,10 +61,11 @@ bool drop_unless_required(const VolumeState& volume, ServerList& survivors, Node
 }
 
 // Returns whether it dropped a member. It never makes a temporary member necessary.
-bool drop_stopping_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+bool drop_stopping_members(const ChainTable& chains, const VolumeState& volume,
+                           ServerList& survivors) {
   ServerList remaining;
   std::ranges::copy_if(survivors, std::back_inserter(remaining), [&](NodeId server) {
-    return !zone.get_server(server).heartbeat.is_stopping();
+    return !chains.get_server(server).heartbeat.is_stopping();
   });
   if (remaining.size() == survivors.size() || remaining.size() < kMinMemberCount ||
       list_full_members(volume, remaining).empty()) {
@@ -79,30 +80,31 @@ bool has_two_other_copies(const VolumeState& volume, const ServerList& survivors
   return full.size() - std::ranges::count(full, server) >= kMinMemberCount;
 }
 
-bool is_avoidance_current(const Zone& zone, const AvoidedServer& avoided) {
-  return zone.get_time() < avoided.end_time;
+bool is_avoidance_current(const ChainTable& chains, const AvoidedServer& avoided) {
+  return chains.get_time() < avoided.end_time;
 }
 
 // A member whose probe stays unfinished while the other members work has failed.
-bool is_hung(const Zone& zone, const ServerList& survivors, NodeId server) {
-  const Duration lag = zone.get_server(server).lag;
-  return lag >= kHangFactor * zone.failure_timeout &&
+bool is_hung(const ChainTable& chains, const ServerList& survivors, NodeId server) {
+  const Duration lag = chains.get_server(server).lag;
+  return lag >= kHangFactor * chains.get_failure_timeout() &&
          std::ranges::all_of(survivors, [&](NodeId other) {
-           return other == server || zone.get_server(other).lag < zone.failure_timeout;
+           return other == server || chains.get_server(other).lag < chains.get_failure_timeout();
          });
 }
 
 // Drops the members that are reachable but keep the chain from working. Returns whether any.
-bool drop_faulty_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+bool drop_faulty_members(const ChainTable& chains, const VolumeState& volume,
+                         ServerList& survivors) {
   const std::size_t initial_count = survivors.size();
   for (const AvoidedServer& avoided : volume.avoided_servers) {
-    if (is_avoidance_current(zone, avoided)) {
+    if (is_avoidance_current(chains, avoided)) {
       drop_unless_required(volume, survivors, avoided.server);
     }
   }
   for (const NodeId id : ServerList(survivors)) {
-    if (zone.get_server(id).is_slow &&
-        (has_two_other_copies(volume, survivors, id) || is_hung(zone, survivors, id))) {
+    if (chains.get_server(id).is_slow &&
+        (has_two_other_copies(volume, survivors, id) || is_hung(chains, survivors, id))) {
       count_probe("config.slow_member_dropped");
       drop_unless_required(volume, survivors, id);
     }
@@ -112,23 +114,24 @@ bool drop_faulty_members(const Zone& zone, const VolumeState& volume, ServerList
 
 // Keeps a member that has made a change fail from being the source of the next one, which is the
 // first of the members with the longest log.
-void demote_avoided_members(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
+void demote_avoided_members(const ChainTable& chains, const VolumeState& volume,
+                            ServerList& survivors) {
   for (const AvoidedServer& avoided : volume.avoided_servers) {
     auto* survivor = std::ranges::find(survivors, avoided.server);
-    if (survivor != survivors.end() && is_avoidance_current(zone, avoided)) {
+    if (survivor != survivors.end() && is_avoidance_current(chains, avoided)) {
       std::rotate(survivor, survivor + 1, survivors.end());
     }
   }
 }
 
 // A member that only the leader cannot hear stays for as long as the chain makes progress.
-bool is_stalled_by_unreachable_member(const Zone& zone, const VolumeState& volume,
+bool is_stalled_by_unreachable_member(const ChainTable& chains, const VolumeState& volume,
                                       const ChainSurvey& survey) {
   return std::ranges::any_of(survey.unreachable, [&](NodeId server) {
     return std::ranges::count(volume.stall.suspects, server) != 0 ||
-           (zone.get_server(server).is_slow &&
+           (chains.get_server(server).is_slow &&
             has_two_other_copies(volume, survey.survivors, server)) ||
-           volume.stall.report_time - volume.stall.start_time >= zone.options.failure_timeout / 3;
+           volume.stall.report_time - volume.stall.start_time >= chains.options.failure_timeout / 3;
   });
 }
 
@@ -147,32 +150,32 @@ ChainPlan make_plan(Result<PlannedChain> chain) {
   return {.members = std::move(*chain)};
 }
 
-ChainPlan plan_replacement(const Zone& zone, const FailureDetector& detector,
-                           const VolumeState& volume, const ServerList& survivors) {
+ChainPlan plan_replacement(const ChainTable& chains, const VolumeState& volume,
+                           const ServerList& survivors) {
   ServerList excluded;
   for (const proto::DeleteOrder& order : volume.record.volume().delete_orders()) {
     excluded.push_back(NodeId{order.server()});
   }
   for (const AvoidedServer& avoided : volume.avoided_servers) {
-    if (is_avoidance_current(zone, avoided)) {
+    if (is_avoidance_current(chains, avoided)) {
       excluded.push_back(avoided.server);
     }
   }
   for (const NodeId survivor : survivors) {
-    std::ranges::copy(detector.list_unlinked_servers(survivor), std::back_inserter(excluded));
+    std::ranges::copy(chains.health.list_unlinked_servers(survivor), std::back_inserter(excluded));
   }
-  return make_plan(zone.scheduler.plan_urgent_chain(volume.id, survivors, excluded));
+  return make_plan(chains.scheduler.plan_urgent_chain(volume.id, survivors, excluded));
 }
 
 // A partial member that cannot grant the head's whole window is avoided, but may have space for the
 // waiting write. If no server can replace such members, the one with the most free space stays, so
 // that the others no longer withhold credit. Returns nullopt unless that shortens the chain.
-std::optional<PlannedChain> keep_emptiest_partial_member(const Zone& zone,
+std::optional<PlannedChain> keep_emptiest_partial_member(const ChainTable& chains,
                                                          const VolumeState& volume,
                                                          ServerList survivors) {
   const proto::Volume& record = volume.record.volume();
   ServerList candidates;
-  std::ranges::copy_if(survey_chain(zone, volume).survivors, std::back_inserter(candidates),
+  std::ranges::copy_if(survey_chain(chains, volume).survivors, std::back_inserter(candidates),
                        [&](NodeId server) { return !find_member(record, server)->is_full(); });
   if (candidates.empty() || list_full_members(volume, survivors).empty() ||
       std::cmp_less_equal(record.members_size(), kMinMemberCount)) {
@@ -180,7 +183,7 @@ std::optional<PlannedChain> keep_emptiest_partial_member(const Zone& zone,
   }
   count_probe("config.emptiest_partial_member_kept");
   survivors.push_back(std::ranges::max(candidates, {}, [&](NodeId server) {
-    const proto::SpaceStatus& space = zone.get_server(server).heartbeat.space();
+    const proto::SpaceStatus& space = chains.get_server(server).heartbeat.space();
     return subtract_saturating(space.capacity_bytes() * (100 - kSpaceReservePercent) / 100,
                                space.used_bytes());
   }));
@@ -190,25 +193,25 @@ std::optional<PlannedChain> keep_emptiest_partial_member(const Zone& zone,
 // The servers of one fault return within a connection attempt of each other. Serving the first of
 // them at once would take a temporary member, and leave the volume with one copy. Returns the end
 // of the wait for the others.
-TimePoint get_return_deadline(const Zone& zone, const ChainSurvey& survey) {
+TimePoint get_return_deadline(const ChainTable& chains, const ChainSurvey& survey) {
   if (survey.survivors.size() != 1 || survey.unreachable.empty()) {
     return kDistantPast;
   }
-  const ServerState& survivor = zone.get_server(survey.survivors.front());
+  const ServerState& survivor = chains.get_server(survey.survivors.front());
   return survivor.failure_time == kDistantPast
              ? kDistantPast
-             : survivor.liveness_time + zone.options.failure_timeout;
+             : survivor.liveness_time + chains.options.failure_timeout;
 }
 
 // Plans for a stall of a chain from which no member has to leave.
-ChainPlan plan_intact_chain(const Zone& zone, const FailureDetector& detector,
-                            const VolumeState& volume, const ChainSurvey& survey) {
+ChainPlan plan_intact_chain(const ChainTable& chains, const VolumeState& volume,
+                            const ChainSurvey& survey) {
   if (!survey.unreachable.empty()) {
     return {};
   }
   if (list_full_members(volume, survey.survivors).empty()) {
     // The members are merging. Another holder may have returned with indexes that all of them lack.
-    ChainPlan plan = plan_replacement(zone, detector, volume, survey.survivors);
+    ChainPlan plan = plan_replacement(chains, volume, survey.survivors);
     if (plan.members && plan.members->size() <= survey.survivors.size()) {
       plan.members.reset();
     }
@@ -218,8 +221,8 @@ ChainPlan plan_intact_chain(const Zone& zone, const FailureDetector& detector,
   // It also voids the records that wait for a saturated link, and sends them again.
   if (volume.stall.is_reported_by_member &&
       volume.stall.report_time - volume.stall.start_time >
-          (kUnexplainedStallFactor * zone.failure_timeout) + detector.get_noise_delay() +
-              (kRoundTripsPerWrite * volume.stall.link_delay)) {
+          (kUnexplainedStallFactor * chains.get_failure_timeout()) +
+              chains.health.get_noise_delay() + (kRoundTripsPerWrite * volume.stall.link_delay)) {
     count_probe("config.unexplained_stall");
     return {.members = keep_members(volume, survey.survivors)};
   }
@@ -227,62 +230,64 @@ ChainPlan plan_intact_chain(const Zone& zone, const FailureDetector& detector,
 }
 
 // A volume without a client keeps its chain, so that a restart of its server copies nothing.
-bool needs_handover(const Zone& zone, const VolumeState& volume, ServerList& survivors) {
-  return drop_stopping_members(zone, volume, survivors) &&
-         !zone.gateways.get_attached_gateways(volume.id).empty();
+bool needs_handover(const ChainTable& chains, const VolumeState& volume, ServerList& survivors) {
+  return drop_stopping_members(chains, volume, survivors) &&
+         !chains.gateways.get_attached_gateways(volume.id).empty();
 }
 
-ChainPlan plan_stalled_chain(const Zone& zone, const FailureDetector& detector,
-                             const VolumeState& volume, ChainSurvey survey) {
-  if (const TimePoint deadline = get_return_deadline(zone, survey); zone.get_time() < deadline) {
+ChainPlan plan_stalled_chain(const ChainTable& chains, const VolumeState& volume,
+                             ChainSurvey survey) {
+  if (const TimePoint deadline = get_return_deadline(chains, survey);
+      chains.get_time() < deadline) {
     count_probe("config.returning_members_awaited");
     return {.wakeup_time = deadline};
   }
-  const bool has_faulty_member = drop_faulty_members(zone, volume, survey.survivors);
+  const bool has_faulty_member = drop_faulty_members(chains, volume, survey.survivors);
   if (has_faulty_member || survey.is_broken ||
-      is_stalled_by_unreachable_member(zone, volume, survey)) {
-    drop_stopping_members(zone, volume, survey.survivors);
-    ChainPlan plan = plan_replacement(zone, detector, volume, survey.survivors);
+      is_stalled_by_unreachable_member(chains, volume, survey)) {
+    drop_stopping_members(chains, volume, survey.survivors);
+    ChainPlan plan = plan_replacement(chains, volume, survey.survivors);
     if (!plan.members) {
-      plan.members = keep_emptiest_partial_member(zone, volume, survey.survivors);
+      plan.members = keep_emptiest_partial_member(chains, volume, survey.survivors);
     }
     return plan;
   }
-  ChainPlan plan = plan_intact_chain(zone, detector, volume, survey);
+  ChainPlan plan = plan_intact_chain(chains, volume, survey);
   // The leader's statuses may be outdated, for example after a Seal of a deposed leader.
-  if (zone.get_time() - std::max(volume.stall.start_time, volume.status_request_time) >=
-      kStatusDelayFactor * zone.failure_timeout) {
+  if (chains.get_time() - std::max(volume.stall.start_time, volume.status_request_time) >=
+      kStatusDelayFactor * chains.get_failure_timeout()) {
     plan.status_requests = survey.survivors;
   }
   // A stall report outlasts the stall.
   if (!plan.members && survey.unreachable.empty() &&
-      (needs_handover(zone, volume, survey.survivors) || volume.record.pending_size_bytes() != 0)) {
+      (needs_handover(chains, volume, survey.survivors) ||
+       volume.record.pending_size_bytes() != 0)) {
     plan.members = keep_members(volume, survey.survivors);
   }
   return plan;
 }
 
-ChainPlan plan_first_chain(const Zone& zone, const VolumeState& volume) {
+ChainPlan plan_first_chain(const ChainTable& chains, const VolumeState& volume) {
   PlannedChain chain;
   for (const proto::Member& member : volume.record.volume().members()) {
     chain.push_back({NodeId{member.server()}});
   }
   const auto is_usable = [&](const PlannedMember& member) {
-    return is_commandable(zone.get_server(member.server));
+    return is_commandable(chains.get_server(member.server));
   };
   if (!chain.empty() && std::ranges::all_of(chain, is_usable) && volume.avoided_servers.empty()) {
     return {.members = std::move(chain)};
   }
-  ChainPlan plan = make_plan(zone.scheduler.place_volume());
+  ChainPlan plan = make_plan(chains.scheduler.place_volume());
   plan.is_new_placement = plan.members.has_value();
   return plan;
 }
 
 }  // namespace
 
-MemberState get_member_state(const Zone& zone, const VolumeState& volume,
+MemberState get_member_state(const ChainTable& chains, const VolumeState& volume,
                              const proto::Member& member) {
-  const ServerState& server = zone.get_server(NodeId{member.server()});
+  const ServerState& server = chains.get_server(NodeId{member.server()});
   if (is_disk_lost(server, member.disk_id())) {
     return MemberState::kLost;
   }
@@ -295,7 +300,8 @@ MemberState get_member_state(const Zone& zone, const VolumeState& volume,
   // Every member prepared the epoch before its activation, but a delegated change does not wait
   // until the leader has their statuses.
   if ((replica == nullptr || replica->prepared_epoch < epoch) &&
-      zone.get_time() - volume.activation_time < kStatusDelayFactor * zone.failure_timeout) {
+      chains.get_time() - volume.activation_time <
+          kStatusDelayFactor * chains.get_failure_timeout()) {
     return MemberState::kPrepared;
   }
   // Only the process that was sealed for an epoch can have prepared it (I4).
@@ -313,38 +319,37 @@ NodeId find_required_member(const VolumeState& volume, const ServerList& servers
   return servers.size() == 1 ? servers.front() : NodeId::kNone;
 }
 
-ServerList list_stall_suspects(const Zone& zone, const VolumeState& volume) {
-  if (volume.record.volume().epoch() == 0 || !is_stalled(volume, zone.get_time())) {
+ServerList list_stall_suspects(const ChainTable& chains, const VolumeState& volume) {
+  if (volume.record.volume().epoch() == 0 || !is_stalled(volume, chains.get_time())) {
     return {};
   }
-  ChainSurvey survey = survey_chain(zone, volume);
-  if (survey.has_unknown_member || zone.get_time() < get_return_deadline(zone, survey)) {
+  ChainSurvey survey = survey_chain(chains, volume);
+  if (survey.has_unknown_member || chains.get_time() < get_return_deadline(chains, survey)) {
     return {};
   }
-  drop_faulty_members(zone, volume, survey.survivors);
+  drop_faulty_members(chains, volume, survey.survivors);
   return survey.survivors;
 }
 
-ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
-                            const VolumeState& volume) {
+ChainPlan plan_chain_change(const ChainTable& chains, const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
-    return plan_first_chain(zone, volume);
+    return plan_first_chain(chains, volume);
   }
-  ChainSurvey survey = survey_chain(zone, volume);
+  ChainSurvey survey = survey_chain(chains, volume);
   if (survey.has_unknown_member) {
     return {};
   }
-  if (is_stalled(volume, zone.get_time())) {
-    return plan_stalled_chain(zone, detector, volume, std::move(survey));
+  if (is_stalled(volume, chains.get_time())) {
+    return plan_stalled_chain(chains, volume, std::move(survey));
   }
   const bool is_complete = std::ssize(survey.survivors) == volume.record.volume().members_size();
   if (is_complete && volume.is_sealed) {
     count_probe("config.sealed_chain_repaired");
-    demote_avoided_members(zone, volume, survey.survivors);
+    demote_avoided_members(chains, volume, survey.survivors);
     return {.members = keep_members(volume, survey.survivors)};
   }
   ChainPlan plan{.is_unblocked = is_complete && !survey.is_broken};
-  if (needs_handover(zone, volume, survey.survivors)) {
+  if (needs_handover(chains, volume, survey.survivors)) {
     count_probe("config.chain_handed_over");
     plan.members = keep_members(volume, survey.survivors);
   } else if (plan.is_unblocked && volume.record.pending_size_bytes() != 0) {
@@ -354,26 +359,26 @@ ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
   return plan;
 }
 
-bool has_pending_handover(const Zone& zone, const ServerState& server) {
-  return std::ranges::any_of(server.volumes, [&](VolumeId id) {
-    const VolumeState& volume = zone.get_volume(id);
+bool has_pending_handover(const ChainTable& chains, const ServerState& server) {
+  return std::ranges::any_of(chains.get_inventory(server.id).volumes, [&](VolumeId id) {
+    const VolumeState& volume = chains.get_volume(id);
     if (volume.record.volume().is_deleted() ||
         find_member(volume.record.volume(), server.id) == nullptr) {
       return false;
     }
-    ServerList survivors = survey_chain(zone, volume).survivors;
-    return volume.change || needs_handover(zone, volume, survivors);
+    ServerList survivors = survey_chain(chains, volume).survivors;
+    return volume.change || needs_handover(chains, volume, survivors);
   });
 }
 
-bool has_unfinished_changes(const Zone& zone) {
-  return zone.count_volumes(VolumePhase::kChanging) != 0 ||
-         zone.count_volumes(VolumePhase::kCommitting) != 0 ||
-         zone.count_volumes(VolumePhase::kActivating) != 0 ||
-         std::ranges::any_of(zone.servers, [&](const auto& entry) {
+bool has_unfinished_changes(const ChainTable& chains) {
+  return chains.count_volumes(VolumePhase::kChanging) != 0 ||
+         chains.count_volumes(VolumePhase::kCommitting) != 0 ||
+         chains.count_volumes(VolumePhase::kActivating) != 0 ||
+         std::ranges::any_of(chains.health.get_servers(), [&](const auto& entry) {
            const ServerState& server = entry.second;
            return is_commandable(server) && server.heartbeat.is_stopping() &&
-                  has_pending_handover(zone, server);
+                  has_pending_handover(chains, server);
          });
 }
 

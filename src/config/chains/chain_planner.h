@@ -3,8 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "config/catalog/zone.h"
-#include "config/liveness/server_health.h"
+#include "config/chains/chain_table.h"
 
 // Decides when a volume needs a chain change that cannot wait for the recovery scheduler: its
 // first activation, waiting I/O, a member that stops gracefully, a resize, or an abandoned change.
@@ -21,7 +20,7 @@ enum class MemberState : std::uint8_t {
   kActive,
 };
 
-MemberState get_member_state(const Zone& zone, const VolumeState& volume,
+MemberState get_member_state(const ChainTable& chains, const VolumeState& volume,
                              const proto::Member& member);
 
 struct ChainPlan {
@@ -33,17 +32,16 @@ struct ChainPlan {
   TimePoint wakeup_time = kNever;  // When to plan again.
 };
 
-ChainPlan plan_chain_change(const Zone& zone, const FailureDetector& detector,
-                            const VolumeState& volume);
+ChainPlan plan_chain_change(const ChainTable& chains, const VolumeState& volume);
 
 // Returns the reachable members of a stalled chain that its next change would keep.
-ServerList list_stall_suspects(const Zone& zone, const VolumeState& volume);
+ServerList list_stall_suspects(const ChainTable& chains, const VolumeState& volume);
 // Returns the member without which `servers` cannot serve I/O, or kNone.
 NodeId find_required_member(const VolumeState& volume, const ServerList& servers);
 
 // Returns whether the stopping `server` should keep running, to leave one of its chains first.
-bool has_pending_handover(const Zone& zone, const ServerState& server);
+bool has_pending_handover(const ChainTable& chains, const ServerState& server);
 // Returns whether a change runs, or a stopping server waits for one.
-bool has_unfinished_changes(const Zone& zone);
+bool has_unfinished_changes(const ChainTable& chains);
 
 }  // namespace catena::config

@@ -20,12 +20,12 @@ bool relies_on_restarted_witnesses(const VolumeState& volume) {
 
 }  // namespace
 
-bool query_gateway_commits(Zone& zone, VolumeState& volume, Duration timeout) {
+bool query_gateway_commits(ChainTable& chains, VolumeState& volume, Duration timeout) {
   if (!relies_on_restarted_witnesses(volume)) {
     return false;
   }
   ChainChange& change = *volume.change;
-  const TimePoint now = zone.get_time();
+  const TimePoint now = chains.get_time();
   change.commit_query_time = std::min(change.commit_query_time, now);
   if (now - change.commit_query_time >= timeout) {
     count_probe("config.commit_query_timed_out");
@@ -33,25 +33,26 @@ bool query_gateway_commits(Zone& zone, VolumeState& volume, Duration timeout) {
   }
   // Any gateway may have yet to find a new leader, and that of a session may be reconnecting.
   bool is_waiting = std::ranges::any_of(
-      zone.gateways.list_unreported_gateways(zone.start_time), [&](NodeId gateway) {
-        return now - zone.start_time < timeout ||
+      chains.gateways.list_unreported_gateways(chains.catalog.start_time), [&](NodeId gateway) {
+        return now - chains.catalog.start_time < timeout ||
                std::ranges::count(volume.session_gateways, gateway) != 0;
       });
   const CommitQuery query{.volume = volume.id, .epoch = change.coordinator.get_epoch()};
-  for (const NodeId gateway : zone.gateways.list_queryable_subscribers(volume.id)) {
+  for (const NodeId gateway : chains.gateways.list_queryable_subscribers(volume.id)) {
     if (std::ranges::count(change.answered_gateways, gateway) == 0) {
-      zone.transport.send(gateway, Lane::kBulk, MessageType::kCommitQuery, get_object_bytes(query));
+      chains.get_actions().send_to_gateway(gateway, MessageType::kCommitQuery,
+                                           get_object_bytes(query));
       is_waiting = true;
     }
   }
   if (is_waiting) {
-    zone.queue.push_at(volume, now + kResendInterval);
+    chains.queue.push_at(volume, now + kResendInterval);
   }
   return is_waiting;
 }
 
-void handle_commit_query_reply(Zone& zone, NodeId gateway, const CommitQuery& reply) {
-  VolumeState* volume = zone.find_volume(reply.volume);
+void handle_commit_query_reply(ChainTable& chains, NodeId gateway, const CommitQuery& reply) {
+  VolumeState* volume = chains.find_volume(reply.volume);
   if (volume == nullptr || !volume->change || volume->change->coordinator.get_log() ||
       volume->change->coordinator.get_epoch() != reply.epoch ||
       std::ranges::count(volume->change->answered_gateways, gateway) != 0) {
@@ -65,11 +66,12 @@ void handle_commit_query_reply(Zone& zone, NodeId gateway, const CommitQuery& re
   if (reply.commit_epoch >= last_epoch &&
       reply.commit_index > std::max(last_index, get_known_commit_index(*volume))) {
     count_probe("config.gateway_commit_recorded");
-    volume->record.set_commit_epoch(last_epoch);
-    volume->record.set_commit_index(reply.commit_index);
-    zone.write_volume(*volume);
+    chains.change_volume(*volume, VolumeWrite::kPrompt, [&](proto::VolumeRecord& record) {
+      record.set_commit_epoch(last_epoch);
+      record.set_commit_index(reply.commit_index);
+    });
   }
-  zone.queue.push(*volume);
+  chains.queue.push(*volume);
 }
 
 }  // namespace catena::config

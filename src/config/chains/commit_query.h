@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/catalog/zone.h"
+#include "config/chains/chain_table.h"
 #include "wire/client_messages.h"
 
 // Witnesses that have all restarted may run on old copies of their disks. A gateway that has kept
@@ -10,8 +10,8 @@ namespace catena::config {
 
 // Asks the gateways of `volume`, if its running change would rest on such witnesses. Returns
 // whether the change must wait for them, for at most `timeout`, and then has it evaluated again.
-bool query_gateway_commits(Zone& zone, VolumeState& volume, Duration timeout);
+bool query_gateway_commits(ChainTable& chains, VolumeState& volume, Duration timeout);
 // Raises the volume's known commit index, if the witnesses lack the write.
-void handle_commit_query_reply(Zone& zone, NodeId gateway, const CommitQuery& reply);
+void handle_commit_query_reply(ChainTable& chains, NodeId gateway, const CommitQuery& reply);
 
 }  // namespace catena::config

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/catalog/zone.h"
+#include "config/chains/chain_table.h"
 #include "config/common/task.h"
 
 namespace catena::config {
@@ -9,7 +9,7 @@ namespace catena::config {
 // recognizes members that run on older disks.
 class CommitRecorder {
  public:
-  explicit CommitRecorder(Zone& zone);
+  explicit CommitRecorder(ChainTable& chains);
 
   void handle_report(const proto::GuestReport& report);
 
@@ -17,7 +17,7 @@ class CommitRecorder {
   void handle_tick();
   void write_position(VolumeState& volume);
 
-  Zone& zone_;
+  ChainTable& chains_;
   absl::btree_set<VolumeId> written_volumes_;
   VolumeId cursor_ = 0;
   std::vector<VolumeId> requested_volumes_;  // Their heads were asked in the previous tick.

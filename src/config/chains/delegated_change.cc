@@ -19,10 +19,10 @@ NodeId get_head(const VolumeState& volume) {
 }
 
 // A gateway that cannot ask the config service learns the new chain from a member that stays.
-bool can_delegate(Zone& zone, const VolumeState& volume, const PlannedChain& members) {
+bool can_delegate(ChainTable& chains, const VolumeState& volume, const PlannedChain& members) {
   const proto::Volume& record = volume.record.volume();
   const auto is_active = [&](const proto::Member& member) {
-    return get_member_state(zone, volume, member) == MemberState::kActive;
+    return get_member_state(chains, volume, member) == MemberState::kActive;
   };
   const auto is_old_member = [&](const PlannedMember& member) {
     return find_member(record, member.server) != nullptr;
@@ -31,25 +31,25 @@ bool can_delegate(Zone& zone, const VolumeState& volume, const PlannedChain& mem
          std::ranges::any_of(members, is_old_member);
 }
 
-void send_delegation(Zone& zone, const VolumeState& volume, bool is_cancelled) {
-  proto::DelegatedChange command = make_delegation(zone, volume);
+void send_delegation(ChainTable& chains, const VolumeState& volume, bool is_cancelled) {
+  proto::DelegatedChange command = make_delegation(chains, volume);
   command.set_is_cancelled(is_cancelled);
-  zone.queue_command(zone.get_server(get_head(volume)),
-                     proto::ServerCommands::kDelegatedChangesFieldNumber, command);
+  chains.get_actions().queue_command(get_head(volume),
+                                     proto::ServerCommands::kDelegatedChangesFieldNumber, command);
 }
 
-bool has_lost_participant(Zone& zone, const ChainChange& change) {
+bool has_lost_participant(ChainTable& chains, const ChainChange& change) {
   return std::ranges::any_of(
       change.coordinator.get_participants(), [&](const Participant& participant) {
-        const ServerState& server = zone.get_server(participant.server);
+        const ServerState& server = chains.get_server(participant.server);
         return !is_commandable(server) || server.heartbeat.incarnation() != participant.incarnation;
       });
 }
 
 // Returns whether I/O waits for a link between old members, over which the head cannot finish.
-bool has_failed_link(const Zone& zone, const FailureDetector& detector, const VolumeState& volume) {
-  const ServerList members = list_stall_suspects(zone, volume);
-  return detector.find_half_connected_server(members, find_required_member(volume, members)) !=
+bool has_failed_link(const ChainTable& chains, const VolumeState& volume) {
+  const ServerList members = list_stall_suspects(chains, volume);
+  return chains.health.find_half_connected_server(members, find_required_member(volume, members)) !=
          NodeId::kNone;
 }
 
@@ -67,9 +67,9 @@ ServerList list_outdated_members(const VolumeState& volume, const proto::ChainDe
 
 }  // namespace
 
-void start_background_change(Zone& zone, VolumeState& volume, const PlannedChain& members) {
-  const bool is_delegated = can_delegate(zone, volume, members);
-  start_change(zone, volume, members);
+void start_background_change(ChainTable& chains, VolumeState& volume, const PlannedChain& members) {
+  const bool is_delegated = can_delegate(chains, volume, members);
+  start_change(chains, volume, members);
   if (!is_delegated) {
     count_probe("config.background_change_not_delegated");
     return;
@@ -77,85 +77,89 @@ void start_background_change(Zone& zone, VolumeState& volume, const PlannedChain
   ChainChange& change = *volume.change;
   change.is_delegated = true;
   volume.is_sealed = false;
-  allocate_epoch(zone, volume);  // In which the old members continue if a joining server fails.
+  allocate_epoch(chains, volume);  // In which the old members continue if a joining server fails.
   for (Participant& participant : change.coordinator.get_participants()) {
-    participant.incarnation = zone.get_server(participant.server).heartbeat.incarnation();
+    participant.incarnation = chains.get_server(participant.server).heartbeat.incarnation();
   }
 }
 
-void advance_delegated_change(Zone& zone, const FailureDetector& detector, VolumeState& volume) {
+void advance_delegated_change(ChainTable& chains, VolumeState& volume) {
   const ChainChange& change = *volume.change;
-  const Duration timeout = (kTakeoverFactor * zone.failure_timeout) + detector.get_noise_delay();
-  if (has_lost_participant(zone, change) || has_failed_link(zone, detector, volume)) {
+  const Duration timeout =
+      (kTakeoverFactor * chains.get_failure_timeout()) + chains.health.get_noise_delay();
+  if (has_lost_participant(chains, change) || has_failed_link(chains, volume)) {
     // Sealing is left to a stall report, because the members may still reach each other.
     count_probe("config.delegated_change_lost_participant");
-    send_delegation(zone, volume, true);
-    abandon_change(zone, volume, 0ns);
-  } else if (has_phase_timed_out(zone, change, timeout)) {
+    send_delegation(chains, volume, true);
+    abandon_change(chains, volume, 0ns);
+  } else if (has_phase_timed_out(chains, change, timeout)) {
     count_probe("config.delegated_change_taken_over");
     const PlannedChain members = change.members;
-    abandon_change(zone, volume, 0ns);
-    if (can_start_change(zone, volume)) {
-      start_change(zone, volume, members);
+    abandon_change(chains, volume, 0ns);
+    if (can_start_change(chains, volume)) {
+      start_change(chains, volume, members);
     }
-  } else if (check_resend_timer(zone, volume)) {
-    send_delegation(zone, volume, false);
+  } else if (check_resend_timer(chains, volume)) {
+    send_delegation(chains, volume, false);
   }
 }
 
-void handle_decision(Zone& zone, VolumeState& volume, const proto::ChainDecision& decision) {
+void handle_decision(ChainTable& chains, VolumeState& volume,
+                     const proto::ChainDecision& decision) {
   if (decision.previous_epoch() != volume.record.volume().epoch()) {
     return;
   }
   if (!volume.decision) {
     volume.decision = std::make_unique<proto::ChainDecision>(decision);
   }
-  zone.queue.push(volume);
+  chains.queue.push(volume);
 }
 
-void adopt_decision(Zone& zone, VolumeState& volume) {
+void adopt_decision(ChainTable& chains, VolumeState& volume) {
   const ServerList outdated = list_outdated_members(volume, *volume.decision);
   // With an outdated status a member counts as partial.
   if (!outdated.empty() && volume.change && volume.change->is_delegated &&
-      zone.get_time() < volume.resend_time) {
+      chains.get_time() < volume.resend_time) {
     return;
   }
   for (const NodeId server : outdated) {
-    zone.request_status(server, volume.id);
+    chains.request_status(server, volume.id);
   }
   count_probe(volume.change ? "config.decision_adopted" : "config.decision_adopted_late");
   const std::unique_ptr<proto::ChainDecision> decision = std::move(volume.decision);
-  erase_elements(*volume.record.mutable_volume()->mutable_delete_orders(),
-                 [&](const proto::DeleteOrder& order) {
-                   return std::ranges::count(decision->members(), order.server(),
-                                             &proto::Member::server) != 0;
-                 });
+  chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& record) {
+    erase_elements(
+        *record.mutable_volume()->mutable_delete_orders(), [&](const proto::DeleteOrder& order) {
+          return std::ranges::count(decision->members(), order.server(), &proto::Member::server) !=
+                 0;
+        });
+  });
   // A decision that this leader did not ask for may predate the rebuild.
   const bool is_first_after_rebuild = volume.record.is_rebuilt() && volume.change &&
                                       volume.change->is_delegated &&
                                       decision->epoch() >= volume.change->coordinator.get_epoch();
-  finish_change(zone, volume, *decision);
+  finish_change(chains, volume, *decision);
   if (is_first_after_rebuild) {
     // No replica has committed more of the previous epoch than its members had at their seals.
     proto::Rollback rollback;
     rollback.set_epoch(decision->epoch());
     rollback.set_previous_epoch(decision->previous_epoch());
     rollback.set_last_index(decision->base_index());
-    record_rollback(volume, rollback, /*may_lack_writes=*/false, std::nullopt);
-    zone.write_volume_for_members(volume);
+    record_rollback(chains, volume, rollback, /*may_lack_writes=*/false, std::nullopt);
+    chains.write_volume(volume, VolumeWrite::kForMembers);
     return;
   }
   // The members have this epoch's record from the head, and already serve it.
-  zone.write_volume(volume, CommitPriority::kBackground);
+  chains.write_volume(volume, VolumeWrite::kBackground);
 }
 
-void handle_join_failure(Zone& zone, FailureDetector& detector, VolumeState& volume,
+void handle_join_failure(ChainTable& chains, VolumeState& volume,
                          const proto::JoinFailure& failure) {
   const NodeId server{failure.server()};
   if (volume.change && volume.change->is_delegated &&
       failure.previous_epoch() == volume.record.volume().epoch() &&
       std::ranges::count(volume.change->members, server, &PlannedMember::server) != 0) {
-    handle_member_failure(zone, detector, volume, zone.get_server(server),
+    handle_member_failure(chains, volume, chains.get_server(server),
                           failure.is_unreachable() ? get_head(volume) : NodeId::kNone,
                           failure.is_out_of_space());
   }

@@ -9,7 +9,7 @@ constexpr Duration kCreditReclaimInterval = 2s;
 
 }  // namespace
 
-void seal_if_dropped(Zone& zone, const VolumeState& volume, ServerState& server,
+void seal_if_dropped(ChainTable& chains, const VolumeState& volume, const ServerState& server,
                      Epoch active_epoch) {
   const proto::Volume& record = volume.record.volume();
   if (active_epoch >= record.epoch() || volume.change ||
@@ -20,20 +20,21 @@ void seal_if_dropped(Zone& zone, const VolumeState& volume, ServerState& server,
   proto::Seal seal;
   seal.set_volume_id(volume.id);
   seal.set_epoch(active_epoch + 1);
-  zone.queue_command(server, proto::ServerCommands::kSealsFieldNumber, seal);
+  chains.get_actions().queue_command(server.id, proto::ServerCommands::kSealsFieldNumber, seal);
 }
 
-void reclaim_space_credit(Zone& zone, ServerState& server) {
+void reclaim_space_credit(ChainTable& chains, const ServerState& server) {
+  ServerInventory& inventory = chains.get_inventory(server.id);
   if (!server.heartbeat.space().is_credit_scarce() ||
-      zone.get_time() - server.credit_reclaim_time < kCreditReclaimInterval) {
+      chains.get_time() - inventory.credit_reclaim_time < kCreditReclaimInterval) {
     return;
   }
-  server.credit_reclaim_time = zone.get_time();
-  for (const VolumeId id : server.volumes) {
-    const VolumeState& volume = zone.get_volume(id);
+  inventory.credit_reclaim_time = chains.get_time();
+  for (const VolumeId id : inventory.volumes) {
+    const VolumeState& volume = chains.get_volume(id);
     const ReplicaState* replica = find_replica(volume, server.id);
     if (replica != nullptr && replica->active_epoch != 0) {
-      seal_if_dropped(zone, volume, server, replica->active_epoch);
+      seal_if_dropped(chains, volume, server, replica->active_epoch);
     }
   }
 }

@@ -2,22 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "config/status/problem.h"
+#include "config/common/node_list.h"
 
 namespace catena::config {
 
-std::vector<NodeId> list_missed_servers(const Zone& zone) {
-  std::vector<NodeId> servers;
-  for (const auto& [id, server] : zone.servers) {
-    if (server.record.is_missed_by_rebuild() &&
-        server.record.mode() != proto::ServerRecord::REMOVED) {
-      servers.push_back(id);
-    }
-  }
-  return servers;
-}
-
-std::optional<Blocker> find_rebuild_blocker(const Zone& zone, const VolumeState& volume) {
+std::optional<Blocker> find_rebuild_blocker(const ChainTable& chains, const VolumeState& volume) {
   if (!volume.record.is_rebuilt() || volume.confirmed_witness != NodeId::kNone) {
     return std::nullopt;
   }
@@ -25,7 +14,7 @@ std::optional<Blocker> find_rebuild_blocker(const Zone& zone, const VolumeState&
   std::vector<NodeId> without_replica;
   NodeId holder = NodeId::kNone;
   for (const proto::Member& member : record.members()) {
-    const ServerState& server = zone.get_server(NodeId{member.server()});
+    const ServerState& server = chains.get_server(NodeId{member.server()});
     if (!is_commandable(server) || has_other_disk(server, member.disk_id())) {
       continue;
     }
@@ -44,7 +33,7 @@ std::optional<Blocker> find_rebuild_blocker(const Zone& zone, const VolumeState&
   if (holder != NodeId::kNone) {
     blocker.command = fmt::format("catena volume confirm {} {}", record.spec().name(), holder);
   }
-  if (const std::vector<NodeId> missed = list_missed_servers(zone); !missed.empty()) {
+  if (const std::vector<NodeId> missed = chains.catalog.list_missed_servers(); !missed.empty()) {
     blocker.reason += fmt::format("moved; start or remove {}", format_nodes(missed));
   } else if (holder != NodeId::kNone && 2 * std::ssize(without_replica) >= record.members_size()) {
     blocker.reason += "been deleted; delete it again, or keep it with the command";

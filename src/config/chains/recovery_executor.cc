@@ -27,15 +27,15 @@ bool is_join_premature(const VolumeState& volume, NodeId server, TimePoint now) 
 
 }  // namespace
 
-RecoveryExecutor::RecoveryExecutor(Zone& zone)
-    : zone_(zone),
-      inherited_copied_bytes_(zone.committer.get_cluster().copied_bytes()),
-      inherited_new_copy_count_(zone.committer.get_cluster().new_copies_started()),
-      next_save_time_(zone.get_time() + kProgressSaveInterval),
-      reassignment_task_(zone.loop, [this] {
-        issue_grants(zone_.scheduler.reassign_bandwidth(zone_.get_time()));
+RecoveryExecutor::RecoveryExecutor(ChainTable& chains)
+    : chains_(chains),
+      inherited_copied_bytes_(chains.catalog.get_cluster().copied_bytes()),
+      inherited_new_copy_count_(chains.catalog.get_cluster().new_copies_started()),
+      next_save_time_(chains.get_time() + kProgressSaveInterval),
+      reassignment_task_(chains.get_loop(), [this] {
+        issue_grants(chains_.scheduler.reassign_bandwidth(chains_.get_time()));
       }) {
-  const proto::ClusterRecord& cluster = zone.committer.get_cluster();
+  const proto::ClusterRecord& cluster = chains.catalog.get_cluster();
   RecoveryProgress progress{.scrub_cursor = cluster.scrub_cursor(),
                             .scrub_credit = cluster.scrub_credit()};
   for (const proto::ClusterRecord::Outage& outage : cluster.outages()) {
@@ -44,81 +44,84 @@ RecoveryExecutor::RecoveryExecutor(Zone& zone)
   if (cluster.has_correlation_age_seconds()) {
     progress.correlation_age = from_seconds(cluster.correlation_age_seconds());
   }
-  zone.scheduler.restore_progress(progress);
+  chains.scheduler.restore_progress(progress);
 }
 
 void RecoveryExecutor::save_progress() {
-  next_save_time_ = zone_.get_time() + kProgressSaveInterval;
-  const RecoveryProgress progress = zone_.scheduler.get_progress();
-  proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-  cluster.set_scrub_cursor(progress.scrub_cursor);
-  cluster.set_scrub_credit(progress.scrub_credit);
-  if (progress.correlation_age) {
-    cluster.set_correlation_age_seconds(to_seconds(*progress.correlation_age));
-  }
-  const bool has_outage = !cluster.outages().empty() || !progress.outage_durations.empty();
-  cluster.clear_outages();
-  for (const auto& [server, duration] : progress.outage_durations) {
-    proto::ClusterRecord::Outage& outage = *cluster.add_outages();
-    outage.set_server(std::to_underlying(server));
-    outage.set_seconds(to_seconds(duration));
-  }
+  next_save_time_ = chains_.get_time() + kProgressSaveInterval;
+  const RecoveryProgress progress = chains_.scheduler.get_progress();
+  const bool has_outage =
+      !chains_.catalog.get_cluster().outages().empty() || !progress.outage_durations.empty();
+  chains_.get_mutable_catalog().change_cluster([&](proto::ClusterRecord& cluster) {
+    cluster.set_scrub_cursor(progress.scrub_cursor);
+    cluster.set_scrub_credit(progress.scrub_credit);
+    if (progress.correlation_age) {
+      cluster.set_correlation_age_seconds(to_seconds(*progress.correlation_age));
+    }
+    cluster.clear_outages();
+    for (const auto& [server, duration] : progress.outage_durations) {
+      proto::ClusterRecord::Outage& outage = *cluster.add_outages();
+      outage.set_server(std::to_underlying(server));
+      outage.set_seconds(to_seconds(duration));
+    }
+  });
   if (has_outage || ++save_count_ % kSavesPerIdleCommit == 0) {
-    zone_.committer.write_cluster();
+    chains_.get_mutable_catalog().write_cluster();
   }
 }
 
 void RecoveryExecutor::run_scheduler() {
   RecoveryDecisions decisions =
-      zone_.scheduler.schedule(zone_.get_time(), zone_.queue.get_stalled_count() == 0);
+      chains_.scheduler.schedule(chains_.get_time(), chains_.queue.get_stalled_count() == 0);
   for (const ReplicaDeletion& deletion : decisions.deletions) {
-    if (VolumeState* volume = zone_.find_volume(deletion.volume_id)) {
-      order_replica_deletion(zone_, *volume, deletion.server);
+    if (VolumeState* volume = chains_.find_volume(deletion.volume_id)) {
+      order_replica_deletion(chains_, *volume, deletion.server);
     }
   }
   for (const ChainRequest& request : decisions.chain_requests) {
     execute_chain_request(request);
   }
   for (const StatusRequest& request : decisions.status_requests) {
-    zone_.request_status(request.server, request.volume_id);
+    chains_.request_status(request.server, request.volume_id);
   }
   issue_grants(std::move(decisions.grants));
 
-  const RecoveryStatus status = zone_.scheduler.get_status();
-  proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-  cluster.set_copied_bytes(inherited_copied_bytes_ + status.copied_bytes);
-  cluster.set_new_copies_started(inherited_new_copy_count_ + status.new_copies_started);
-  if (zone_.get_time() >= next_save_time_) {
+  const RecoveryStatus status = chains_.scheduler.get_status();
+  chains_.get_mutable_catalog().change_cluster([&](proto::ClusterRecord& cluster) {
+    cluster.set_copied_bytes(inherited_copied_bytes_ + status.copied_bytes);
+    cluster.set_new_copies_started(inherited_new_copy_count_ + status.new_copies_started);
+  });
+  if (chains_.get_time() >= next_save_time_) {
     save_progress();
   }
   // While copies run, the commits that confirm the leadership save the counters.
   if (status.running_grant_count == 0 &&
       std::exchange(saved_copied_bytes_, status.copied_bytes) != status.copied_bytes) {
-    zone_.committer.write_cluster();
+    chains_.get_mutable_catalog().write_cluster();
   }
 }
 
 void RecoveryExecutor::execute_chain_request(const ChainRequest& request) {
-  VolumeState* volume = zone_.find_volume(request.volume_id);
+  VolumeState* volume = chains_.find_volume(request.volume_id);
   if (volume == nullptr) {
     return;
   }
   const bool are_members_usable =
       std::ranges::all_of(request.members, [&](const PlannedMember& member) {
-        return is_commandable(zone_.get_server(member.server)) &&
+        return is_commandable(chains_.get_server(member.server)) &&
                !has_delete_order(volume->record.volume(), member.server) &&
-               !is_join_premature(*volume, member.server, zone_.get_time());
+               !is_join_premature(*volume, member.server, chains_.get_time());
       });
-  if (are_members_usable && can_start_change(zone_, *volume) &&
-      !find_rebuild_blocker(zone_, *volume) && !has_undelivered_rollbacks(zone_, *volume)) {
-    start_background_change(zone_, *volume, request.members);
+  if (are_members_usable && can_start_change(chains_, *volume) &&
+      !find_rebuild_blocker(chains_, *volume) && !has_undelivered_rollbacks(chains_, *volume)) {
+    start_background_change(chains_, *volume, request.members);
   } else {
     count_probe("config.chain_request_refused");
     if (volume->phase == VolumePhase::kSettled) {
-      zone_.set_phase(*volume, VolumePhase::kRetrying);
+      chains_.set_phase(*volume, VolumePhase::kRetrying);
     }
   }
-  zone_.queue.push(*volume);
+  chains_.queue.push(*volume);
 }
 
 void RecoveryExecutor::issue_grants(std::vector<proto::Grant> grants) {
@@ -129,9 +132,9 @@ void RecoveryExecutor::issue_grants(std::vector<proto::Grant> grants) {
 }
 
 void RecoveryExecutor::queue_grant(proto::Grant grant) {
-  grant.set_source_address(zone_.get_server(NodeId{grant.source()}).record.address());
+  grant.set_source_address(chains_.get_server(NodeId{grant.source()}).record.address());
   for (const std::uint32_t receiver : {grant.source(), grant.destination()}) {
-    const proto::Heartbeat& heartbeat = zone_.get_server(NodeId{receiver}).heartbeat;
+    const proto::Heartbeat& heartbeat = chains_.get_server(NodeId{receiver}).heartbeat;
     grant.set_expiry_clock_ns(heartbeat.clock_ns() + kGrantDuration.count());
     queued_grants_.push_back({NodeId{receiver}, heartbeat.incarnation(), grant});
   }
@@ -141,11 +144,11 @@ void RecoveryExecutor::send_grants() {
   if (queued_grants_.empty()) {
     return;
   }
-  const TimePoint now = zone_.get_time();
+  const TimePoint now = chains_.get_time();
   // A deposed leader may still reach servers, but it cannot commit.
   if (now + kGrantAuthorityDuration / 2 > authority_end_ &&
       !std::exchange(is_confirming_leadership_, true)) {
-    zone_.committer.call_after_commit([this, now] {
+    chains_.get_mutable_catalog().call_after_commit([this, now] {
       is_confirming_leadership_ = false;
       authority_end_ = now + kGrantAuthorityDuration;
       send_grants();
@@ -155,14 +158,15 @@ void RecoveryExecutor::send_grants() {
     // A grant that has expired in the queue is useless, which also bounds the queue.
     std::erase_if(queued_grants_, [&](const AddressedGrant& queued) {
       return queued.grant.expiry_clock_ns() <
-             zone_.get_server(queued.receiver).heartbeat.clock_ns();
+             chains_.get_server(queued.receiver).heartbeat.clock_ns();
     });
     return;
   }
   for (AddressedGrant& queued : std::exchange(queued_grants_, {})) {
-    ServerState& server = zone_.get_server(queued.receiver);
+    const ServerState& server = chains_.get_server(queued.receiver);
     if (is_commandable(server) && server.heartbeat.incarnation() == queued.incarnation) {
-      zone_.queue_command(server, proto::ServerCommands::kGrantsFieldNumber, queued.grant);
+      chains_.get_actions().queue_command(server.id, proto::ServerCommands::kGrantsFieldNumber,
+                                          queued.grant);
     }
   }
 }

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "config/catalog/zone.h"
+#include "config/chains/chain_table.h"
 #include "config/common/task.h"
 
 namespace catena::config {
@@ -10,7 +10,7 @@ namespace catena::config {
 // Runs the recovery scheduler and carries out its decisions.
 class RecoveryExecutor {
  public:
-  explicit RecoveryExecutor(Zone& zone);
+  explicit RecoveryExecutor(ChainTable& chains);
 
   void run_scheduler();
   // Call it when a server has reported on grants.
@@ -29,7 +29,7 @@ class RecoveryExecutor {
   void queue_grant(proto::Grant grant);
   void send_grants();
 
-  Zone& zone_;
+  ChainTable& chains_;
   const std::uint64_t inherited_copied_bytes_;
   const std::uint64_t inherited_new_copy_count_;
   std::uint64_t saved_copied_bytes_ = 0;

@@ -111,8 +111,8 @@ void set_data_loss(proto::Volume& record, const proto::DataLoss& loss) {
   spdlog::warn("volume {}: {}", record.spec().name(), describe_data_loss(loss));
 }
 
-proto::DataLoss make_confirmed_loss(const Zone& zone, NodeId server) {
-  proto::DataLoss loss = make_data_loss(zone, proto::DataLoss::CONFIRM, server);
+proto::DataLoss make_confirmed_loss(const ChainTable& chains, NodeId server) {
+  proto::DataLoss loss = make_data_loss(chains, proto::DataLoss::CONFIRM, server);
   loss.set_may_lack_last_writes(true);
   return loss;
 }
@@ -143,12 +143,13 @@ Blocker describe_missing_witness(const VolumeState& volume) {
                                describe_incomplete_log(volume, witnesses));
 }
 
-std::optional<Blocker> predict_missing_witness(const Zone& zone, const VolumeState& volume) {
+std::optional<Blocker> predict_missing_witness(const ChainTable& chains,
+                                               const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   std::vector<NodeId> missing;
   std::vector<NodeId> witnesses;
   for (const proto::Member& member : record.members()) {
-    const ServerState& server = zone.get_server(NodeId{member.server()});
+    const ServerState& server = chains.get_server(NodeId{member.server()});
     const ReplicaState* replica = find_replica(volume, server.id);
     if (is_disk_gone(server, member.disk_id())) {
       continue;
@@ -170,61 +171,67 @@ std::optional<Blocker> predict_missing_witness(const Zone& zone, const VolumeSta
   return describe_witness_wait(record, witnesses, missing, {});
 }
 
-std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone,
+std::optional<proto::DataLoss> find_possible_data_loss(const ChainTable& chains,
                                                        const VolumeState& volume) {
   const auto participants = volume.change->coordinator.get_participants();
   const auto witness = std::ranges::find_if(participants, &Participant::is_confirmed);
   // The servers that a rebuild has missed may hold a later chain.
   const bool may_have_moved = witness != participants.end() && volume.record.is_rebuilt() &&
-                              !list_missed_servers(zone).empty();
+                              !chains.catalog.list_missed_servers().empty();
   if (!volume.change->coordinator.is_confirmation_used() && !may_have_moved) {
     return std::nullopt;
   }
   count_probe("config.confirmation_used");
-  return make_confirmed_loss(zone, witness->server);
+  return make_confirmed_loss(chains, witness->server);
 }
 
-proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, NodeId server) {
+proto::DataLoss make_data_loss(const ChainTable& chains, proto::DataLoss::Cause cause,
+                               NodeId server) {
   proto::DataLoss loss;
   loss.set_cause(cause);
   loss.set_server(std::to_underlying(server));
-  loss.set_time(static_cast<std::uint64_t>(zone.options.get_unix_time()));
+  loss.set_time(static_cast<std::uint64_t>(chains.options.get_unix_time()));
   return loss;
 }
 
-void record_rollback(VolumeState& volume, const proto::Rollback& rollback, bool may_lack_writes,
-                     const std::optional<proto::DataLoss>& data_loss) {
+void record_rollback(ChainTable& chains, VolumeState& volume, const proto::Rollback& rollback,
+                     bool may_lack_writes, const std::optional<proto::DataLoss>& data_loss) {
   count_probe("config.rollback_recorded");
-  proto::Volume& record = *volume.record.mutable_volume();
-  append_rollback(*record.mutable_rollbacks(), rollback, record.retained());
-  // A retained replica commits its records through this index, which may now be reused.
-  for (proto::RetainedReplica& retained : *record.mutable_retained()) {
-    retained.set_base_index(std::min(retained.base_index(), rollback.last_index()));
-  }
-  volume.record.clear_is_rebuilt();
-  start_fence_recovery(volume, may_lack_writes);
-  if (data_loss) {
-    set_data_loss(record, *data_loss);
-  }
+  chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& entry) {
+    proto::Volume& record = *entry.mutable_volume();
+    append_rollback(*record.mutable_rollbacks(), rollback, record.retained());
+    // A retained replica commits its records through this index, which may now be reused.
+    for (proto::RetainedReplica& retained : *record.mutable_retained()) {
+      retained.set_base_index(std::min(retained.base_index(), rollback.last_index()));
+    }
+    entry.clear_is_rebuilt();
+    if (data_loss) {
+      set_data_loss(record, *data_loss);
+    }
+  });
+  start_fence_recovery(chains, volume, may_lack_writes);
 }
 
-void check_replica_history(Zone& zone, VolumeState& volume, NodeId server,
+void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId server,
                            const proto::ReplicaStatus& status) {
-  proto::Volume& record = *volume.record.mutable_volume();
+  const proto::Volume& record = volume.record.volume();
   if (record.is_deleted()) {
     return;
   }
   if (is_format_1_replica(record, status)) {
-    if (add_format_1_rollback(record, server, status)) {
-      zone.write_volume_for_members(volume);
-    }
+    chains.change_volume(volume, [&](proto::VolumeRecord& entry) {
+      return add_format_1_rollback(*entry.mutable_volume(), server, status)
+                 ? VolumeWrite::kForMembers
+                 : VolumeWrite::kNone;
+    });
   } else if (!record.has_data_loss() &&
              is_divergent(get_log_position(status), record.rollbacks())) {
     count_probe("config.discarded_writes_found");
-    proto::DataLoss loss = make_data_loss(zone, proto::DataLoss::DIVERGENT_REPLICA, server);
+    proto::DataLoss loss = make_data_loss(chains, proto::DataLoss::DIVERGENT_REPLICA, server);
     loss.set_may_lack_last_writes(true);
-    set_data_loss(record, loss);
-    zone.write_volume_for_members(volume);
+    chains.change_volume(volume, VolumeWrite::kForMembers, [&](proto::VolumeRecord& entry) {
+      set_data_loss(*entry.mutable_volume(), loss);
+    });
   }
 }
 
@@ -246,24 +253,25 @@ NodeId find_unverified_replica(const VolumeState& volume) {
 }
 
 // The rollback stays without an effect, so that it is not assumed again.
-void confirm_unverified_replica(Zone& zone, VolumeState& volume, NodeId server) {
-  for (proto::Rollback& rollback : *volume.record.mutable_volume()->mutable_rollbacks()) {
-    if (is_assumed_for(rollback, *find_replica(volume, server))) {
-      rollback.set_last_index(std::numeric_limits<LogIndex>::max());
-      rollback.clear_is_assumed();
+void confirm_unverified_replica(ChainTable& chains, VolumeState& volume, NodeId server) {
+  chains.change_volume(volume, VolumeWrite::kForMembers, [&](proto::VolumeRecord& record) {
+    for (proto::Rollback& rollback : *record.mutable_volume()->mutable_rollbacks()) {
+      if (is_assumed_for(rollback, *find_replica(volume, server))) {
+        rollback.set_last_index(std::numeric_limits<LogIndex>::max());
+        rollback.clear_is_assumed();
+      }
     }
-  }
-  set_data_loss(*volume.record.mutable_volume(), make_confirmed_loss(zone, server));
-  zone.write_volume_for_members(volume);
+    set_data_loss(*record.mutable_volume(), make_confirmed_loss(chains, server));
+  });
 }
 
-bool has_undelivered_rollbacks(const Zone& zone, const VolumeState& volume) {
+bool has_undelivered_rollbacks(const ChainTable& chains, const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   if (record.rollbacks().empty() || record.members().empty() || volume.is_sealed) {
     return false;
   }
   const proto::Member& head = record.members(0);
-  return get_member_state(zone, volume, head) == MemberState::kActive &&
+  return get_member_state(chains, volume, head) == MemberState::kActive &&
          find_replica(volume, NodeId{head.server()})->record_revision <
              volume.record.activation_revision();
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/catalog/zone.h"
+#include "config/chains/chain_table.h"
 
 // What the record of a volume keeps of a rollback (wire/rollback.h).
 
@@ -13,29 +13,31 @@ LogIndex get_known_commit_index(const VolumeState& volume);
 Blocker describe_missing_witness(const VolumeState& volume);
 // Returns the same without a change, if the reachable members have all restarted and another is
 // missing.
-std::optional<Blocker> predict_missing_witness(const Zone& zone, const VolumeState& volume);
+std::optional<Blocker> predict_missing_witness(const ChainTable& chains, const VolumeState& volume);
 
 // Returns what the operator must know if the running change, which has chosen its log, rests on a
 // confirmation.
-std::optional<proto::DataLoss> find_possible_data_loss(const Zone& zone, const VolumeState& volume);
-proto::DataLoss make_data_loss(const Zone& zone, proto::DataLoss::Cause cause, NodeId server);
+std::optional<proto::DataLoss> find_possible_data_loss(const ChainTable& chains,
+                                                       const VolumeState& volume);
+proto::DataLoss make_data_loss(const ChainTable& chains, proto::DataLoss::Cause cause,
+                               NodeId server);
 
 // Adds the rollback of the change that has just finished to the record. The caller writes it.
-void record_rollback(VolumeState& volume, const proto::Rollback& rollback, bool may_lack_writes,
-                     const std::optional<proto::DataLoss>& data_loss);
+void record_rollback(ChainTable& chains, VolumeState& volume, const proto::Rollback& rollback,
+                     bool may_lack_writes, const std::optional<proto::DataLoss>& data_loss);
 
 // Updates the record if the `status` of `server` shows a rollback or a loss that the record lacks.
-void check_replica_history(Zone& zone, VolumeState& volume, NodeId server,
+void check_replica_history(ChainTable& chains, VolumeState& volume, NodeId server,
                            const proto::ReplicaStatus& status);
 
 // Returns a server whose replica of format 1 may hold discarded writes, if no member is full.
 // Otherwise it returns NodeId::kNone.
 NodeId find_unverified_replica(const VolumeState& volume);
 // Lets the volume use that replica.
-void confirm_unverified_replica(Zone& zone, VolumeState& volume, NodeId server);
+void confirm_unverified_replica(ChainTable& chains, VolumeState& volume, NodeId server);
 
 // Returns whether the head may lack a rollback, and would then let a divergent replica join.
-bool has_undelivered_rollbacks(const Zone& zone, const VolumeState& volume);
+bool has_undelivered_rollbacks(const ChainTable& chains, const VolumeState& volume);
 
 // Returns a sentence for the operator.
 std::string describe_data_loss(const proto::DataLoss& loss);

@@ -11,7 +11,6 @@
 #include "config/chains/chain_change.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
-#include "config/status/admin_reports.h"
 #include "wire/codec.h"
 #include "wire/rollback.h"
 
@@ -116,12 +115,12 @@ Result<SalvagePlan> plan_salvage(std::span<const Participant> participants, Epoc
 }
 
 // Returns the servers that may hold data of the volume and cannot be asked.
-ServerList list_unreachable_holders(Zone& zone, const VolumeState& volume) {
+ServerList list_unreachable_holders(ChainTable& chains, const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   ServerList servers;
   const auto add_servers = [&](const auto& replicas) {
     for (const auto& replica : replicas) {
-      const ServerState& server = zone.get_server(NodeId{replica.server()});
+      const ServerState& server = chains.get_server(NodeId{replica.server()});
       if (!is_commandable(server) && !is_disk_gone(server, replica.disk_id())) {
         servers.push_back(server.id);
       }
@@ -130,7 +129,7 @@ ServerList list_unreachable_holders(Zone& zone, const VolumeState& volume) {
   add_servers(record.members());
   add_servers(record.retained());
   // The record of a rebuild may predate a move to the servers that it missed.
-  for (const NodeId server : list_missed_servers(zone)) {
+  for (const NodeId server : chains.catalog.list_missed_servers()) {
     if (volume.record.is_rebuilt() && std::ranges::count(servers, server) == 0) {
       servers.push_back(server);
     }
@@ -140,22 +139,22 @@ ServerList list_unreachable_holders(Zone& zone, const VolumeState& volume) {
 
 class Salvage {
  public:
-  Salvage(Zone& zone, VolumeState& volume, admin::SalvageVolumeRequest request)
-      : zone_(zone),
+  Salvage(ChainTable& chains, VolumeState& volume, admin::SalvageVolumeRequest request)
+      : chains_(chains),
         id_(volume.id),
         request_(std::move(request)),
-        deadline_(zone.get_time() + kSalvageTimeout) {
+        deadline_(chains.get_time() + kSalvageTimeout) {
     volume.status_collector = statuses_;
     for (const ReplicaState& replica : volume.replicas) {
-      if (replica.prepared_epoch != 0 && is_commandable(zone.get_server(replica.server))) {
+      if (replica.prepared_epoch != 0 && is_commandable(chains.get_server(replica.server))) {
         holders_.push_back(replica.server);
-        zone.request_status(replica.server, id_);
+        chains.request_status(replica.server, id_);
       }
     }
   }
 
   std::optional<AdminResult> operator()() {
-    VolumeState* volume = zone_.find_volume(id_);
+    VolumeState* volume = chains_.find_volume(id_);
     if (volume == nullptr || volume->record.volume().is_deleted()) {
       return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", id_);
     }
@@ -175,7 +174,7 @@ class Salvage {
       response_.mutable_salvage()->set_applied(true);
       return true;
     }
-    if (zone_.get_time() >= deadline_ ||
+    if (chains_.get_time() >= deadline_ ||
         (epoch_ != 0 && (!volume.change || volume.change->coordinator.get_epoch() != epoch_))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "a server has failed or does not answer; see `catena volume explain {}`",
@@ -193,12 +192,12 @@ class Salvage {
     }
     CATENA_RETURN_IF_ERROR(check_preconditions(volume, plan));
     volume.retry_time = kDistantPast;
-    if (can_start_change(zone_, volume)) {
+    if (can_start_change(chains_, volume)) {
       CATENA_ASSIGN_OR_RETURN(const PlannedChain members, choose_members(volume, plan));
-      start_change(zone_, volume, members);
+      start_change(chains_, volume, members);
       volume.change->is_salvage = true;
       epoch_ = volume.change->coordinator.get_epoch();
-      zone_.queue.push(volume);
+      chains_.queue.push(volume);
     }
     return false;
   }
@@ -214,7 +213,7 @@ class Salvage {
           {.server = server,
            .was_member = member != nullptr,
            .is_disk_lost =
-               member != nullptr && is_disk_lost(zone_.get_server(server), member->disk_id()),
+               member != nullptr && is_disk_lost(chains_.get_server(server), member->disk_id()),
            .is_divergent = is_divergent(report.status(), record),
            .report = report});
     }
@@ -236,14 +235,14 @@ class Salvage {
         report.add_divergent_servers(format_node_id(participant.server));
       }
     }
-    for (const NodeId server : list_unreachable_holders(zone_, volume)) {
+    for (const NodeId server : list_unreachable_holders(chains_, volume)) {
       report.add_unreachable_servers(format_node_id(server));
     }
   }
 
   Status check_preconditions(const VolumeState& volume, const SalvagePlan& plan) {
     const proto::Volume& record = volume.record.volume();
-    if (const ServerList servers = list_unreachable_holders(zone_, volume); !servers.empty()) {
+    if (const ServerList servers = list_unreachable_holders(chains_, volume); !servers.empty()) {
       return make_error(
           ErrorCode::kFailedPrecondition,
           "{} may hold more of it; start each, or declare it lost with `catena server "
@@ -252,11 +251,11 @@ class Salvage {
     }
     const auto is_member = [&](NodeId server) { return find_member(record, server) != nullptr; };
     if (plan.has_witness && !plan.is_merged &&
-        (std::ranges::all_of(holders_, is_member) || zone_.scheduler.is_merging(id_))) {
+        (std::ranges::all_of(holders_, is_member) || chains_.scheduler.is_merging(id_))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "its replicas are still being merged; repeat the command later");
     }
-    if (const auto gateways = list_attached_gateways(zone_, volume);
+    if (const auto gateways = list_attached_gateways(chains_, volume);
         !gateways.empty() && !request_.force()) {
       return make_error(
           ErrorCode::kFailedPrecondition,
@@ -264,7 +263,7 @@ class Salvage {
           "stop the guest, or use --force",
           fmt::join(gateways, ", "));
     }
-    return request_.force() ? Status() : check_unreported_clients(zone_, volume);
+    return request_.force() ? Status() : check_unreported_clients(chains_, volume);
   }
 
   Result<PlannedChain> choose_members(const VolumeState& volume, const SalvagePlan& plan) {
@@ -284,7 +283,7 @@ class Salvage {
           members.size(), kMaxMemberCount);
     }
     members.resize(std::min(members.size(), kMaxMemberCount));
-    for (const auto& [id, server] : zone_.servers) {
+    for (const auto& [id, server] : chains_.health.get_servers()) {
       if (members.size() < kMinMemberCount && is_commandable(server) &&
           find_replica(volume, id) == nullptr && !has_delete_order(volume.record.volume(), id)) {
         members.push_back({.server = id, .is_temporary = true});
@@ -296,7 +295,7 @@ class Salvage {
     return members;
   }
 
-  Zone& zone_;
+  ChainTable& chains_;
   VolumeId id_;
   admin::SalvageVolumeRequest request_;
   TimePoint deadline_;
@@ -308,12 +307,13 @@ class Salvage {
 
 }  // namespace
 
-Result<AdminOperation> start_salvage(Zone& zone, const admin::SalvageVolumeRequest& request) {
-  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone, request.name()));
-  return Salvage(zone, *volume, request);
+Result<AdminOperation> start_salvage(ChainTable& chains,
+                                     const admin::SalvageVolumeRequest& request) {
+  CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(chains, request.name()));
+  return Salvage(chains, *volume, request);
 }
 
-void reconcile_salvage(Zone& zone, VolumeState& volume) {
+void reconcile_salvage(ChainTable& chains, VolumeState& volume) {
   ChainChange& change = *volume.change;
   const Result<SalvagePlan> plan =
       plan_salvage(change.coordinator.get_participants(), volume.record.volume().epoch());
@@ -324,7 +324,7 @@ void reconcile_salvage(Zone& zone, VolumeState& volume) {
   change.coordinator.impose_log(plan->log, plan->is_merged ? LogIndex{0} : plan->log.last_index,
                                 plan->is_merged ? plan->log.source : NodeId::kNone);
   const proto::DataLoss& previous = volume.record.volume().data_loss();
-  change.data_loss = make_data_loss(zone, proto::DataLoss::SALVAGE, plan->log.source);
+  change.data_loss = make_data_loss(chains, proto::DataLoss::SALVAGE, plan->log.source);
   change.data_loss->set_lost_record_count(plan->lost_record_count);
   change.data_loss->set_may_lack_last_writes(!plan->has_witness || previous.may_lack_last_writes());
 }

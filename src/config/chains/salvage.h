@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/catalog/zone.h"
+#include "config/chains/chain_table.h"
 #include "config/common/admin_operation.h"
 
 // `catena volume salvage`: continues a volume from what its replicas hold, when they lack
@@ -13,10 +13,11 @@
 namespace catena::config {
 
 // Reports the loss, and with `accept_loss` runs the change.
-Result<AdminOperation> start_salvage(Zone& zone, const admin::SalvageVolumeRequest& request);
+Result<AdminOperation> start_salvage(ChainTable& chains,
+                                     const admin::SalvageVolumeRequest& request);
 
 // Decides the log and the rollback of the running change from its seal reports. Decides nothing if
 // they allow no salvage.
-void reconcile_salvage(Zone& zone, VolumeState& volume);
+void reconcile_salvage(ChainTable& chains, VolumeState& volume);
 
 }  // namespace catena::config

@@ -17,17 +17,15 @@ namespace {
 
 constexpr int kDeletionCopyCount = 3;
 
-bool is_removed(Zone& zone, std::uint32_t server) {
-  return zone.get_server(NodeId{server}).record.mode() == proto::ServerRecord::REMOVED;
+bool is_removed(const ChainTable& chains, std::uint32_t server) {
+  return chains.get_server(NodeId{server}).record.mode() == proto::ServerRecord::REMOVED;
 }
-
-// Who must learn of a change of the record. A later value includes the earlier ones.
-enum class Audience : std::uint8_t { kNone, kGateways, kMembers };
 
 // The members are not told that one of them has become full: none of them acts on it, and the
 // messages would be a third of a catch-up's (journal/design/storm-latency.md).
-Audience update_member(Zone& zone, const VolumeState& volume, proto::Member& member) {
-  const ServerState& server = zone.get_server(NodeId{member.server()});
+VolumeWrite update_member(const ChainTable& chains, const VolumeState& volume,
+                          proto::Member& member) {
+  const ServerState& server = chains.get_server(NodeId{member.server()});
   bool is_full = member.is_full();
   if (is_disk_lost(server, member.disk_id())) {
     is_full = false;
@@ -38,48 +36,50 @@ Audience update_member(Zone& zone, const VolumeState& volume, proto::Member& mem
   }
   const bool has_same_address = server.record.address() == member.address();
   if (is_full == member.is_full() && has_same_address) {
-    return Audience::kNone;
+    return VolumeWrite::kNone;
   }
   member.set_is_full(is_full);
   member.set_is_temporary(member.is_temporary() && !is_full);
   member.set_address(server.record.address());
-  return is_full && has_same_address ? Audience::kGateways : Audience::kMembers;
+  return is_full && has_same_address ? VolumeWrite::kBackground : VolumeWrite::kForMembers;
 }
 
 // A new leader knows of a member's damage only once it has registered.
-bool has_unknown_member(Zone& zone, const VolumeState& volume) {
+bool has_unknown_member(const ChainTable& chains, const VolumeState& volume) {
   return std::ranges::any_of(volume.record.volume().members(), [&](const proto::Member& member) {
-    return get_member_state(zone, volume, member) == MemberState::kUnknown;
+    return get_member_state(chains, volume, member) == MemberState::kUnknown;
   });
 }
 
 // Includes the full members that a new leader has yet to hear.
-std::size_t count_copies(Zone& zone, const VolumeState& volume) {
+std::size_t count_copies(const ChainTable& chains, const VolumeState& volume) {
   return std::ranges::count_if(volume.record.volume().members(), [&](const proto::Member& member) {
-    return member.is_full() && get_member_state(zone, volume, member) != MemberState::kUnreachable;
+    return member.is_full() &&
+           get_member_state(chains, volume, member) != MemberState::kUnreachable;
   });
 }
 
 // Returns whether the scheduler might no longer give `order`.
-bool is_outdated(Zone& zone, const VolumeState& volume, const proto::DeleteOrder& order) {
+bool is_outdated(const ChainTable& chains, const VolumeState& volume,
+                 const proto::DeleteOrder& order) {
   if (!order.has_retained()) {
     return false;
   }
   const NodeId server{order.server()};
   if (std::ranges::any_of(volume.replicas, &ReplicaState::has_damage) &&
-      zone.scheduler.is_needed_for_repair(volume.id, server)) {
+      chains.scheduler.is_needed_for_repair(volume.id, server)) {
     return true;
   }
-  return is_commandable(zone.get_server(server)) &&
-         count_copies(zone, volume) < std::max<std::size_t>(order.copy_count(), kMinMemberCount);
+  return is_commandable(chains.get_server(server)) &&
+         count_copies(chains, volume) < std::max<std::size_t>(order.copy_count(), kMinMemberCount);
 }
 
 // An order may wait for its server for any time. Returns whether it changed the record.
-bool withdraw_outdated_orders(Zone& zone, VolumeState& volume) {
-  proto::Volume& record = *volume.record.mutable_volume();
+bool withdraw_outdated_orders(const ChainTable& chains, const VolumeState& volume,
+                              proto::Volume& record) {
   ServerList servers;
   for (const proto::DeleteOrder& order : record.delete_orders()) {
-    if (is_outdated(zone, volume, order)) {
+    if (is_outdated(chains, volume, order)) {
       servers.push_back(NodeId{order.server()});
     }
   }
@@ -90,9 +90,9 @@ bool withdraw_outdated_orders(Zone& zone, VolumeState& volume) {
 }
 
 // Returns whether it changed `record`.
-bool update_other_replicas(Zone& zone, proto::Volume& record) {
+bool update_other_replicas(const ChainTable& chains, proto::Volume& record) {
   const auto is_gone = [&](const proto::RetainedReplica& retained) {
-    return is_disk_gone(zone.get_server(NodeId{retained.server()}), retained.disk_id());
+    return is_disk_gone(chains.get_server(NodeId{retained.server()}), retained.disk_id());
   };
   if (!has_two_full_members(record)) {
     const bool has_withdrawn_orders = withdraw_delete_orders(record);
@@ -107,27 +107,26 @@ bool update_other_replicas(Zone& zone, proto::Volume& record) {
   const bool has_erased_retained = erase_elements(*record.mutable_retained(), is_gone);
   return erase_elements(
              *record.mutable_delete_orders(),
-             [&](const proto::DeleteOrder& order) { return is_removed(zone, order.server()); }) ||
+             [&](const proto::DeleteOrder& order) { return is_removed(chains, order.server()); }) ||
          has_erased_retained;
 }
 
-void update_record(Zone& zone, VolumeState& volume) {
-  proto::Volume& record = *volume.record.mutable_volume();
-  Audience audience = Audience::kNone;
-  for (proto::Member& member : *record.mutable_members()) {
-    audience = std::max(audience, update_member(zone, volume, member));
-  }
-  bool has_other_change = withdraw_outdated_orders(zone, volume);
-  has_other_change |= update_other_replicas(zone, record);
-  if (audience == Audience::kMembers) {
-    zone.write_volume_for_members(volume);
-  } else if (has_other_change || audience == Audience::kGateways) {
-    zone.write_volume(volume, CommitPriority::kBackground);
-  }
+void update_record(ChainTable& chains, const VolumeState& volume) {
+  chains.change_volume(volume, [&](proto::VolumeRecord& entry) {
+    proto::Volume& record = *entry.mutable_volume();
+    VolumeWrite write = VolumeWrite::kNone;
+    for (proto::Member& member : *record.mutable_members()) {
+      write = std::max(write, update_member(chains, volume, member));
+    }
+    bool has_other_change = withdraw_outdated_orders(chains, volume, record);
+    has_other_change |= update_other_replicas(chains, record);
+    return has_other_change ? std::max(write, VolumeWrite::kBackground) : write;
+  });
 }
 
-bool needs_activation(Zone& zone, const VolumeState& volume, const proto::Member& member) {
-  const MemberState state = get_member_state(zone, volume, member);
+bool needs_activation(const ChainTable& chains, const VolumeState& volume,
+                      const proto::Member& member) {
+  const MemberState state = get_member_state(chains, volume, member);
   if (state != MemberState::kActive) {
     return state == MemberState::kPrepared;
   }
@@ -138,7 +137,7 @@ bool needs_activation(Zone& zone, const VolumeState& volume, const proto::Member
 }
 
 // Has other servers remember a deletion for a rebuild, if it has reached no member.
-void announce_deletion(Zone& zone, const VolumeState& volume) {
+void announce_deletion(ChainTable& chains, const VolumeState& volume) {
   const auto is_unconfirmed = [&](std::uint32_t server) {
     return has_delete_order(volume.record.volume(), NodeId{server});
   };
@@ -148,64 +147,64 @@ void announce_deletion(Zone& zone, const VolumeState& volume) {
   }
   proto::ServerCommands notice;
   notice.add_partly_deleted_volume_ids(volume.id);
-  for (ServerState& server : zone.servers | std::views::values |
-                                 std::views::filter(is_commandable) |
-                                 std::views::take(kDeletionCopyCount)) {
-    zone.queue_commands(server, notice);
+  for (const ServerState& server : chains.health.get_servers() | std::views::values |
+                                       std::views::filter(is_commandable) |
+                                       std::views::take(kDeletionCopyCount)) {
+    chains.get_actions().queue_commands(server.id, notice);
   }
 }
 
 // Sends what the record still requires of the servers, once it is committed.
-void deliver_record(Zone& zone, VolumeState& volume) {
+void deliver_record(ChainTable& chains, VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   if (record.revision() != volume.committed_revision) {
     return;
   }
   ServerList members;
   for (const proto::Member& member : record.members()) {
-    if (record.epoch() != 0 && !volume.is_sealed && needs_activation(zone, volume, member)) {
+    if (record.epoch() != 0 && !volume.is_sealed && needs_activation(chains, volume, member)) {
       members.push_back(NodeId{member.server()});
     }
   }
   // No order is withdrawn during a change, and this evaluation may have just abandoned one.
   auto orders = record.delete_orders() | std::views::filter([&](const proto::DeleteOrder& order) {
-                  return is_commandable(zone.get_server(NodeId{order.server()})) &&
-                         !has_unknown_member(zone, volume) && !is_outdated(zone, volume, order);
+                  return is_commandable(chains.get_server(NodeId{order.server()})) &&
+                         !has_unknown_member(chains, volume) && !is_outdated(chains, volume, order);
                 });
   if (members.empty() && orders.empty()) {
     if (record.is_deleted()) {
-      announce_deletion(zone, volume);
+      announce_deletion(chains, volume);
     }
-    zone.queue.cancel_wakeup(volume);
+    chains.queue.cancel_wakeup(volume);
     return;
   }
-  if (!check_resend_timer(zone, volume)) {
+  if (!check_resend_timer(chains, volume)) {
     return;
   }
   for (const NodeId member : members) {
-    zone.queue_command(zone.get_server(member), proto::ServerCommands::kActivationsFieldNumber,
-                       record);
+    chains.get_actions().queue_command(member, proto::ServerCommands::kActivationsFieldNumber,
+                                       record);
   }
   proto::ServerCommands notice;
   if (record.is_deleted() && std::ranges::distance(orders) < record.delete_orders_size()) {
     notice.add_partly_deleted_volume_ids(volume.id);
   }
   for (const proto::DeleteOrder& order : orders) {
-    zone.queue_commands(zone.get_server(NodeId{order.server()}), notice);
-    zone.queue_command(zone.get_server(NodeId{order.server()}),
-                       proto::ServerCommands::kDeleteOrdersFieldNumber, order);
+    chains.get_actions().queue_commands(NodeId{order.server()}, notice);
+    chains.get_actions().queue_command(NodeId{order.server()},
+                                       proto::ServerCommands::kDeleteOrdersFieldNumber, order);
   }
 }
 
 // Returns whether it changed the record.
-bool order_remaining_deletions(Zone& zone, VolumeState& volume) {
-  proto::Volume& record = *volume.record.mutable_volume();
+bool order_remaining_deletions(const ChainTable& chains, const VolumeState& volume,
+                               proto::Volume& record) {
   bool has_changed = erase_elements(
       *record.mutable_delete_orders(),
-      [&](const proto::DeleteOrder& order) { return is_removed(zone, order.server()); });
+      [&](const proto::DeleteOrder& order) { return is_removed(chains, order.server()); });
   for (const ReplicaState& replica : volume.replicas) {
     if (replica.prepared_epoch != 0 && !has_delete_order(record, replica.server) &&
-        !is_removed(zone, std::to_underlying(replica.server))) {
+        !is_removed(chains, std::to_underlying(replica.server))) {
       add_delete_order(record, replica.server, kDeletedVolumeEpoch);
       has_changed = true;
     }
@@ -213,134 +212,133 @@ bool order_remaining_deletions(Zone& zone, VolumeState& volume) {
   return has_changed;
 }
 
-void evaluate_deleted_volume(Zone& zone, VolumeState& volume) {
-  const bool has_changed = order_remaining_deletions(zone, volume);
+void evaluate_deleted_volume(ChainTable& chains, VolumeState& volume) {
+  const VolumeWrite write = chains.change_volume(volume, [&](proto::VolumeRecord& record) {
+    if (!order_remaining_deletions(chains, volume, *record.mutable_volume())) {
+      return VolumeWrite::kNone;
+    }
+    return record.volume().delete_orders().empty() ? VolumeWrite::kDeferred : VolumeWrite::kPrompt;
+  });
   if (volume.record.volume().delete_orders().empty()) {
-    zone.erase_volume(volume);
-  } else if (has_changed) {
-    zone.write_volume(volume);
-  } else {
-    deliver_record(zone, volume);
+    chains.erase_volume(volume);
+  } else if (write == VolumeWrite::kNone) {
+    deliver_record(chains, volume);
   }
 }
 
-void count_inactive_members(Zone& zone, VolumeState& volume) {
+void count_inactive_members(ChainTable& chains, VolumeState& volume) {
   for (const NodeId server : volume.inactive_members) {
-    --zone.get_server(server).inactive_chain_count;
+    --chains.get_inventory(server).inactive_chain_count;
   }
   volume.inactive_members.clear();
   for (const proto::Member& member : volume.record.volume().members()) {
-    if (get_member_state(zone, volume, member) != MemberState::kActive) {
+    if (get_member_state(chains, volume, member) != MemberState::kActive) {
       volume.inactive_members.push_back(NodeId{member.server()});
-      ++zone.get_server(NodeId{member.server()}).inactive_chain_count;
+      ++chains.get_inventory(NodeId{member.server()}).inactive_chain_count;
     }
   }
 }
 
-VolumePhase get_phase_between_changes(const Zone& zone, const VolumeState& volume) {
+VolumePhase get_phase_between_changes(const ChainTable& chains, const VolumeState& volume) {
   if (volume.is_sealed) {
-    return zone.get_time() < volume.retry_time ? VolumePhase::kRetrying : VolumePhase::kSettled;
+    return chains.get_time() < volume.retry_time ? VolumePhase::kRetrying : VolumePhase::kSettled;
   }
   const auto is_prepared = [&](const proto::Member& member) {
-    return get_member_state(zone, volume, member) == MemberState::kPrepared;
+    return get_member_state(chains, volume, member) == MemberState::kPrepared;
   };
   return std::ranges::any_of(volume.record.volume().members(), is_prepared)
              ? VolumePhase::kActivating
              : VolumePhase::kSettled;
 }
 
-void evaluate_chain(Zone& zone, FailureDetector& detector, VolumeState& volume) {
+void evaluate_chain(ChainTable& chains, VolumeState& volume) {
   if (volume.decision) {
-    adopt_decision(zone, volume);
+    adopt_decision(chains, volume);
   }
   if (!volume.change && volume.record.volume().epoch() != 0) {
-    update_record(zone, volume);
+    update_record(chains, volume);
   }
-  if (std::optional<Blocker> blocker = find_rebuild_blocker(zone, volume)) {
-    zone.blockers[volume.id] = *std::move(blocker);
-  } else if (can_start_change(zone, volume)) {
-    start_urgent_change(zone, detector, volume);
+  if (std::optional<Blocker> blocker = find_rebuild_blocker(chains, volume)) {
+    chains.blockers[volume.id] = *std::move(blocker);
+  } else if (can_start_change(chains, volume)) {
+    start_urgent_change(chains, volume);
   }
   if (volume.change && volume.change->is_delegated) {
-    advance_delegated_change(zone, detector, volume);
+    advance_delegated_change(chains, volume);
   } else if (volume.change) {
-    advance_change(zone, detector, volume);
+    advance_change(chains, volume);
   }
   if (!is_between_changes(volume.phase)) {
     return;
   }
-  deliver_record(zone, volume);
-  advance_fence_recovery(zone, volume);
-  if (zone.get_time() < volume.retry_time) {
-    zone.queue.push_at(volume, volume.retry_time);
+  deliver_record(chains, volume);
+  advance_fence_recovery(chains, volume);
+  if (chains.get_time() < volume.retry_time) {
+    chains.queue.push_at(volume, volume.retry_time);
   }
-  zone.set_phase(volume, get_phase_between_changes(zone, volume));
+  chains.set_phase(volume, get_phase_between_changes(chains, volume));
 }
 
 }  // namespace
 
-void add_delete_order(proto::Volume& record, NodeId server, Epoch epoch) {
-  proto::DeleteOrder& order = *record.add_delete_orders();
-  order.set_server(std::to_underlying(server));
-  order.set_volume_id(record.spec().id());
-  order.set_epoch(epoch);
-  order.set_record_epoch(epoch == kDeletedVolumeEpoch ? epoch : Epoch{record.epoch()});
-}
-
-void evaluate_volume(Zone& zone, FailureDetector& detector, VolumeState& volume) {
-  count_inactive_members(zone, volume);
+void evaluate_volume(ChainTable& chains, VolumeState& volume) {
+  count_inactive_members(chains, volume);
   if (volume.phase == VolumePhase::kDeleting) {
-    evaluate_deleted_volume(zone, volume);
+    evaluate_deleted_volume(chains, volume);
   } else {
-    evaluate_chain(zone, detector, volume);
+    evaluate_chain(chains, volume);
   }
 }
 
-bool is_delivered(Zone& zone, const VolumeState& volume) {
+bool is_delivered(const ChainTable& chains, const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   return record.epoch() != 0 && !volume.is_sealed &&
          std::ranges::all_of(record.members(), [&](const proto::Member& member) {
-           return get_member_state(zone, volume, member) == MemberState::kActive &&
-                  !needs_activation(zone, volume, member);
+           return get_member_state(chains, volume, member) == MemberState::kActive &&
+                  !needs_activation(chains, volume, member);
          });
 }
 
-void order_replica_deletion(Zone& zone, VolumeState& volume, NodeId server) {
-  proto::Volume& record = *volume.record.mutable_volume();
+void order_replica_deletion(ChainTable& chains, VolumeState& volume, NodeId server) {
+  const proto::Volume& record = volume.record.volume();
   if (!record.is_deleted() && !volume.change) {
-    update_record(zone, volume);  // The scheduler may have learned first that a member is full.
+    update_record(chains, volume);  // The scheduler may have learned first that a member is full.
   }
   if (record.is_deleted() || volume.change || !has_two_full_members(record) ||
       find_member(record, server) != nullptr || has_delete_order(record, server)) {
     count_probe("config.deletion_refused");
-    zone.scheduler.update_volume(record);
+    chains.scheduler.update_volume(record);
     return;
   }
-  add_delete_order(record, server, get_highest_epoch(zone, volume));
-  if (const proto::RetainedReplica* retained = find_retained(record, server)) {
-    proto::DeleteOrder& order = *record.mutable_delete_orders()->rbegin();
-    *order.mutable_retained() = *retained;
-    order.set_copy_count(std::min(count_copies(zone, volume), kCopyCount));
-  }
-  erase_elements(*record.mutable_retained(), [&](const proto::RetainedReplica& retained) {
-    return NodeId{retained.server()} == server;
+  chains.change_volume(volume, VolumeWrite::kBackground, [&](proto::VolumeRecord& entry) {
+    proto::Volume& changed = *entry.mutable_volume();
+    add_delete_order(changed, server, get_highest_epoch(chains, volume));
+    if (const proto::RetainedReplica* retained = find_retained(changed, server)) {
+      proto::DeleteOrder& order = *changed.mutable_delete_orders()->rbegin();
+      *order.mutable_retained() = *retained;
+      order.set_copy_count(std::min(count_copies(chains, volume), kCopyCount));
+    }
+    erase_elements(*changed.mutable_retained(), [&](const proto::RetainedReplica& retained) {
+      return NodeId{retained.server()} == server;
+    });
   });
-  zone.write_volume(volume, CommitPriority::kBackground);
 }
 
-void delete_volume(Zone& zone, VolumeState& volume) {
-  proto::Volume& record = *volume.record.mutable_volume();
-  record.clear_delete_orders();
-  for (const NodeId server : volume.indexed_servers) {
-    add_delete_order(record, server, kDeletedVolumeEpoch);
-  }
-  record.set_is_deleted(true);
-  record.clear_members();
-  record.clear_retained();
-  cancel_change(zone, volume);
-  zone.set_phase(volume, VolumePhase::kDeleting);
-  zone.unlist_volume(volume);
-  zone.write_volume(volume);
+void delete_volume(ChainTable& chains, VolumeState& volume) {
+  const ServerList servers = volume.indexed_servers;  // With those of a running change.
+  cancel_change(chains, volume);
+  chains.set_phase(volume, VolumePhase::kDeleting);
+  chains.blockers.erase(volume.id);
+  chains.change_volume(volume, VolumeWrite::kPrompt, [&](proto::VolumeRecord& entry) {
+    proto::Volume& record = *entry.mutable_volume();
+    record.clear_delete_orders();
+    for (const NodeId server : servers) {
+      add_delete_order(record, server, kDeletedVolumeEpoch);
+    }
+    record.set_is_deleted(true);
+    record.clear_members();
+    record.clear_retained();
+  });
 }
 
 }  // namespace catena::config

@@ -19,27 +19,29 @@ constexpr Epoch kNewEpoch = 6;
 class VolumeControllerTest : public LeaderFixture {
  protected:
   VolumeControllerTest() {
-    proto::Volume& record = *volume_.record.mutable_volume();
-    record.set_epoch(kOldEpoch);
-    for (std::uint32_t number = 0; number < kMemberCount; ++number) {
-      ServerState& server = zone_.get_server(make_node_id(Role::kStorage, number));
-      server.liveness = Liveness::kReachable;
-      server.heartbeat.set_incarnation(1);
-      zone_.publish_server(server);
-      record.add_members()->set_server(server.record.id());
-      volume_.replicas.push_back({.server = server.id,
+    for (const proto::Member& member : volume_.record.volume().members()) {
+      volume_.replicas.push_back({.server = NodeId{member.server()},
                                   .is_full = true,
                                   .prepared_epoch = kOldEpoch,
                                   .sealed_epoch = kOldEpoch,
                                   .active_epoch = kOldEpoch});
     }
-    zone_.write_volume(volume_);
     confirm_commit();
+  }
+
+  proto::Volume make_record() {
+    proto::Volume record;
+    record.mutable_spec()->set_id(1);
+    record.set_epoch(kOldEpoch);
+    for (std::uint32_t number = 0; number < kMemberCount; ++number) {
+      record.add_members()->set_server(std::to_underlying(register_server(number)));
+    }
+    return record;
   }
 
   void confirm_commit() {
     volume_.committed_revision = volume_.record.volume().revision();
-    zone_.set_phase(volume_, VolumePhase::kActivating);
+    chains_.set_phase(volume_, VolumePhase::kActivating);
   }
 
   // The statuses of all members still describe kOldEpoch afterwards.
@@ -48,7 +50,7 @@ class VolumeControllerTest : public LeaderFixture {
     decision.set_previous_epoch(kOldEpoch);
     decision.set_epoch(kNewEpoch);
     *decision.mutable_members() = volume_.record.volume().members();
-    handle_decision(zone_, volume_, decision);
+    handle_decision(chains_, volume_, decision);
   }
 
   NodeId get_member(int index) { return NodeId{volume_.record.volume().members(index).server()}; }
@@ -60,50 +62,51 @@ class VolumeControllerTest : public LeaderFixture {
     stall.set_epoch(volume_.record.volume().epoch());
     stall.set_stalled_ns(options_.failure_timeout.count());
     stall.set_is_out_of_space(reporter != NodeId::kNone);
-    detector_.handle_stall_report(reporter, volume_, stall);
+    stall_reports_.handle_report(reporter, volume_, stall);
   }
 
   void fill_partial_member(int index, std::uint64_t used_blocks) {
     volume_.replicas.at(index).is_full = false;
-    proto::SpaceStatus& space = *zone_.get_server(get_member(index)).heartbeat.mutable_space();
+    proto::SpaceStatus space;
     space.set_capacity_bytes(100 * kBlockSize);
     space.set_used_bytes(used_blocks * kBlockSize);
+    send_heartbeat(get_member(index), space);
     report_stall(get_member(index));
   }
 
   void expect_proposed_members(int first_index, int second_index) {
-    evaluate_volume(zone_, detector_, volume_);
+    evaluate_volume(chains_, volume_);
     ASSERT_TRUE(volume_.change);
     ASSERT_EQ(volume_.change->members.size(), 2);
     EXPECT_EQ(volume_.change->members[0].server, get_member(first_index));
     EXPECT_EQ(volume_.change->members[1].server, get_member(second_index));
   }
 
-  FailureDetector detector_{zone_};
-  VolumeState& volume_ = zone_.add_volume(1);
+  StallReports stall_reports_{chains_};
+  VolumeState& volume_ = write_new_volume(make_record());
 };
 
 TEST_F(VolumeControllerTest, NoChangeStartsBetweenTheReportOfADecisionAndItsAdoption) {
-  ASSERT_TRUE(can_start_change(zone_, volume_));
+  ASSERT_TRUE(can_start_change(chains_, volume_));
   report_decision();
-  EXPECT_FALSE(can_start_change(zone_, volume_));
-  evaluate_volume(zone_, detector_, volume_);
+  EXPECT_FALSE(can_start_change(chains_, volume_));
+  evaluate_volume(chains_, volume_);
   confirm_commit();
   EXPECT_EQ(volume_.record.volume().epoch(), kNewEpoch);
-  EXPECT_TRUE(can_start_change(zone_, volume_));
+  EXPECT_TRUE(can_start_change(chains_, volume_));
 }
 
 TEST_F(VolumeControllerTest, StallAfterAnAdoptionSealsNothingUntilTheStatusesAreOverdue) {
   report_decision();
-  evaluate_volume(zone_, detector_, volume_);
+  evaluate_volume(chains_, volume_);
   confirm_commit();
   report_stall(NodeId::kNone);
-  evaluate_volume(zone_, detector_, volume_);
+  evaluate_volume(chains_, volume_);
   EXPECT_FALSE(volume_.is_sealed);
 
   world_.run_for(3 * options_.failure_timeout);
   report_stall(NodeId::kNone);
-  evaluate_volume(zone_, detector_, volume_);
+  evaluate_volume(chains_, volume_);
   EXPECT_TRUE(volume_.is_sealed);
 }
 
@@ -115,9 +118,7 @@ TEST_F(VolumeControllerTest, EmptiestPartialMemberStaysWhenAllAreShortOfSpace) {
 
 TEST_F(VolumeControllerTest, MemberShortOfSpaceStaysWhenTheOtherIsUnreachable) {
   fill_partial_member(1, 90);
-  ServerState& server = zone_.get_server(get_member(2));
-  server.liveness = Liveness::kUnreachable;
-  zone_.publish_server(server);
+  leader_.health.handle_connection_closed(get_member(2));
   expect_proposed_members(0, 1);
 }
 

@@ -5,7 +5,7 @@
 
 namespace catena::config {
 
-// Where a volume is in the leader's work. Only Zone::set_phase changes it.
+// Where a volume is in the leader's work. Only ChainTable::set_phase changes it.
 //
 //   new volume -> kCommitting -> kActivating -> kSettled -> kChanging -> kCommitting
 //                                                  ^            |

@@ -7,13 +7,13 @@ namespace {
 
 using StateBatch = absl::InlinedVector<const VolumeState*, kPrefetchBatchSize>;
 
-StateBatch prefetch_states(Zone& zone, std::span<const VolumeId> ids) {
+StateBatch prefetch_states(const ChainTable& chains, std::span<const VolumeId> ids) {
   for (const VolumeId id : ids) {
-    zone.volumes.prefetch(id);
+    chains.prefetch_volume(id);
   }
   StateBatch volumes;
   for (const VolumeId id : ids) {
-    if (const VolumeState* volume = zone.find_volume(id)) {
+    if (const VolumeState* volume = chains.find_volume(id)) {
       prefetch_objects(volumes.emplace_back(volume));
     }
   }
@@ -23,7 +23,7 @@ StateBatch prefetch_states(Zone& zone, std::span<const VolumeId> ids) {
 RecordBatch list_records(const StateBatch& volumes) {
   RecordBatch records;
   for (const VolumeState* volume : volumes) {
-    records.push_back(&volume->record);
+    prefetch_objects(records.emplace_back(&volume->record));
   }
   return records;
 }
@@ -40,9 +40,9 @@ void prefetch_changes(const StateBatch& volumes) {
   }
 }
 
-void prefetch_servers_and_reports(Zone& zone, const VolumeState& volume) {
+void prefetch_servers_and_reports(const ChainTable& chains, const VolumeState& volume) {
   for (const NodeId server : volume.indexed_servers) {
-    prefetch_objects(&zone.get_server(server));
+    prefetch_objects(&chains.get_server(server));
   }
   if (!volume.change) {
     return;
@@ -54,27 +54,30 @@ void prefetch_servers_and_reports(Zone& zone, const VolumeState& volume) {
   }
 }
 
-void prefetch_volumes(Zone& zone, std::span<const VolumeId> ids, PrefetchPurpose purpose) {
-  const StateBatch volumes = prefetch_states(zone, ids);
+void prefetch_volumes(const ChainTable& chains, std::span<const VolumeId> ids,
+                      PrefetchPurpose purpose) {
+  const StateBatch volumes = prefetch_states(chains, ids);
   if (purpose == PrefetchPurpose::kStallReport) {
     prefetch_members(list_records(volumes));
   } else if (purpose != PrefetchPurpose::kQueueing) {
-    zone.scheduler.prefetch_volumes(ids);
+    chains.scheduler.prefetch_volumes(ids);
     prefetch_changes(volumes);
   }
   if (purpose == PrefetchPurpose::kEvaluation) {
     prefetch_records(list_records(volumes));
     for (const VolumeState* volume : volumes) {
-      prefetch_servers_and_reports(zone, *volume);
+      chains.catalog.prefetch_volume(volume->id);
+      prefetch_servers_and_reports(chains, *volume);
     }
   }
 }
 
 }  // namespace
 
-std::function<void(std::span<const VolumeId>)> make_prefetcher(Zone& zone,
+std::function<void(std::span<const VolumeId>)> make_prefetcher(const ChainTable& chains,
                                                                PrefetchPurpose purpose) {
-  return [&zone, purpose](std::span<const VolumeId> ids) { prefetch_volumes(zone, ids, purpose); };
+  return
+      [&chains, purpose](std::span<const VolumeId> ids) { prefetch_volumes(chains, ids, purpose); };
 }
 
 }  // namespace catena::config

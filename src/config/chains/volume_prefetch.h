@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "config/catalog/zone.h"
+#include "config/chains/chain_table.h"
 #include "config/metadata/record_prefetch.h"
 
 namespace catena::config {
@@ -11,6 +11,7 @@ namespace catena::config {
 enum class PrefetchPurpose : std::uint8_t { kQueueing, kStallReport, kServerReport, kEvaluation };
 
 // Returns a function that prefetches the leader's state of the volumes with the given ids.
-std::function<void(std::span<const VolumeId>)> make_prefetcher(Zone& zone, PrefetchPurpose purpose);
+std::function<void(std::span<const VolumeId>)> make_prefetcher(const ChainTable& chains,
+                                                               PrefetchPurpose purpose);
 
 }  // namespace catena::config

@@ -6,7 +6,7 @@
 #include <functional>
 #include <span>
 
-#include "config/catalog/zone_state.h"
+#include "config/chains/volume_state.h"
 #include "config/common/task.h"
 #include "config/metadata/record_prefetch.h"
 

@@ -14,9 +14,8 @@ class VolumeQueueTest : public ::testing::Test {
  protected:
   void push_stalled_volume(VolumeId id, Duration age, std::uint32_t waiting_request_count) {
     const TimePoint now = world_.get_loop().get_time();
-    VolumeState& volume = volumes_[id];
-    volume.id = id;
-    volume.phase = VolumePhase::kSettled;
+    VolumeState& volume =
+        volumes_.try_emplace(id, record_, id, VolumePhase::kSettled).first->second;
     volume.stall = {.start_time = now - age,
                     .report_time = now,
                     .waiting_request_count = waiting_request_count};
@@ -24,6 +23,7 @@ class VolumeQueueTest : public ::testing::Test {
   }
 
   sim::World world_{1};
+  proto::VolumeRecord record_;
   std::map<VolumeId, VolumeState> volumes_;
   std::vector<VolumeId> evaluated_ids_;
   VolumeQueue queue_{world_.get_loop(), [this](VolumeId id) { return &volumes_.at(id); },

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/assign_or_return.h"
-#include "config/status/admin_reports.h"
 
 namespace catena::config {
 namespace {
@@ -12,11 +11,11 @@ constexpr Duration kQueryTimeout = 1500ms;
 
 class WritePositionQuery {
  public:
-  WritePositionQuery(Zone& zone, std::string name)
-      : zone_(zone), name_(std::move(name)), start_time_(zone.get_time()) {}
+  WritePositionQuery(ChainTable& chains, std::string name)
+      : chains_(chains), name_(std::move(name)), start_time_(chains.get_time()) {}
 
   std::optional<AdminResult> operator()() {
-    CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(zone_, name_));
+    CATENA_ASSIGN_OR_RETURN(VolumeState * volume, find_named_volume(chains_, name_));
     if (!statuses_) {
       request_statuses(*volume);
     }
@@ -26,7 +25,7 @@ class WritePositionQuery {
       response.mutable_write_position()->set_written_bytes(*written_bytes);
       return response;
     }
-    if (zone_.get_time() - start_time_ < kQueryTimeout) {
+    if (chains_.get_time() - start_time_ < kQueryTimeout) {
       return std::nullopt;
     }
     return make_error(ErrorCode::kUnavailable,
@@ -42,9 +41,9 @@ class WritePositionQuery {
       volume.status_collector = statuses_;
     }
     for (const ReplicaState& replica : volume.replicas) {
-      if (is_commandable(zone_.get_server(replica.server))) {
+      if (is_commandable(chains_.get_server(replica.server))) {
         previous_sequences_[replica.server] = replica.sequence;
-        zone_.request_status(replica.server, volume.id);
+        chains_.request_status(replica.server, volume.id);
       }
     }
   }
@@ -71,7 +70,7 @@ class WritePositionQuery {
     return have_all_answered ? written_bytes : std::nullopt;
   }
 
-  Zone& zone_;
+  ChainTable& chains_;
   std::string name_;
   TimePoint start_time_;
   std::shared_ptr<StatusesByServer> statuses_;  // Shared with other requests for the volume.
@@ -80,8 +79,8 @@ class WritePositionQuery {
 
 }  // namespace
 
-AdminOperation start_write_position_query(Zone& zone, const admin::VolumeName& request) {
-  return WritePositionQuery(zone, request.name());
+AdminOperation start_write_position_query(ChainTable& chains, const admin::VolumeName& request) {
+  return WritePositionQuery(chains, request.name());
 }
 
 }  // namespace catena::config

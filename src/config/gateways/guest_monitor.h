@@ -11,8 +11,9 @@
 #include <string>
 #include <vector>
 
-#include "config/catalog/zone_state.h"
+#include "config/common/types.h"
 #include "config/gateways/guest_load.h"
+#include "wire/volume.pb.h"
 
 namespace catena::config {
 

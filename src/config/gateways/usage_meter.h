@@ -1,22 +1,36 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
-#include "config/catalog/zone.h"
-#include "config/common/admin_operation.h"
-#include "config/common/task.h"
+#include "config/catalog/catalog.h"
+#include "config/gateways/guest_monitor.h"
 
 namespace catena::config {
 
-// Feeds the zone's GuestMonitor, and commits what must outlast the leadership: which gateways
-// exist, and each tenant's usage. Its work in one second does not grow with the zone.
-class GuestAccounting {
+// What only the storage servers can tell about the guests' usage.
+class UsageSource {
  public:
-  explicit GuestAccounting(Zone& zone);
+  virtual ~UsageSource() = default;
+  // Returns the latest heartbeat of a server of the catalog.
+  [[nodiscard]] virtual const proto::Heartbeat& get_heartbeat(NodeId server) const = 0;
+  // Returns the highest that a member of the volume has reported.
+  [[nodiscard]] virtual std::uint64_t get_used_bytes(VolumeId id) const = 0;
+  // Returns whether many stalled volumes wait for the leader, whose other work then pauses.
+  [[nodiscard]] virtual bool is_backlogged() const = 0;
+};
 
-  // Takes each request of `gateway`, with or without volumes in `report`.
-  void handle_report(NodeId gateway, proto::GuestReport report, bool has_report = true);
+// Commits each tenant's usage. The work of one call does not grow with the number of volumes.
+class UsageMeter {
+ public:
+  UsageMeter(Catalog& catalog, GuestMonitor& guests, const UsageSource& source)
+      : catalog_(catalog), guests_(guests), source_(source) {}
+
+  // Continues with the next volumes and tenants.
+  void advance();
+  // Returns the bytes per second of recovery since the previous call.
+  double measure_copy_bandwidth();
 
  private:
   struct CopyCounter {
@@ -24,30 +38,24 @@ class GuestAccounting {
     std::uint64_t sent_bytes = 0;
   };
 
-  void handle_tick();
-  double measure_copy_bandwidth();
-  void write_new_gateways();
   void sum_used_bytes();
   void write_usage_records();
   // Returns whether it queued a commit.
   bool write_usage_record(const std::string& name, const TenantState& tenant);
 
-  Zone& zone_;
+  Catalog& catalog_;
+  GuestMonitor& guests_;
+  const UsageSource& source_;
   std::map<NodeId, CopyCounter> copy_counters_;
   std::string volume_cursor_;
   std::map<std::string, std::uint64_t> partial_used_bytes_;  // Of the volumes up to the cursor.
   std::optional<std::map<std::string, std::uint64_t>> used_bytes_;
   std::string tenant_cursor_;
-  std::map<std::string, admin::TenantUsage> usage_records_;  // Includes the uncommitted ones.
-  PeriodicTask tick_task_;
+  // Includes the uncommitted ones.
+  std::map<std::string, admin::TenantUsage> usage_records_ = catalog_.committed.get_usage_records();
 };
 
-// Advances the committed totals to now, or at the leader, which passes `guests`, to the time of a
-// tenant's uncommitted record: its sizes may be smaller.
-admin::Response list_usage(const ReplicaContext& replica, const GuestMonitor* guests = nullptr);
-// Forgets a gateway that was retired, so that status no longer reports it.
-AdminResult remove_gateway(Zone& zone, const admin::GatewayName& request);
-// Returns since when the leader has not heard `gateway`, if that is long enough to report.
-std::optional<TimePoint> find_gateway_outage(const Zone& zone, NodeId gateway);
+// Advances the totals of `usage` to `unix_time` at its recorded sizes.
+void accrue_usage(admin::TenantUsage& usage, double unix_time);
 
 }  // namespace catena::config

@@ -8,6 +8,7 @@
 #include "base/arithmetic.h"
 #include "base/probe.h"
 #include "config/liveness/penalty.h"
+#include "recovery/types.h"
 
 namespace catena::config {
 namespace {
@@ -38,10 +39,10 @@ bool exceeds_fraction(std::size_t count, double fraction, std::size_t total) {
   return count > 1 && static_cast<double>(count) > fraction * static_cast<double>(total);
 }
 
-bool is_zone_healthy(const Zone& zone) {
+bool is_zone_healthy(const ServerTable& table) {
   std::size_t active_count = 0;
   std::size_t impaired_count = 0;
-  for (const auto& [id, server] : zone.servers) {
+  for (const auto& [id, server] : table.servers) {
     if (is_active(server)) {
       ++active_count;
       impaired_count += static_cast<std::size_t>(server.is_held_down || !is_commandable(server));
@@ -60,9 +61,9 @@ struct DrainSurvey {
   std::uint64_t headroom_bytes = 0;
 };
 
-DrainSurvey survey_drain(const Zone& zone, const ServerState& candidate) {
+DrainSurvey survey_drain(const ServerTable& table, const ServerState& candidate) {
   DrainSurvey survey;
-  for (const auto& [id, server] : zone.servers) {
+  for (const auto& [id, server] : table.servers) {
     const std::uint64_t used_bytes = server.heartbeat.space().used_bytes();
     if (id == candidate.id || is_drained_automatically(server)) {
       ++survey.drained_count;
@@ -80,36 +81,36 @@ DrainSurvey survey_drain(const Zone& zone, const ServerState& candidate) {
 
 }  // namespace
 
-AutomaticDrain::AutomaticDrain(Zone& zone)
-    : zone_(zone), task_(zone.loop, kCheckInterval, [this] { check_servers(); }) {}
+AutomaticDrain::AutomaticDrain(ServerTable& table, Host& host)
+    : table_(table), host_(host), task_(table.loop, kCheckInterval, [this] { check_servers(); }) {}
 
 void AutomaticDrain::check_servers() {
-  if (zone_.phase != LeaderPhase::kActive) {
+  if (table_.catalog.get_phase() != LeaderPhase::kActive) {
     return;
   }
   cancel_blocked_drains();
-  const bool is_healthy = is_zone_healthy(zone_);
-  for (auto& [id, server] : zone_.servers) {
+  const bool is_healthy = is_zone_healthy(table_);
+  for (auto& [id, server] : table_.servers) {
     const bool is_due = is_healthy && is_active(server) && is_commandable(server) &&
                         server.is_held_down && server.penalty >= kReplacementPenalty;
     server.drain_blocker = is_due ? find_blocker(server) : "";
     if (is_due && server.drain_blocker.empty()) {
       count_probe("config.server_drained_automatically");
       spdlog::warn("{} is drained automatically: {}", id, server.hold_down_reason);
-      zone_.set_server_mode(server, proto::ServerRecord::DRAINING, server.hold_down_reason);
+      host_.set_server_mode(id, proto::ServerRecord::DRAINING, server.hold_down_reason);
     }
   }
 }
 
 std::string_view AutomaticDrain::find_blocker(const ServerState& server) const {
-  const RecoverySettings settings = zone_.get_settings();
+  const RecoverySettings settings = table_.catalog.get_settings();
   if (!settings.is_automatic_drain_enabled) {
     return "recovery.automatic_drain is false";
   }
   if (settings.is_paused) {
     return "recovery is paused";
   }
-  const DrainSurvey survey = survey_drain(zone_, server);
+  const DrainSurvey survey = survey_drain(table_, server);
   if (survey.drained_racks.size() > kMaxDrainedRackCount ||
       exceeds_fraction(survey.drained_count, kMaxDrainedFraction,
                        survey.drained_count + survey.remaining_count)) {
@@ -121,7 +122,7 @@ std::string_view AutomaticDrain::find_blocker(const ServerState& server) const {
     return "too few servers or racks would remain";
   }
   if (2 * survey.drained_bytes > survey.headroom_bytes || blocked_duration_ > 0s ||
-      zone_.get_time() - cancellation_time_ < kDelayAfterCancellation) {
+      table_.get_time() - cancellation_time_ < kDelayAfterCancellation) {
     return "the other servers have too little free space";
   }
   return "";
@@ -129,26 +130,27 @@ std::string_view AutomaticDrain::find_blocker(const ServerState& server) const {
 
 // A slow copy is better than none.
 void AutomaticDrain::cancel_blocked_drains() {
-  const bool is_blocked = zone_.scheduler.get_status().blocked_volume_count != 0;
+  const bool is_blocked = host_.is_copy_blocked();
   blocked_duration_ = is_blocked ? blocked_duration_ + kCheckInterval : 0s;
   if (blocked_duration_ < kMaxBlockedDuration) {
     return;
   }
-  for (auto& [id, server] : zone_.servers) {
+  for (auto& [id, server] : table_.servers) {
     if (is_drained_automatically(server)) {
       count_probe("config.automatic_drain_cancelled");
       spdlog::warn("{} is readmitted, because no other server can take a needed copy", id);
-      cancellation_time_ = zone_.get_time();
-      zone_.set_server_mode(server, proto::ServerRecord::ACTIVE);
+      cancellation_time_ = table_.get_time();
+      host_.set_server_mode(id, proto::ServerRecord::ACTIVE, {});
     }
   }
 }
 
-std::optional<Blocker> describe_drain_problem(const ServerState& server) {
+std::optional<Blocker> describe_drain_problem(const ServerState& server,
+                                              std::size_t replica_count) {
   if (is_drained_automatically(server)) {
     return Blocker{fmt::format("{} was drained automatically, because {}; it has {} replicas left, "
                                "and can be readmitted after its repair",
-                               server.id, server.record.drain_reason(), server.volumes.size()),
+                               server.id, server.record.drain_reason(), replica_count),
                    fmt::format("catena server add {}", server.id)};
   }
   if (!is_active(server) || !is_commandable(server) || !server.is_held_down ||

@@ -15,28 +15,29 @@ constexpr double kFlappingPenalty = 2.5 * kFailurePenalty;
 constexpr double kMaxFailurePenalty = 32;
 constexpr double kMaxPenalty = 64;
 constexpr double kOneSecondPenalty = 8;  // A hold-down grows with the square of the penalty.
-constexpr Duration kPenaltyMemory = 180s;
+constexpr Duration kPenaltyWindow = 180s;
 // Of timely probes, before a slow server returns. In a longer one, any server has a late probe.
 constexpr Duration kMaxTestDuration = 4s;
 // A connection whose packets are lost backs off until it times out, and its successor then does.
 constexpr Duration kMaxConnectionBackoff = 3s;
 
-void extend_hold_down(const Zone& zone, ServerState& server, Duration limit = Duration::max()) {
+void extend_hold_down(const ServerTable& table, ServerState& server,
+                      Duration limit = Duration::max()) {
   const double ratio = server.penalty / kOneSecondPenalty;
   server.is_held_down = true;
   server.hold_down_end = std::max(server.hold_down_end,
-                                  zone.get_time() + std::min(from_seconds(ratio * ratio), limit));
+                                  table.get_time() + std::min(from_seconds(ratio * ratio), limit));
 }
 
 }  // namespace
 
-void penalize_server(Zone& zone, ServerState& server, double amount, std::string reason) {
+void penalize_server(ServerTable& table, ServerState& server, double amount, std::string reason) {
   if (!server.is_held_down) {
     server.penalty = std::min(server.penalty + amount, kMaxPenalty);
     spdlog::info("{} joins no chain for now, with penalty={:.0f}: {}", server.id, server.penalty,
                  reason);
-    extend_hold_down(zone, server);
-    zone.publish_server(server);
+    extend_hold_down(table, server);
+    table.listener.handle_server_update(server);
   }
   server.hold_down_reason = std::move(reason);
 }
@@ -46,33 +47,33 @@ void penalize_failure(ServerState& server) {
       std::max(server.penalty, std::min(server.penalty + kFailurePenalty, kMaxFailurePenalty));
 }
 
-void hold_down_if_flapping(Zone& zone, ServerState& server) {
+void hold_down_if_flapping(ServerTable& table, ServerState& server) {
   if (server.penalty > kFlappingPenalty) {
     count_probe("config.flapping_server_held_down");
-    penalize_server(zone, server, 0, "it has failed repeatedly");
-    extend_hold_down(zone, server);
+    penalize_server(table, server, 0, "it has failed repeatedly");
+    extend_hold_down(table, server);
   }
 }
 
-void hold_down_after_silence(Zone& zone, ServerState& server) {
-  const Duration silence = zone.get_time() - server.heartbeat_time;
-  if (server.is_slow && silence > zone.failure_timeout) {
-    penalize_server(zone, server, 0, "its connections may still be in backoff");
+void hold_down_after_silence(ServerTable& table, ServerState& server) {
+  const Duration silence = table.get_time() - server.heartbeat_time;
+  if (server.is_slow && silence > table.failure_timeout) {
+    penalize_server(table, server, 0, "its connections may still be in backoff");
     server.hold_down_end =
-        std::max(server.hold_down_end, zone.get_time() + std::min(silence, kMaxConnectionBackoff));
+        std::max(server.hold_down_end, table.get_time() + std::min(silence, kMaxConnectionBackoff));
   }
 }
 
-void update_penalty(Zone& zone, ServerState& server, Duration elapsed) {
+void update_penalty(ServerTable& table, ServerState& server, Duration elapsed) {
   if (server.is_slow && is_commandable(server)) {
     server.penalty = std::min(server.penalty + to_seconds(elapsed), kMaxPenalty);
-    extend_hold_down(zone, server, kMaxTestDuration);
+    extend_hold_down(table, server, kMaxTestDuration);
   } else if (!server.is_held_down) {
-    server.penalty *= std::exp(-to_seconds(elapsed) / to_seconds(kPenaltyMemory));
-  } else if (zone.get_time() >= server.hold_down_end) {
+    server.penalty *= std::exp(-to_seconds(elapsed) / to_seconds(kPenaltyWindow));
+  } else if (table.get_time() >= server.hold_down_end) {
     server.is_held_down = false;
     server.is_tested = false;
-    zone.handle_server_change(server);
+    table.listener.handle_server_change(server);
   }
 }
 

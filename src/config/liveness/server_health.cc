@@ -9,7 +9,6 @@
 
 #include "base/median.h"
 #include "base/probe.h"
-#include "config/chains/dropped_replicas.h"
 #include "config/liveness/penalty.h"
 
 namespace catena::config {
@@ -22,11 +21,7 @@ constexpr int kMaxHeartbeatDelay = 4;
 constexpr int kHeartbeatDelayFactor = 4;
 constexpr double kHeartbeatDelayDecay = 1 - (1.0 / 28);  // For each heartbeat.
 
-constexpr Duration kLinkFailureMemory = 10s;  // Affects the choice of servers for this long.
-constexpr Duration kMaxLinkDelay = 1min;
-constexpr Duration kAvoidanceDuration = 3s;
-constexpr Duration kStallEvaluationInterval = 200ms;
-constexpr double kRepeatedEvaluationsPerSecond = 5000;
+constexpr Duration kLinkFailureWindow = 10s;  // Affects the choice of servers for this long.
 
 // The peak at most doubles, so that one pause or partition does not lengthen the next verdict.
 void record_heartbeat_delay(ServerState& server, std::uint64_t delay_ns, Duration failure_timeout) {
@@ -37,9 +32,9 @@ void record_heartbeat_delay(ServerState& server, std::uint64_t delay_ns, Duratio
                   from_seconds(to_seconds(peak) * kHeartbeatDelayDecay));
 }
 
-Duration get_median_heartbeat_delay(const Zone& zone) {
+Duration get_median_heartbeat_delay(const ServerTable& table) {
   std::vector<Duration> delays;
-  for (const auto& [id, server] : zone.servers) {
+  for (const auto& [id, server] : table.servers) {
     if (server.liveness == Liveness::kReachable) {
       delays.push_back(server.peak_heartbeat_delay);
     }
@@ -53,113 +48,141 @@ bool is_recent(const LinkFailure& link, TimePoint now, Duration age) {
 
 }  // namespace
 
-FailureDetector::FailureDetector(Zone& zone)
-    : zone_(zone),
-      lag_judge_(zone),
-      check_time_(zone.get_time()),
-      evaluation_tokens_(kRepeatedEvaluationsPerSecond, kRepeatedEvaluationsPerSecond / 4,
-                         zone.get_time()) {}
+ServerHealth::ServerHealth(EventLoop& loop, Transport& transport, const Catalog& catalog,
+                           HealthListener& listener, AutomaticDrain::Host& drain_host)
+    : table_{loop, transport, catalog, listener}, automatic_drain_(table_, drain_host) {
+  for (const auto& [id, entry] : catalog.get_servers()) {
+    ServerState& server = table_.add_server(entry);
+    if (entry.record.mode() != proto::ServerRecord::REMOVED) {
+      server.liveness = Liveness::kUnknown;
+    }
+  }
+}
 
-void FailureDetector::check_servers(Duration delay) {
+const ServerState* ServerHealth::find_server(NodeId id) const {
+  const auto entry = table_.index.find(id);
+  return entry == table_.index.end() ? nullptr : entry->second;
+}
+
+void ServerHealth::handle_mode_change(NodeId id) {
+  ServerState& server = table_.get_server(id);
+  if (server.record.drain_reason().empty()) {
+    server.penalty = 0;
+    server.hold_down_end = kDistantPast;
+  }
+  server.drain_blocker = {};
+  table_.listener.handle_server_change(server);
+}
+
+void ServerHealth::discard_registration(NodeId id) {
+  ServerState& server = table_.get_server(id);
+  server.is_registered = false;
+  server.liveness = Liveness::kUnreachable;
+}
+
+void ServerHealth::check_servers(Duration delay) {
   // Heartbeats may be waiting to be read for as long as the leader itself is late (I9).
   recent_delay_ = std::max(delay, recent_delay_ * 15 / 16);
-  heartbeat_delay_ = get_median_heartbeat_delay(zone_);
-  zone_.failure_timeout = zone_.options.failure_timeout + (2 * recent_delay_) +
-                          (kHeartbeatDelayFactor * heartbeat_delay_);
-  const TimePoint now = zone_.get_time();
+  heartbeat_delay_ = get_median_heartbeat_delay(table_);
+  table_.failure_timeout = table_.options.failure_timeout + (2 * recent_delay_) +
+                           (kHeartbeatDelayFactor * heartbeat_delay_);
+  const TimePoint now = table_.get_time();
   const Duration elapsed = now - std::exchange(check_time_, now);
   // The timeouts of one fault are a heartbeat interval apart. Without a common verdict, the first
   // changes would choose members that are about to time out, and would have to be repeated.
-  const bool has_timeout = std::ranges::any_of(zone_.servers, [&](const auto& entry) {
+  const bool has_timeout = std::ranges::any_of(table_.servers, [&](const auto& entry) {
     return entry.second.liveness == Liveness::kReachable && is_silent(entry.second, now);
   });
-  const Duration advance = has_timeout ? zone_.options.failure_timeout / 3 : 0ns;
-  for (auto& [id, server] : zone_.servers) {
-    update_penalty(zone_, server, elapsed);
+  const Duration advance = has_timeout ? table_.options.failure_timeout / 3 : 0ns;
+  for (auto& [id, server] : table_.servers) {
+    update_penalty(table_, server, elapsed);
     const bool is_registration_overdue =
         server.liveness == Liveness::kUnknown &&
-        now - server.liveness_time > kRegistrationTimeoutFactor * zone_.failure_timeout;
+        now - server.liveness_time > kRegistrationTimeoutFactor * table_.failure_timeout;
     if (is_silent(server, now + advance) || is_registration_overdue) {
       set_liveness(server, Liveness::kUnreachable);
     }
   }
-  lag_judge_.judge_servers();
+  slow_server_detector_.classify_servers();
 }
 
-bool FailureDetector::is_silent(const ServerState& server, TimePoint time) const {
+bool ServerHealth::is_silent(const ServerState& server, TimePoint time) const {
   // After an election a server first has to find the leader.
-  return time - server.heartbeat_time > zone_.failure_timeout &&
-         time - zone_.start_time > zone_.failure_timeout + zone_.options.failure_timeout / 2;
+  return time - server.heartbeat_time > table_.failure_timeout &&
+         time - table_.catalog.start_time >
+             table_.failure_timeout + table_.options.failure_timeout / 2;
 }
 
-void FailureDetector::handle_heartbeat(ServerState& server, proto::Heartbeat heartbeat) {
+void ServerHealth::handle_heartbeat(NodeId id, proto::Heartbeat heartbeat) {
+  ServerState& server = table_.get_server(id);
   const bool is_new_process = heartbeat.incarnation() != server.heartbeat.incarnation();
   const bool has_new_flags = heartbeat.is_stopping() != server.heartbeat.is_stopping() ||
                              heartbeat.is_disk_failed() != server.heartbeat.is_disk_failed();
   if (is_new_process) {
     if (heartbeat.incarnation() == server.previous_incarnation) {
-      if (zone_.get_time() - server.last_duplicate_time > kDuplicateProcessMemory) {
-        server.first_duplicate_time = zone_.get_time();
+      if (table_.get_time() - server.last_duplicate_time > kDuplicateProcessWindow) {
+        server.first_duplicate_time = table_.get_time();
       }
-      server.last_duplicate_time = zone_.get_time();
+      server.last_duplicate_time = table_.get_time();
     }
     server.previous_incarnation = server.heartbeat.incarnation();
     server.is_registered = false;
-    server.commands.clear();
   }
   // The first delay after a failure measures that failure.
   if (server.liveness == Liveness::kReachable) {
-    record_heartbeat_delay(server, heartbeat.response_delay_ns(), zone_.options.failure_timeout);
+    record_heartbeat_delay(server, heartbeat.response_delay_ns(), table_.options.failure_timeout);
   }
-  lag_judge_.record_work(server, heartbeat);
+  slow_server_detector_.record_work(server, heartbeat);
   server.heartbeat = std::move(heartbeat);
   server.is_connection_closed = false;
   if (server.heartbeat.is_disk_hung()) {
     // Its replicas are out of reach, but not lost.
     set_liveness(server, Liveness::kUnreachable);
   } else if (!server.is_registered) {
-    server.heartbeat_time = zone_.get_time();
+    server.heartbeat_time = table_.get_time();
     if (is_new_process && server.liveness == Liveness::kReachable) {
       set_liveness(server, Liveness::kUnknown);
     }
-  } else if (zone_.transport.connect(server.id, Lane::kBulk)) {
+  } else if (table_.transport.connect(server.id, Lane::kBulk)) {
     // Commands need the bulk lane, which may outlast a partition as a half-open connection.
-    hold_down_after_silence(zone_, server);
-    server.heartbeat_time = zone_.get_time();
+    hold_down_after_silence(table_, server);
+    server.heartbeat_time = table_.get_time();
     set_liveness(server, Liveness::kReachable);
   }
   if (has_new_flags) {
-    zone_.handle_server_change(server);
+    table_.listener.handle_server_change(server);
   } else {
-    zone_.publish_server(server);
+    table_.listener.handle_server_update(server);
   }
 }
 
-void FailureDetector::handle_registered(ServerState& server) {
+void ServerHealth::handle_registered(NodeId id) {
+  ServerState& server = table_.get_server(id);
   server.is_registered = true;
   if (server.liveness == Liveness::kReachable || server.is_connection_closed) {
-    zone_.handle_server_change(server);
+    table_.listener.handle_server_change(server);
   } else {
     set_liveness(server, Liveness::kReachable);
   }
 }
 
-void FailureDetector::handle_connection_closed(ServerState& server) {
+void ServerHealth::handle_connection_closed(NodeId id) {
+  ServerState& server = table_.get_server(id);
   server.is_connection_closed = true;
   // After a long silence TCP has given up, which adds no evidence in a congested zone.
-  if (zone_.get_time() - server.heartbeat_time < 2 * zone_.options.failure_timeout) {
+  if (table_.get_time() - server.heartbeat_time < 2 * table_.options.failure_timeout) {
     set_liveness(server, Liveness::kUnreachable);
   }
 }
 
-void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
+void ServerHealth::set_liveness(ServerState& server, Liveness liveness) {
   const Liveness previous = std::exchange(server.liveness, liveness);
   if (previous == liveness) {
     return;
   }
-  server.liveness_time = zone_.get_time();
+  server.liveness_time = table_.get_time();
   if (previous == Liveness::kReachable) {
-    server.failure_time = zone_.get_time();
+    server.failure_time = table_.get_time();
     penalize_failure(server);
   }
   if (liveness == Liveness::kUnreachable) {
@@ -167,119 +190,50 @@ void FailureDetector::set_liveness(ServerState& server, Liveness liveness) {
     spdlog::info("{} is unreachable: {}", server.id,
                  server.is_connection_closed ? "connection closed" : cause);
     for (const auto& [peer, link] : std::exchange(server.link_failures, {})) {
-      zone_.get_server(peer).link_failures.erase(server.id);
+      table_.get_server(peer).link_failures.erase(server.id);
     }
   } else {
-    lag_judge_.forget_server(server);
+    slow_server_detector_.forget_server(server);
   }
   if (liveness == Liveness::kReachable) {
-    hold_down_if_flapping(zone_, server);
+    hold_down_if_flapping(table_, server);
   }
-  zone_.handle_server_change(server);
+  table_.listener.handle_server_change(server);
 }
 
-void FailureDetector::evict_server(ServerState& server, std::string reason) {
+void ServerHealth::evict_server(NodeId id, std::string reason) {
+  ServerState& server = table_.get_server(id);
   if (!server.is_held_down) {
     count_probe("config.server_evicted");
-    penalize_server(zone_, server, kEvictionPenalty, std::move(reason));
+    penalize_server(table_, server, kEvictionPenalty, std::move(reason));
   }
 }
 
-void FailureDetector::handle_stall_report(NodeId reporter, VolumeState& volume,
-                                          const proto::StalledVolume& report) {
-  const TimePoint now = zone_.get_time();
-  if (volume.record.volume().is_deleted()) {
+// A link that answers at times is overloaded (I9), so its next failure starts from zero. One that
+// fails in one direction still answers at one end.
+void ServerHealth::handle_working_link(NodeId reporter, NodeId peer) {
+  auto& link_failures = table_.get_server(reporter).link_failures;
+  const auto entry = link_failures.find(peer);
+  if (entry == link_failures.end()) {
     return;
   }
-  const proto::Volume& record = volume.record.volume();
-  const bool is_from_member = find_member(record, reporter) != nullptr;
-  // A higher epoch is that of a delegated change, whose decision may never be reported.
-  if (report.epoch() < record.epoch()) {
-    if (get_role(reporter) == Role::kStorage) {
-      seal_if_dropped(zone_, volume, zone_.get_server(reporter), report.epoch());
-    }
-    return;
+  LinkFailure& link = entry->second;
+  if (std::exchange(link.is_reported_by_both, false)) {
+    link.last_reporter = peer;
+  } else if (link.last_reporter == reporter) {
+    link.last_report_time = kDistantPast;
   }
-  Stall& stall = volume.stall;
-  if (!is_stalled(volume, now)) {
-    stall = {};
-  }
-  const Duration duration(std::min<std::uint64_t>(report.stalled_ns(), Duration(24h).count()));
-  stall.start_time = std::max(now - duration, volume.activation_time);
-  stall.report_time = now;
-  stall.waiting_request_count =
-      std::max(stall.waiting_request_count, report.waiting_request_count());
-  stall.link_delay =
-      std::max(stall.link_delay,
-               Duration(std::min<std::uint64_t>(report.link_delay_ns(), kMaxLinkDelay.count())));
-  stall.is_reported_by_member |= is_from_member;
-  for (const std::uint32_t number : report.unreachable_servers()) {
-    const NodeId suspect{number};
-    if (find_member(record, suspect) == nullptr) {
-      continue;
-    }
-    if (std::ranges::count(stall.suspects, suspect) == 0) {
-      stall.suspects.push_back(suspect);
-      stall.evaluation_time = now;
-    }
-  }
-  if (is_from_member) {
-    update_links(reporter, volume, report);
-  }
-  if (report.is_out_of_space() && is_from_member) {
-    count_probe("config.member_out_of_space");
-    avoid_server(zone_, volume, reporter);
-  }
-  if ((!volume.change || volume.change->is_delegated) && now >= stall.evaluation_time &&
-      admit_evaluation(volume, now)) {
-    stall.evaluation_time = now + kStallEvaluationInterval;
-    zone_.queue.push(volume);
-  }
+  table_.get_server(peer).link_failures[reporter] = link;
 }
 
-// While a large fault is being detected, its stalls have nothing to decide. Evaluating each of them
-// repeatedly would delay the leader, and with it the verdict.
-bool FailureDetector::admit_evaluation(const VolumeState& volume, TimePoint now) {
-  return volume.stall.evaluation_time == kDistantPast ||
-         std::ranges::any_of(volume.record.volume().members(),
-                             [&](const proto::Member& member) {
-                               const ServerState& server =
-                                   zone_.get_server(NodeId{member.server()});
-                               return !is_commandable(server) || server.is_slow;
-                             }) ||
-         evaluation_tokens_.try_consume(1, now);
-}
-
-void FailureDetector::update_links(NodeId reporter, const VolumeState& volume,
-                                   const proto::StalledVolume& report) {
-  auto& link_failures = zone_.get_server(reporter).link_failures;
-  for (const proto::Member& member : volume.record.volume().members()) {
-    const NodeId peer{member.server()};
-    const auto link = link_failures.find(peer);
-    if (std::ranges::count(report.unreachable_servers(), member.server()) != 0) {
-      handle_link_failure(reporter, peer);
-    } else if (!volume.is_sealed && link != link_failures.end()) {
-      // A link that answers at times is overloaded (I9), so its next failure starts from zero. One
-      // that fails in one direction still answers at one end. The members of a sealed chain do not
-      // monitor each other.
-      if (std::exchange(link->second.is_reported_by_both, false)) {
-        link->second.last_reporter = peer;
-      } else if (link->second.last_reporter == reporter) {
-        link->second.last_report_time = kDistantPast;
-      }
-      zone_.get_server(peer).link_failures[reporter] = link->second;
-    }
-  }
-}
-
-void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
-  ServerState& first = zone_.get_server(reporter);
-  ServerState& second = zone_.get_server(peer);
+void ServerHealth::handle_link_failure(NodeId reporter, NodeId peer) {
+  ServerState& first = table_.get_server(reporter);
+  ServerState& second = table_.get_server(peer);
   if (reporter == peer || !is_commandable(first) || !is_commandable(second)) {
     return;
   }
-  const TimePoint now = zone_.get_time();
-  const Duration timeout = zone_.failure_timeout;
+  const TimePoint now = table_.get_time();
+  const Duration timeout = table_.failure_timeout;
   LinkFailure& link = first.link_failures[peer];
   if (now - link.last_report_time > 4 * timeout) {
     link.first_report_time = now;
@@ -298,27 +252,27 @@ void FailureDetector::handle_link_failure(NodeId reporter, NodeId peer) {
   second.link_failures[reporter] = link;
 }
 
-NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> servers,
-                                                   NodeId required) const {
-  const TimePoint now = zone_.get_time();
+NodeId ServerHealth::find_half_connected_server(std::span<const NodeId> servers,
+                                                NodeId required) const {
+  const TimePoint now = table_.get_time();
   NodeId worst = NodeId::kNone;
   std::tuple<int, int, std::int64_t, std::size_t, bool> worst_rank;
   for (const NodeId server : servers) {
     int chain_count = 0;
     int zone_count = 0;
-    bool is_accused = false;  // A server that hears nobody would have reported several links.
-    for (const auto& [peer, link] : zone_.get_server(server).link_failures) {
-      chain_count += static_cast<int>(is_recent(link, now, 2 * zone_.failure_timeout) &&
+    bool is_reported = false;  // A server that hears nobody would have reported several links.
+    for (const auto& [peer, link] : table_.get_server(server).link_failures) {
+      chain_count += static_cast<int>(is_recent(link, now, 2 * table_.failure_timeout) &&
                                       std::ranges::count(servers, peer) != 0);
-      zone_count += static_cast<int>(is_recent(link, now, kLinkFailureMemory));
-      is_accused |= link.last_reporter == peer && is_recent(link, now, kLinkFailureMemory);
+      zone_count += static_cast<int>(is_recent(link, now, kLinkFailureWindow));
+      is_reported |= link.last_reporter == peer && is_recent(link, now, kLinkFailureWindow);
     }
     // Otherwise the two ends of a link would take turns, each with its own short hold-downs.
     const std::int64_t eviction_count =
-        std::llround(zone_.get_server(server).penalty / (kEvictionPenalty + 1));
+        std::llround(table_.get_server(server).penalty / (kEvictionPenalty + 1));
     // The links of one faulty server are confirmed one after the other.
-    const std::size_t reported_count = count_reported_links(zone_.get_server(server));
-    if (const std::tuple rank(chain_count, zone_count, eviction_count, reported_count, is_accused);
+    const std::size_t reported_count = count_reported_links(table_.get_server(server));
+    if (const std::tuple rank(chain_count, zone_count, eviction_count, reported_count, is_reported);
         server != required && chain_count != 0 && rank >= worst_rank) {
       worst = server;
       worst_rank = rank;
@@ -327,26 +281,20 @@ NodeId FailureDetector::find_half_connected_server(std::span<const NodeId> serve
   return worst;
 }
 
-ServerList FailureDetector::list_unlinked_servers(NodeId server) const {
+ServerList ServerHealth::list_unlinked_servers(NodeId server) const {
   ServerList peers;
-  for (const auto& [peer, link] : zone_.get_server(server).link_failures) {
-    if (is_recent(link, zone_.get_time(), kLinkFailureMemory)) {
+  for (const auto& [peer, link] : table_.get_server(server).link_failures) {
+    if (is_recent(link, table_.get_time(), kLinkFailureWindow)) {
       peers.push_back(peer);
     }
   }
   return peers;
 }
 
-std::size_t FailureDetector::count_reported_links(const ServerState& server) const {
+std::size_t ServerHealth::count_reported_links(const ServerState& server) const {
   return std::ranges::count_if(server.link_failures, [this](const auto& entry) {
-    return zone_.get_time() - entry.second.last_report_time < kLinkFailureMemory;
+    return table_.get_time() - entry.second.last_report_time < kLinkFailureWindow;
   });
-}
-
-void avoid_server(Zone& zone, VolumeState& volume, NodeId server) {
-  std::erase_if(volume.avoided_servers,
-                [&](const AvoidedServer& avoided) { return avoided.server == server; });
-  volume.avoided_servers.push_back({server, zone.get_time() + kAvoidanceDuration});
 }
 
 }  // namespace catena::config

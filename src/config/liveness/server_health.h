@@ -2,35 +2,59 @@
 
 #include <span>
 
-#include "base/token_bucket.h"
-#include "config/catalog/zone.h"
+#include "config/liveness/automatic_drain.h"
+#include "config/liveness/server_table.h"
 #include "config/liveness/slow_server_detector.h"
 
 namespace catena::config {
 
 // Decides which servers are reachable, slow or half-connected. It removes nobody from a chain: that
-// also takes a volume whose I/O waits (chain_planner.h).
-class FailureDetector {
+// also takes a volume whose I/O waits (chains/chain_planner.h). It knows every server of the
+// catalog, and each method that takes an id requires such a server unless it says otherwise.
+class ServerHealth {
  public:
-  explicit FailureDetector(Zone& zone);
+  // Calls neither `listener` nor `drain_host`.
+  ServerHealth(EventLoop& loop, Transport& transport, const Catalog& catalog,
+               HealthListener& listener, AutomaticDrain::Host& drain_host);
+
+  // Both follow the catalog. A new server is unreachable.
+  void add_server(const ServerEntry& entry) { table_.add_server(entry); }
+  void handle_mode_change(NodeId id);
 
   // `delay` is how late the leader's timers and queued messages currently are.
   void check_servers(Duration delay);
-
-  void handle_heartbeat(ServerState& server, proto::Heartbeat heartbeat);
-  void handle_registered(ServerState& server);
-  void handle_connection_closed(ServerState& server);
-  // `reporter` is a server, or kNone for a gateway or an operator request.
-  void handle_stall_report(NodeId reporter, VolumeState& volume,
-                           const proto::StalledVolume& report);
+  void handle_heartbeat(NodeId id, proto::Heartbeat heartbeat);
+  // The server registers without a store.
+  void mark_disk_failed(NodeId id) { table_.get_server(id).heartbeat.set_is_disk_failed(true); }
+  void handle_registered(NodeId id);
+  // Makes the server unreachable until it registers again, without calling the listener.
+  void discard_registration(NodeId id);
+  void handle_connection_closed(NodeId id);
+  // `observer` is any server or gateway.
+  void handle_health_report(NodeId observer, proto::HealthReport report) {
+    slow_server_detector_.handle_report(observer, std::move(report));
+  }
   // Takes effect once it has been repeated for the failure timeout and twice the noise delay.
   void handle_link_failure(NodeId reporter, NodeId peer);
+  void handle_working_link(NodeId reporter, NodeId peer);
+  // Penalizes a server that is reachable but keeps a chain from working.
+  void evict_server(NodeId id, std::string reason);
+  // Makes the server send a heartbeat at once.
+  void request_heartbeat(NodeId id) { slow_server_detector_.send_policy(id); }
+
+  [[nodiscard]] const std::map<NodeId, ServerState>& get_servers() const { return table_.servers; }
+  [[nodiscard]] const ServerState& get_server(NodeId id) const { return table_.get_server(id); }
+  // Returns null for an unknown server.
+  [[nodiscard]] const ServerState* find_server(NodeId id) const;
+  // Returns the configured one plus the leader's own delays.
+  [[nodiscard]] Duration get_failure_timeout() const { return table_.failure_timeout; }
   [[nodiscard]] bool is_silent(const ServerState& server, TimePoint time) const;
-  LagJudge& get_lag_judge() { return lag_judge_; }
   // Returns how much longer than usual a reachable server may be silent, because much of the zone
   // has lagged recently (I9).
-  [[nodiscard]] Duration get_noise_delay() const { return lag_judge_.get_noise_delay(); }
-
+  [[nodiscard]] Duration get_noise_delay() const { return slow_server_detector_.get_noise_delay(); }
+  [[nodiscard]] proto::HealthPolicy make_policy(NodeId observer) const {
+    return slow_server_detector_.make_policy(observer);
+  }
   // Returns the one of `servers` whose removal best repairs the failed links among them, or kNone
   // if there are none. Never returns `required`. Later servers are preferred.
   [[nodiscard]] NodeId find_half_connected_server(std::span<const NodeId> servers,
@@ -40,23 +64,15 @@ class FailureDetector {
   // Returns the number of its links that were recently reported as failed, confirmed or not.
   [[nodiscard]] std::size_t count_reported_links(const ServerState& server) const;
 
-  // Penalizes a server that is reachable but keeps a chain from working.
-  void evict_server(ServerState& server, std::string reason);
-
  private:
   void set_liveness(ServerState& server, Liveness liveness);
-  bool admit_evaluation(const VolumeState& volume, TimePoint now);
-  void update_links(NodeId reporter, const VolumeState& volume, const proto::StalledVolume& report);
 
-  Zone& zone_;
-  LagJudge lag_judge_;
-  TimePoint check_time_;
+  ServerTable table_;
+  SlowServerDetector slow_server_detector_{table_};
+  AutomaticDrain automatic_drain_;
+  TimePoint check_time_ = table_.get_time();
   Duration recent_delay_{};
   Duration heartbeat_delay_{};  // The median of the servers' peaks.
-  TokenBucket evaluation_tokens_;
 };
-
-// Keeps `server` out of the urgent chain changes of `volume` for a few seconds.
-void avoid_server(Zone& zone, VolumeState& volume, NodeId server);
 
 }  // namespace catena::config

@@ -9,6 +9,7 @@
 #include "base/median.h"
 #include "base/probe.h"
 #include "config/liveness/penalty.h"
+#include "recovery/types.h"
 #include "wire/codec.h"
 
 namespace catena::config {
@@ -25,15 +26,15 @@ constexpr int kUnmeasuredVerdictDelay = 3;
 constexpr int kMaxThreshold = 8;
 
 constexpr int kNoiseFactor = 3;
-constexpr Duration kNoiseMemory = 7s;
+constexpr Duration kNoiseWindow = 7s;
 // At most this share of the domains, or two of that many, can have slow servers.
 constexpr std::size_t kSlowDomainDivisor = 8;
 
 constexpr Duration kLagLifetime = 1s;
 constexpr Duration kObserverLifetime = 3s;
 constexpr Duration kSurveyInterval = 250ms;
-// Bounds the share of the leader's time that judging takes in a large fault.
-constexpr Duration kJudgmentDelayPerObserver = 50us;
+// Bounds the share of the leader's time that classifying takes in a large fault.
+constexpr Duration kClassificationDelayPerObserver = 50us;
 
 // Load explains a lag if the work exceeds the usual by this factor, and amounts to a queue.
 constexpr double kExcessWorkFactor = 1.5;
@@ -42,23 +43,23 @@ constexpr double kMinQueuedWork = 32;
 // and this much work in one tolerance.
 constexpr double kHotServerFactor = 8;
 constexpr double kMinHotServerWork = 512;
-constexpr Duration kWorkRateMemory = 100ms;
-constexpr Duration kUsualWorkRateMemory = 1s;
-constexpr Duration kExcuseMemory = 10s;
-constexpr int kMaxExcuseAge = 8;  // In tolerances, of the heartbeat that reported the work.
+constexpr Duration kWorkRateWindow = 100ms;
+constexpr Duration kUsualWorkRateWindow = 1s;
+constexpr Duration kLoadExplanationWindow = 10s;
+constexpr int kMaxWorkReportAge = 8;  // In tolerances, of the heartbeat that reported the work.
 
 // See check_saturation.
 constexpr Duration kMaxBriefSlowness = 4s;
-constexpr Duration kVerdictMemory = 5min;
-constexpr Duration kSaturationMemory = 1s;
+constexpr Duration kVerdictWindow = 5min;
+constexpr Duration kSaturationWindow = 1s;
 constexpr double kSaturationMedianFactor = 1.1;
 constexpr double kSaturationUsualFactor = 0.9;
 
 constexpr std::size_t kTesterCount = 3;
 constexpr std::size_t kTesterStride = 7919;  // Spreads the tests of one rack over the zone.
 
-double get_decay(Duration elapsed, Duration memory) {
-  return std::exp(-to_seconds(elapsed) / to_seconds(memory));
+double get_decay(Duration elapsed, Duration window) {
+  return std::exp(-to_seconds(elapsed) / to_seconds(window));
 }
 
 Duration to_duration(std::uint64_t nanoseconds) {
@@ -72,33 +73,33 @@ void describe_server(const ServerState& server, proto::Member& member) {
 
 }  // namespace
 
-void LagJudge::Evidence::add_accusation(const Accusation& accusation) {
-  if (get_role(accusation.observer) == Role::kGateway) {
-    gateway_lag = std::max(gateway_lag, accusation.lag);
+void SlowServerDetector::Evidence::add_report(const LagReport& report) {
+  if (get_role(report.observer) == Role::kGateway) {
+    gateway_lag = std::max(gateway_lag, report.lag);
   }
-  if (accusation.lag > first.lag) {
-    if (accusation.domain != first.domain) {
+  if (report.lag > first.lag) {
+    if (report.domain != first.domain) {
       second = first;
     }
-    first = accusation;
-  } else if (accusation.lag > second.lag && accusation.domain != first.domain) {
-    second = accusation;
+    first = report;
+  } else if (report.lag > second.lag && report.domain != first.domain) {
+    second = report;
   }
 }
 
-LagJudge::LagJudge(Zone& zone)
-    : zone_(zone),
-      tolerance_(zone.options.failure_timeout / kUnmeasuredToleranceDivisor),
-      noise_time_(zone.get_time()),
-      judgment_timer_(zone.loop) {}
+SlowServerDetector::SlowServerDetector(ServerTable& table)
+    : table_(table),
+      tolerance_(table.options.failure_timeout / kUnmeasuredToleranceDivisor),
+      noise_time_(table.get_time()),
+      classification_timer_(table.loop) {}
 
-void LagJudge::handle_report(NodeId observer, proto::HealthReport report) {
-  const TimePoint now = zone_.get_time();
+void SlowServerDetector::handle_report(NodeId observer, proto::HealthReport report) {
+  const TimePoint now = table_.get_time();
   const bool has_lags = !report.peers().empty();
   observations_[observer] = {std::move(report), now};
-  if (has_lags && !judgment_timer_.is_running()) {
-    judgment_timer_.start(std::max<Duration>(next_judgment_time_ - now, 0ns),
-                          [this] { judge_servers(); });
+  if (has_lags && !classification_timer_.is_running()) {
+    classification_timer_.start(std::max<Duration>(next_classification_time_ - now, 0ns),
+                                [this] { classify_servers(); });
   }
   // A gateway learns of a verdict at once, and of everything else from this answer.
   if (TimePoint& answer_time = answer_times_[observer];
@@ -108,7 +109,7 @@ void LagJudge::handle_report(NodeId observer, proto::HealthReport report) {
   }
 }
 
-void LagJudge::record_work(ServerState& server, const proto::Heartbeat& heartbeat) const {
+void SlowServerDetector::record_work(ServerState& server, const proto::Heartbeat& heartbeat) const {
   const proto::Heartbeat& previous = server.heartbeat;
   if (heartbeat.incarnation() != previous.incarnation() ||
       heartbeat.clock_ns() <= previous.clock_ns() ||
@@ -118,15 +119,16 @@ void LagJudge::record_work(ServerState& server, const proto::Heartbeat& heartbea
   const Duration elapsed = to_duration(heartbeat.clock_ns() - previous.clock_ns());
   const double rate =
       static_cast<double>(heartbeat.work_count() - previous.work_count()) / to_seconds(elapsed);
-  server.work_rate = std::lerp(rate, server.work_rate, get_decay(elapsed, kWorkRateMemory));
+  server.work_rate = std::lerp(rate, server.work_rate, get_decay(elapsed, kWorkRateWindow));
   // Neither a load that makes the server lag nor the idleness of a hold-down becomes the usual.
-  if (zone_.get_time() - server.excuse_time > kExcuseMemory && !server.is_held_down) {
+  if (table_.get_time() - server.load_explanation_time > kLoadExplanationWindow &&
+      !server.is_held_down) {
     server.usual_work_rate =
-        std::lerp(rate, server.usual_work_rate, get_decay(elapsed, kUsualWorkRateMemory));
+        std::lerp(rate, server.usual_work_rate, get_decay(elapsed, kUsualWorkRateWindow));
   }
 }
 
-void LagJudge::forget_server(ServerState& server) {
+void SlowServerDetector::forget_server(ServerState& server) {
   if (!server.is_slow) {
     return;
   }
@@ -137,10 +139,10 @@ void LagJudge::forget_server(ServerState& server) {
   set_slow(server, false);
 }
 
-void LagJudge::judge_servers() {
-  const TimePoint now = zone_.get_time();
-  judgment_timer_.cancel();
-  next_judgment_time_ = now + (kJudgmentDelayPerObserver * observations_.size());
+void SlowServerDetector::classify_servers() {
+  const TimePoint now = table_.get_time();
+  classification_timer_.cancel();
+  next_classification_time_ = now + (kClassificationDelayPerObserver * observations_.size());
   const bool is_survey_due = now - survey_time_ >= kSurveyInterval;
   if (is_survey_due) {
     survey_time_ = now;
@@ -152,12 +154,12 @@ void LagJudge::judge_servers() {
   update_domain_lags(evidence_map, now - noise_time_);
   update_noise(uncorrected_evidence);
   const bool may_name_unreachable_servers = !evidence_map.empty() && is_outage_small();
-  for (auto& [id, server] : zone_.servers) {
+  for (auto& [id, server] : table_.servers) {
     const auto entry = evidence_map.find(id);
     const Evidence evidence = entry == evidence_map.end() ? Evidence() : entry->second;
     server.lag = evidence.second.lag;
     if (is_commandable(server)) {
-      judge_reachable_server(server, evidence);
+      classify_reachable_server(server, evidence);
     } else if (server.liveness == Liveness::kUnreachable && may_name_unreachable_servers &&
                (evidence.is_closed || evidence.first.lag >= tolerance_)) {
       set_slow(server, true);  // The leader itself is the second observer.
@@ -175,7 +177,7 @@ void LagJudge::judge_servers() {
   }
 }
 
-proto::HealthPolicy LagJudge::make_policy(NodeId observer) const {
+proto::HealthPolicy SlowServerDetector::make_policy(NodeId observer) const {
   const auto order = test_orders_.find(observer);
   proto::HealthPolicy policy = order == test_orders_.end() ? proto::HealthPolicy() : order->second;
   policy.set_tolerance_ns(tolerance_.count());
@@ -188,17 +190,17 @@ proto::HealthPolicy LagJudge::make_policy(NodeId observer) const {
 }
 
 // A server answers it with a heartbeat, whose reply has the same policy.
-void LagJudge::send_policy(NodeId observer) {
-  send_protobuf(zone_.transport, observer,
+void SlowServerDetector::send_policy(NodeId observer) {
+  send_protobuf(table_.transport, observer,
                 get_role(observer) == Role::kGateway ? Lane::kBulk : Lane::kControl,
                 MessageType::kHealthPolicy, make_policy(observer));
 }
 
-void LagJudge::update_domains() {
+void SlowServerDetector::update_domains() {
   std::map<std::string_view, NodeId> racks;
   std::vector<double> work_rates;
   domains_.clear();
-  for (const auto& [id, server] : zone_.servers) {
+  for (const auto& [id, server] : table_.servers) {
     if (server.record.disk_id() != 0 && server.record.mode() != proto::ServerRecord::REMOVED) {
       domains_[id] = racks.try_emplace(server.record.rack(), id).first->second;
       work_rates.push_back(server.usual_work_rate);
@@ -214,14 +216,14 @@ void LagJudge::update_domains() {
   }
 }
 
-NodeId LagJudge::get_domain(NodeId node) const {
+NodeId SlowServerDetector::get_domain(NodeId node) const {
   const auto entry = domains_.find(node);
   return entry == domains_.end() ? strip_shard(node) : entry->second;
 }
 
-void LagJudge::update_tolerance() {
+void SlowServerDetector::update_tolerance() {
   absl::erase_if(observations_, [this](const auto& entry) {
-    return zone_.get_time() - entry.second.time > kObserverLifetime;
+    return table_.get_time() - entry.second.time > kObserverLifetime;
   });
   std::vector<Duration> latencies;
   for (const auto& [observer, observation] : observations_) {
@@ -229,7 +231,7 @@ void LagJudge::update_tolerance() {
       latencies.push_back(to_duration(observation.report.usual_latency_ns()));
     }
   }
-  const Duration timeout = zone_.options.failure_timeout;
+  const Duration timeout = table_.options.failure_timeout;
   is_tolerance_measured_ = !latencies.empty();
   const Duration measured_tolerance = kUsualLatencyFactor * find_median(std::move(latencies));
   is_tolerance_capped_ = measured_tolerance > timeout / kMaxToleranceDivisor;
@@ -246,12 +248,13 @@ void LagJudge::update_tolerance() {
 }
 
 // An observer's own lag, by `observer_evidence`, is subtracted from the lags that it reports.
-LagJudge::EvidenceMap LagJudge::collect_evidence(const EvidenceMap& observer_evidence) const {
+SlowServerDetector::EvidenceMap SlowServerDetector::collect_evidence(
+    const EvidenceMap& observer_evidence) const {
   EvidenceMap evidence;
   for (const auto& [observer, observation] : observations_) {
-    const auto server = zone_.servers.find(observer);
-    if (zone_.get_time() - observation.time > kLagLifetime ||
-        (server != zone_.servers.end() &&
+    const auto server = table_.servers.find(observer);
+    if (table_.get_time() - observation.time > kLagLifetime ||
+        (server != table_.servers.end() &&
          (server->second.is_slow || !is_commandable(server->second)))) {
       continue;
     }
@@ -263,25 +266,25 @@ LagJudge::EvidenceMap LagJudge::collect_evidence(const EvidenceMap& observer_evi
     for (const proto::PeerLag& peer : observation.report.peers()) {
       Evidence& entry = evidence[NodeId{peer.server()}];
       entry.is_closed |= peer.is_closed();
-      entry.add_accusation({observer, get_domain(observer),
-                            to_duration(peer.lag_ns()) - own_lag - excess_tolerance});
+      entry.add_report({observer, get_domain(observer),
+                        to_duration(peer.lag_ns()) - own_lag - excess_tolerance});
     }
   }
   return evidence;
 }
 
-void LagJudge::update_noise(const EvidenceMap& evidence) {
+void SlowServerDetector::update_noise(const EvidenceMap& evidence) {
   absl::btree_map<NodeId, Duration> domain_lags;
   for (const auto& [id, entry] : evidence) {
-    if (const auto server = zone_.servers.find(id);
-        server != zone_.servers.end() && is_commandable(server->second)) {
+    if (const auto server = table_.servers.find(id);
+        server != table_.servers.end() && is_commandable(server->second)) {
       Duration& lag = domain_lags[get_domain(id)];
       lag = std::max(lag, entry.second.lag);
     }
   }
-  const TimePoint now = zone_.get_time();
+  const TimePoint now = table_.get_time();
   noise_ = from_seconds(to_seconds(noise_) *
-                        get_decay(now - std::exchange(noise_time_, now), kNoiseMemory));
+                        get_decay(now - std::exchange(noise_time_, now), kNoiseWindow));
   if (domain_lags.size() > max_slow_domain_count_) {
     std::vector<Duration> lags;
     for (const auto& [domain, lag] : domain_lags) {
@@ -289,14 +292,16 @@ void LagJudge::update_noise(const EvidenceMap& evidence) {
     }
     std::ranges::sort(lags, std::greater());
     noise_ = std::clamp(lags[max_slow_domain_count_], noise_,
-                        std::max(noise_, kMaxThreshold * zone_.failure_timeout / kNoiseFactor));
+                        std::max(noise_, kMaxThreshold * table_.failure_timeout / kNoiseFactor));
   }
 }
 
-Duration LagJudge::get_threshold() const { return std::max(tolerance_, kNoiseFactor * noise_); }
+Duration SlowServerDetector::get_threshold() const {
+  return std::max(tolerance_, kNoiseFactor * noise_);
+}
 
-void LagJudge::update_domain_lags(const EvidenceMap& evidence, Duration elapsed) {
-  const double decay = get_decay(elapsed, kNoiseMemory);
+void SlowServerDetector::update_domain_lags(const EvidenceMap& evidence, Duration elapsed) {
+  const double decay = get_decay(elapsed, kNoiseWindow);
   for (auto& [domain, lag] : domain_lags_) {
     lag = std::min(from_seconds(to_seconds(lag) * decay), tolerance_);
   }
@@ -307,7 +312,7 @@ void LagJudge::update_domain_lags(const EvidenceMap& evidence, Duration elapsed)
 }
 
 // Returns the lag that half of the other domains have recently had for some observer.
-Duration LagJudge::get_common_lag(NodeId suspect) const {
+Duration SlowServerDetector::get_common_lag(NodeId suspect) const {
   std::vector<Duration> lags;
   for (const auto& [domain, lag] : domain_lags_) {
     lags.push_back(domain == get_domain(suspect) ? tolerance_ : lag);
@@ -317,19 +322,19 @@ Duration LagJudge::get_common_lag(NodeId suspect) const {
 }
 
 // In a larger one, stall reports order the changes by their urgency.
-bool LagJudge::is_outage_small() const {
+bool SlowServerDetector::is_outage_small() const {
   absl::btree_set<NodeId> domains;
-  for (const auto& [id, server] : zone_.servers) {
+  for (const auto& [id, server] : table_.servers) {
     if (server.liveness == Liveness::kUnreachable &&
-        zone_.get_time() - server.liveness_time < kObserverLifetime) {
+        table_.get_time() - server.liveness_time < kObserverLifetime) {
       domains.insert(get_domain(id));
     }
   }
   return domains.size() <= max_slow_domain_count_;
 }
 
-void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evidence) {
-  const TimePoint now = zone_.get_time();
+void SlowServerDetector::classify_reachable_server(ServerState& server, const Evidence& evidence) {
+  const TimePoint now = table_.get_time();
   const Duration threshold = get_threshold();
   if (server.lag < threshold * 3 / 4 || has_replication_backlog(server, evidence)) {
     server.lag_start_time = kNever;
@@ -339,20 +344,20 @@ void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evide
     return;
   }
   // A tested server is probed far more than others, so a lower threshold would keep it out.
-  if (server.is_slow || is_excused_by_load(server) || server.lag < threshold) {
+  if (server.is_slow || is_explained_by_load(server) || server.lag < threshold) {
     return;
   }
   // Unless the lag is clearly unusual, only time shows whether the rest of the zone lags too.
   server.lag_start_time = std::min(server.lag_start_time, now);
   const bool is_marginal = server.lag < tolerance_ + get_common_lag(server.id);
   if ((!is_tolerance_measured_ || is_tolerance_capped_ || is_marginal) &&
-      now - server.lag_start_time < kUnmeasuredVerdictDelay * zone_.failure_timeout) {
+      now - server.lag_start_time < kUnmeasuredVerdictDelay * table_.failure_timeout) {
     return;
   }
   count_probe("config.slow_server_found");
   server.is_tested = true;
   verdicts_[server.id] = {.time = now};
-  penalize_server(zone_, server, kSlownessPenalty,
+  penalize_server(table_, server, kSlownessPenalty,
                   fmt::format("its answers to {} and {} were {:.0f} ms later than those of other "
                               "servers, and {:.0f} ms are tolerated",
                               evidence.first.observer, evidence.second.observer,
@@ -362,7 +367,8 @@ void LagJudge::judge_reachable_server(ServerState& server, const Evidence& evide
 
 // Large writes can fill the links between servers with too few requests to measure a tolerance.
 // The server then answers the gateways in time, and completes as much work as the others.
-bool LagJudge::has_replication_backlog(const ServerState& server, const Evidence& evidence) const {
+bool SlowServerDetector::has_replication_backlog(const ServerState& server,
+                                                 const Evidence& evidence) const {
   return !is_tolerance_measured_ && evidence.gateway_lag < tolerance_ / 2 &&
          server.work_rate >= median_work_rate_ &&
          server.work_rate * to_seconds(tolerance_) >= kMinQueuedWork;
@@ -370,20 +376,20 @@ bool LagJudge::has_replication_backlog(const ServerState& server, const Evidence
 
 // Returns whether `server` lags only under load, and still completes its usual work and more than
 // most. Dropping it again would add a catch-up to that load, and so cause the next verdict.
-bool LagJudge::check_saturation(const ServerState& server) {
-  const TimePoint now = zone_.get_time();
+bool SlowServerDetector::check_saturation(const ServerState& server) {
+  const TimePoint now = table_.get_time();
   Verdict& verdict = verdicts_[server.id];
-  if (is_tolerance_measured_ && verdict.was_brief && now - verdict.time < kVerdictMemory &&
+  if (is_tolerance_measured_ && verdict.was_brief && now - verdict.time < kVerdictWindow &&
       server.work_rate > std::max(kSaturationMedianFactor * median_work_rate_,
                                   kSaturationUsualFactor * server.usual_work_rate)) {
     verdict.saturation_time = server.heartbeat_time;
   }
-  return now - verdict.saturation_time < kSaturationMemory;
+  return now - verdict.saturation_time < kSaturationWindow;
 }
 
 // Taking a busy server out of its chains would only move its load to the next.
-bool LagJudge::is_excused_by_load(ServerState& server) {
-  const TimePoint now = zone_.get_time();
+bool SlowServerDetector::is_explained_by_load(ServerState& server) {
+  const TimePoint now = table_.get_time();
   if (now - std::max(server.heartbeat_time, server.heartbeat_request_time) > tolerance_ / 4) {
     server.heartbeat_request_time = now;
     send_policy(server.id);
@@ -393,16 +399,16 @@ bool LagJudge::is_excused_by_load(ServerState& server) {
   const bool has_excess_work =
       server.work_rate > kExcessWorkFactor * std::max(server.usual_work_rate, median_work_rate_) &&
       server.work_rate * to_seconds(std::max(server.lag, tolerance_)) >= kMinQueuedWork;
-  const bool is_excused = now - server.heartbeat_time < kMaxExcuseAge * tolerance_ &&
-                          (check_saturation(server) || is_hot || has_excess_work);
-  if (is_excused) {
+  const bool is_explained = now - server.heartbeat_time < kMaxWorkReportAge * tolerance_ &&
+                            (check_saturation(server) || is_hot || has_excess_work);
+  if (is_explained) {
     count_probe("config.lag_excused_by_load");
-    server.excuse_time = now;
+    server.load_explanation_time = now;
   }
-  return is_excused;
+  return is_explained;
 }
 
-void LagJudge::set_slow(ServerState& server, bool is_slow) {
+void SlowServerDetector::set_slow(ServerState& server, bool is_slow) {
   if (std::exchange(server.is_slow, is_slow) == is_slow) {
     return;
   }
@@ -410,19 +416,19 @@ void LagJudge::set_slow(ServerState& server, bool is_slow) {
   if (!is_slow) {
     std::erase(slow_servers_, server.id);
     Verdict& verdict = verdicts_[server.id];
-    verdict.was_brief = zone_.get_time() - verdict.time < kMaxBriefSlowness;
+    verdict.was_brief = table_.get_time() - verdict.time < kMaxBriefSlowness;
     return;
   }
   slow_servers_.push_back(server.id);
-  zone_.handle_server_change(server);
+  table_.listener.handle_server_change(server);
 }
 
 // A server that has left its chains gets no requests, so others test it until it may return.
-void LagJudge::assign_testers() {
+void SlowServerDetector::assign_testers() {
   test_orders_.clear();
   std::vector<const ServerState*> candidates;
   std::vector<const ServerState*> tested_servers;
-  for (const auto& [id, server] : zone_.servers) {
+  for (const auto& [id, server] : table_.servers) {
     if (is_commandable(server) && (server.is_tested || !server.is_held_down)) {
       (server.is_tested ? tested_servers : candidates).push_back(&server);
     }

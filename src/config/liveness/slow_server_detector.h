@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "config/catalog/zone.h"
+#include "config/liveness/server_table.h"
 #include "wire/health.pb.h"
 
 namespace catena::config {
@@ -12,9 +12,9 @@ namespace catena::config {
 // Decides from the reports of gateways and servers which servers are slow, and tells the gateways.
 // A slow server lags for observers in two failure domains, and far more than the rest of the zone,
 // without having more work than usual. See journal/design/failure-detection.md.
-class LagJudge {
+class SlowServerDetector {
  public:
-  explicit LagJudge(Zone& zone);
+  explicit SlowServerDetector(ServerTable& table);
 
   void handle_report(NodeId observer, proto::HealthReport report);
   // Call it before `heartbeat` replaces that of `server`.
@@ -22,7 +22,8 @@ class LagJudge {
   // Discards the evidence against a server whose outage has ended.
   void forget_server(ServerState& server);
   // Call it periodically; reports cause further calls.
-  void judge_servers();
+  void classify_servers();
+  void send_policy(NodeId observer);
 
   [[nodiscard]] proto::HealthPolicy make_policy(NodeId observer) const;
   // Returns how much the zone's recent lag adds to every verdict on a reachable server.
@@ -35,17 +36,17 @@ class LagJudge {
   };
   // The two highest lags that different failure domains have reported for one server.
   struct Evidence {
-    struct Accusation {
+    struct LagReport {
       NodeId observer = NodeId::kNone;
       NodeId domain = NodeId::kNone;
       Duration lag{};
     };
-    Accusation first;
-    Accusation second;
+    LagReport first;
+    LagReport second;
     Duration gateway_lag{};  // The highest that a gateway has reported.
     bool is_closed = false;
 
-    void add_accusation(const Accusation& accusation);
+    void add_report(const LagReport& report);
   };
   using EvidenceMap = absl::btree_map<NodeId, Evidence>;
   // The last one on a reachable server.
@@ -64,16 +65,15 @@ class LagJudge {
   void update_domain_lags(const EvidenceMap& evidence, Duration elapsed);
   [[nodiscard]] Duration get_common_lag(NodeId suspect) const;
   [[nodiscard]] bool is_outage_small() const;
-  void judge_reachable_server(ServerState& server, const Evidence& evidence);
+  void classify_reachable_server(ServerState& server, const Evidence& evidence);
   [[nodiscard]] bool has_replication_backlog(const ServerState& server,
                                              const Evidence& evidence) const;
   bool check_saturation(const ServerState& server);
-  bool is_excused_by_load(ServerState& server);
+  bool is_explained_by_load(ServerState& server);
   void set_slow(ServerState& server, bool is_slow);
   void assign_testers();
-  void send_policy(NodeId observer);
 
-  Zone& zone_;
+  ServerTable& table_;
   absl::btree_map<NodeId, Observation> observations_;
   absl::btree_map<NodeId, TimePoint> answer_times_;  // No report is answered earlier.
   // Maps each server to the first of its rack, or to itself in a zone of fewer than three racks.
@@ -95,8 +95,8 @@ class LagJudge {
   std::vector<NodeId> slow_servers_;
   bool has_new_verdict_ = false;
   absl::btree_map<NodeId, proto::HealthPolicy> test_orders_;  // By the server that probes.
-  TimePoint next_judgment_time_ = kDistantPast;
-  Timer judgment_timer_;
+  TimePoint next_classification_time_ = kDistantPast;
+  Timer classification_timer_;
 };
 
 }  // namespace catena::config

@@ -5,25 +5,39 @@
 namespace catena::config {
 namespace {
 
+constexpr std::uint32_t kServerCount = 5;
 constexpr Duration kInterval = 10ms;
 constexpr std::uint64_t kMedianWork = 10;  // In each interval.
 constexpr std::uint64_t kBusyWork = 14;
 
-class FirstVerdictTest : public LeaderFixture {
+class FirstVerdictTest : public LeaderFixture, public HealthListener {
  protected:
+  void handle_server_update(const ServerState& /*server*/) override {}
+  void handle_server_change(const ServerState& /*server*/) override {}
+
+  // Returns the first.
+  ServerState& add_servers() {
+    for (std::uint32_t number = 1; number <= kServerCount; ++number) {
+      const NodeId id = make_node_id(Role::kStorage, number);
+      catalog_.change_server(id,
+                             [number](proto::ServerRecord& record) { record.set_disk_id(number); });
+      table_.add_server(catalog_.get_servers().at(id));
+    }
+    return table_.servers.begin()->second;
+  }
+
   void run_zone(Duration duration, Duration busy_lag, std::uint64_t busy_work) {
     for (; duration > 0ns; duration -= kInterval) {
       world_.run_for(kInterval);
-      for (std::uint32_t number = 1; number <= 5; ++number) {
-        ServerState& server = zone_.get_server(make_node_id(Role::kStorage, number));
+      for (std::uint32_t number = 1; number <= kServerCount; ++number) {
+        ServerState& server = table_.get_server(make_node_id(Role::kStorage, number));
         proto::Heartbeat heartbeat = server.heartbeat;
         heartbeat.set_clock_ns(heartbeat.clock_ns() + kInterval.count());
         heartbeat.set_work_count(heartbeat.work_count() + (number == 1 ? busy_work : kMedianWork));
-        judge_.record_work(server, heartbeat);
+        detector_.record_work(server, heartbeat);
         server.heartbeat = heartbeat;
-        server.heartbeat_time = zone_.get_time();
+        server.heartbeat_time = table_.get_time();
         server.liveness = Liveness::kReachable;
-        server.record.set_disk_id(number);
       }
       proto::HealthReport report;
       report.set_usual_latency_ns(usual_latency_.count());
@@ -31,19 +45,20 @@ class FirstVerdictTest : public LeaderFixture {
       proto::PeerLag& peer = *report.add_peers();
       peer.set_server(std::to_underlying(busy_server_.id));
       peer.set_lag_ns(busy_lag.count());
-      judge_.handle_report(make_node_id(observer_role_, 4), report);
+      detector_.handle_report(make_node_id(observer_role_, 4), report);
       for (const std::uint32_t number : {2, 3}) {
         proto::PeerLag& other = *report.add_peers();
         other.set_server(std::to_underlying(make_node_id(Role::kStorage, number)));
         other.set_lag_ns(other_lag_.count());
       }
-      judge_.handle_report(make_node_id(observer_role_, 5), report);
-      judge_.judge_servers();
+      detector_.handle_report(make_node_id(observer_role_, 5), report);
+      detector_.classify_servers();
     }
   }
 
-  LagJudge judge_{zone_};
-  ServerState& busy_server_ = zone_.get_server(make_node_id(Role::kStorage, 1));
+  ServerTable table_{process_.get_loop(), process_.get_transport(), catalog_, *this};
+  SlowServerDetector detector_{table_};
+  ServerState& busy_server_ = add_servers();
   Duration usual_latency_ = 1ms;  // The tolerance is then 40 ms.
   Role observer_role_ = Role::kGateway;
   Duration observer_tolerance_{};
@@ -103,9 +118,9 @@ TEST_F(FirstVerdictTest, ExpectedFailureSlowlyRisingLoadCausesAVerdict) {
 }
 
 // The busiest server has just had a brief verdict.
-class LagJudgeTest : public FirstVerdictTest {
+class RepeatedVerdictTest : public FirstVerdictTest {
  protected:
-  LagJudgeTest() {
+  RepeatedVerdictTest() {
     run_zone(10s, 0ms, kBusyWork);
     run_zone(1s, 100ms, kBusyWork);
     EXPECT_TRUE(busy_server_.is_slow);
@@ -114,12 +129,12 @@ class LagJudgeTest : public FirstVerdictTest {
   }
 };
 
-TEST_F(LagJudgeTest, ServerThatLagsAgainAtItsUsualWorkStays) {
+TEST_F(RepeatedVerdictTest, ServerThatLagsAgainAtItsUsualWorkStays) {
   run_zone(10s, 100ms, kBusyWork);
   EXPECT_FALSE(busy_server_.is_slow);
 }
 
-TEST_F(LagJudgeTest, ServerThatLagsAgainAndCompletesLessWorkIsSlow) {
+TEST_F(RepeatedVerdictTest, ServerThatLagsAgainAndCompletesLessWorkIsSlow) {
   run_zone(2s, 100ms, kBusyWork * 3 / 4);
   EXPECT_TRUE(busy_server_.is_slow);
 }

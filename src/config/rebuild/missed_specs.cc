@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "config/catalog/incomplete_volumes.h"
-
 namespace catena::config {
 namespace {
 
@@ -55,24 +53,21 @@ void merge_values(proto::VolumeRecord& record, const proto::Volume& activation) 
   }
 }
 
-void merge_missed_spec(Zone& zone, VolumeState& volume, const proto::Volume& activation) {
-  const std::string previous_record = volume.record.SerializeAsString();
-  proto::VolumeSpec& spec = *volume.record.mutable_volume()->mutable_spec();
+// Returns whether it changed `record`.
+bool merge_missed_spec(const Catalog& catalog, proto::VolumeRecord& record,
+                       const proto::Volume& activation) {
+  const std::string previous_record = record.SerializeAsString();
+  proto::VolumeSpec& spec = *record.mutable_volume()->mutable_spec();
   const proto::VolumeSpec& missed = activation.spec();
-  const std::uint64_t previous_size_bytes = get_provisioned_bytes(volume.record);
-  merge_values(volume.record, activation);
-  zone.tenants[spec.tenant()].provisioned_bytes +=
-      get_provisioned_bytes(volume.record) - previous_size_bytes;
+  merge_values(record, activation);
   if (is_incomplete_name(spec.name()) && !is_incomplete_name(missed.name())) {
     std::string name = missed.name();
-    while (zone.volume_names.contains(name)) {
-      name = fmt::format("{}-{}", name, volume.id);
+    while (catalog.get_volume_names().contains(name)) {
+      name = fmt::format("{}-{}", name, spec.id());
     }
-    set_final_name(zone, volume, name);
+    catalog.assign_name(spec, name);
   }
-  if (volume.record.SerializeAsString() != previous_record) {
-    zone.write_volume_for_members(volume);
-  }
+  return record.SerializeAsString() != previous_record;
 }
 
 }  // namespace
@@ -96,11 +91,11 @@ void record_updated_settings(proto::VolumeRecord& record,
   record.mutable_adopted_spec()->MergeFrom(updates);  // False values replace nothing.
 }
 
-std::uint64_t allocate_sequence(Zone& zone, const proto::VolumeRecord& record,
+std::uint64_t allocate_sequence(Catalog& catalog, const proto::VolumeRecord& record,
                                 std::uint64_t previous_sequence) {
   // Missed servers may know higher sequences, but none above the rebuild's revision.
   return std::max(previous_sequence + 1,
-                  record.has_adopted_spec() ? zone.committer.allocate_revision() : 0);
+                  record.has_adopted_spec() ? catalog.allocate_revision() : 0);
 }
 
 proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume activation) {
@@ -119,12 +114,15 @@ proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume act
   return activation;
 }
 
-void merge_missed_specs(Zone& zone, const proto::Registration& registration) {
+void merge_missed_specs(Catalog& catalog, const proto::Registration& registration) {
   for (const proto::Volume& activation : registration.activations()) {
-    VolumeState* volume = zone.find_volume(activation.spec().id());
-    if (volume != nullptr && !volume->record.volume().is_deleted() &&
-        volume->record.has_adopted_spec()) {
-      merge_missed_spec(zone, *volume, activation);
+    const VolumeId id = activation.spec().id();
+    if (const proto::VolumeRecord* known = catalog.find_volume(id);
+        known != nullptr && !known->volume().is_deleted() && known->has_adopted_spec()) {
+      catalog.change_volume(id, [&](proto::VolumeRecord& record) {
+        return merge_missed_spec(catalog, record, activation) ? VolumeWrite::kForMembers
+                                                              : VolumeWrite::kNone;
+      });
     }
   }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/catalog/zone.h"
+#include "config/catalog/catalog.h"
 
 // A forced rebuild takes a volume's spec from the restored store or from a member that was behind.
 // A server that it has missed may hold a later spec of the same epoch.
@@ -14,7 +14,7 @@ void record_updated_settings(proto::VolumeRecord& record,
                              const admin::UpdateVolumeRequest& request);
 
 // Returns the next value of a sequence in the spec of `record`.
-std::uint64_t allocate_sequence(Zone& zone, const proto::VolumeRecord& record,
+std::uint64_t allocate_sequence(Catalog& catalog, const proto::VolumeRecord& record,
                                 std::uint64_t previous_sequence);
 
 // For a further rebuild. Returns `activation` with what the operator has changed in `record` since
@@ -23,6 +23,6 @@ proto::Volume apply_later_changes(proto::VolumeRecord& record, proto::Volume act
 
 // Takes from the activations of a missed server what has changed since the adopted specs, unless
 // the operator has changed it again after the rebuild.
-void merge_missed_specs(Zone& zone, const proto::Registration& registration);
+void merge_missed_specs(Catalog& catalog, const proto::Registration& registration);
 
 }  // namespace catena::config

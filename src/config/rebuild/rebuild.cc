@@ -7,9 +7,7 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "config/api/admin_tenants.h"
 #include "config/catalog/volume_ids.h"
-#include "config/chains/volume_controller.h"
 #include "config/rebuild/missed_specs.h"
 #include "wire/codec.h"
 #include "wire/server_set.h"
@@ -41,21 +39,23 @@ void adopt_if_newer(const proto::Volume& activation, proto::Volume& volume) {
 
 }  // namespace
 
-void send_activation_request(Zone& zone, const ServerState& server) {
+void send_activation_request(Transport& transport, const ServerState& server) {
   proto::ServerCommands commands;
   commands.set_incarnation(server.heartbeat.incarnation());
   commands.set_request_activations(true);
-  send_protobuf(zone.transport, server.id, Lane::kBulk, MessageType::kServerCommands, commands);
+  send_protobuf(transport, server.id, Lane::kBulk, MessageType::kServerCommands, commands);
 }
 
-Rebuild::Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revision)
-    : zone_(zone),
+Rebuild::Rebuild(Catalog& catalog, const ServerHealth& health, Transport& transport, bool is_forced,
+                 std::uint64_t highest_known_revision)
+    : catalog_(catalog),
+      health_(health),
+      transport_(transport),
       is_forced_(is_forced),
-      is_store_current_(zone.phase == LeaderPhase::kActive),
-      start_time_(zone.get_time()),
-      highest_term_(zone.term),
-      highest_revision_(std::max(highest_known_revision, zone.committer.get_cluster().revision())) {
-}
+      is_store_current_(catalog.get_phase() == LeaderPhase::kActive),
+      start_time_(catalog.get_time()),
+      highest_term_(catalog.term),
+      highest_revision_(std::max(highest_known_revision, catalog.get_cluster().revision())) {}
 
 void Rebuild::handle_registration(NodeId server, const proto::Registration& registration) {
   highest_term_ = std::max(highest_term_, registration.highest_term());
@@ -98,12 +98,12 @@ std::optional<AdminResult> Rebuild::get_result() const {
   response.mutable_rebuilt()->set_server_count(reported_servers_.size());
   response.mutable_rebuilt()->set_volume_count(volume_count_);
   response.mutable_rebuilt()->set_suspended_credential_count(
-      count_suspended_credentials(zone_.tenants));
+      count_suspended_credentials(catalog_.get_tenants()));
   return response;
 }
 
 std::optional<AdminResult> Rebuild::collect_reports() {
-  const TimePoint now = zone_.get_time();
+  const TimePoint now = catalog_.get_time();
   if (now - request_time_ < kRequestInterval) {
     return std::nullopt;
   }
@@ -127,9 +127,9 @@ std::optional<AdminResult> Rebuild::collect_reports() {
 }
 
 void Rebuild::request_activations() {
-  for (const auto& [id, server] : zone_.servers) {
+  for (const auto& [id, server] : health_.get_servers()) {
     if (server.liveness == Liveness::kReachable && !reported_servers_.contains(id)) {
-      send_activation_request(zone_, server);
+      send_activation_request(transport_, server);
     }
   }
 }
@@ -156,14 +156,15 @@ void Rebuild::update_zone_servers() {
       add_numbers(set.numbers, zone_servers_);
     }
   }
-  if (is_store_current_ || latest.revision <= zone_.committed.get_cluster().revision()) {
+  if (is_store_current_ || latest.revision <= catalog_.committed.get_cluster().revision()) {
     return;
   }
-  for (auto& [id, server] : zone_.servers) {
+  for (const auto& [id, server] : catalog_.get_servers()) {
     if (server.record.mode() == proto::ServerRecord::REMOVED &&
         latest.numbers.contains(get_number(id))) {
       count_probe("config.readmission_restored");
-      server.record.set_mode(proto::ServerRecord::ACTIVE);
+      catalog_.change_server(
+          id, [](proto::ServerRecord& record) { record.set_mode(proto::ServerRecord::ACTIVE); });
     }
   }
 }
@@ -186,7 +187,7 @@ std::vector<NodeId> Rebuild::list_missing_servers() const {
       }
     }
   }
-  for (const auto& [id, server] : zone_.servers) {
+  for (const auto& [id, server] : health_.get_servers()) {
     if (server.record.mode() == proto::ServerRecord::REMOVED) {
       expected.erase(id);
     } else {
@@ -205,7 +206,7 @@ bool Rebuild::is_gone(const proto::Volume& volume) const {
          std::ranges::all_of(volume.members(), [&](const proto::Member& member) {
            const NodeId server{member.server()};
            return reported_servers_.contains(server) &&
-                  !is_disk_lost(zone_.get_server(server), member.disk_id());
+                  !is_disk_lost(health_.get_server(server), member.disk_id());
          });
 }
 
@@ -229,10 +230,10 @@ void Rebuild::mark_deleted(proto::Volume& volume) {
 // Of the tenants that have had one name, the newest keeps it.
 void Rebuild::assign_tenant(proto::VolumeSpec& spec) {
   for (;;) {
-    const auto [entry, is_new] = zone_.tenants.try_emplace(spec.tenant());
+    const auto [entry, is_new] = tenants_.try_emplace(spec.tenant());
     proto::TenantRecord& tenant = entry->second.record;
     if (is_new || spec.tenant_id() > tenant.id()) {
-      revoke_all_credentials(zone_, tenant);
+      revoke_all_credentials(catalog_, tenant);
       tenant.Clear();
       tenant.set_name(spec.tenant());
       tenant.set_id(spec.tenant_id());
@@ -248,43 +249,56 @@ void Rebuild::assign_tenant(proto::VolumeSpec& spec) {
 bool Rebuild::has_lost_revocations() const {
   return !revocation_revisions_.empty() &&
          revocation_revisions_.get_intervals().back().begin >
-             zone_.committed.get_revocation_log().get_highest_revision() + 1;
+             catalog_.committed.get_revocation_log().get_highest_revision() + 1;
+}
+
+// Also revokes the identities without a credential.
+void Rebuild::restore_revocations() {
+  for (auto& [name, tenant] : tenants_) {
+    revoke_credentials(catalog_, tenant.record, [this](const std::string& identity) {
+      return revoked_identities_.contains(identity);
+    });
+  }
+  for (const std::string& identity : revoked_identities_) {
+    if (!catalog_.get_revocations().contains(identity)) {
+      catalog_.write_revocation(identity, {});
+    }
+  }
 }
 
 void Rebuild::write_tenants() {
-  restore_revocations(zone_, revoked_identities_);
-  for (auto& [name, tenant] : zone_.tenants) {
+  restore_revocations();
+  for (auto& [name, tenant] : tenants_) {
     proto::TenantRecord& record = tenant.record;
     record.mutable_suspended_credentials()->MergeFrom(record.credentials());
     record.clear_credentials();
-    zone_.committer.write(make_tenant_key(name), record);
+    catalog_.write_tenant(record);
   }
-  if (has_lost_revocations() && count_suspended_credentials(zone_.tenants) != 0) {
-    zone_.committer.get_cluster().set_has_lost_revocations(true);
+  if (has_lost_revocations() && count_suspended_credentials(tenants_) != 0) {
+    catalog_.change_cluster(
+        [](proto::ClusterRecord& cluster) { cluster.set_has_lost_revocations(true); });
   }
 }
 
 // The store may name a disk that a missing server has since replaced, or none at all.
 void Rebuild::write_servers() {
   for (const NodeId id : list_missing_servers()) {
-    proto::ServerRecord& record = zone_.get_server(id).record;
-    record.clear_disk_id();
-    record.set_is_missed_by_rebuild(true);
+    catalog_.change_server(id, [](proto::ServerRecord& record) {
+      record.clear_disk_id();
+      record.set_is_missed_by_rebuild(true);
+    });
   }
-  for (auto& [id, server] : zone_.servers) {
-    if (reported_servers_.contains(id)) {
-      server.record.clear_missed_volume_id();
-    }
-    zone_.committer.write(make_server_key(id), server.record);
+  for (const NodeId id : reported_servers_) {
+    catalog_.change_server(id,
+                           [](proto::ServerRecord& record) { record.clear_missed_volume_id(); });
   }
+  catalog_.write_rebuilt_servers();
 }
 
 // A gateway that is down cannot add its own record, and its guests wait.
 void Rebuild::write_gateways() {
   for (const std::uint32_t id : session_gateways_) {
-    proto::GatewayRecord record;
-    record.set_id(id);
-    zone_.committer.write(make_gateway_key(NodeId{id}), record);
+    catalog_.write_gateway(NodeId{id}, CommitPriority::kPrompt);
   }
 }
 
@@ -294,7 +308,7 @@ void Rebuild::restore_volume(proto::VolumeRecord& record, std::set<std::string>&
   withdraw_delete_orders(volume);
   // The members are not told when the server of a retained replica is removed.
   erase_elements(*volume.mutable_retained(), [&](const proto::RetainedReplica& retained) {
-    return !zone_.servers.contains(NodeId{retained.server()});
+    return !health_.get_servers().contains(NodeId{retained.server()});
   });
   while (!names.insert(volume.spec().name()).second) {
     volume.mutable_spec()->set_name(fmt::format("{}-{}", volume.spec().name(), volume.spec().id()));
@@ -306,7 +320,7 @@ void Rebuild::restore_volume(proto::VolumeRecord& record, std::set<std::string>&
 
 void Rebuild::write_volumes() {
   std::map<VolumeId, proto::VolumeRecord, std::greater<>> records(
-      zone_.committed.get_volumes().begin(), zone_.committed.get_volumes().end());
+      catalog_.committed.get_volumes().begin(), catalog_.committed.get_volumes().end());
   for (const auto& [id, activation] : activations_) {
     // The tenant of a volume that the store knows to be deleted may have a successor of its name.
     if (!records.contains(id) && tracked_ids_.contains(id)) {
@@ -327,13 +341,13 @@ void Rebuild::write_volumes() {
     if (!volume.is_deleted() && !is_store_current_ && is_gone(volume)) {
       // As an untracked id it is adopted by a later rebuild if a replica appears.
       tracked_ids_.remove({id, id + 1});
-      zone_.committer.erase(make_volume_key(id));
+      catalog_.erase_rebuilt_volume(id);
       continue;
     }
     if (!volume.is_deleted()) {
       restore_volume(record, names);
     }
-    const std::uint64_t revision = zone_.committer.allocate_revision();
+    const std::uint64_t revision = catalog_.allocate_revision();
     // A current store lacks only what the earlier rebuild has missed.
     if (!has_missing_servers) {
       record.clear_adopted_spec();
@@ -342,50 +356,57 @@ void Rebuild::write_volumes() {
     }
     volume.set_revision(revision);
     record.set_activation_revision(volume.revision());
-    zone_.committer.write(make_volume_key(id), record);
+    catalog_.write_rebuilt_volume(id, record);
   }
 }
 
 // The new rebuild_time voids the previous ranges with the first commit, and these follow the
 // volumes.
 void Rebuild::write_id_ranges() {
-  for (const auto& [first_id, range] : zone_.committed.get_id_ranges()) {
-    zone_.committer.erase(make_id_range_key(first_id));
+  for (const auto& [first_id, range] : catalog_.committed.get_id_ranges()) {
+    catalog_.erase_id_range(first_id);
   }
   for (const VolumeId id : deleted_volumes_) {
     tracked_ids_.add({id, id + 1});
   }
   for (const Interval ids : tracked_ids_.get_intervals()) {
-    write_id_range(zone_, ids);
+    catalog_.write_id_range(ids);
   }
+}
+
+void Rebuild::write_cluster() {
+  catalog_.change_cluster([this](proto::ClusterRecord& cluster) {
+    const auto now = static_cast<std::uint64_t>(catalog_.options.get_unix_time());
+    cluster.set_rebuild_time(now == cluster.rebuild_time() ? now + 1 : now);
+    // The clock covers the ids that only missing servers have seen, and the servers a wrong clock.
+    cluster.set_last_volume_id(std::max<VolumeId>(
+        std::max<VolumeId>(cluster.last_volume_id(), highest_volume_id_) + kVolumeIdsPerSecond,
+        get_clock_id(catalog_.options)));
+    cluster.set_last_rebuilt_volume_id(cluster.last_volume_id());
+    cluster.set_term(highest_term_ + kTermMargin);
+    cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);
+    cluster.set_credentials_revision(cluster.revision());
+  });
+  catalog_.raise_format(highest_format_);
 }
 
 void Rebuild::write_state() {
   count_probe("config.rebuild");
-  tracked_ids_ = list_tracked_ids(zone_.committed);
-  proto::ClusterRecord& cluster = zone_.committer.get_cluster();
-  const auto now = static_cast<std::uint64_t>(zone_.options.get_unix_time());
-  cluster.set_rebuild_time(now == cluster.rebuild_time() ? now + 1 : now);
-  // The clock covers the ids that only missing servers have seen, and the servers a wrong clock.
-  cluster.set_last_volume_id(std::max<VolumeId>(
-      std::max<VolumeId>(cluster.last_volume_id(), highest_volume_id_) + kVolumeIdsPerSecond,
-      get_clock_id(zone_)));
-  cluster.set_last_rebuilt_volume_id(cluster.last_volume_id());
-  cluster.set_term(highest_term_ + kTermMargin);
-  cluster.set_revision(std::max(cluster.revision(), highest_revision_) + kRevisionMargin);
-  cluster.set_credentials_revision(cluster.revision());
-  zone_.committer.raise_format(highest_format_);
+  tracked_ids_ = list_tracked_ids(catalog_.committed);
+  tenants_ = catalog_.get_tenants();
+  write_cluster();
   write_servers();
   write_gateways();
   write_volumes();
   write_id_ranges();
   write_tenants();
   // An interrupted rebuild leaves the store marked as rolled back.
-  zone_.committer.call_after_commit([this, &cluster] {
+  catalog_.call_after_commit([this] {
     spdlog::warn("rebuilt volume_count={} from server_count={}", volume_count_,
                  reported_servers_.size());
-    cluster.set_is_rolled_back(false);
-    zone_.committer.call_after_commit([this] { is_committed_ = true; });
+    catalog_.change_cluster(
+        [](proto::ClusterRecord& cluster) { cluster.set_is_rolled_back(false); });
+    catalog_.call_after_commit([this] { is_committed_ = true; });
   });
 }
 

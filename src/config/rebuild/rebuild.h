@@ -3,13 +3,14 @@
 #include <map>
 #include <set>
 
-#include "config/catalog/zone.h"
+#include "config/catalog/catalog.h"
 #include "config/common/admin_operation.h"
+#include "config/liveness/server_health.h"
 
 namespace catena::config {
 
 // Makes `server` register again, with what a rebuild needs.
-void send_activation_request(Zone& zone, const ServerState& server);
+void send_activation_request(Transport& transport, const ServerState& server);
 
 // Restores a lost or rolled-back store from the activations that the storage servers keep. It
 // adopts each volume's highest one and raises the term, the revision and the volume ids above
@@ -18,7 +19,8 @@ void send_activation_request(Zone& zone, const ServerState& server);
 class Rebuild {
  public:
   // With `is_forced` it goes ahead without the servers that do not report in time.
-  Rebuild(Zone& zone, bool is_forced, std::uint64_t highest_known_revision);
+  Rebuild(Catalog& catalog, const ServerHealth& health, Transport& transport, bool is_forced,
+          std::uint64_t highest_known_revision);
 
   void handle_registration(NodeId server, const proto::Registration& registration);
   // Returns a result once the rebuild is refused or can go ahead. It commits nothing.
@@ -42,14 +44,18 @@ class Rebuild {
   void mark_deleted(proto::Volume& volume);
   void assign_tenant(proto::VolumeSpec& spec);
   [[nodiscard]] bool has_lost_revocations() const;
+  void restore_revocations();
   void write_tenants();
+  void write_cluster();
   void write_servers();
   void write_gateways();
   void restore_volume(proto::VolumeRecord& record, std::set<std::string>& names);
   void write_volumes();
   void write_id_ranges();
 
-  Zone& zone_;
+  Catalog& catalog_;
+  const ServerHealth& health_;
+  Transport& transport_;
   const bool is_forced_;
   const bool is_store_current_;  // It only lacks what an earlier rebuild has missed.
   const TimePoint start_time_;
@@ -66,6 +72,7 @@ class Rebuild {
   std::map<VolumeId, proto::Volume> activations_;
   std::map<VolumeId, std::set<NodeId>> stored_volumes_;  // The servers that reported a replica.
   std::set<VolumeId> deleted_volumes_;                   // According to a server.
+  TenantStates tenants_;                                 // The catalog's, until write_tenants.
   std::uint64_t highest_term_;
   std::uint64_t highest_revision_;
   VolumeId highest_volume_id_ = 0;

@@ -1,15 +1,12 @@
 #include "config/status/admin_committed.h"
 
 #include "base/assign_or_return.h"
-#include "config/api/admin_servers.h"
-#include "config/api/admin_tenants.h"
-#include "config/gateways/guest_accounting.h"
 #include "config/status/admin_reports.h"
 
 namespace catena::config {
 namespace {
 
-AdminResult show_committed_volume(const ReplicaContext& replica, const std::string& name,
+AdminResult show_committed_volume(const ReplicaView& replica, const std::string& name,
                                   bool is_explanation) {
   CATENA_ASSIGN_OR_RETURN(const VolumeId id,
                           find_volume_id(replica.committed.get_volume_names(), name));
@@ -23,7 +20,7 @@ AdminResult show_committed_volume(const ReplicaContext& replica, const std::stri
   return response;
 }
 
-admin::Response list_committed_volumes(const ReplicaContext& replica,
+admin::Response list_committed_volumes(const ReplicaView& replica,
                                        const admin::ListVolumesRequest& request) {
   return list_volume_page(
       replica.committed.get_volume_names(), request,
@@ -40,6 +37,14 @@ admin::Response list_committed_servers(const MetadataState& state) {
   return response;
 }
 
+admin::Response list_tenants(const TenantStates& tenants) {
+  admin::Response response;
+  for (const auto& [name, tenant] : tenants) {
+    *response.mutable_tenant_list()->add_tenants() = describe_tenant(tenant);
+  }
+  return response;
+}
+
 admin::Response list_committed_tenants(const MetadataState& state) {
   TenantStates tenants = load_tenants(state);
   for (const auto& [name, usage] : state.get_tenant_usages()) {
@@ -49,7 +54,7 @@ admin::Response list_committed_tenants(const MetadataState& state) {
   return list_tenants(tenants);
 }
 
-admin::Response get_committed_status(const ReplicaContext& replica,
+admin::Response get_committed_status(const ReplicaView& replica,
                                      const admin::StatusRequest& request) {
   const MetadataState& state = replica.committed;
   admin::Response response;
@@ -77,8 +82,47 @@ admin::Response get_committed_status(const ReplicaContext& replica,
 
 }  // namespace
 
-AdminResult answer_from_committed_state(const ReplicaContext& replica,
-                                        const admin::Request& request) {
+admin::TenantInfo describe_tenant(const TenantState& tenant) {
+  admin::TenantInfo info;
+  info.set_name(tenant.record.name());
+  info.set_quota_bytes(tenant.record.quota_bytes());
+  info.set_provisioned_bytes(tenant.provisioned_bytes);
+  info.set_volume_count(tenant.volume_count);
+  for (const proto::TenantCredential& credential : tenant.record.credentials()) {
+    info.add_credentials(credential.identity());
+  }
+  for (const proto::TenantCredential& credential : tenant.record.suspended_credentials()) {
+    info.add_suspended_credentials(credential.identity());
+  }
+  return info;
+}
+
+admin::Response list_settings(const RecoverySettings& values) {
+  admin::Response response;
+  auto& settings = *response.mutable_settings()->mutable_settings();
+  for (const RecoverySettingEntry& entry : list_recovery_settings(values)) {
+    settings[std::string(entry.key)] = entry.value;
+  }
+  return response;
+}
+
+admin::Response list_usage(const ReplicaView& replica, const GuestMonitor* guests) {
+  admin::Response response;
+  admin::UsageList& list = *response.mutable_usage_list();
+  for (const auto& [name, usage] : replica.committed.get_usage_records()) {
+    double end_time = replica.options.get_unix_time();
+    if (guests != nullptr) {
+      if (const auto tenant = guests->tenants.find(name);
+          tenant != guests->tenants.end() && tenant->second.usage_time > usage.time()) {
+        end_time = tenant->second.usage_time;
+      }
+    }
+    accrue_usage(*list.add_tenants() = usage, end_time);
+  }
+  return response;
+}
+
+AdminResult answer_from_committed_state(const ReplicaView& replica, const admin::Request& request) {
   switch (request.operation_case()) {
     case admin::Request::kListVolumes:
       return list_committed_volumes(replica, request.list_volumes());

@@ -7,7 +7,6 @@
 
 #include "base/arithmetic.h"
 #include "base/assign_or_return.h"
-#include "config/catalog/incomplete_volumes.h"
 #include "config/chains/attachments.h"
 #include "config/chains/chain_planner.h"
 #include "config/chains/rollback_policy.h"
@@ -21,7 +20,7 @@ namespace {
 constexpr std::uint64_t kMaxPageSize = 2000;
 constexpr std::size_t kMaxScannedPerPage = 20'000;
 
-std::string_view get_health(Zone& zone, const VolumeState& volume) {
+std::string_view get_health(const ZoneView& zone, const VolumeState& volume) {
   if (volume.record.volume().epoch() == 0) {
     return "creating";
   }
@@ -31,8 +30,8 @@ std::string_view get_health(Zone& zone, const VolumeState& volume) {
   if (zone.scheduler.is_healthy(volume.id)) {
     return "healthy";
   }
-  return count_copies(zone, volume) == 0 || zone.blockers.contains(volume.id) ? "unavailable"
-                                                                              : "degraded";
+  return count_copies(zone, volume) == 0 || zone.chains.blockers.contains(volume.id) ? "unavailable"
+                                                                                     : "degraded";
 }
 
 std::string_view get_server_state(const ServerState& server) {
@@ -49,18 +48,18 @@ std::string_view get_server_state(const ServerState& server) {
 }
 
 // A server that is down confirms no deletion, which must not keep its drain from ending.
-std::uint64_t count_replicas(Zone& zone, const ServerState& server) {
+std::uint64_t count_replicas(const ZoneView& zone, const ServerState& server) {
   if (server.record.mode() != proto::ServerRecord::DRAINING || is_commandable(server)) {
-    return server.volumes.size();
+    return zone.chains.get_inventory(server.id).volumes.size();
   }
-  return std::ranges::count_if(server.volumes, [&](VolumeId id) {
+  return std::ranges::count_if(zone.chains.get_inventory(server.id).volumes, [&](VolumeId id) {
     return !zone.get_volume(id).record.volume().is_deleted() && !zone.scheduler.is_healthy(id);
   });
 }
 
 // Returns null for a server that an uncommitted request has added. One that has registered is
 // reported without a committed record too, since a rolled-back store takes none.
-const proto::ServerRecord* find_reported_record(const Zone& zone, const ServerState& server) {
+const proto::ServerRecord* find_reported_record(const ZoneView& zone, const ServerState& server) {
   const auto entry = zone.committed.get_servers().find(server.id);
   if (entry != zone.committed.get_servers().end()) {
     return &entry->second;
@@ -68,7 +67,7 @@ const proto::ServerRecord* find_reported_record(const Zone& zone, const ServerSt
   return server.heartbeat.incarnation() != 0 ? &server.record : nullptr;
 }
 
-void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
+void add_server_totals(const ZoneView& zone, admin::ClusterStatus& status) {
   admin::ClusterStatus::Servers& counts = *status.mutable_servers();
   admin::ClusterStatus::Space& space = *status.mutable_space();
   space.set_lowest_free_fraction(1);
@@ -77,7 +76,7 @@ void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
     total.set_reserved_bytes(total.reserved_bytes() + server.heartbeat.space().reserved_bytes());
   };
   std::map<std::string_view, admin::ClusterStatus::Rack> racks;
-  for (const auto& [id, server] : zone.servers) {
+  for (const auto& [id, server] : zone.health.get_servers()) {
     const proto::ServerRecord* record = find_reported_record(zone, server);
     if (record == nullptr || record->mode() == proto::ServerRecord::REMOVED) {
       continue;
@@ -117,9 +116,10 @@ void add_server_totals(Zone& zone, admin::ClusterStatus& status) {
   }
 }
 
-void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
+void add_volume_totals(const ZoneView& zone, const RecoveryStatus& recovery,
                        admin::ClusterStatus::Volumes& volumes) {
-  const std::uint64_t active_count = zone.volume_names.size() - zone.creating_volumes.size();
+  const std::uint64_t active_count =
+      zone.catalog.get_volume_names().size() - zone.catalog.get_creating_volumes().size();
   std::uint64_t without_copy_count = active_count;
   for (std::size_t copy_count = 1; copy_count <= kCopyCount; ++copy_count) {
     without_copy_count -=
@@ -129,18 +129,18 @@ void add_volume_totals(Zone& zone, const RecoveryStatus& recovery,
   for (std::size_t copy_count = 1; copy_count <= kCopyCount; ++copy_count) {
     volumes.add_by_copy_count(recovery.volume_counts_by_copies[copy_count]);
   }
-  const auto blocked_count = std::ranges::count_if(zone.blockers, [&](const auto& entry) {
+  const auto blocked_count = std::ranges::count_if(zone.chains.blockers, [&](const auto& entry) {
     return count_copies(zone, zone.get_volume(entry.first)) != 0;
   });
-  volumes.set_total(zone.volume_names.size());
-  volumes.set_creating(zone.creating_volumes.size());
+  volumes.set_total(zone.catalog.get_volume_names().size());
+  volumes.set_creating(zone.catalog.get_creating_volumes().size());
   volumes.set_healthy(recovery.healthy_volume_count);
   volumes.set_unavailable(without_copy_count + blocked_count);
   volumes.set_degraded(active_count -
                        std::min(active_count, volumes.healthy() + volumes.unavailable()));
   volumes.set_temporary_members(recovery.temporary_member_count);
-  volumes.set_retained_replicas(zone.retained_replica_count);
-  volumes.set_pending_deletions(zone.delete_order_count);
+  volumes.set_retained_replicas(zone.chains.count_retained_replicas());
+  volumes.set_pending_deletions(zone.chains.count_delete_orders());
   count_damaged_volumes(zone, volumes);
   volumes.set_underspread(recovery.spread.underspread_volume_count);
   volumes.set_on_one_host(recovery.spread.single_host_volume_count);
@@ -153,10 +153,11 @@ void add_survivable_losses(const SpreadStatus& spread, admin::ClusterStatus::Sur
   survives.set_servers(spread.survivable_server_count);
 }
 
-void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus& status) {
+void add_recovery(const ZoneView& zone, const RecoveryStatus& source,
+                  admin::ClusterStatus& status) {
   admin::ClusterStatus::Recovery& recovery = *status.mutable_recovery();
   describe_recovery_settings(merge_settings(zone.options, zone.committed.get_cluster()),
-                             zone.committer.get_cluster(), recovery);
+                             zone.catalog.get_cluster(), recovery);
   if (source.heal_deadline) {
     // Rounded so that clock jitter does not make a fixed deadline appear to move.
     recovery.set_heal_deadline(
@@ -172,22 +173,21 @@ void add_recovery(Zone& zone, const RecoveryStatus& source, admin::ClusterStatus
   recovery.set_needed_capacity_bytes(source.blocked_bytes);
 }
 
-void add_config(const Zone& zone, admin::ClusterStatus::Config& config) {
+void add_config(const ZoneView& zone, admin::ClusterStatus::Config& config) {
   config.set_leader(format_node_id(zone.options.self));
-  config.set_term(zone.term);
+  config.set_term(zone.catalog.term);
   config.set_format(to_number(zone.committed.get_format()));
   config.set_revision(zone.committed.get_cluster().revision());
-  config.set_rolled_back(zone.phase == LeaderPhase::kRolledBack);
-  config.set_running_chain_changes(zone.count_volumes(VolumePhase::kChanging) +
-                                   zone.count_volumes(VolumePhase::kCommitting));
-  config.set_queued_chain_changes(zone.queue.get_stalled_count());
+  config.set_rolled_back(zone.catalog.get_phase() == LeaderPhase::kRolledBack);
+  config.set_running_chain_changes(zone.chains.count_volumes(VolumePhase::kChanging) +
+                                   zone.chains.count_volumes(VolumePhase::kCommitting));
+  config.set_queued_chain_changes(zone.chains.queue.get_stalled_count());
   config.set_completed_chain_changes(zone.counters.completed_chain_change_count);
   config.set_requests(zone.counters.request_count);
   config.set_shed_requests(zone.counters.shed_request_count);
 }
 
-admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
-                                         const proto::VolumeSpec& spec,
+admin::VolumeInfo describe_volume_record(const ReplicaView& replica, const proto::VolumeSpec& spec,
                                          const proto::Volume& record) {
   admin::VolumeInfo info;
   info.set_name(spec.name());
@@ -220,12 +220,12 @@ admin::VolumeInfo describe_volume_record(const ReplicaContext& replica,
   return info;
 }
 
-admin::VolumeInfo describe_live_volume(Zone& zone, const proto::VolumeSpec& spec,
+admin::VolumeInfo describe_live_volume(const ZoneView& zone, const proto::VolumeSpec& spec,
                                        const VolumeState& volume) {
   const proto::Volume& record = volume.record.volume();
   admin::VolumeInfo info = describe_volume_record(zone, spec, record);
   info.clear_attached_gateways();
-  for (const NodeId gateway : list_attached_gateways(zone, volume)) {
+  for (const NodeId gateway : list_attached_gateways(zone.chains, volume)) {
     info.add_attached_gateways(format_node_id(gateway));
   }
   info.set_health(std::string(get_health(zone, volume)));
@@ -255,12 +255,12 @@ admin::VolumeInfo describe_live_volume(Zone& zone, const proto::VolumeSpec& spec
 }
 
 // Returns null if the volume's deletion is being committed.
-const VolumeState* find_live_volume(Zone& zone, VolumeId id) {
+const VolumeState* find_live_volume(const ZoneView& zone, VolumeId id) {
   const VolumeState* volume = zone.find_volume(id);
   return volume != nullptr && !volume->record.volume().is_deleted() ? volume : nullptr;
 }
 
-admin::VolumeInfo report_volume(Zone& zone, VolumeId id) {
+admin::VolumeInfo report_volume(const ZoneView& zone, VolumeId id) {
   const VolumeState* volume = find_live_volume(zone, id);
   return volume != nullptr
              ? describe_live_volume(zone, zone.committed.find_volume(id)->volume().spec(), *volume)
@@ -268,19 +268,6 @@ admin::VolumeInfo report_volume(Zone& zone, VolumeId id) {
 }
 
 }  // namespace
-
-Result<VolumeId> find_volume_id(const VolumeNames& names, const std::string& name) {
-  const auto named = names.find(name);
-  if (named == names.end()) {
-    return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(name));
-  }
-  return named->second;
-}
-
-Result<VolumeState*> find_named_volume(Zone& zone, const std::string& name) {
-  CATENA_ASSIGN_OR_RETURN(const VolumeId id, find_volume_id(zone.volume_names, name));
-  return zone.find_volume(id);
-}
 
 void count_server_record(const proto::ServerRecord& record, admin::ClusterStatus& status) {
   admin::ClusterStatus::Servers& counts = *status.mutable_servers();
@@ -306,20 +293,21 @@ void describe_recovery_settings(const RecoverySettings& settings,
   recovery.set_server_bandwidth(settings.server_bandwidth);
 }
 
-std::size_t count_copies(Zone& zone, const VolumeState& volume) {
+std::size_t count_copies(const ZoneView& zone, const VolumeState& volume) {
   return std::ranges::count_if(volume.record.volume().members(), [&](const proto::Member& member) {
-    return member.is_full() && get_member_state(zone, volume, member) >= MemberState::kInactive;
+    return member.is_full() &&
+           get_member_state(zone.chains, volume, member) >= MemberState::kInactive;
   });
 }
 
-admin::VolumeInfo describe_committed_volume(const ReplicaContext& replica, VolumeId id) {
+admin::VolumeInfo describe_committed_volume(const ReplicaView& replica, VolumeId id) {
   const proto::Volume& record = replica.committed.find_volume(id)->volume();
   admin::VolumeInfo info = describe_volume_record(replica, record.spec(), record);
   info.set_health(kUnknownState);
   return info;
 }
 
-admin::VolumeInfo describe_volume(Zone& zone, const VolumeState& volume) {
+admin::VolumeInfo describe_volume(const ZoneView& zone, const VolumeState& volume) {
   return describe_live_volume(zone, volume.record.volume().spec(), volume);
 }
 
@@ -334,7 +322,7 @@ admin::ServerInfo describe_server_record(const proto::ServerRecord& record) {
   return info;
 }
 
-admin::ServerInfo describe_server(Zone& zone, const proto::ServerRecord& record,
+admin::ServerInfo describe_server(const ZoneView& zone, const proto::ServerRecord& record,
                                   const ServerState& server) {
   const proto::Heartbeat& heartbeat = server.heartbeat;
   admin::ServerInfo info = describe_server_record(record);
@@ -346,14 +334,14 @@ admin::ServerInfo describe_server(Zone& zone, const proto::ServerRecord& record,
   info.set_received_recovery_bytes(heartbeat.received_recovery_bytes());
   info.set_clock_ns(heartbeat.clock_ns());
   info.set_repaired_block_count(heartbeat.repaired_block_count());
-  info.set_inactive_chain_count(server.inactive_chain_count);
+  info.set_inactive_chain_count(zone.chains.get_inventory(server.id).inactive_chain_count);
   if (server.liveness != Liveness::kReachable) {
     info.set_unreachable_seconds(to_seconds(zone.get_time() - server.liveness_time));
   }
   return info;
 }
 
-AdminResult show_volume(Zone& zone, const admin::VolumeName& request) {
+AdminResult show_volume(const ZoneView& zone, const admin::VolumeName& request) {
   CATENA_ASSIGN_OR_RETURN(const VolumeId id,
                           find_volume_id(zone.committed.get_volume_names(), request.name()));
   admin::Response response;
@@ -362,7 +350,7 @@ AdminResult show_volume(Zone& zone, const admin::VolumeName& request) {
   return response;
 }
 
-AdminResult explain_volume(Zone& zone, const admin::VolumeName& request) {
+AdminResult explain_volume(const ZoneView& zone, const admin::VolumeName& request) {
   CATENA_ASSIGN_OR_RETURN(const VolumeId id,
                           find_volume_id(zone.committed.get_volume_names(), request.name()));
   admin::Response response;
@@ -399,7 +387,7 @@ admin::Response list_volume_page(
   return response;
 }
 
-admin::Response list_volumes(Zone& zone, const admin::ListVolumesRequest& request) {
+admin::Response list_volumes(const ZoneView& zone, const admin::ListVolumesRequest& request) {
   return list_volume_page(
       zone.committed.get_volume_names(), request,
       [&](VolumeId id) {
@@ -410,10 +398,10 @@ admin::Response list_volumes(Zone& zone, const admin::ListVolumesRequest& reques
       [&](VolumeId id) { return report_volume(zone, id); });
 }
 
-admin::Response list_servers(Zone& zone) {
+admin::Response list_servers(const ZoneView& zone) {
   admin::Response response;
   admin::ServerList& list = *response.mutable_server_list();
-  for (const auto& [id, server] : zone.servers) {
+  for (const auto& [id, server] : zone.health.get_servers()) {
     if (const proto::ServerRecord* record = find_reported_record(zone, server)) {
       *list.add_servers() = describe_server(zone, *record, server);
     }
@@ -421,7 +409,7 @@ admin::Response list_servers(Zone& zone) {
   return response;
 }
 
-admin::Response get_status(Zone& zone, const admin::StatusRequest& request) {
+admin::Response get_status(const ZoneView& zone, const admin::StatusRequest& request) {
   admin::Response response;
   admin::ClusterStatus& status = *response.mutable_status();
   status.set_time(zone.options.get_unix_time());

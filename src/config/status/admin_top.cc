@@ -46,7 +46,7 @@ void add_entry(admin::TopList& list, std::string_view name, const std::string& o
   *entry.mutable_io() = load.describe();
 }
 
-void add_volumes(Zone& zone, const std::string& tenant_name, Ranking<VolumeId> ranking,
+void add_volumes(const ZoneView& zone, const std::string& tenant_name, Ranking<VolumeId> ranking,
                  admin::TopList& list) {
   const auto tenant = zone.guests.tenants.find(tenant_name);
   for (const auto& [id, volume] : zone.guests.volumes) {
@@ -63,7 +63,7 @@ void add_volumes(Zone& zone, const std::string& tenant_name, Ranking<VolumeId> r
   }
 }
 
-void add_tenants(const Zone& zone, Ranking<std::string_view> ranking, admin::TopList& list) {
+void add_tenants(const ZoneView& zone, Ranking<std::string_view> ranking, admin::TopList& list) {
   for (const auto& [name, tenant] : zone.guests.tenants) {
     if (!tenant.load.is_empty()) {
       ranking.add_candidate(get_load_metrics(tenant.load.describe()), name);
@@ -74,7 +74,7 @@ void add_tenants(const Zone& zone, Ranking<std::string_view> ranking, admin::Top
   }
 }
 
-void add_servers(Zone& zone, Ranking<NodeId> ranking, admin::TopList& list) {
+void add_servers(const ZoneView& zone, Ranking<NodeId> ranking, admin::TopList& list) {
   for (const auto& [id, load] : zone.guests.servers) {
     if (!load.is_empty()) {
       ranking.add_candidate(get_load_metrics(load.describe()), id);
@@ -88,7 +88,7 @@ void add_servers(Zone& zone, Ranking<NodeId> ranking, admin::TopList& list) {
 
 }  // namespace
 
-AdminResult list_top(Zone& zone, const admin::TopRequest& request) {
+AdminResult list_top(const ZoneView& zone, const admin::TopRequest& request) {
   const std::size_t metric =
       request.sort().empty()
           ? 0
@@ -102,7 +102,7 @@ AdminResult list_top(Zone& zone, const admin::TopRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "a tenant selects volumes, not {}",
                       quote_text(request.group()));
   }
-  if (!request.tenant().empty() && !zone.tenants.contains(request.tenant())) {
+  if (!request.tenant().empty() && !zone.catalog.get_tenants().contains(request.tenant())) {
     return make_error(ErrorCode::kNotFound, "tenant {} does not exist",
                       quote_text(request.tenant()));
   }

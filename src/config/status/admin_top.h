@@ -1,11 +1,11 @@
 #pragma once
 
-#include "config/catalog/zone.h"
 #include "config/common/admin_operation.h"
+#include "config/status/zone_view.h"
 
 namespace catena::config {
 
 // Lists the volumes, tenants or servers with the highest load.
-AdminResult list_top(Zone& zone, const admin::TopRequest& request);
+AdminResult list_top(const ZoneView& zone, const admin::TopRequest& request);
 
 }  // namespace catena::config

@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kMaxExplainedRangeCount = 4;
 
 // The last page of a block map reaches beyond the end of the volume.
-VolumeDamage get_damage(const Zone& zone, const VolumeState& volume) {
+VolumeDamage get_damage(const ZoneView& zone, const VolumeState& volume) {
   const IntervalSet all_blocks{{0, count_blocks(volume.record.volume().spec().size_bytes())}};
   VolumeDamage damage = zone.scheduler.describe_damage(volume.id);
   // The scheduler writes a failed disk off, but reads wait for it, since it may open again.
@@ -60,7 +60,7 @@ std::string format_ranges(const IntervalSet& blocks) {
 
 }  // namespace
 
-void add_damaged_ranges(const Zone& zone, const VolumeState& volume, admin::VolumeInfo& info) {
+void add_damaged_ranges(const ZoneView& zone, const VolumeState& volume, admin::VolumeInfo& info) {
   const VolumeDamage damage = get_damage(zone, volume);
   encode_ranges(damage.lost_blocks, *info.mutable_lost_ranges());
   for (const auto& [server, blocks] : damage.members) {
@@ -72,7 +72,7 @@ void add_damaged_ranges(const Zone& zone, const VolumeState& volume, admin::Volu
   }
 }
 
-std::optional<Blocker> explain_damage(const Zone& zone, const VolumeState& volume) {
+std::optional<Blocker> explain_damage(const ZoneView& zone, const VolumeState& volume) {
   const VolumeDamage damage = get_damage(zone, volume);
   if (damage.members.empty()) {
     return std::nullopt;
@@ -110,7 +110,7 @@ std::optional<Blocker> explain_damage(const Zone& zone, const VolumeState& volum
       fmt::format("catena volume show {} --json", volume.record.volume().spec().name())};
 }
 
-void count_damaged_volumes(Zone& zone, admin::ClusterStatus::Volumes& volumes) {
+void count_damaged_volumes(const ZoneView& zone, admin::ClusterStatus::Volumes& volumes) {
   for (const VolumeId id : zone.scheduler.list_damaged_volumes()) {
     if (const VolumeState* volume = zone.find_volume(id)) {
       const VolumeDamage damage = get_damage(zone, *volume);

@@ -7,7 +7,7 @@
 #include "base/units.h"
 #include "config/chains/attachments.h"
 #include "config/chains/gateway_fences.h"
-#include "config/gateways/guest_accounting.h"
+#include "config/common/admin_operation.h"
 
 namespace catena::config {
 namespace {
@@ -50,7 +50,7 @@ constexpr auto kIncidentKinds = std::to_array<IncidentKind>({
 });
 
 // Covers all incidents of `kind`, or with `only_volume` that volume's.
-void add_incident_problem(const Zone& zone, const IncidentKind& kind, VolumeId only_volume,
+void add_incident_problem(const ZoneView& zone, const IncidentKind& kind, VolumeId only_volume,
                           std::vector<Problem>& problems) {
   const Incidents& incidents = zone.guests.*kind.incidents;
   const auto [begin, end] = only_volume != 0 ? incidents.equal_range(only_volume)
@@ -73,7 +73,8 @@ void add_incident_problem(const Zone& zone, const IncidentKind& kind, VolumeId o
   problems.push_back(std::move(problem));
 }
 
-Problem describe_gateway_outage(const Zone& zone, std::vector<NodeId> gateways, TimePoint since) {
+Problem describe_gateway_outage(const ZoneView& zone, std::vector<NodeId> gateways,
+                                TimePoint since) {
   Problem problem{
       .kind = "gateway_unreachable",
       .severity = Severity::kCritical,
@@ -96,10 +97,11 @@ Problem describe_gateway_outage(const Zone& zone, std::vector<NodeId> gateways, 
 }
 
 // With `only_volume`, considers the gateways that have a client of it or had an active one.
-void add_gateway_problem(const Zone& zone, VolumeId only_volume, std::vector<Problem>& problems) {
+void add_gateway_problem(const ZoneView& zone, VolumeId only_volume,
+                         std::vector<Problem>& problems) {
   const std::vector<NodeId> attached =
       only_volume == 0 ? std::vector<NodeId>()
-                       : list_attached_gateways(zone, *zone.volumes.at(only_volume));
+                       : list_attached_gateways(zone.chains, zone.get_volume(only_volume));
   std::vector<NodeId> gateways;
   TimePoint latest_time = kDistantPast;
   for (const auto& [id, record] : zone.committed.get_gateways()) {
@@ -107,7 +109,7 @@ void add_gateway_problem(const Zone& zone, VolumeId only_volume, std::vector<Pro
     const bool is_relevant = only_volume == 0 || std::ranges::count(attached, id) != 0 ||
                              (entry != zone.guests.gateways.end() &&
                               entry->second.interrupted_volumes.contains(only_volume));
-    if (const auto since = is_relevant ? find_gateway_outage(zone, id) : std::nullopt) {
+    if (const auto since = is_relevant ? zone.registry.find_outage(id) : std::nullopt) {
       gateways.push_back(id);
       latest_time = std::max(latest_time, *since);
     }
@@ -119,13 +121,13 @@ void add_gateway_problem(const Zone& zone, VolumeId only_volume, std::vector<Pro
 
 // The guests of these gateways may have waited since before the election. Each shard reports
 // only its own volumes.
-void add_unknown_gateway_problem(const Zone& zone, std::vector<Problem>& problems) {
+void add_unknown_gateway_problem(const ZoneView& zone, std::vector<Problem>& problems) {
   std::vector<NodeId> gateways;
   for (const auto& [id, record] : zone.committed.get_gateways()) {
     const auto entry = zone.guests.gateways.find(id);
     if ((entry == zone.guests.gateways.end() ||
          entry->second.reported_shards.size() < zone.gateways.count_shards(id)) &&
-        !find_gateway_outage(zone, id)) {
+        !zone.registry.find_outage(id)) {
       gateways.push_back(id);
     }
   }
@@ -140,14 +142,15 @@ void add_unknown_gateway_problem(const Zone& zone, std::vector<Problem>& problem
 }
 
 // Describes the first volume whose writes wait after a rollback, or only `only_volume`.
-void add_unknown_fence_problem(Zone& zone, VolumeId only_volume, std::vector<Problem>& problems) {
+void add_unknown_fence_problem(const ZoneView& zone, VolumeId only_volume,
+                               std::vector<Problem>& problems) {
   for (const auto& [id, incident] : zone.guests.stalls) {
     const VolumeState* volume =
         only_volume == 0 || id == only_volume ? zone.find_volume(id) : nullptr;
     if (volume == nullptr) {
       continue;
     }
-    if (const std::vector<NodeId> gateways = list_awaited_gateways(zone, *volume);
+    if (const std::vector<NodeId> gateways = list_awaited_gateways(zone.chains, *volume);
         !gateways.empty()) {
       problems.push_back(
           {.kind = "fence_unknown",
@@ -165,7 +168,7 @@ void add_unknown_fence_problem(Zone& zone, VolumeId only_volume, std::vector<Pro
   }
 }
 
-void add_certificate_problem(const Zone& zone, std::vector<Problem>& problems) {
+void add_certificate_problem(const ZoneView& zone, std::vector<Problem>& problems) {
   std::vector<NodeId> nodes;
   double earliest_time = std::numeric_limits<double>::max();
   const double now = zone.options.get_unix_time();
@@ -194,12 +197,12 @@ void add_certificate_problem(const Zone& zone, std::vector<Problem>& problems) {
 
 // A refused credential that is neither revoked nor suspended was lost with the store. One that has
 // been created again refuses the earlier certificates.
-void add_lost_credential_problem(const Zone& zone, std::vector<Problem>& problems) {
+void add_lost_credential_problem(const ZoneView& zone, std::vector<Problem>& problems) {
   std::map<std::string, NodeId> refusing_gateways;
   for (const auto& [id, gateway] : zone.guests.gateways) {
     for (const auto& [identity, time] : gateway.refusal_times) {
       if (zone.get_time() - time < GuestMonitor::kIncidentLifetime &&
-          !zone.revocations.contains(identity)) {
+          !zone.catalog.get_revocations().contains(identity)) {
         refusing_gateways[identity] = id;
       }
     }
@@ -208,7 +211,7 @@ void add_lost_credential_problem(const Zone& zone, std::vector<Problem>& problem
   if (refusing_gateways.empty() || rebuild_time == 0) {
     return;
   }
-  for (const auto& [name, tenant] : zone.tenants) {
+  for (const auto& [name, tenant] : zone.catalog.get_tenants()) {
     for (const proto::TenantCredential& credential : tenant.record.suspended_credentials()) {
       refusing_gateways.erase(credential.identity());
     }
@@ -275,7 +278,7 @@ std::optional<SlowServer> find_slow_server(const GuestMonitor& guests,
 }
 
 // Compares the last seconds with the median of the last hour, unless the load has multiplied too.
-std::optional<Problem> find_latency_problem(Zone& zone) {
+std::optional<Problem> find_latency_problem(const ZoneView& zone) {
   const GuestMonitor& guests = zone.guests;
   std::vector<double> latencies;
   std::vector<double> rates;
@@ -304,12 +307,13 @@ std::optional<Problem> find_latency_problem(Zone& zone) {
                                         "the usual {}",
                                         format_latency(latency), format_latency(usual_latency)),
                   .command = "catena top servers --sort latency"};
-  const auto ids = std::views::keys(zone.servers);
+  const auto ids = std::views::keys(zone.health.get_servers());
   if (const auto server = find_slow_server(guests, {ids.begin(), ids.end()}, latency)) {
     problem.reason += "; " + server->evidence;
     problem.action = fmt::format("Check the disk, processor and network of {}", server->id);
     problem.nodes = {server->id};
-    std::ranges::copy_if(zone.get_server(server->id).volumes, std::back_inserter(problem.volumes),
+    std::ranges::copy_if(zone.chains.get_inventory(server->id).volumes,
+                         std::back_inserter(problem.volumes),
                          [&](VolumeId id) { return guests.volumes.contains(id); });
   }
   return problem;
@@ -337,11 +341,13 @@ double get_cost(const LoadMetrics& metrics) {
 }
 
 // Finds a volume that causes most of the load of one member, and always has a request in progress.
-std::optional<Problem> find_busy_neighbor(Zone& zone, const proto::Volume& volume) {
+std::optional<Problem> find_busy_neighbor(const ZoneView& zone, const proto::Volume& volume) {
   for (const proto::Member& member : volume.members()) {
     const ServerState& server = zone.get_server(NodeId{member.server()});
-    const double total_cost = get_cost(get_load_metrics(zone.guests.servers[server.id].describe()));
-    for (const VolumeId id : server.volumes) {
+    const auto load = zone.guests.servers.find(server.id);
+    const double total_cost =
+        load == zone.guests.servers.end() ? 0 : get_cost(get_load_metrics(load->second.describe()));
+    for (const VolumeId id : zone.chains.get_inventory(server.id).volumes) {
       const auto entry = zone.guests.volumes.find(id);
       if (id == volume.spec().id() || entry == zone.guests.volumes.end() ||
           std::ranges::count(entry->second.reports.front().servers, server.id) == 0 ||
@@ -393,7 +399,7 @@ Problem describe_throttling(const proto::VolumeSpec& spec, const admin::IoStatis
 
 }  // namespace
 
-std::vector<Problem> list_guest_problems(Zone& zone) {
+std::vector<Problem> list_guest_problems(const ZoneView& zone) {
   std::vector<Problem> problems;
   add_gateway_problem(zone, 0, problems);
   add_unknown_gateway_problem(zone, problems);
@@ -409,7 +415,7 @@ std::vector<Problem> list_guest_problems(Zone& zone) {
   return problems;
 }
 
-std::vector<Problem> explain_guest_io(Zone& zone, const VolumeState& volume) {
+std::vector<Problem> explain_guest_io(const ZoneView& zone, const VolumeState& volume) {
   std::vector<Problem> problems;
   add_gateway_problem(zone, volume.id, problems);
   add_unknown_fence_problem(zone, volume.id, problems);

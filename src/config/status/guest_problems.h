@@ -7,8 +7,8 @@
 namespace catena::config {
 
 // Returns the errors, stalls and latency that guests experience, and the problems of gateways.
-std::vector<Problem> list_guest_problems(Zone& zone);
+std::vector<Problem> list_guest_problems(const ZoneView& zone);
 // Returns why the I/O of `volume` is slow or fails, most severe first.
-std::vector<Problem> explain_guest_io(Zone& zone, const VolumeState& volume);
+std::vector<Problem> explain_guest_io(const ZoneView& zone, const VolumeState& volume);
 
 }  // namespace catena::config

@@ -37,9 +37,9 @@ TEST_F(GuestProblemsTest, SumsFollowEachGatewaysLatestReportAndEndAtZero) {
   send_report(make_activity(1, 20, 1ms), 2);
   send_report(make_activity(2, 3, 1ms));
   EXPECT_EQ(zone_.guests.zone.describe().write_iops(), 123);
-  EXPECT_EQ(zone_.guests.tenants["a"].load.describe().write_iops(), 120);
-  EXPECT_EQ(zone_.guests.tenants["a"].unbilled.write_count, 820);
-  EXPECT_EQ(zone_.guests.servers[make_node_id(Role::kStorage, 4)].describe().write_iops(), 3);
+  EXPECT_EQ(zone_.guests.tenants.at("a").load.describe().write_iops(), 120);
+  EXPECT_EQ(zone_.guests.tenants.at("a").unbilled.write_count, 820);
+  EXPECT_EQ(zone_.guests.servers.at(make_node_id(Role::kStorage, 4)).describe().write_iops(), 3);
   world_.run_for(5s);
   EXPECT_EQ(zone_.guests.zone.describe().ByteSizeLong(), 0);
   EXPECT_THAT(zone_.guests.volumes, IsEmpty());
@@ -53,9 +53,9 @@ TEST_F(GuestProblemsTest, GatewayIsUnknownUntilEachShardHasReported) {
   proto::GatewayRequest request;
   request.set_shard_count(2);
   gateways_.answer_request(gateway, request, false, [](proto::Volume&) {});
-  accounting_.handle_report(gateway, {});
+  leader_.registry.handle_report(gateway, {});
   EXPECT_THAT(list_guest_problems(zone_), has_kind("gateway_unknown"));
-  accounting_.handle_report(make_node_id(Role::kGateway, 1, 1), {});
+  leader_.registry.handle_report(make_node_id(Role::kGateway, 1, 1), {});
   EXPECT_THAT(list_guest_problems(zone_), IsEmpty());
 }
 
@@ -78,7 +78,7 @@ TEST_F(GuestProblemsTest, ThrottledVolumeDoesNotSetTheLatencyOfItsServers) {
   send_report(throttled);
   send_report(make_activity(2, 100, 1ms));
   EXPECT_LT(zone_.guests.zone.describe().write_p99_seconds(), 0.002);
-  EXPECT_GT(zone_.guests.tenants["a"].load.describe().write_p99_seconds(), 0.04);
+  EXPECT_GT(zone_.guests.tenants.at("a").load.describe().write_p99_seconds(), 0.04);
   EXPECT_THAT(explain_guest_io(zone_, zone_.get_volume(1)), has_kind("limit"));
 }
 

@@ -25,7 +25,7 @@ constexpr auto kLossWarnings = std::to_array<std::pair<std::string_view, std::st
 
 }  // namespace
 
-admin::Problem describe_problem(Zone& zone, const Problem& problem) {
+admin::Problem describe_problem(const ZoneView& zone, const Problem& problem) {
   admin::Problem entry;
   entry.set_kind(problem.kind);
   entry.set_severity(kSeverityNames[std::to_underlying(problem.severity)]);
@@ -56,12 +56,6 @@ admin::Problem describe_problem(Zone& zone, const Problem& problem) {
     entry.set_volume(entry.volumes(0));
   }
   return entry;
-}
-
-std::string format_nodes(const std::vector<NodeId>& nodes) {
-  const std::size_t count = std::min(nodes.size(), kMaxNamedCount);
-  const std::string names = fmt::format("{}", fmt::join(std::span(nodes).first(count), ", "));
-  return count == nodes.size() ? names : fmt::format("{} and {} more", names, nodes.size() - count);
 }
 
 std::string make_start_command(NodeId node) {

@@ -5,7 +5,8 @@
 #include <vector>
 
 #include "config/admin.pb.h"
-#include "config/catalog/zone.h"
+#include "config/common/node_list.h"
+#include "config/status/zone_view.h"
 
 namespace catena::config {
 
@@ -27,14 +28,9 @@ struct Problem {
   std::uint64_t volume_count = 0;  // 0 means the size of `volumes`.
 };
 
-// The most volumes and nodes that one problem names.
-inline constexpr std::size_t kMaxNamedCount = 10;
-
 // Names the volumes, and adds a warning if the action or the command can lose data.
-admin::Problem describe_problem(Zone& zone, const Problem& problem);
+admin::Problem describe_problem(const ZoneView& zone, const Problem& problem);
 
-// Returns for example "storage-1, storage-2 and 5 more".
-std::string format_nodes(const std::vector<NodeId>& nodes);
 // Returns the command that starts `node` on its host.
 std::string make_start_command(NodeId node);
 

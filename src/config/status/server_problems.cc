@@ -35,9 +35,10 @@ std::string format_seconds(Duration duration) {
       std::chrono::round<std::chrono::seconds>(std::max<Duration>(duration, 0s)));
 }
 
-bool has_blank_disk(Zone& zone, const ServerState& server) {
+bool has_blank_disk(const ZoneView& zone, const ServerState& server) {
   return std::ranges::any_of(
-      server.volumes | std::views::take(kVolumesCheckedPerServer), [&](VolumeId id) {
+      zone.chains.get_inventory(server.id).volumes | std::views::take(kVolumesCheckedPerServer),
+      [&](VolumeId id) {
         const proto::Member* member = find_member(zone.get_volume(id).record.volume(), server.id);
         return member != nullptr && !zone.get_volume(id).record.volume().is_deleted() &&
                has_other_disk(server, member->disk_id());
@@ -46,11 +47,11 @@ bool has_blank_disk(Zone& zone, const ServerState& server) {
 
 // A delayed heartbeat of a dead process causes at most one brief series.
 bool has_two_processes(const ServerState& server, TimePoint now) {
-  return now - server.last_duplicate_time < kDuplicateProcessMemory &&
-         server.last_duplicate_time - server.first_duplicate_time > kDuplicateProcessMemory / 2;
+  return now - server.last_duplicate_time < kDuplicateProcessWindow &&
+         server.last_duplicate_time - server.first_duplicate_time > kDuplicateProcessWindow / 2;
 }
 
-Problem describe_unreachable_servers(Zone& zone, std::vector<NodeId> servers) {
+Problem describe_unreachable_servers(const ZoneView& zone, std::vector<NodeId> servers) {
   TimePoint silence_start = kDistantPast;
   TimePoint replacement_time = kNever;
   for (const NodeId id : servers) {
@@ -63,7 +64,7 @@ Problem describe_unreachable_servers(Zone& zone, std::vector<NodeId> servers) {
       .kind = "server_unreachable",
       .reason = fmt::format(
           "{} {} been unreachable for {}{}", format_nodes(servers), is_single ? "has" : "have",
-          format_seconds(now - std::max(silence_start, zone.start_time)),
+          format_seconds(now - std::max(silence_start, zone.catalog.start_time)),
           replacement_time > now ? "; new copies start in " + format_seconds(replacement_time - now)
                                  : ""),
       .action = fmt::format("Start {} on its host, or repair the network. If it will not "
@@ -73,11 +74,11 @@ Problem describe_unreachable_servers(Zone& zone, std::vector<NodeId> servers) {
       .nodes = std::move(servers)};
 }
 
-void add_volumes(Zone& zone, Problem& problem) {
+void add_volumes(const ZoneView& zone, Problem& problem) {
   absl::btree_set<VolumeId> ids;
   for (const NodeId id : problem.nodes) {
-    const ServerState& server = zone.get_server(id);
-    ids.insert(server.volumes.begin(), server.volumes.end());
+    const absl::btree_set<VolumeId>& volumes = zone.chains.get_inventory(id).volumes;
+    ids.insert(volumes.begin(), volumes.end());
     if (problem.nodes.size() > kMaxNamedCount && ids.size() >= kMaxNamedCount) {
       // The union over hundreds of servers would take milliseconds.
       const RecoveryStatus status = zone.scheduler.get_status();
@@ -103,7 +104,7 @@ std::string_view get_replica_condition(const ServerState& server, std::uint64_t 
   return server.liveness == Liveness::kReachable ? "ok" : "unreachable";
 }
 
-std::vector<Problem> list_server_problems(Zone& zone) {
+std::vector<Problem> list_server_problems(const ZoneView& zone) {
   std::vector<NodeId> unreachable;
   std::vector<NodeId> in_maintenance;
   std::vector<NodeId> failed;
@@ -123,7 +124,8 @@ std::vector<Problem> list_server_problems(Zone& zone) {
     } else if (condition == "unreachable" && server.liveness == Liveness::kUnreachable) {
       (record.mode() == proto::ServerRecord::MAINTENANCE ? in_maintenance : unreachable)
           .push_back(id);
-    } else if (condition == "ok" && server.inactive_chain_count != 0 &&
+    } else if (condition == "ok" &&
+               zone.chains.get_inventory(server.id).inactive_chain_count != 0 &&
                has_blank_disk(zone, server)) {
       blank.push_back(id);
     }
@@ -182,7 +184,7 @@ std::vector<Problem> list_server_problems(Zone& zone) {
   return problems;
 }
 
-MissingReplicas find_missing_replicas(Zone& zone, const VolumeState& volume) {
+MissingReplicas find_missing_replicas(const ZoneView& zone, const VolumeState& volume) {
   std::vector<Holder> holders = list_holders(volume.record.volume());
   std::ranges::sort(holders, {}, [](const Holder& holder) {
     return std::pair(!holder.is_full_member, holder.server);
@@ -210,9 +212,9 @@ MissingReplicas find_missing_replicas(Zone& zone, const VolumeState& volume) {
   return missing;
 }
 
-std::vector<VolumeId> list_last_copies(Zone& zone, const ServerState& server) {
+std::vector<VolumeId> list_last_copies(const ZoneView& zone, const ServerState& server) {
   std::vector<VolumeId> ids;
-  for (const VolumeId id : server.volumes) {
+  for (const VolumeId id : zone.chains.get_inventory(server.id).volumes) {
     const proto::Volume& volume = zone.get_volume(id).record.volume();
     const std::vector<Holder> holders = list_holders(volume);
     // A store that has failed reports no coverage, and may open at the next start.

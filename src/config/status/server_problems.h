@@ -13,7 +13,7 @@ namespace catena::config {
 std::string_view get_replica_condition(const ServerState& server, std::uint64_t disk_id);
 
 // Returns one problem for all servers in each bad condition.
-std::vector<Problem> list_server_problems(Zone& zone);
+std::vector<Problem> list_server_problems(const ZoneView& zone);
 
 // The replicas of a volume that cannot be used.
 struct MissingReplicas {
@@ -22,10 +22,10 @@ struct MissingReplicas {
   std::vector<NodeId> unreachable_servers;  // Those that can return; full members first.
 };
 
-MissingReplicas find_missing_replicas(Zone& zone, const VolumeState& volume);
+MissingReplicas find_missing_replicas(const ZoneView& zone, const VolumeState& volume);
 
 // Returns the volumes without a full replica on another working disk of which `server` has a full
 // replica, or any replica on its failed disk.
-std::vector<VolumeId> list_last_copies(Zone& zone, const ServerState& server);
+std::vector<VolumeId> list_last_copies(const ZoneView& zone, const ServerState& server);
 
 }  // namespace catena::config

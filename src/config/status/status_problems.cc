@@ -4,8 +4,6 @@
 #include <ranges>
 
 #include "base/units.h"
-#include "config/api/admin_tenants.h"
-#include "config/catalog/incomplete_volumes.h"
 #include "config/chains/attachments.h"
 #include "config/chains/rebuild_blocker.h"
 #include "config/chains/rollback_policy.h"
@@ -32,8 +30,8 @@ Problem make_problem(std::string kind, Severity severity, Blocker blocker, Volum
           .volumes = volume == 0 ? std::vector<VolumeId>() : std::vector{volume}};
 }
 
-std::optional<Problem> find_metadata_problem(const Zone& zone) {
-  if (zone.phase == LeaderPhase::kEmpty) {
+std::optional<Problem> find_metadata_problem(const ZoneView& zone) {
+  if (zone.catalog.get_phase() == LeaderPhase::kEmpty) {
     return Problem{.kind = "config_empty",
                    .severity = Severity::kCritical,
                    .reason = "the config store is empty, and waits for a bootstrap or a rebuild",
@@ -42,12 +40,12 @@ std::optional<Problem> find_metadata_problem(const Zone& zone) {
                        "command only in a new deployment",
                    .command = "catena config bootstrap"};
   }
-  if (zone.phase == LeaderPhase::kRolledBack) {
+  if (zone.catalog.get_phase() == LeaderPhase::kRolledBack) {
     return make_problem(
         "config_rolled_back", Severity::kCritical,
         {"the config store was lost or rolled back, so no chain changes", "catena config rebuild"});
   }
-  if (zone.phase == LeaderPhase::kVerifying) {
+  if (zone.catalog.get_phase() == LeaderPhase::kVerifying) {
     Problem problem =
         make_problem("config_starting", Severity::kCritical,
                      {"the config service has restarted and waits for a majority of the servers",
@@ -58,23 +56,24 @@ std::optional<Problem> find_metadata_problem(const Zone& zone) {
   return std::nullopt;
 }
 
-void add_config_problems(const Zone& zone, Problems& problems) {
+void add_config_problems(const ZoneView& zone, Problems& problems) {
   if (std::optional<Problem> problem = find_metadata_problem(zone)) {
     problems.push_back(*std::move(problem));
-  } else if (!zone.unknown_volumes.empty()) {
+  } else if (!zone.chains.unknown_volumes.empty()) {
     problems.push_back(make_problem("config_rolled_back", Severity::kCritical,
                                     {fmt::format("servers hold {} volumes that the last rebuild "
                                                  "missed",
-                                                 zone.unknown_volumes.size()),
+                                                 zone.chains.unknown_volumes.size()),
                                      "catena config rebuild"}));
   }
-  if (const std::size_t count = count_suspended_credentials(zone.tenants); count != 0) {
+  if (const std::size_t count = count_suspended_credentials(zone.catalog.get_tenants());
+      count != 0) {
     problems.push_back(make_problem(
         "credentials_suspended", Severity::kCritical,
         {fmt::format("the last rebuild has suspended {} credentials; revoke or resume them", count),
          "catena credential resume"}));
   }
-  if (zone.committer.is_stalled()) {
+  if (zone.catalog.is_commit_stalled()) {
     problems.push_back({.kind = "config_commit_overdue",
                         .reason = "a commit to etcd is overdue, and every change waits for it",
                         .action = "Check the disks and the network of the etcd members"});
@@ -88,7 +87,7 @@ void add_config_problems(const Zone& zone, Problems& problems) {
   }
 }
 
-void add_format_problems(const Zone& zone, Problems& problems) {
+void add_format_problems(const ZoneView& zone, Problems& problems) {
   const Format format = zone.committed.get_format();
   if (format < kMaxFormat) {
     if (const auto nodes = zone.format_gate.list_awaited_nodes(zone.get_time()); !nodes.empty()) {
@@ -112,10 +111,10 @@ void add_format_problems(const Zone& zone, Problems& problems) {
 }
 
 // Returns why the volume serves no I/O, or nullopt if it does or only needs a chain change.
-std::optional<Problem> find_outage(Zone& zone, const VolumeState& volume) {
-  const auto blocker = zone.blockers.find(volume.id);
+std::optional<Problem> find_outage(const ZoneView& zone, const VolumeState& volume) {
+  const auto blocker = zone.chains.blockers.find(volume.id);
   const bool has_copy = count_copies(zone, volume) != 0 || volume.record.volume().epoch() == 0;
-  if (has_copy && blocker == zone.blockers.end()) {
+  if (has_copy && blocker == zone.chains.blockers.end()) {
     return std::nullopt;
   }
   const MissingReplicas missing = find_missing_replicas(zone, volume);
@@ -124,8 +123,8 @@ std::optional<Problem> find_outage(Zone& zone, const VolumeState& volume) {
                   .severity = Severity::kCritical,
                   .nodes = missing.servers,
                   .volumes = {volume.id}};
-  if (blocker != zone.blockers.end() &&
-      (!blocker->second.command.empty() || find_rebuild_blocker(zone, volume))) {
+  if (blocker != zone.chains.blockers.end() &&
+      (!blocker->second.command.empty() || find_rebuild_blocker(zone.chains, volume))) {
     problem.reason = blocker->second.reason;
     problem.command = blocker->second.command;
   } else if (has_copy) {
@@ -152,7 +151,7 @@ std::optional<Problem> find_outage(Zone& zone, const VolumeState& volume) {
   if (!missing.unreachable_servers.empty()) {
     problem.action = fmt::format("Start {}, each with its disk. The volume then resumes by itself",
                                  format_nodes(missing.unreachable_servers));
-    if (blocker == zone.blockers.end() || blocker->second.command.empty()) {
+    if (blocker == zone.chains.blockers.end() || blocker->second.command.empty()) {
       problem.command = make_start_command(missing.unreachable_servers.front());
     } else {
       problem.action += ". Use the command only if that is impossible";
@@ -162,11 +161,12 @@ std::optional<Problem> find_outage(Zone& zone, const VolumeState& volume) {
 }
 
 // Volumes that wait for the same reason share one problem.
-void add_outages(Zone& zone, std::uint64_t unavailable_count, Problems& problems) {
+void add_outages(const ZoneView& zone, std::uint64_t unavailable_count, Problems& problems) {
   const std::vector<VolumeId> without_copy =
       zone.scheduler.list_volumes_without_copy(kMaxExaminedVolumeCount);
   absl::btree_set<VolumeId> ids(without_copy.begin(), without_copy.end());
-  for (const auto& [id, blocker] : zone.blockers | std::views::take(kMaxExaminedVolumeCount)) {
+  for (const auto& [id, blocker] :
+       zone.chains.blockers | std::views::take(kMaxExaminedVolumeCount)) {
     ids.insert(id);
   }
   Problems outages;
@@ -197,7 +197,7 @@ void add_outages(Zone& zone, std::uint64_t unavailable_count, Problems& problems
   }
 }
 
-std::optional<Problem> find_damage(Zone& zone, const VolumeState& volume) {
+std::optional<Problem> find_damage(const ZoneView& zone, const VolumeState& volume) {
   std::optional<Blocker> damage = explain_damage(zone, volume);
   if (!damage) {
     return std::nullopt;
@@ -208,7 +208,7 @@ std::optional<Problem> find_damage(Zone& zone, const VolumeState& volume) {
                       *std::move(damage), volume.id);
 }
 
-void add_volume_problems(Zone& zone, Problems& problems) {
+void add_volume_problems(const ZoneView& zone, Problems& problems) {
   const std::vector<VolumeId> damaged = zone.scheduler.list_damaged_volumes();
   for (const VolumeId id : damaged | std::views::take(kMaxProblemsPerKind)) {
     const VolumeState* volume = zone.find_volume(id);
@@ -237,9 +237,11 @@ void add_volume_problems(Zone& zone, Problems& problems) {
          "catena server add"},
         blocked.volume_id));
   }
-  for (const VolumeId id : zone.incomplete_volumes | std::views::take(kMaxProblemsPerKind)) {
+  for (const VolumeId id :
+       zone.catalog.get_incomplete_volumes() | std::views::take(kMaxProblemsPerKind)) {
     if (const VolumeState& volume = zone.get_volume(id);
-        list_attached_gateways(zone, volume).empty() && !may_be_complete(zone, volume)) {
+        list_attached_gateways(zone.chains, volume).empty() &&
+        !may_be_complete(zone.catalog, volume.record)) {
       problems.push_back(
           make_problem("import_incomplete", Severity::kNotice,
                        {"its import has not finished, and no client writes to it",
@@ -249,10 +251,11 @@ void add_volume_problems(Zone& zone, Problems& problems) {
   }
 }
 
-void add_drain_problems(const Zone& zone, Problems& problems) {
+void add_drain_problems(const ZoneView& zone, Problems& problems) {
   std::size_t count = 0;
-  for (const auto& [id, server] : zone.servers) {
-    if (std::optional<Blocker> drain = describe_drain_problem(server);
+  for (const auto& [id, server] : zone.health.get_servers()) {
+    if (std::optional<Blocker> drain =
+            describe_drain_problem(server, zone.chains.get_inventory(id).volumes.size());
         drain && count++ < kMaxProblemsPerKind) {
       problems.push_back(make_problem("server_slow", Severity::kWarning, *std::move(drain)));
       problems.back().nodes = {id};
@@ -261,7 +264,7 @@ void add_drain_problems(const Zone& zone, Problems& problems) {
 }
 
 // Returns what the volume's copies are doing or waiting for.
-Problem explain_copies(Zone& zone, const VolumeState& volume) {
+Problem explain_copies(const ZoneView& zone, const VolumeState& volume) {
   if (std::optional<Problem> problem = find_metadata_problem(zone)) {
     return *std::move(problem);
   }
@@ -288,7 +291,7 @@ Problem explain_copies(Zone& zone, const VolumeState& volume) {
 
 }  // namespace
 
-void add_problems(Zone& zone, admin::ClusterStatus& status) {
+void add_problems(const ZoneView& zone, admin::ClusterStatus& status) {
   Problems problems;
   add_config_problems(zone, problems);
   add_outages(zone, status.volumes().unavailable(), problems);
@@ -302,7 +305,7 @@ void add_problems(Zone& zone, admin::ClusterStatus& status) {
   }
 }
 
-void explain_volume_state(Zone& zone, const VolumeState& volume,
+void explain_volume_state(const ZoneView& zone, const VolumeState& volume,
                           admin::VolumeExplanation& explanation) {
   Problem state = explain_copies(zone, volume);
   if (const std::optional<Problem> damage = find_damage(zone, volume)) {

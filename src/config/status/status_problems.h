@@ -1,15 +1,15 @@
 #pragma once
 
 #include "config/admin.pb.h"
-#include "config/catalog/zone.h"
+#include "config/status/zone_view.h"
 
 // The one source of what status, `volume explain` and the dashboard say is wrong.
 namespace catena::config {
 
 // Adds the zone's problems. The config process sorts them and adds its own.
-void add_problems(Zone& zone, admin::ClusterStatus& status);
+void add_problems(const ZoneView& zone, admin::ClusterStatus& status);
 // Sets all of `explanation` except its volume.
-void explain_volume_state(Zone& zone, const VolumeState& volume,
+void explain_volume_state(const ZoneView& zone, const VolumeState& volume,
                           admin::VolumeExplanation& explanation);
 
 }  // namespace catena::config

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "config/gateways/guest_accounting.h"
 #include "config/testing/leader_fixture.h"
 
 namespace catena::config {
@@ -10,8 +9,7 @@ class GuestFixture : public LeaderFixture {
  protected:
   void add_volume(VolumeId id, const std::string& tenant,
                   std::initializer_list<std::uint32_t> server_numbers) {
-    VolumeState& volume = zone_.add_volume(id);
-    proto::Volume& record = *volume.record.mutable_volume();
+    proto::Volume record;
     record.set_epoch(1);
     record.mutable_spec()->set_id(id);
     record.mutable_spec()->set_name(fmt::format("v{}", id));
@@ -21,9 +19,7 @@ class GuestFixture : public LeaderFixture {
       member.set_server(std::to_underlying(make_node_id(Role::kStorage, number)));
       member.set_is_full(true);
     }
-    zone_.list_volume(volume);
-    zone_.index_volume(volume);
-    zone_.scheduler.update_volume(record);
+    write_new_volume(record);
   }
 
   // Returns one second of `count` writes, spread over `bucket_count` buckets from `latency` on.
@@ -43,10 +39,8 @@ class GuestFixture : public LeaderFixture {
   void send_report(const proto::VolumeActivity& activity, std::uint32_t gateway_number = 1) {
     proto::GuestReport report;
     *report.add_volumes() = activity;
-    accounting_.handle_report(make_node_id(Role::kGateway, gateway_number), std::move(report));
+    leader_.registry.handle_report(make_node_id(Role::kGateway, gateway_number), std::move(report));
   }
-
-  GuestAccounting accounting_{zone_};
 };
 
 }  // namespace catena::config

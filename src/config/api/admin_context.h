@@ -1,0 +1,18 @@
+#pragma once
+
+#include "config/chains/chain_controller.h"
+#include "config/common/admin_operation.h"
+#include "config/status/zone_view.h"
+
+namespace catena::config {
+
+// What an operator request can read, and the components through which it changes the zone.
+struct AdminContext {
+  const ZoneView& zone;
+  Catalog& catalog;
+  ServerHealth& health;
+  GatewayRegistry& registry;
+  ChainController& chains;
+};
+
+}  // namespace catena::config

@@ -1,0 +1,45 @@
+#include "config/catalog/tenants.h"
+
+#include "config/catalog/catalog.h"
+
+namespace catena::config {
+
+TenantStates load_tenants(const MetadataState& committed) {
+  TenantStates tenants;
+  tenants[std::string(kDefaultTenant)].record.set_name(std::string(kDefaultTenant));
+  for (const auto& [name, record] : committed.get_tenants()) {
+    tenants[name].record = record;
+  }
+  // After a rebuild a tenant may have volumes and no record.
+  for (const auto& [name, usage] : committed.get_tenant_usages()) {
+    tenants[name].record.set_name(name);
+  }
+  return tenants;
+}
+
+std::size_t count_suspended_credentials(const TenantStates& tenants) {
+  std::size_t count = 0;
+  for (const auto& [name, tenant] : tenants) {
+    count += tenant.record.suspended_credentials_size();
+  }
+  return count;
+}
+
+void revoke_credentials(Catalog& catalog, proto::TenantRecord& tenant,
+                        const std::function<bool(const std::string& identity)>& is_selected) {
+  const auto revoke_if_selected = [&](const proto::TenantCredential& credential) {
+    if (!is_selected(credential.identity())) {
+      return false;
+    }
+    catalog.write_revocation(credential.identity(), tenant.name());
+    return true;
+  };
+  erase_elements(*tenant.mutable_credentials(), revoke_if_selected);
+  erase_elements(*tenant.mutable_suspended_credentials(), revoke_if_selected);
+}
+
+void revoke_all_credentials(Catalog& catalog, proto::TenantRecord& tenant) {
+  revoke_credentials(catalog, tenant, [](const std::string&) { return true; });
+}
+
+}  // namespace catena::config

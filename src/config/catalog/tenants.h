@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "config/metadata/metadata_state.h"
+
+namespace catena::config {
+
+class Catalog;
+
+inline constexpr std::string_view kDefaultTenant = "default";  // Exists without a record.
+
+struct TenantState {
+  proto::TenantRecord record;
+  std::uint64_t provisioned_bytes = 0;
+  std::uint64_t volume_count = 0;
+};
+
+using TenantStates = std::map<std::string, TenantState, std::less<>>;
+
+// Returns the committed tenants and the default one, without their volumes.
+TenantStates load_tenants(const MetadataState& committed);
+
+// A rebuild suspends every credential, because the store may have forgotten its revocation.
+std::size_t count_suspended_credentials(const TenantStates& tenants);
+
+// Both write the revocations and remove the credentials. The caller writes or erases `tenant`.
+void revoke_credentials(Catalog& catalog, proto::TenantRecord& tenant,
+                        const std::function<bool(const std::string& identity)>& is_selected);
+void revoke_all_credentials(Catalog& catalog, proto::TenantRecord& tenant);
+
+}  // namespace catena::config

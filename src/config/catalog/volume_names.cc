@@ -1,0 +1,105 @@
+#include "config/catalog/volume_names.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "config/catalog/catalog.h"
+#include "config/common/admin_operation.h"
+
+namespace catena::config {
+namespace {
+
+constexpr Duration kReleaseTimeout = 5s;
+
+}  // namespace
+
+Result<VolumeId> find_volume_id(const VolumeNames& names, const std::string& name) {
+  const auto named = names.find(name);
+  if (named == names.end()) {
+    return make_error(ErrorCode::kNotFound, "volume {} does not exist", quote_text(name));
+  }
+  return named->second;
+}
+
+std::string make_incomplete_name(std::string_view final_name, std::uint64_t request_id) {
+  return fmt::format("{}{}{:016x}", final_name, kIncompleteMarker, request_id);
+}
+
+bool is_incomplete_name(std::string_view name) { return name.contains(kIncompleteMarker); }
+
+bool may_be_complete(const Catalog& catalog, const proto::VolumeRecord& record) {
+  return record.has_adopted_spec() && !catalog.list_missed_servers().empty();
+}
+
+void Catalog::reserve_name(VolumeId id, const ServerList& last_members) {
+  proto::VolumeRecord& record = volumes_.at(id)->record;
+  const proto::VolumeSpec& spec = record.volume().spec();
+  if (!is_incomplete_name(spec.name())) {
+    proto::NameRecord& name = deleted_names_[spec.name()];
+    name.set_tenant(spec.tenant());
+    name.set_tenant_id(spec.tenant_id());
+    *name.mutable_history() = spec.name_history();
+    committer_.write(make_name_key(spec.name()), name);
+  }
+  if (record.volume().epoch() == 0) {
+    return;
+  }
+  for (const NodeId server : last_members) {
+    record.add_last_members(std::to_underlying(server));
+  }
+  reserved_names_[spec.name()] = {.volume = id};
+}
+
+Result<bool> Catalog::is_name_released(const std::string& name, TimePoint wait_start_time) {
+  // A deposed leader may still confirm lookups of the old volume. The factor covers clock drift.
+  if (term > 1 && get_time() < start_time + (2 * kAuthorityDuration) &&
+      deleted_names_.contains(name)) {
+    return false;
+  }
+  const auto entry = reserved_names_.find(name);
+  if (entry == reserved_names_.end()) {
+    return true;
+  }
+  const proto::VolumeRecord& record = get_volume(entry->second.volume);
+  std::vector<NodeId> remaining_members;
+  for (const std::uint32_t server : record.last_members()) {
+    if (has_delete_order(record.volume(), NodeId{server})) {
+      remaining_members.push_back(NodeId{server});
+    }
+  }
+  const TimePoint now = get_time();
+  TimePoint& release_time = entry->second.release_time;
+  if (std::ssize(remaining_members) < record.last_members_size()) {
+    // The others serve reads until their leases end. The factor covers clock drift.
+    release_time = std::min(release_time, now + (2 * options.lease_duration));
+  } else if (now - wait_start_time > kReleaseTimeout) {
+    count_probe("config.name_still_reserved");
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the deleted volume {} may still be in use, because none of {} has confirmed "
+                      "the deletion; start or remove one of them, or choose another name",
+                      quote_text(name), fmt::join(remaining_members, ", "));
+  }
+  return remaining_members.empty() || now >= release_time;
+}
+
+void Catalog::assign_name(proto::VolumeSpec& spec, const std::string& name) const {
+  spec.set_name(name);
+  proto::NameHistory& history = *spec.mutable_name_history();
+  const auto entry = deleted_names_.find(spec.name());
+  if (entry == deleted_names_.end()) {
+    history.set_first_use_time(options.get_unix_time());
+    history.set_zone_start_time(earliest_unix_time_);
+    history.set_rebuild_time(static_cast<double>(get_cluster().rebuild_time()));
+    return;
+  }
+  const proto::NameRecord& previous = entry->second;
+  history = previous.history();
+  history.set_reuse_time(options.get_unix_time());
+  if (previous.tenant() != spec.tenant() || previous.tenant_id() != spec.tenant_id()) {
+    history.set_has_other_tenant(true);
+  }
+}
+
+}  // namespace catena::config

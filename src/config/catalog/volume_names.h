@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "config/metadata/records.pb.h"
+
+namespace catena::config {
+
+class Catalog;
+
+using VolumeNames = absl::btree_map<std::string, VolumeId>;
+
+Result<VolumeId> find_volume_id(const VolumeNames& names, const std::string& name);
+
+// A volume that is being filled, for example by an import, has a temporary name that no request can
+// choose. It gets its final name in one commit, so no interruption leaves partial content under it.
+inline constexpr std::string_view kIncompleteMarker = "+incomplete-";
+
+// Returns for example "disk+incomplete-00000000000004d2".
+std::string make_incomplete_name(std::string_view final_name, std::uint64_t request_id);
+bool is_incomplete_name(std::string_view name);
+// Returns whether a server that a rebuild has missed may know that the volume was completed.
+bool may_be_complete(const Catalog& catalog, const proto::VolumeRecord& record);
+
+}  // namespace catena::config

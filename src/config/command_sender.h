@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <vector>
+
+#include "base/interval_set.h"
+#include "config/chains/chain_table.h"
+#include "config/common/task.h"
+#include "io/transport.h"
+
+namespace catena::config {
+
+// Sends each server one ServerCommands for each iteration of the event loop, with the commands that
+// were queued in it. It sends nothing unless the leader is active.
+class CommandSender {
+ public:
+  CommandSender(EventLoop& loop, Transport& transport, const ChainTable& chains)
+      : transport_(transport), chains_(chains), send_task_(loop, [this] { send_commands(); }) {}
+
+  // See ChainActions for both.
+  void queue_commands(NodeId server, const proto::ServerCommands& commands);
+  void queue_command(NodeId server, int field_number, const google::protobuf::MessageLite& command);
+  // Drops the queued commands, which were meant for an earlier process of `server`.
+  void handle_new_process(NodeId server) { recipients_[server].commands.clear(); }
+  void handle_registration(NodeId server) { recipients_[server].sent_server_numbers = {}; }
+  // Sends the committed revision to the commandable servers that lack it. Any majority of the
+  // servers then proves a rollback, also those that took part in no change.
+  void announce_revision();
+
+  // Returns the revision in the last commands of this leader, or 0 before the first.
+  [[nodiscard]] std::uint64_t get_sent_revision(NodeId server) const;
+
+ private:
+  struct Recipient {
+    std::string commands;  // A serialized ServerCommands that is not sent yet.
+    bool is_queued = false;
+    std::uint64_t sent_revision = 0;
+    IntervalSet sent_server_numbers;  // To its current process.
+  };
+
+  std::string& get_command_bytes(NodeId server);
+  void send_commands();
+
+  Transport& transport_;
+  const ChainTable& chains_;
+  absl::flat_hash_map<NodeId, Recipient> recipients_;
+  std::vector<NodeId> queued_servers_;
+  Task send_task_;
+};
+
+}  // namespace catena::config

@@ -1,0 +1,72 @@
+#include "config/gateways/gateway_registry.h"
+
+#include <algorithm>
+
+namespace catena::config {
+namespace {
+
+constexpr Duration kGatewayTimeout = 5s;
+constexpr Duration kMinReportPeriod = 1ms;
+
+}  // namespace
+
+GatewayRegistry::GatewayRegistry(EventLoop& loop, Catalog& catalog, const UsageSource& source)
+    : catalog_(catalog), source_(source), tick_task_(loop, 1s, [this] { handle_tick(); }) {}
+
+void GatewayRegistry::handle_report(NodeId shard, proto::GuestReport report, bool has_report) {
+  const TimePoint now = catalog_.get_time();
+  const NodeId gateway = strip_shard(shard);
+  guests_.record_contact(gateway, report, now);
+  if (has_report) {
+    guests_.gateways[gateway].reported_shards.insert(shard);
+  }
+  for (proto::VolumeActivity& activity : *report.mutable_volumes()) {
+    const proto::VolumeRecord* record = catalog_.find_volume(activity.volume_id());
+    if (record != nullptr && Duration(activity.period_ns()) >= kMinReportPeriod) {
+      guests_.add_activity(gateway, record->volume(), std::move(activity), now);
+    }
+  }
+}
+
+Status GatewayRegistry::remove_gateway(NodeId gateway) {
+  if (!catalog_.committed.get_gateways().contains(gateway)) {
+    return make_error(ErrorCode::kNotFound, "{} is not a gateway of the cluster", gateway);
+  }
+  if (!find_outage(gateway)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has been heard in the last {} s: stop it first", gateway,
+                      kGatewayTimeout / 1s);
+  }
+  guests_.gateways.erase(gateway);
+  catalog_.erase_gateway(gateway);
+  return {};
+}
+
+std::optional<TimePoint> GatewayRegistry::find_outage(NodeId gateway) const {
+  const auto entry = guests_.gateways.find(gateway);
+  const TimePoint contact_time =
+      std::max(catalog_.start_time,
+               entry == guests_.gateways.end() ? kDistantPast : entry->second.contact_time);
+  return catalog_.get_time() - contact_time >= kGatewayTimeout ? std::optional(contact_time)
+                                                               : std::nullopt;
+}
+
+void GatewayRegistry::handle_tick() {
+  guests_.expire_reports(catalog_.get_time());
+  guests_.add_sample(catalog_.options.get_unix_time(), usage_meter_.measure_copy_bandwidth());
+  if (catalog_.get_phase() == LeaderPhase::kActive && !source_.is_backlogged() &&
+      !catalog_.is_commit_stalled()) {
+    write_new_gateways();
+    usage_meter_.advance();
+  }
+}
+
+void GatewayRegistry::write_new_gateways() {
+  for (const auto& [id, gateway] : guests_.gateways) {
+    if (!catalog_.committed.get_gateways().contains(id) && gateway.contact_time != kDistantPast) {
+      catalog_.write_gateway(id, CommitPriority::kBackground);
+    }
+  }
+}
+
+}  // namespace catena::config

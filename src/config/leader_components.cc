@@ -1,0 +1,67 @@
+#include "config/leader_components.h"
+
+#include "base/probe.h"
+
+namespace catena::config {
+namespace {
+
+void update_server_record(proto::ServerRecord& record, const proto::Registration& registration) {
+  record.set_address(registration.address());
+  record.set_host(registration.host());
+  record.set_row(registration.row());
+  record.set_rack(registration.rack());
+  if (registration.disk_id() != 0) {
+    if (record.disk_id() != 0 && record.disk_id() != registration.disk_id()) {
+      count_probe("config.new_disk");
+    }
+    record.set_disk_id(registration.disk_id());
+    record.clear_is_missed_by_rebuild();
+    record.clear_missed_volume_id();  // Its replicas, which are applied next, may set it again.
+    record.set_capacity_bytes(registration.space().capacity_bytes());
+  }
+}
+
+}  // namespace
+
+LeaderComponents::LeaderComponents(const ReplicaContext& context,
+                                   Committer::Listener commit_listener)
+    : catalog(context.loop, context.store, context.committed, context.options, *this,
+              std::move(commit_listener)),
+      health(context.loop, context.transport, catalog, *this, *this),
+      registry(context.loop, catalog, *this),
+      chains({context.loop, catalog, health, context.gateways, *this, context.counters}),
+      commands(context.loop, context.transport, chains.get_table()),
+      format_gate(context.committed, context.options),
+      view{{context.options, context.committed, context.gateways},
+           catalog,
+           health,
+           registry,
+           chains.get_table(),
+           format_gate,
+           context.counters},
+      transport_(context.transport) {}
+
+void LeaderComponents::apply_heartbeat(NodeId server, proto::Heartbeat heartbeat) {
+  const ServerState& state = health.get_server(server);
+  if (heartbeat.incarnation() != state.heartbeat.incarnation()) {
+    commands.handle_new_process(server);
+  }
+  StalledVolumes stalls;
+  stalls.Swap(heartbeat.mutable_stalled_volumes());
+  health.handle_heartbeat(server, std::move(heartbeat));
+  chains.handle_heartbeat(state, stalls);
+}
+
+void LeaderComponents::apply_registration(NodeId server, const proto::Registration& registration) {
+  transport_.set_address(server, registration.address());
+  if (registration.disk_id() == 0) {
+    health.mark_disk_failed(server);
+  }
+  catalog.change_server(
+      server, [&](proto::ServerRecord& record) { update_server_record(record, registration); });
+  commands.handle_registration(server);
+  chains.handle_registration(health.get_server(server), registration);
+  health.handle_registered(server);
+}
+
+}  // namespace catena::config

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "config/catalog/catalog.h"
+#include "config/liveness/server_state.h"
+#include "io/transport.h"
+
+namespace catena::config {
+
+// Receives the verdicts of ServerHealth, inside the call that caused them.
+class HealthListener {
+ public:
+  virtual ~HealthListener() = default;
+  // The server's space or its eligibility for new chains may have changed.
+  virtual void handle_server_update(const ServerState& server) = 0;
+  // As handle_server_update, and its chains may have to change.
+  virtual void handle_server_change(const ServerState& server) = 0;
+};
+
+// The state that the parts of ServerHealth share.
+struct ServerTable {
+  [[nodiscard]] TimePoint get_time() const { return loop.get_time(); }
+
+  ServerState& add_server(const ServerEntry& entry) {
+    const NodeId id{entry.record.id()};
+    ServerState server{.record = entry.record, .host_group = entry.host_group, .id = id};
+    server.liveness_time = get_time();
+    return *(index[id] = &servers.emplace(id, std::move(server)).first->second);
+  }
+  [[nodiscard]] ServerState& get_server(NodeId id) { return *index.at(id); }
+  [[nodiscard]] const ServerState& get_server(NodeId id) const { return *index.at(id); }
+
+  EventLoop& loop;
+  Transport& transport;
+  const Catalog& catalog;
+  HealthListener& listener;
+  const ConfigOptions& options = catalog.options;
+  // The configured one plus the leader's own delays.
+  Duration failure_timeout = options.failure_timeout;
+  std::map<NodeId, ServerState> servers;
+  absl::flat_hash_map<NodeId, ServerState*> index;  // Of `servers`, for the lookups in a storm.
+};
+
+}  // namespace catena::config

@@ -191,7 +191,7 @@ so the reflex policy had space to replace both hosts during the cut.
   timeout plus that work, so the target of 3 s holds for 15,000 busy volumes and not for 38,000.
 - **Packets per host.** A lone write costs the servers about five packets. A storage host sent 14,000 a
   second here, and above about 25,000 this tunnel queues.
-- **A slow machine slows every volume that it holds.** The leader [drains it](../../docs/config-service.md#slow-servers)
+- **A slow machine slows every volume that it holds.** The leader [drains it](../../docs/failure-detection.md#slow-servers)
   after 45 s or more, and until then writes to its volumes can wait for tens of seconds.
 - **Overload with packet loss.** With a closed loop of 256 KiB writes on every volume, data connections time out
   after 3 s and are opened again, and single writes wait for a minute.

@@ -21,8 +21,6 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" \
 TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 # Most regression tests only wait.
 REGRESSION_JOBS ?= $(shell echo $$((($(JOBS) * 3 + 3) / 4)))
-RELEASE_COMMIT_0.1.0 := f22f599401d99966a1ad1531510daf027d1fe3c7
-RELEASE_COMMIT_0.2.0 := c71fb81f2f0e7cdbfdcf68907d0f679ec2290b1b
 RELEASE_COMMIT_0.2.1 := c874eb1c979a484572fad4b48fc32ff532a2b5a2
 # With LINT_BASE, only the files that differ from that commit.
 list_files = $(wildcard $(shell git ls-files --others --exclude-standard $(1); \
@@ -67,7 +65,7 @@ regression-test: build releases
 		-m "not host_environment"
 
 # The programs of earlier releases, for the upgrade tests. Needs the git history.
-releases: build/releases/0.1.0/catena build/releases/0.2.0/catena build/releases/0.2.1/catena
+releases: build/releases/0.2.1/catena
 
 build/releases/%/catena:
 	$(INSTALL_PACKAGES) $(BUILD_PACKAGES)

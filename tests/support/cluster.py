@@ -59,6 +59,11 @@ def get_error_line(result: subprocess.CompletedProcess[str]) -> str:
     return result.stderr.strip()
 
 
+def extract_fixture(name: str, directory: Path) -> None:
+    archive = REPOSITORY / "tests" / "fixtures" / f"{name}.tar.xz"
+    run_program("tar", "--extract", "--no-same-owner", "--file", archive, "-C", directory)
+
+
 def is_process_stopped(pid: int) -> bool:
     try:
         return all("\nState:\tT" in path.read_text()

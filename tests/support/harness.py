@@ -12,9 +12,7 @@ import nbd
 import cluster as local_cluster
 
 CATENA_BINARY = local_cluster.CATENA
-# `make releases` builds these.
-CATENA_OLD_BINARY = local_cluster.REPOSITORY / "build/releases/0.1.0/catena"
-CATENA_0_2_0_BINARY = local_cluster.REPOSITORY / "build/releases/0.2.0/catena"
+# `make previous-release` builds it.
 CATENA_PREVIOUS_BINARY = local_cluster.REPOSITORY / "build/releases/0.2.1/catena"
 BLOCK_SIZE = 4096
 COMMAND_TIMEOUT = 120
@@ -218,6 +216,11 @@ class Cluster(local_cluster.Cluster):
         self.binary = binary
         self.up()
         require_condition(self.wait_for_health(), "not healthy after the restart")
+
+    def start_from_fixture(self, name):
+        """Starts the stopped cluster of an earlier release; see tests/fixtures/README.md."""
+        local_cluster.extract_fixture(name, self.directory)
+        self.start()
 
     def get_store_path(self, server):
         return self.directory / "data" / server / "store"

@@ -1,6 +1,6 @@
 """Writes the archive of a stopped cluster that test_upgrade.py opens. Needs python3-cryptography.
 
-    CATENA_BINARY=OLD_PROGRAM python3 make_upgrade_fixture.py fixtures/COMMIT.tar.xz
+    CATENA_BINARY=OLD_PROGRAM python3 make_upgrade_fixture.py ../fixtures/COMMIT.tar.xz
 
 The archive holds the cluster's directory, a tenant's TLS files and `manifest.json`. The keys in it
 protect nothing.

@@ -1,11 +1,17 @@
 """`catena init` on a changed inventory or a restored directory (docs/deployment.md)."""
 import random
+import re
 import shutil
 
 import pytest
 
-from harness import (CATENA_BINARY, CATENA_0_2_0_BINARY, HEAL_TIMEOUT, require_condition,
-                     wait_until)
+from harness import HEAL_TIMEOUT, require_condition, wait_until
+
+
+def convert_to_version_0_2_0(directory):
+    """Removes the keys of nodes.toml that this version did not write. No other file differs."""
+    path = directory / "nodes.toml"
+    path.write_text(re.sub(r"(?m)^(port_number|retired) = .*\n?", "", path.read_text()))
 
 
 class Deployment:
@@ -111,20 +117,18 @@ def test_server_added_after_retirement_gets_new_id(deployment, host):
     assert (new_server, list_modes()) == ("storage-5", ["active"])
 
 
-@pytest.mark.parametrize("does_init_run", [True, False], ids=["previous_release", "no_init"])
+@pytest.mark.parametrize("does_init_run", [True, False], ids=["version_0_2_0", "no_init"])
 @pytest.mark.open_bug("no_init")
 def test_server_added_after_unrecorded_retirement_gets_new_id(deployment, does_init_run):
     """Version 0.2.0 keeps a retired server in nodes.toml like any other."""
-    deployment.cluster.binary = CATENA_0_2_0_BINARY
     deployment.set_host("a", "config = true\nservers = 1")
     deployment.set_host("a", "config = true\nservers = 2")
-    deployment.cluster.binary = CATENA_BINARY
+    convert_to_version_0_2_0(deployment.cluster.directory)
     deployment.start_hosts(server_count=4)
     deployment.retire_server("a", "storage-4")
     if does_init_run:
-        deployment.cluster.binary = CATENA_0_2_0_BINARY
         deployment.set_host("a", "config = true\nservers = 1")
-        deployment.cluster.binary = CATENA_BINARY
+        convert_to_version_0_2_0(deployment.cluster.directory)
     deployment.set_host("a", "config = true\nservers = 2")
     assert deployment.list_servers("a") == ["storage-1", "storage-5"]
 

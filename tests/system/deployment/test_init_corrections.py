@@ -3,7 +3,7 @@ import tomllib
 
 import pytest
 
-from harness import CATENA_BINARY, CATENA_0_2_0_BINARY
+from test_init_again import convert_to_version_0_2_0
 
 
 def apply_inventory(cluster, keys, name="d"):
@@ -20,35 +20,31 @@ def apply_inventory(cluster, keys, name="d"):
             for path in cluster.directory.glob(f"hosts/{name}/*/node.toml")}
 
 
-@pytest.mark.parametrize("binary", [CATENA_BINARY, CATENA_0_2_0_BINARY],
-                         ids=["current", "control_0_2_0"])
-def test_corrected_inventory_restores_ids_of_running_nodes(empty_cluster, binary):
+def test_corrected_inventory_restores_ids_of_running_nodes(empty_cluster):
     """One init with a mistyped or outdated inventory must not cost running nodes their ids."""
-    empty_cluster.binary = binary
     keys = 'devices = ["/dev/x", "/dev/y"]\ngateways = 1'
     expected_nodes = apply_inventory(empty_cluster, keys)
     apply_inventory(empty_cluster, keys, name="dd")
     assert apply_inventory(empty_cluster, keys) in (expected_nodes, None)
 
 
-@pytest.mark.parametrize("first_binary", [CATENA_0_2_0_BINARY, CATENA_BINARY],
+@pytest.mark.parametrize("is_converted", [True, False],
                          ids=["directory_of_0_2_0", "control_current"])
-def test_first_init_after_upgrade_keeps_ports(empty_cluster, first_binary):
+def test_first_init_after_upgrade_keeps_ports(empty_cluster, is_converted):
     """A nodes.toml of 0.2.0 has no ports."""
-    empty_cluster.binary = first_binary
     old_nodes = apply_inventory(empty_cluster, 'devices = ["/dev/x", "/dev/y"]')
-    empty_cluster.binary = CATENA_BINARY
+    if is_converted:
+        convert_to_version_0_2_0(empty_cluster.directory)
     apply_inventory(empty_cluster, 'devices = ["/dev/y"]')
     new_nodes = apply_inventory(empty_cluster, 'devices = ["/dev/y", "/dev/z"]')
     assert new_nodes["storage-6"] != old_nodes["storage-5"]
 
 
-def test_refusal_names_the_entry_that_the_previous_release_has_retired(empty_cluster):
+def test_refusal_names_the_entry_that_version_0_2_0_has_retired(empty_cluster):
     cluster = empty_cluster
-    cluster.binary = CATENA_0_2_0_BINARY
     for count in (2, 1):
         apply_inventory(cluster, f"servers = {count}")
-    cluster.binary = CATENA_BINARY
+    convert_to_version_0_2_0(cluster.directory)
     assert apply_inventory(cluster, "servers = 2") is None
     assert "delete its entry" in cluster.run_process(
         "init", cluster.directory / "inventory.toml", "--dir", cluster.directory).stderr

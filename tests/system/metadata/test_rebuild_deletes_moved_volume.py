@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from harness import CATENA_BINARY, CATENA_0_2_0_BINARY, require_condition
+from harness import require_condition
 from metadata_support import (BLOCK_COUNT, fill_volume, force_rebuild,
                               has_problem, list_volume_names,
                               read_characters, rebuild_metadata_store, replace_metadata_store,
@@ -77,24 +77,10 @@ def test_io_is_held_while_servers_of_missed_volume_are_down(start_cluster, is_re
     assert not machine.wait_for_prompt(15), f"the write was not held: output={machine.output!r}"
 
 
-def test_id_that_the_previous_release_purged_is_no_proof_of_a_deletion(start_cluster):
-    """The first rebuild runs under 0.2.0, and the second one after the upgrade."""
-    cluster = start_cluster(server_count=6, settings=["recovery.rebalance=false"],
-                            binary=CATENA_0_2_0_BINARY)
-    cluster.run_command("volume", "create", "v", "--size", "4M")
-    fill_volume(cluster, "v", "A")
-    save_metadata_store(cluster)
-    for server in cluster.get_chain("v"):
-        cluster.run_command("server", "drain", server, "--wait")
-    cluster.kill(*cluster.get_chain("v"))
-    replace_metadata_store(cluster, is_restored=True)
-    rebuild_metadata_store(cluster, "--force")
-    require_condition(list_volume_names(cluster) == [], "0.2.0 has not purged the volume")
-
-    nodes = cluster.get_node_ids()
-    cluster.down()
-    cluster.binary = CATENA_BINARY
-    cluster.start(*nodes)
+def test_id_that_version_0_2_0_purged_is_no_proof_of_a_deletion(empty_cluster):
+    """The first rebuild ran under 0.2.0, and the second one runs after the upgrade."""
+    cluster = empty_cluster
+    cluster.start_from_fixture("purged-volume-id")
     require_status(cluster, lambda status: has_problem(status, "config_rolled_back"),
                    "status asks for a rebuild")
     rebuild_metadata_store(cluster)

@@ -1,14 +1,12 @@
 """No writes and trims exhaust a metadata area. A store that they failed under 0.2.0 opens."""
 import os
 import random
-import shutil
 import time
 
 import nbd
 import pytest
 
-from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_0_2_0_BINARY, IO_TIMEOUT, make_block,
-                     require_condition, wait_until)
+from harness import BLOCK_SIZE, IO_TIMEOUT, make_block, require_condition, wait_until
 
 CAPACITY_BLOCKS = 1024 * 256  # 1 GiB.
 STRIPE_BLOCKS = 204  # A sequential write fills one map page with this many entries.
@@ -48,32 +46,11 @@ def find_store_failures(cluster):
             or "its slot" in line]
 
 
-def require_store_failure(cluster):
-    require_condition(wait_until(lambda: find_store_failures(cluster), IO_TIMEOUT),
-                      "no store of the previous release failed")
-
-
-def upgrade_failed_stores(cluster):
-    """Restarts a cluster of the previous release with the current one, and clears its logs."""
-    require_store_failure(cluster)
-    cluster.kill()
-    for path in cluster.directory.rglob("storage-*.log"):
-        path.write_text("")
-    cluster.restart_with_binary(CATENA_BINARY)
-
-
-def parametrize_cases(name, control_value, trigger_value):
-    return pytest.mark.parametrize(f"{name}, binary", [
-        pytest.param(control_value, CATENA_BINARY, id="control"),
-        pytest.param(trigger_value, CATENA_BINARY, id="trigger"),
-        pytest.param(trigger_value, CATENA_0_2_0_BINARY, id="upgrade")])
-
-
-@parametrize_cases("single_trim_count", 0, 17)
-def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, binary, attempt=1):
+@pytest.mark.parametrize("single_trim_count", [0, 17], ids=["control", "trigger"])
+def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count):
     """With single_trim_count=17 each map page keeps 69 entries for 26 blocks unless it is joined
     or compacted. The map area has one page per 32 blocks. All cases leave the same data."""
-    cluster = start_cluster(capacity="1G", binary=binary)
+    cluster = start_cluster(capacity="1G")
     cluster.run_command("volume", "create", "bystander", "--size", "16M")
     cluster.run_command("volume", "create", "v", "--size", "20G")
     expected_content = os.urandom(16 * BLOCK_SIZE)
@@ -101,18 +78,6 @@ def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, b
     used_percent = first_stripe * KEPT_BLOCKS_PER_STRIPE * 100 // CAPACITY_BLOCKS
     print(f"is_stalled={is_stalled} used_percent={used_percent}")
 
-    if binary == CATENA_0_2_0_BINARY and not find_store_failures(cluster) and attempt < 4:
-        # The previous release sometimes survives the workload, which leaves nothing to test.
-        cluster.kill()
-        shutil.rmtree(cluster.directory)
-        return test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, binary,
-                                                        attempt + 1)
-    if binary == CATENA_0_2_0_BINARY:
-        upgrade_failed_stores(cluster)
-        bystander, client = cluster.connect_client("bystander"), cluster.connect_client("v")
-        for index in range(first_stripe):
-            assert client.read_data(index * STRIPE_BLOCKS) == stripe.to_bytearray()[:BLOCK_SIZE]
-        is_stalled = not client.wait_for_reply(client.start_write(make_block("A"), 1), IO_TIMEOUT)
     if is_stalled:  # A restart is the documented remedy for a failed store.
         servers = ["storage-1", "storage-2", "storage-3"]
         cluster.run_process("volume", "delete", "v", "--force")
@@ -127,10 +92,10 @@ def test_writes_and_trims_do_not_fail_stores(start_cluster, single_trim_count, b
     assert not is_stalled, f"I/O stalled at used_percent={used_percent}:\n{failures}"
 
 
-@parametrize_cases("is_partial", False, True)
-def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_partial, binary):
+@pytest.mark.parametrize("is_partial", [False, True], ids=["control", "trigger"])
+def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_partial):
     """A replica that catches up must leave enough of the map area for the data of the others."""
-    cluster = start_cluster(capacity="256M", settings=["failure_timeout=3s"], binary=binary)
+    cluster = start_cluster(capacity="256M", settings=["failure_timeout=3s"])
     cluster.run_command("volume", "create", "trimmed", "--size", "20G")
     cluster.run_command("volume", "create", "written", "--size", "1G")
     trimmed, written = cluster.connect_client("trimmed"), cluster.connect_client("written")
@@ -142,10 +107,6 @@ def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_parti
         cluster.start("storage-3")
     require_condition(wait_until(lambda: len(cluster.get_chain("trimmed")) == 3, IO_TIMEOUT),
                       "storage-3 did not rejoin")
-    if binary == CATENA_0_2_0_BINARY:
-        # A copy that finds the map area 7/8 full makes the leader drop the partial replica, which
-        # can free its pages before the store fails.
-        cluster.run_command("recovery", "pause")
 
     run_requests(trimmed, (lambda: trimmed.handle.aio_trim(BLOCK_SIZE, block * BLOCK_SIZE)
                            for block in range(10_000, 890_000, 2)))
@@ -154,10 +115,6 @@ def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_parti
     run_requests(written, (lambda: written.handle.aio_pwrite(data, block * BLOCK_SIZE)
                            for block in random.sample(range(262_144), 50_000)))
     cluster.run_command("recovery", "set", "recovery.server_bandwidth", "100M")
-    if binary == CATENA_0_2_0_BINARY:
-        require_store_failure(cluster)
-        cluster.run_command("recovery", "resume")
-        upgrade_failed_stores(cluster)
     cluster.kill("storage-3")
     cluster.run_process("dev", "start", "--dir", cluster.directory, "storage-3")
     assert find_store_failures(cluster) == []
@@ -165,11 +122,11 @@ def test_tombstones_of_partial_replica_do_not_fail_store(start_cluster, is_parti
     assert find_store_failures(cluster) == []
 
 
-@parametrize_cases("trims_per_volume", 16, 256)
-def test_uncommitted_trims_do_not_fail_stores(start_cluster, trims_per_volume, binary):
+@pytest.mark.parametrize("trims_per_volume", [16, 256], ids=["control", "trigger"])
+def test_uncommitted_trims_do_not_fail_stores(start_cluster, trims_per_volume):
     """Trims need no space credit, but those of stalled chains must fit into a checkpoint."""
     volume_count = 480
-    cluster = start_cluster(capacity="64M", binary=binary)
+    cluster = start_cluster(capacity="64M")
     cluster.run_command("volume", "create", "v", "--size", "1G", "--count", volume_count)
     require_condition(cluster.wait_for_health(), "the cluster is not healthy")
     clients = [cluster.connect_client(f"v{index}") for index in range(volume_count)]
@@ -189,8 +146,6 @@ def test_uncommitted_trims_do_not_fail_stores(start_cluster, trims_per_volume, b
     time.sleep(3)
     cluster.start(*config_nodes, "storage-3")
     time.sleep(5)
-    if binary == CATENA_0_2_0_BINARY:
-        upgrade_failed_stores(cluster)
     if failures := find_store_failures(cluster):
         cluster.kill("storage-1", "storage-2")
         cluster.run_process("dev", "start", "--dir", cluster.directory, "storage-1", "storage-2")
@@ -200,3 +155,32 @@ def test_uncommitted_trims_do_not_fail_stores(start_cluster, trims_per_volume, b
     assert cluster.wait_for_health(), cluster.run_process("status").stdout
     for index in range(volume_count):
         assert cluster.connect_client(f"v{index}").read_data(0) == make_block("A")
+
+
+def start_failed_stores(cluster, fixture_name):
+    cluster.start_from_fixture(fixture_name)
+    assert cluster.wait_for_health(), cluster.run_process("status").stdout
+    assert find_store_failures(cluster) == []
+
+
+def test_store_that_failed_with_a_full_map_area_opens(empty_cluster):
+    start_failed_stores(empty_cluster, "full-map-area")
+    client = empty_cluster.connect_client("v")
+    for index in range(9248):  # The stripes that were acknowledged before the failure.
+        assert client.read_data(index * STRIPE_BLOCKS) == make_block("S")
+    client.write_blocks("A", 1, 1)
+    assert empty_cluster.connect_client("bystander").read_data(0, 16) == make_block("B") * 16
+
+
+def test_store_that_failed_with_tombstones_of_a_partial_replica_opens(empty_cluster):
+    start_failed_stores(empty_cluster, "tombstones-in-map-area")
+    empty_cluster.kill("storage-3")
+    empty_cluster.start("storage-3")
+    assert empty_cluster.wait_for_health(), empty_cluster.run_process("status").stdout
+    assert find_store_failures(empty_cluster) == []
+
+
+def test_store_that_failed_with_uncommitted_trims_opens(empty_cluster):
+    start_failed_stores(empty_cluster, "uncommitted-trims")
+    for index in range(480):
+        assert empty_cluster.connect_client(f"v{index}").read_data(0) == make_block("A")

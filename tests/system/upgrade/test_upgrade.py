@@ -1,37 +1,25 @@
 """The program opens a cluster that a released version wrote; see make_upgrade_fixture.py."""
 
 import json
-import socket
+import tempfile
 from collections import defaultdict
-from pathlib import Path
 
 import nbd
 import pytest
 
-from cluster import run_program, wait_until
+from cluster import extract_fixture, run_program, wait_until
 from volume_contents import BLOCK_SIZE, VolumeContents
 
-pytestmark = pytest.mark.host_environment
-
-ARCHIVES = sorted(Path(__file__).with_name("fixtures").glob("*.tar.xz"))
+RELEASE_COMMITS = ["f22f599", "c71fb81", "c874eb1"]
 FORMAT_1_COMMIT = "f22f599"
 SPEC_KEYS = ["name", "id", "tenant", "size_bytes", "read_only", "iops_limit"]
 TENANT_KEYS = ["name", "quota_bytes", "provisioned_bytes", "volume_count", "credentials"]
 
 
 @pytest.fixture
-def address_lock():
-    """Serializes concurrent runs, because the addresses of the nodes are part of the archive."""
-    with socket.socket(socket.AF_UNIX) as lock:
-        def try_bind():
-            try:
-                lock.bind("\0catena-upgrade-test")
-            except OSError:
-                return False
-            return True
-
-        wait_until(try_bind, "no other upgrade test runs", timeout=400)
-        yield
+def temporary_root():
+    """A disk. The test's own network keeps the archive's addresses from colliding."""
+    return tempfile.gettempdir()
 
 
 def select_keys(entries, keys):
@@ -68,10 +56,9 @@ def verify_credentials(cluster, tls_directory, volumes):
     assert "revoked" in cluster.run_failing("credential", "create", "revoked", "--tenant", "alpha")
 
 
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.split(".")[0])
-def test_cluster_of_a_released_version_opens_whole(address_lock, register_cluster, work_directory,
-                                                   archive):
-    run_program("tar", "--extract", "--no-same-owner", "--file", archive, "-C", work_directory)
+@pytest.mark.parametrize("commit", RELEASE_COMMITS)
+def test_cluster_of_a_released_version_opens_whole(register_cluster, work_directory, commit):
+    extract_fixture(commit, work_directory)
     manifest = json.loads((work_directory / "manifest.json").read_text())
     volumes = {entry["name"]: VolumeContents(**entry) for entry in manifest["contents"]}
     cluster = register_cluster(work_directory / "cluster")
@@ -108,7 +95,7 @@ def test_cluster_of_a_released_version_opens_whole(address_lock, register_cluste
     cluster.start()
     cluster.run("volume", "delete", "idle", "--force")
     cluster.create_volume("idle", "1M", "--tenant", "alpha")
-    if archive.name.startswith(FORMAT_1_COMMIT):
+    if commit == FORMAT_1_COMMIT:
         # Format 1 has no client records, so this process is older than the gateways' records,
         # like a VM that ran during the upgrade.
         with pytest.raises(nbd.Error, match="policy"), cluster.connect("idle"):

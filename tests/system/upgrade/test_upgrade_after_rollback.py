@@ -1,14 +1,15 @@
 """Replicas that return after the upgrade with writes that `volume confirm` discarded before it."""
-import shutil
 import subprocess
 import time
 
 import pytest
 
-from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_OLD_BINARY, COMMAND_TIMEOUT, HEAL_TIMEOUT,
+from harness import (BLOCK_SIZE, CATENA_BINARY, COMMAND_TIMEOUT, HEAL_TIMEOUT,
                      require_condition, wait_until)
 
 CHECKED_BLOCK_COUNT = 256
+EXPECTED_CHARACTERS = ("C" * 80 + "A" * 20).ljust(CHECKED_BLOCK_COUNT, ".")
+FIXTURE_EPOCH = 1_000_002
 
 
 def copy_store(source_path, destination_path):
@@ -25,7 +26,7 @@ def read_characters(cluster):
 
 
 def discard_writes(cluster):
-    """Continues volume v from an old disk of its head. Returns that server and the contents."""
+    """Continues volume v from an old disk of its head."""
     cluster.run_command("volume", "create", "v", "--size", "16M")
     client = cluster.connect_client("v")
     head, *other_members = cluster.get_chain("v")
@@ -43,23 +44,30 @@ def discard_writes(cluster):
                                  HEAL_TIMEOUT, 1), "`volume confirm` was refused")
     client.write_blocks("C", 0, 80)
     client.close_connection()
-    expected_characters = read_characters(cluster)
-    require_condition(expected_characters.startswith("C" * 80), f"read {expected_characters}")
-    return head, expected_characters
+    characters = read_characters(cluster)
+    require_condition(characters == EXPECTED_CHARACTERS, f"read {characters}")
 
 
-@pytest.mark.parametrize("first_binary", [CATENA_OLD_BINARY, CATENA_BINARY],
-                         ids=["upgrade", "control_restart"])
-def test_discarded_writes_stay_discarded_after_upgrade(start_cluster, first_binary):
+def assert_discarded_writes_are_absent(cluster):
+    time.sleep(3)  # Returning replicas may still change position in the chain.
+    assert read_characters(cluster) == EXPECTED_CHARACTERS
+    assert cluster.wait_for_health(), cluster.explain_volume("v")
+    assert read_characters(cluster) == EXPECTED_CHARACTERS
+
+
+def test_discarded_writes_stay_discarded_after_upgrade(empty_cluster):
     """Version 0.1.0 records no rollback, so a retained replica that is ahead of the change that
     dropped it must not catch up as if it were only behind."""
-    cluster = start_cluster(server_count=4, binary=first_binary)
-    _, expected_characters = discard_writes(cluster)
+    empty_cluster.start_from_fixture("discarded-writes")
+    require_condition(empty_cluster.wait_for_health(), "not healthy after the upgrade")
+    assert_discarded_writes_are_absent(empty_cluster)
+
+
+def test_discarded_writes_stay_discarded_after_restart(start_cluster):
+    cluster = start_cluster(server_count=4)
+    discard_writes(cluster)
     cluster.restart_with_binary(CATENA_BINARY)  # This also starts the two other members.
-    time.sleep(3)  # Returning replicas may still change position in the chain.
-    assert read_characters(cluster) == expected_characters
-    assert cluster.wait_for_health(), cluster.explain_volume("v")
-    assert read_characters(cluster) == expected_characters
+    assert_discarded_writes_are_absent(cluster)
 
 
 def run_advised_confirmation(cluster, is_member):
@@ -70,27 +78,18 @@ def run_advised_confirmation(cluster, is_member):
             and cluster.try_command(*command))
 
 
-def upgrade_without_full_member(start_cluster):
-    """The confirmed member loses its disk before it has been copied. Returns the cluster, the
-    contents and the epoch."""
-    cluster = start_cluster(server_count=4, binary=CATENA_OLD_BINARY)
-    cluster.run_command("recovery", "pause")
-    head, expected_characters = discard_writes(cluster)
-    cluster.kill(head)
-    shutil.rmtree(cluster.get_store_path(head).parent)
-    cluster.start(head)
-    time.sleep(3)  # The leader records that it is no longer full.
-    old_epoch = cluster.run_json("volume", "show", "v")["epoch"]
-    cluster.down()
-    cluster.binary = CATENA_BINARY
-    cluster.up()
-    cluster.run_command("recovery", "resume")
-    return cluster, expected_characters, old_epoch
+@pytest.fixture
+def cluster_without_full_member(empty_cluster):
+    """The confirmed member lost its disk before it had been copied."""
+    empty_cluster.start_from_fixture("discarded-writes-without-full-member")
+    require_condition(wait_until(lambda: empty_cluster.run_process(
+        "recovery", "resume").returncode == 0, HEAL_TIMEOUT), "no config leader")
+    return empty_cluster
 
 
-def test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes(start_cluster):
+def test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes(cluster_without_full_member):
     """Depending on the placement, a restarted partial member needs a confirmation too."""
-    cluster = upgrade_without_full_member(start_cluster)[0]
+    cluster = cluster_without_full_member
 
     def get_advised_command():
         return cluster.run_json("volume", "explain", "v")["command"].split()[1:]
@@ -113,8 +112,8 @@ def test_confirmation_of_a_replica_succeeds_only_if_the_volume_resumes(start_clu
     assert characters is not None and characters[80:100] == "A" * 20
 
 
-def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):
-    cluster, expected_characters, old_epoch = upgrade_without_full_member(start_cluster)
+def test_discarded_writes_stay_discarded_without_a_full_member(cluster_without_full_member):
+    cluster = cluster_without_full_member
 
     # Only a waiting request makes the leader ask for a confirmation of the partial member.
     client = cluster.connect_client("v")
@@ -122,11 +121,11 @@ def test_discarded_writes_stay_discarded_without_a_full_member(start_cluster):
 
     def try_resume_chain():
         run_advised_confirmation(cluster, is_member=True)
-        return cluster.run_json("volume", "show", "v")["epoch"] > old_epoch
+        return cluster.run_json("volume", "show", "v")["epoch"] > FIXTURE_EPOCH
 
     require_condition(wait_until(try_resume_chain, HEAL_TIMEOUT), cluster.explain_volume("v"))
     cluster.wait_for_health(10)
-    assert read_characters(cluster) in (expected_characters, None)
+    assert read_characters(cluster) in (EXPECTED_CHARACTERS, None)
 
     assert run_advised_confirmation(cluster, is_member=False)
     assert cluster.wait_for_health(), cluster.explain_volume("v")

@@ -16,8 +16,10 @@ def read_prose(path: Path) -> str:
 
 
 def list_anchors(path: Path) -> list[str]:
-    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-")
-            for heading in re.findall(r"^#+ (.*)", read_prose(path), re.MULTILINE)]
+    """Returns GitHub's anchors, which number the repetitions of a heading from 1."""
+    names = [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-")
+             for heading in re.findall(r"^#+ (.*)", read_prose(path), re.MULTILINE)]
+    return names + [f"{name}-{number}" for name in names for number in range(1, names.count(name))]
 
 
 def find_broken_links(document: Path) -> list[str]:

@@ -1,4 +1,5 @@
 """The upgrade from the previous release, node by node and under load."""
+import collections
 import concurrent.futures
 import itertools
 import random
@@ -8,13 +9,16 @@ import pytest
 
 from harness import (BLOCK_SIZE, CATENA_BINARY, CATENA_PREVIOUS_BINARY, COMMAND_TIMEOUT,
                      CONFIG_NODES)
+from metadata_support import wait_for_status
 
 SERVERS = [f"storage-{number}" for number in (1, 2, 3, 4)]
 GATEWAYS = ["gateway-1", "gateway-2"]
+CURRENT_FORMAT = 3
 SECTOR_SIZE = 512
 SECTOR_COUNT = 64 * BLOCK_SIZE // SECTOR_SIZE
 NODE_ORDERS = {
     "gateways_first": GATEWAYS + SERVERS + CONFIG_NODES,
+    "gateways_then_config": GATEWAYS + CONFIG_NODES + SERVERS,
     "servers_first": SERVERS + CONFIG_NODES + GATEWAYS,
     "config_first": CONFIG_NODES + GATEWAYS + SERVERS,
 }
@@ -43,8 +47,23 @@ def run_guest_load(machine, seed, stop_event):
         verify_sector(index)
 
 
+def restart_node(cluster, node):
+    cluster.stop(node)
+    cluster.start(node)
+    assert cluster.wait_for_health(), f"not healthy after the restart of {node}"
+
+
+def assert_new_volume_works(cluster, name, gateway):
+    cluster.run_command("volume", "create", name, "--size", "1M")
+    machine = cluster.start_vm(name, gateway)
+    assert machine.try_write("N") and machine.read_character() == "N"
+    machine.quit_process()
+    cluster.run_command("volume", "delete", name, "--force")
+
+
 @pytest.mark.parametrize("order", NODE_ORDERS)
 def test_guests_and_fences_outlast_a_rolling_upgrade(start_cluster, order):
+    """The format gate opens under load, and only after the last node has been upgraded."""
     cluster = start_cluster(len(SERVERS), binary=CATENA_PREVIOUS_BINARY)
     for name in ("a", "b", "moved"):
         cluster.run_command("volume", "create", name, "--size", "16M")
@@ -55,20 +74,25 @@ def test_guests_and_fences_outlast_a_rolling_upgrade(start_cluster, order):
     live_machine.write_block("B")
 
     cluster.binary = CATENA_BINARY
+    old_nodes = {node for node in NODE_ORDERS[order] if not node.startswith("etcd")}
     stop_event = threading.Event()
     with concurrent.futures.ThreadPoolExecutor() as executor:
         loads = [executor.submit(run_guest_load, machine, seed, stop_event)
                  for seed, machine in enumerate(machines)]
         try:
             for node, gateway in zip(NODE_ORDERS[order], itertools.cycle(GATEWAYS)):
-                cluster.stop(node)
-                cluster.start(node)
-                assert cluster.wait_for_health(), f"not healthy after the upgrade of {node}"
-                cluster.run_command("volume", "create", node, "--size", "1M")
-                new_machine = cluster.start_vm(node, gateway)
-                assert new_machine.try_write("N") and new_machine.read_character() == "N"
-                new_machine.quit_process()
-                cluster.run_command("volume", "delete", node, "--force")
+                if old_nodes:
+                    assert wait_for_status(
+                        cluster, lambda status: status["config"]["format"] < CURRENT_FORMAT)
+                restart_node(cluster, node)
+                old_nodes.discard(node)
+                assert_new_volume_works(cluster, node, gateway)
+            assert wait_for_status(
+                cluster, lambda status: status["config"]["format"] == CURRENT_FORMAT)
+            # These nodes read what they have stored in the new format.
+            for node in (cluster.get_chain("a")[0], cluster.get_chain("moved")[0], *GATEWAYS):
+                restart_node(cluster, node)
+            assert_new_volume_works(cluster, "last", GATEWAYS[0])
         finally:
             stop_event.set()
         for load in loads:
@@ -76,3 +100,11 @@ def test_guests_and_fences_outlast_a_rolling_upgrade(start_cluster, order):
 
     assert not fenced_machine.try_write("C")
     assert live_machine.read_character() == "B" and live_machine.try_write("D")
+
+    assert cluster.wait_for_health()
+    volume_ids = [volume["id"] for volume in cluster.run_json("volume", "list")]
+    digests = collections.defaultdict(list)
+    for report in cluster.check_stores():
+        for replica in report["replicas"]:
+            digests[replica["volume_id"]].append(replica["digest"])
+    assert all(digests[key] == digests[key][:1] * 3 != [] for key in volume_ids), digests

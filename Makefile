@@ -5,7 +5,7 @@ BUILD_PACKAGES := g++ ccache cmake mold ninja-build pkgconf protobuf-compiler li
 	libssl-dev libtomlplusplus-dev liburing-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev \
 	libsystemd-dev libxxhash-dev zlib1g-dev
 RUN_PACKAGES := etcd-server libmimalloc2.0 qemu-utils
-LINT_PACKAGES := git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck
+LINT_PACKAGES := git clang-format-19 clang-tidy-22 libclang-rt-22-dev flake8 mypy shellcheck
 TEST_PACKAGES := python3-pytest python3-pytest-timeout python3-pytest-xdist python3-libnbd \
 	libnbd-bin fio qemu-system-x86 busybox-static e2fsprogs nftables iproute2 spin nbdkit \
 	chromium chromium-sandbox chromium-driver python3-selenium python3-jsonschema prometheus \
@@ -17,18 +17,28 @@ INSTALL_PACKAGES := @scripts/install-packages.sh
 # One job for each core, but at most one for each GiB of memory.
 JOBS ?= $(shell awk -v cores="$$(nproc)" \
 	'/MemTotal/ { limit = int($$2 / 1048576) + 1; print cores < limit ? cores : limit }' /proc/meminfo)
-# An integration test runs a cluster of about ten processes.
-TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
-# Most regression tests only wait.
-REGRESSION_JOBS ?= $(shell echo $$((($(JOBS) * 3 + 3) / 4)))
-RELEASE_COMMIT_0.2.1 := c874eb1c979a484572fad4b48fc32ff532a2b5a2
+# Such a test runs a cluster of about ten processes, and most of the isolated ones only wait.
+HOST_TEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
+ISOLATED_TEST_JOBS ?= $(JOBS)
+PREVIOUS_RELEASE := build/releases/0.2.1/catena
+PREVIOUS_RELEASE_COMMIT := c874eb1c979a484572fad4b48fc32ff532a2b5a2
+PYTEST := /usr/bin/python3 -m pytest
+AS_ROOT := $(if $(filter 0,$(shell id -u)),,unshare --map-root-user)
+# The targets after it run at the same time. Each one's output appears when it ends.
+MAKE_TOGETHER := $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
+# Where compilers and linters run beside tests, they get only the processor time that those leave.
+BACKGROUND := nice -n 19
+
 # With LINT_BASE, only the files that differ from that commit.
 list_files = $(wildcard $(shell git ls-files --others --exclude-standard $(1); \
 	$(if $(LINT_BASE),git diff --name-only $(LINT_BASE) --,git ls-files) $(1)))
+# A header is checked with its source file, or by itself if it has none.
+TIDY_FILES = $(sort $(call list_files,'*.cc') $(if $(LINT_BASE),$(foreach header,\
+	$(call list_files,'*.h'),$(or $(wildcard $(header:.h=.cc)),$(header)))))
 
-.NOTPARALLEL:
-.PHONY: build run stop check test unit-test integration-test lint deb configure build-all clean
-.PHONY: regression-test releases test-asan test-tsan lint-format lint-python lint-shell lint-tidy
+.PHONY: build run stop check test deb clean configure build-all test-packages previous-release
+.PHONY: unit-test host-test isolated-test quick-unit-test smoke-test test-asan test-tsan
+.PHONY: lint lint-format lint-python lint-shell lint-links lint-tidy
 
 build: configure
 	cmake --build build --parallel $(JOBS) --target catena
@@ -41,36 +51,36 @@ stop:
 	build/catena dev down --dir run
 
 # Needs io_uring and, unless run as root, user namespaces, which the kernel denies inside a chroot.
-test: lint unit-test integration-test regression-test
+test:
+	+@$(MAKE_TOGETHER) lint unit-test host-test isolated-test
 
-# The quick subset of `test`. It lints the files that differ from the upstream branch.
-check: build-all
-	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
-	@$(MAKE) --no-print-directory lint LINT_BASE=$$(git merge-base HEAD '@{upstream}')
+# The quick subset of `test`. It lints the files that differ from origin/main.
+check: LINT_BASE ?= $(shell git merge-base HEAD origin/main)
+check:
+	+@$(MAKE_TOGETHER) BACKGROUND= LINT_BASE=$(LINT_BASE) lint quick-unit-test smoke-test
+
+unit-test: build-all test-packages
+	ctest --test-dir build --parallel $(JOBS) --output-on-failure
+
+quick-unit-test: build-all test-packages
 	ctest --test-dir build --parallel $(JOBS) --output-on-failure -E '^(spin_model|simulator_seeds)$$'
 	build/catena_sim --first 1 --count 100 --jobs $(JOBS)
 
-unit-test: build-all
-	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
-	ctest --test-dir build --parallel $(JOBS) --output-on-failure
+host-test: build test-packages
+	$(PYTEST) --numprocesses $(HOST_TEST_JOBS) --durations 10 -m host_environment
 
-integration-test: build-all
-	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES) $(DEB_PACKAGES)
-	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) --durations 10 -m host_environment
+isolated-test: build test-packages previous-release
+	$(AS_ROOT) $(PYTEST) --numprocesses $(ISOLATED_TEST_JOBS) --durations 10 -m "not host_environment"
 
-regression-test: build releases
-	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES)
-	$(if $(filter 0,$(shell id -u)),,unshare --map-root-user) \
-		/usr/bin/python3 -m pytest --numprocesses $(REGRESSION_JOBS) --durations 10 \
-		-m "not host_environment"
+smoke-test: build test-packages
+	$(PYTEST) --quiet --numprocesses 3 -m smoke
 
-# The programs of earlier releases, for the upgrade tests. Needs the git history.
-releases: build/releases/0.2.1/catena
+# For the upgrade tests. Needs the git history.
+previous-release: $(PREVIOUS_RELEASE)
 
-build/releases/%/catena:
-	$(INSTALL_PACKAGES) $(BUILD_PACKAGES)
+$(PREVIOUS_RELEASE): | configure
 	mkdir -p $(@D)/source
-	git archive $(RELEASE_COMMIT_$*) | tar --extract --directory $(@D)/source
+	git archive $(PREVIOUS_RELEASE_COMMIT) | tar --extract --directory $(@D)/source
 	cmake -S $(@D)/source -B $(@D) -G Ninja -DCATENA_BUILD_TESTS=OFF
 	cmake --build $(@D) --parallel $(JOBS) --target catena
 
@@ -88,31 +98,32 @@ test-asan test-tsan:
 	export ASAN_OPTIONS=$(REPORT_OPTIONS) UBSAN_OPTIONS=$(REPORT_OPTIONS) \
 		TSAN_OPTIONS=$(REPORT_OPTIONS) CATENA_BINARY=build/$@/catena && \
 	ctest --test-dir build/$@ --parallel $(JOBS) --output-on-failure -E '^spin$(SKIPPED_TESTS)' && \
-	/usr/bin/python3 -m pytest --numprocesses $(TEST_JOBS) -m host_environment \
+	$(PYTEST) --numprocesses $(HOST_TEST_JOBS) -m host_environment \
 		--ignore tests/system/deployment/test_packaging.py; \
 	status=$$?; ! grep -r '' build/$@/reports && exit $$status
 
-# The second make expands the file lists after git is installed.
-lint: build-all
-	$(INSTALL_PACKAGES) $(LINT_PACKAGES)
-	@$(MAKE) --no-print-directory --keep-going lint-format lint-python lint-shell lint-tidy
+lint: lint-format lint-python lint-shell lint-links lint-tidy
 
-lint-format:
+lint-format: test-packages
 	@echo $(call list_files,'*.cc' '*.h') | xargs -r clang-format-19 --dry-run --Werror
 
-lint-python:
+lint-python: test-packages
 	@echo $(call list_files,'*.py') | xargs -r /usr/bin/flake8
 	@for directory in $(sort $(dir $(call list_files,'*.py' ':!tests/'))); do \
 		/usr/bin/mypy --no-error-summary $$directory*.py || exit 1; done
 
-lint-shell:
+lint-shell: test-packages
 	@shellcheck $(call list_files,'*.sh' '*.bash') .ci/run
 
-# Clang cannot read GCC's precompiled headers.
-lint-tidy:
+lint-links: test-packages
+	@scripts/check_links.py
+
+# Clang cannot read GCC's precompiled headers. It needs the generated headers of `build-all`.
+lint-tidy: build-all test-packages
 	@mkdir -p build/lint
-	@sed -E 's/-Winvalid-pch -include [^ ]+//' build/compile_commands.json >build/lint/compile_commands.json
-	@echo $(call list_files,'*.cc') | xargs -r -n 1 -P $(JOBS) clang-tidy-19 -p build/lint -quiet \
+	@sed -E 's/-Winvalid-pch (-x c\+\+-header )?-include [^ ]+//' build/compile_commands.json \
+		>build/lint/compile_commands.json
+	@echo $(TIDY_FILES) | $(BACKGROUND) xargs -r -n 1 -P $(JOBS) clang-tidy-22 -p build/lint -quiet \
 		>build/clang-tidy.log 2>&1 || { grep -A4 -E '(error|warning): ' build/clang-tidy.log; exit 1; }
 
 deb: build
@@ -121,10 +132,15 @@ deb: build
 
 configure:
 	$(INSTALL_PACKAGES) $(BUILD_PACKAGES)
-	test -f build/build.ninja || cmake -S . -B build -G Ninja
+	@test -f build/build.ninja || cmake -S . -B build -G Ninja
 
-build-all: configure
-	cmake --build build --parallel $(JOBS)
+# After `configure`, because only one installation can run at a time.
+test-packages: configure
+	$(INSTALL_PACKAGES) $(RUN_PACKAGES) $(TEST_PACKAGES) $(LINT_PACKAGES) $(DEB_PACKAGES)
+
+# After `build`, so that the tests of the program can start, and one Ninja runs at a time.
+build-all: build
+	$(BACKGROUND) cmake --build build --parallel $(JOBS)
 
 clean:
 	rm -rf build

@@ -138,6 +138,7 @@ def test_added_server_takes_the_replicas_of_a_drained_one(make_cluster):
     assert read_data(cluster) == data
 
 
+@pytest.mark.smoke
 def test_fsck_reports_equal_replicas_and_finds_a_damaged_block(make_cluster):
     cluster = make_cluster(servers=3)
     data = write_random_data(cluster)

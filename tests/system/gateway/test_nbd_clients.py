@@ -50,6 +50,7 @@ def test_nbdcopy_copies_in_both_directions(large_cluster: Cluster, work_director
     assert filecmp.cmp(image, work_directory / "copy", shallow=False)
 
 
+@pytest.mark.smoke
 def test_qemu_io_uses_both_ends_of_a_thin_volume(cluster: Cluster) -> None:
     uri = cluster.create_volume("disk", "1T")
     commands = [

@@ -60,6 +60,7 @@ class Writer(threading.Thread):
                     make_block(self.acknowledged[block]), make_block(self.submitted[block]))
 
 
+@pytest.mark.smoke
 def test_killing_every_process_under_load_loses_no_acknowledged_write(cluster: Cluster) -> None:
     for round_index in range(2):
         volumes = [f"disk{round_index}-{index}" for index in range(6)]

@@ -28,6 +28,7 @@ def write_block_with_qemu(arguments, byte):
                 *arguments, input=f'qemu-io -d {disk} "write -P {byte} 0 4k"\nquit\n')
 
 
+@pytest.mark.smoke
 def test_sparse_raw_image_round_trips_and_stays_thin(cluster, work_directory):
     source = write_sparse_image(work_directory / "it's a: disk.img")
     exported = work_directory / "exported.img"
@@ -183,6 +184,7 @@ def check_libvirt_schema(element):
                       f"<os><type>hvm</type></os>{element}</domain>")
 
 
+@pytest.mark.smoke
 def test_qemu_writes_through_the_printed_arguments(make_cluster):
     cluster = make_cluster(name="a,b <it's>")
     cluster.create_volume("data")

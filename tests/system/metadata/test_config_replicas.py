@@ -218,6 +218,7 @@ def test_rebuild_works_with_the_most_replicas_and_the_longest_names(make_cluster
         "server_count": 3, "volume_count": 8192, "suspended_credential_count": 0}
 
 
+@pytest.mark.smoke
 def test_lost_store_is_rebuilt_from_the_storage_servers(cluster):
     cluster.create_volume("disk")
     with cluster.connect("disk") as handle:

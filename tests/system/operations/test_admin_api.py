@@ -18,12 +18,14 @@ from cluster import CATENA, GIB, REPOSITORY, run_program, wait_until
 pytestmark = pytest.mark.host_environment
 
 
+@pytest.mark.smoke
 def test_committed_openapi_description_is_current():
     is_current = (REPOSITORY / "docs/openapi.json").read_text() == run_program(
         CATENA, "openapi").stdout
     assert is_current, "run: build/catena openapi >docs/openapi.json"
 
 
+@pytest.mark.smoke
 def test_every_operation_behaves_as_the_openapi_description_says(cluster):
     api = AdminApi(cluster)
     document = api.send("GET", "/v1/openapi.json").parse_json()

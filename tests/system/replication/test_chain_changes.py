@@ -109,6 +109,7 @@ def test_stopping_server_leaves_the_chain_of_an_attached_volume_first(cluster):
         wait_until(lambda: server not in cluster.get_chain("disk"), "the server has left the chain")
 
 
+@pytest.mark.smoke
 def test_removed_server_is_replaced_and_its_replica_is_deleted_when_it_is_readmitted(cluster):
     cluster.create_volume("disk")
     data = write_data(cluster)

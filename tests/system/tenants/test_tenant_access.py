@@ -201,6 +201,7 @@ def test_gateway_refuses_to_serve_remote_clients_without_tls(cluster: Cluster) -
     assert "192.0.2.1:10809" in error and "loopback" in error
 
 
+@pytest.mark.smoke
 def test_credential_changes_leave_other_tenants_alone(cluster: Cluster) -> None:
     other = TlsClient(cluster, "psk", "other", "beta")
     handle = other.connect("beta0")

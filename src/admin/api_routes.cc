@@ -187,7 +187,6 @@ HttpRequest encode_api_request(const admin::Request& request) {
 
   Json fields = convert_selected_field(request);
   HttpRequest encoded{std::string(route->method), "", {{"accept", kProtobufMediaType}}};
-  // A replica of version 0.2.0 ignores the header, but would refuse an unknown field.
   if (!request.idempotency_key().empty()) {
     encoded.headers[kIdempotencyHeader] = request.idempotency_key();
   }

@@ -252,20 +252,14 @@ Status write_verified_image(const std::string& source, const std::filesystem::pa
                    : write_image(first_path, first_format, path, format, size_bytes, options);
 }
 
-// Returns nullopt if the config leader, of version 0.2.0, lacks the operation.
-Result<std::optional<std::uint64_t>> get_written_bytes(AdminClient& client,
-                                                       const admin::VolumeInfo& volume) {
+Result<std::uint64_t> get_written_bytes(AdminClient& client, const admin::VolumeInfo& volume) {
   admin::Request request;
   request.mutable_get_write_position()->set_name(volume.name());
-  const Result<admin::Response> response = client.call(request);
-  if (!response && response.error().message.starts_with("no such operation")) {
-    return std::nullopt;
-  }
-  CATENA_RETURN_IF_ERROR(response);
-  if (response->write_position().volume_id() != volume.id()) {
+  CATENA_ASSIGN_OR_RETURN(const admin::Response response, client.call(request));
+  if (response.write_position().volume_id() != volume.id()) {
     return make_error(ErrorCode::kNotFound, "the volume with id={} was deleted", volume.id());
   }
-  return response->write_position().written_bytes();
+  return response.write_position().written_bytes();
 }
 
 // The comparison misses a change that is undone in between, which takes a write of data.
@@ -279,21 +273,21 @@ Status write_consistent_image(AdminClient& client, const admin::VolumeInfo& volu
                volume.name(), volume.attached_gateways(0));
     return write_image(source, "raw", path, format, volume.size_bytes(), options);
   }
-  const Result<std::optional<std::uint64_t>> first_bytes = get_written_bytes(client, volume);
+  const Result<std::uint64_t> first_bytes = get_written_bytes(client, volume);
   if (!first_bytes && !options.is_forced) {
     return make_error(first_bytes.error().code,
                       "cannot check for writes during the export, which --force waives: {}",
                       first_bytes.error().message);
   }
   CATENA_RETURN_IF_ERROR(write_verified_image(source, path, format, volume.size_bytes(), options));
-  if (!first_bytes.value_or(std::nullopt)) {
+  if (!first_bytes) {
     return {};
   }
-  const Result<std::optional<std::uint64_t>> last_bytes = get_written_bytes(client, volume);
+  const Result<std::uint64_t> last_bytes = get_written_bytes(client, volume);
   if (!last_bytes) {
     return options.is_forced ? Status() : std::unexpected(last_bytes.error());
   }
-  if (*last_bytes && *last_bytes != *first_bytes) {
+  if (*last_bytes != *first_bytes) {
     return make_error(ErrorCode::kFailedPrecondition, "volume '{}' was written during the export",
                       volume.name());
   }

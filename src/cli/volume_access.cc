@@ -16,7 +16,7 @@ Result<NbdServer> NbdServer::from_address(const std::string& address) {
 Status check_socket_owner(const ClusterConfig& cluster, const GatewayEndpoint& gateway) {
   const Status status = check_data_directory_owner(gateway.nbd_socket.parent_path(),
                                                    cluster.cluster_id, format_node_id(gateway.id));
-  // A gateway that has run since version 0.2.0 keeps its owner file private.
+  // An owner file that version 0.2.0 wrote is private until the next `gateway grant`.
   return !status && status.error().code == ErrorCode::kPermissionDenied ? Status() : status;
 }
 

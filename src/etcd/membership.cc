@@ -52,7 +52,7 @@ std::string get_name_suffix(const std::string& name) {
 
 // Returns an error if a member that does not answer may have served. A waiting member lists only
 // itself, with the suffix that it proposes, and that of the first replica wins. A member that has
-// begun a founding lists all founders, and a waiting one of version 0.2.0 lists nothing.
+// begun a founding lists all founders.
 Result<PeerSurvey> survey_peers(EtcdClient& client, const NodeConfig& config,
                                 const std::string& own_suffix) {
   const NodeId first_replica = std::ranges::min(config.config_replicas, {}, &ConfigReplica::id).id;
@@ -69,7 +69,8 @@ Result<PeerSurvey> survey_peers(EtcdClient& client, const NodeConfig& config,
     } else if (std::ranges::any_of(*members, &EtcdMember::has_started)) {
       return PeerSurvey{.has_started = true};
     } else if (members->empty()) {
-      chosen_suffix = chosen_suffix.value_or("");
+      status =
+          make_error(ErrorCode::kUnavailable, "the etcd member of {} lists no members", replica.id);
     } else if (members->size() > 1) {
       chosen_suffix = get_name_suffix(members->front().name);
     } else if (replica.id == first_replica) {

@@ -292,7 +292,7 @@ void PeerMonitor::update_reference(Duration now) {
       round_trips.push_back(round_trip);
     }
   }
-  reference_round_trip_ = round_trips.size() > 1 ? find_median(std::move(round_trips)) : 0ns;
+  reference_round_trip_ = round_trips.size() > 1 ? find_median(round_trips) : 0ns;
 }
 
 Duration PeerMonitor::get_excess_wait(const Peer& peer, Duration now) const {

@@ -323,8 +323,8 @@ TEST_F(StorageServerTest, DamagedBlockIsRepairedByAReadOrAScrub) {
   EXPECT_EQ(read_block(2, 0)->error(), ReplyStatus::kDamaged);
 }
 
-// Like a leader of version 0.2.0, the scripted one assigns no bandwidth to such repairs.
-TEST_F(StorageServerTest, KnownIssueRepairsWithoutAnAssignedBandwidthTakeASecondEach) {
+// The scripted leader assigns no bandwidth to such repairs.
+TEST_F(StorageServerTest, RepairsWithoutAnAssignedBandwidthTakeASecondEach) {
   const std::string fills = "abcde";
   for (std::size_t block = 0; block < fills.size(); ++block) {
     write_blocks(block, 1, fills[block]);

@@ -41,7 +41,8 @@ def discard_writes(cluster):
     cluster.start(head)
     time.sleep(3)  # The config service detects the loss of the two other members.
     require_condition(wait_until(lambda: cluster.try_command("volume", "confirm", "v", head),
-                                 HEAL_TIMEOUT, 1), "`volume confirm` was refused")
+                                 HEAL_TIMEOUT, 1),
+                      f"`volume confirm` was refused: {cluster.explain_volume('v')}")
     client.write_blocks("C", 0, 80)
     client.close_connection()
     characters = read_characters(cluster)

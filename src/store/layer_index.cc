@@ -102,7 +102,7 @@ void LayerIndex::release_code(LogIndex first_version) {
 void LayerIndex::clear() {
   for (auto& [chunk, run] : runs_) {
     set_uniform_code(run, 0);
-    memory_.used_bytes -= chunk == 0 ? 0 : kRunBytes;
+    memory_->used_bytes -= chunk == 0 ? 0 : kRunBytes;
   }
   runs_.clear();
   codes_ = {};
@@ -152,28 +152,28 @@ void LayerIndex::split_runs(Interval range) {
 }
 
 void LayerIndex::split_run(std::uint64_t chunk) {
-  if (chunk < kChunkCount && memory_.used_bytes + kRunBytes <= memory_.max_bytes &&
+  if (chunk < kChunkCount && memory_->used_bytes + kRunBytes <= memory_->max_bytes &&
       runs_.try_emplace(chunk, Run{find_run(chunk * kChunkBlocks)->second.code, nullptr}).second) {
-    memory_.used_bytes += kRunBytes;
+    memory_->used_bytes += kRunBytes;
   }
 }
 
 bool LayerIndex::add_block_codes(Runs::iterator run) {
   const Interval range = get_run_range(run);
   if (range.end - range.begin != kChunkBlocks ||
-      memory_.used_bytes + sizeof(BlockCodes) >
-          memory_.max_bytes - (memory_.max_bytes / kRunShareDivisor)) {
+      memory_->used_bytes + sizeof(BlockCodes) >
+          memory_->max_bytes - (memory_->max_bytes / kRunShareDivisor)) {
     count_probe("store.index_without_memory");
     return false;
   }
-  memory_.used_bytes += sizeof(BlockCodes);
+  memory_->used_bytes += sizeof(BlockCodes);
   run->second.block_codes = std::make_unique<BlockCodes>();
   run->second.block_codes->fill(run->second.code);
   return true;
 }
 
 void LayerIndex::set_uniform_code(Run& run, Code code) {
-  memory_.used_bytes -= run.block_codes ? sizeof(BlockCodes) : 0;
+  memory_->used_bytes -= run.block_codes ? sizeof(BlockCodes) : 0;
   run = {code, nullptr};
 }
 

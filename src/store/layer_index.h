@@ -25,7 +25,7 @@ class LayerIndex {
   static constexpr std::uint64_t kChunkBlocks = 4096;
 
   // Each block starts with the bound 1, which is that of the base map.
-  explicit LayerIndex(IndexMemory& memory) : memory_(memory) {}
+  explicit LayerIndex(std::shared_ptr<IndexMemory> memory) : memory_(std::move(memory)) {}
   LayerIndex(const LayerIndex&) = delete;
   LayerIndex& operator=(const LayerIndex&) = delete;
   ~LayerIndex() { clear(); }
@@ -67,8 +67,8 @@ class LayerIndex {
   void set_uniform_code(Run& run, Code code);
   static std::span<Code> get_block_codes(Runs::iterator run, Interval range);
 
-  IndexMemory& memory_;
-  std::vector<CodeValue> codes_;  // Empty together with `runs_`.
+  std::shared_ptr<IndexMemory> memory_;  // A pending callback may keep an index after its store.
+  std::vector<CodeValue> codes_;         // Empty together with `runs_`.
   Runs runs_;
   Code last_code_ = 0;
   LogIndex max_bound_ = 1;

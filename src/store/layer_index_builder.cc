@@ -24,7 +24,7 @@ void LayerIndexBuilder::make_progress() {
   if (tasks_.empty() || is_fetching_) {
     return;
   }
-  Task task = tasks_.front();
+  Task& task = tasks_.front();
   LayerLookup lookup;
   Interval range{task.next_block, kMaxVolumeBlockCount};
   range.end = look_up_range(task.layers->get_maps({kBaseVersion + 1, kVersionRange.end}), range,
@@ -50,12 +50,11 @@ void LayerIndexBuilder::make_progress() {
       index.raise_bounds(entry.clip(range).get_range(), entry.map->first_version);
     }
   }
-  pins_.clear();
-  tasks_.pop_front();
+  task.next_block = range.end;
   if (range.end == kMaxVolumeBlockCount) {
     count_probe("store.index_rebuilt");
-  } else {
-    tasks_.push_back({task.layers, range.end});
+    tasks_.pop_front();
+    pins_.clear();
   }
   state_.io.request_progress_after_poll();
 }

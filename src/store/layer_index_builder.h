@@ -15,7 +15,7 @@ class LayerIndexBuilder {
   explicit LayerIndexBuilder(StoreState& state) : state_(state) {}
 
   void add_replica(const std::shared_ptr<LayerStack>& layers);
-  // Runs at most one step, for the replicas in turn.
+  // Runs at most one step. It finishes one replica at a time, because its steps share pages.
   void make_progress();
 
  private:

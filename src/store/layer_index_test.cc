@@ -15,7 +15,7 @@ constexpr std::uint64_t kChunkBlocks = LayerIndex::kChunkBlocks;
 // Applies random changes to an index, and to the exact bounds of its first blocks.
 void compare_with_exact_bounds(std::uint64_t max_bytes, LogIndex map_count, bool is_exact) {
   std::mt19937_64 random(max_bytes + map_count);
-  IndexMemory memory{max_bytes};
+  const auto memory = std::make_shared<IndexMemory>(IndexMemory{max_bytes});
   LayerIndex index(memory);
   std::vector<LogIndex> expected(5 * kChunkBlocks, 1);
   for (int step = 0; step < 2000; ++step) {
@@ -35,14 +35,14 @@ void compare_with_exact_bounds(std::uint64_t max_bytes, LogIndex map_count, bool
       index.raise_bounds(range, version);
       std::ranges::replace_if(bounds, [&](LogIndex bound) { return bound < version; }, version);
     }
-    ASSERT_LE(memory.used_bytes, max_bytes);
+    ASSERT_LE(memory->used_bytes, max_bytes);
     for (std::uint64_t block = random() % 61; block < expected.size(); block += 61) {
       ASSERT_GE(index.get_bound(block), expected[block]) << "step=" << step;
       ASSERT_TRUE(!is_exact || index.get_bound(block) == expected[block]) << "step=" << step;
     }
   }
   index.clear();
-  EXPECT_EQ(memory.used_bytes, 0);
+  EXPECT_EQ(memory->used_bytes, 0);
 }
 
 TEST(LayerIndexTest, IsExactWithEnoughMemory) { compare_with_exact_bounds(kMiB, 129, true); }
@@ -56,7 +56,7 @@ TEST(LayerIndexTest, IsAnUpperBoundWithoutMemoryOrCodes) {
 }
 
 TEST(LayerIndexTest, StaysExactWhileSnapshotsRotate) {
-  IndexMemory memory{kMiB};
+  const auto memory = std::make_shared<IndexMemory>(IndexMemory{kMiB});
   LayerIndex index(memory);
   for (LogIndex version = 2; version < 2000; ++version) {
     index.raise_bounds({version, version + 1}, version);
@@ -71,14 +71,14 @@ TEST(LayerIndexTest, StaysExactWhileSnapshotsRotate) {
 }
 
 TEST(LayerIndexTest, TrimOfTheWholeVolumeFreesItsChunks) {
-  IndexMemory memory{kMiB};
+  const auto memory = std::make_shared<IndexMemory>(IndexMemory{kMiB});
   LayerIndex index(memory);
   for (std::uint64_t chunk = 0; chunk < 100; ++chunk) {
     index.raise_bounds({chunk * kChunkBlocks, (chunk * kChunkBlocks) + 1}, 2);
   }
-  EXPECT_GE(memory.used_bytes, 100 * kChunkBlocks);
+  EXPECT_GE(memory->used_bytes, 100 * kChunkBlocks);
   index.raise_bounds({0, kMaxVolumeBlockCount}, 3);
-  EXPECT_LT(memory.used_bytes, kChunkBlocks);
+  EXPECT_LT(memory->used_bytes, kChunkBlocks);
   EXPECT_EQ(index.get_bound(kMaxVolumeBlockCount - 1), 3);
 }
 

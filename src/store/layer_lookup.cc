@@ -27,10 +27,13 @@ void add_pages(BlockMap& map, const MapLookup& part, LayerLookup& lookup) {
 }
 
 // Passes the blocks for which no lower map is needed now to `resolve`.
-void look_up_blocks(BlockMap& map, Interval range, LayerLookup& lookup, auto resolve) {
+void look_up_blocks(BlockMap& map, Interval range, bool is_only_map, LayerLookup& lookup,
+                    auto resolve) {
   MapLookup part;
   map.look_up(range, part);
-  add_pages(map, part, lookup);
+  if (part.needs_fetch || !is_only_map) {  // Another map's fetch must not evict these pages.
+    add_pages(map, part, lookup);
+  }
   if (part.needs_fetch) {
     resolve(range);
   }
@@ -128,7 +131,7 @@ std::uint64_t look_up_range(MapSpan maps, Interval range, const MapLookup& limit
 void look_up_view(const LayerStack& layers, LogIndex view_index, Interval range,
                   LayerLookup& lookup) {
   if (layers.get_maps().size() == 1 || range.begin == range.end) {
-    look_up_blocks(*layers.get_maps().front(), range, lookup, [](Interval) {});
+    look_up_blocks(*layers.get_maps().front(), range, true, lookup, [](Interval) {});
     return;
   }
   // Each block has its bound until it is resolved, or waits for a page, and then 0.
@@ -147,7 +150,7 @@ void look_up_view(const LayerStack& layers, LogIndex view_index, Interval range,
       const auto last = std::find_if_not(first, bounds.end(), is_candidate);
       std::fill(first, last, map.first_version - 1);
       const std::uint64_t begin = range.begin + (first - bounds.begin());
-      look_up_blocks(map, {begin, begin + (last - first)}, lookup, resolve);
+      look_up_blocks(map, {begin, begin + (last - first)}, false, lookup, resolve);
       first = std::find_if(last, bounds.end(), is_candidate);
     }
   }

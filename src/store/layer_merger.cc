@@ -56,10 +56,19 @@ bool LayerMerger::make_progress() {
   if (outcome == Outcome::kWaiting) {
     return false;
   }
+  has_turn_advanced_ = outcome == Outcome::kAdvanced;
+  if (!has_turn_advanced_) {
+    end_turn(outcome);
+  }
+  state_.io.request_progress_after_poll();
+  return state_.maps.get_used_blocks() < used_blocks;
+}
+
+void LayerMerger::end_turn(Outcome outcome) {
   Task task = std::move(tasks_.front());
   tasks_.pop_front();
   pins_.clear();
-  if (outcome == Outcome::kAdvanced) {
+  if (outcome == Outcome::kYielded) {
     tasks_.push_back(std::move(task));
   } else if (outcome == Outcome::kFinished) {
     merging_replicas_.erase(task.layers.get());
@@ -70,8 +79,6 @@ bool LayerMerger::make_progress() {
       state_.io.request_progress();
     });
   }
-  state_.io.request_progress_after_poll();
-  return state_.maps.get_used_blocks() < used_blocks;
 }
 
 LayerMerger::Outcome LayerMerger::run_step(Task& task) {
@@ -100,6 +107,9 @@ LayerMerger::Outcome LayerMerger::move_next_entries(Task& task, BlockMap& source
                    .max_page_count = kStepPageCount,
                    .remaining_steps = 4 * kMaxPageEntries};
   const std::uint64_t end = source.look_up({task.next_block, kMaxVolumeBlockCount}, lookup);
+  if (lookup.needs_fetch && has_turn_advanced_) {
+    return Outcome::kYielded;
+  }
   if (lookup.needs_fetch) {
     is_fetching_ = true;
     state_.cache.fetch(source, lookup.page_keys, [this](PageCache::Pins pins) {

@@ -23,7 +23,8 @@ class LayerMerger {
 
   // Call when `layers` may have a new upper map.
   void add_replica(const std::shared_ptr<LayerStack>& layers);
-  // Runs at most one step, for the replicas in turn. Returns whether it has freed blocks.
+  // Runs at most one step, and returns whether it has freed blocks. A replica keeps its turn until
+  // it has used the pages of one fetch.
   bool make_progress();
 
  private:
@@ -33,8 +34,9 @@ class LayerMerger {
     std::uint64_t next_block = 0;
     bool has_progress = false;  // In the current round.
   };
-  enum class Outcome : std::uint8_t { kAdvanced, kWaiting, kBlocked, kFinished };
+  enum class Outcome : std::uint8_t { kAdvanced, kYielded, kWaiting, kBlocked, kFinished };
 
+  void end_turn(Outcome outcome);
   Outcome run_step(Task& task);
   Outcome move_next_entries(Task& task, BlockMap& source);
   Outcome finish_map(Task& task, BlockMap& source);
@@ -47,6 +49,7 @@ class LayerMerger {
   absl::flat_hash_set<const LayerStack*> merging_replicas_;  // Also those that wait for a timer.
   PageCache::Pins pins_;
   bool is_fetching_ = false;
+  bool has_turn_advanced_ = false;
 };
 
 }  // namespace catena

@@ -13,8 +13,9 @@ MapList::const_iterator find_first_map(const MapList& maps, LogIndex version) {
 
 }  // namespace
 
-LayerStack::LayerStack(MapUpdater& updater, IndexMemory& index_memory, VolumeId volume)
-    : updater_(updater), volume_(volume), index_(index_memory) {
+LayerStack::LayerStack(MapUpdater& updater, std::shared_ptr<IndexMemory> index_memory,
+                       VolumeId volume)
+    : updater_(updater), volume_(volume), index_(std::move(index_memory)) {
   add_map(kBaseVersion);
 }
 
@@ -107,7 +108,7 @@ void LayerStack::put_in_layer(const Layer& layer, const MapEntry& entry) {
   CATENA_CHECK(version == 0 || (layer.bounds.begin <= version && version < layer.bounds.end),
                "volume={} version={} is outside the layer from {} to {}", volume_, version,
                layer.bounds.begin, layer.bounds.end - 1);
-  put_in_maps(layer.maps, entry);
+  layer.maps.size() == 1 ? put_in_map(*layer.maps.front(), entry) : put_in_maps(layer.maps, entry);
 }
 
 void LayerStack::put_in_maps(MapSpan maps, const MapEntry& entry) {

@@ -27,7 +27,7 @@ class LayerStack {
     MapSpan maps;
   };
 
-  LayerStack(MapUpdater& updater, IndexMemory& index_memory, VolumeId volume);
+  LayerStack(MapUpdater& updater, std::shared_ptr<IndexMemory> index_memory, VolumeId volume);
 
   [[nodiscard]] VolumeId get_volume() const { return volume_; }
   [[nodiscard]] const LayerLayout& get_layout() const { return layout_; }

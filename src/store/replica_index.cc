@@ -36,8 +36,10 @@ bool replay_layer_entries(LayerStack& layers, LogIndex version, std::span<const 
 
 }  // namespace
 
-ReplicaIndex::ReplicaIndex(MapUpdater& maps, ReleaseQueue& releases, IndexMemory& index_memory)
-    : maps_(maps), releases_(releases), index_memory_(index_memory) {
+ReplicaIndex::ReplicaIndex(MapUpdater& maps, ReleaseQueue& releases, std::uint64_t max_index_bytes)
+    : maps_(maps),
+      releases_(releases),
+      index_memory_(std::make_shared<IndexMemory>(IndexMemory{max_index_bytes})) {
   maps_.set_damage_handler([this](BlockMap& map, PageCache::Page page) {
     const StoredReplica& replica = *replicas_.at(map.volume);
     replica.layers->handle_damaged_page(map, page, replica.commit_index);

@@ -27,7 +27,7 @@ class ReplicaIndex {
  public:
   using Replicas = absl::btree_map<VolumeId, std::unique_ptr<StoredReplica>>;
 
-  ReplicaIndex(MapUpdater& maps, ReleaseQueue& releases, IndexMemory& index_memory);
+  ReplicaIndex(MapUpdater& maps, ReleaseQueue& releases, std::uint64_t max_index_bytes);
 
   // Returns null if the replica does not exist.
   [[nodiscard]] StoredReplica* find(VolumeId volume) const;
@@ -64,7 +64,7 @@ class ReplicaIndex {
 
   MapUpdater& maps_;
   ReleaseQueue& releases_;
-  IndexMemory& index_memory_;
+  std::shared_ptr<IndexMemory> index_memory_;
   Replicas replicas_;
   std::uint64_t slot_count_ = 0;
   std::uint64_t uncommitted_blocks_ = 0;

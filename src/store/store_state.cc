@@ -25,13 +25,13 @@ StoreState::StoreState(EventLoop& loop, Disk& disk, const Superblock& initial,
                        const StoreOptions& requested)
     : superblock(initial),
       options(fill_defaults(requested, initial.geometry, disk)),
-      index_memory{options.layer_index_bytes.value_or(
-          std::max(initial.geometry.capacity_blocks, kMinLayerIndexBytes))},
       io(loop, disk),
       data(io, initial.geometry.get_data_offset()),
       cache(io, initial.geometry, std::max<std::uint64_t>(options.map_cache_pages, 1)),
       maps(io, cache, releases, initial.geometry, options),
-      replicas(maps, releases, index_memory),
+      replicas(maps, releases,
+               options.layer_index_bytes.value_or(
+                   std::max(initial.geometry.capacity_blocks, kMinLayerIndexBytes))),
       backup_offset(get_superblock_backup_offset(disk.get_size())),
       log_end(initial.log_start) {
   if (initial.geometry.spare_blocks == 0 && get_backup_location() != kNoLocation) {

@@ -23,9 +23,8 @@ struct StoreState {
     return std::min<std::uint64_t>(superblock.geometry.get_data_blocks(), get_backup_location());
   }
 
-  Superblock superblock;     // As it is on the disk.
-  StoreOptions options;      // With the defaults filled in, except map_cache_pages.
-  IndexMemory index_memory;  // Callbacks in the following members may own an index.
+  Superblock superblock;  // As it is on the disk.
+  StoreOptions options;   // With the defaults filled in, except map_cache_pages.
   StoreIo io;
   DataWriter data;
   ReleaseQueue releases;

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "config/api/request_target.h"
 #include "sim/checks/violation.h"
 
 namespace catena::sim {
@@ -12,6 +13,8 @@ namespace {
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kAnswerTimeout = 120s;
+
+void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion);
 
 // One attempt. If it is destroyed without a final answer, for example with its process, the request
 // is submitted again.
@@ -26,7 +29,7 @@ class Attempt {
     if (completion_) {
       cluster_.get_world().get_loop().start_timer(
           kRetryDelay, [&cluster = cluster_, request = request_, completion = completion_] {
-            submit_admin_request(cluster, request, completion);
+            send_request(cluster, request, completion);
           });
     }
   }
@@ -50,9 +53,7 @@ class Attempt {
   AdminCompletion completion_;
 };
 
-}  // namespace
-
-void submit_admin_request(Cluster& cluster, admin::Request request, AdminCompletion completion) {
+void send_request(Cluster& cluster, admin::Request request, AdminCompletion completion) {
   auto attempt = std::make_unique<Attempt>(cluster, std::move(request), std::move(completion));
   const NodeId leader = cluster.get_metadata_cluster().get_leader();
   if (leader == NodeId::kNone || !cluster.get_node(leader).process) {
@@ -68,9 +69,36 @@ void submit_admin_request(Cluster& cluster, admin::Request request, AdminComplet
   });
 }
 
+// The CLI looks it up before its first attempt.
+admin::Request add_expected_id(Cluster& cluster, admin::Request request) {
+  const std::optional<config::RequestTarget> target = config::find_request_target(request);
+  if (!target || request.has_expected_id()) {
+    return request;
+  }
+  const auto& metadata = cluster.get_metadata();
+  if (target->is_tenant && metadata.get_tenants().contains(target->name)) {
+    request.set_expected_id(metadata.get_tenants().at(target->name).id());
+  } else if (target->count != 0) {
+    request.set_expected_id(metadata.get_cluster().last_volume_id());
+  } else if (!target->is_tenant && metadata.get_volume_names().contains(target->name)) {
+    request.set_expected_id(metadata.get_volume_names().at(target->name));
+  }
+  return request;
+}
+
+}  // namespace
+
+void submit_admin_request(Cluster& cluster, admin::Request request, AdminCompletion completion) {
+  send_request(cluster, add_expected_id(cluster, std::move(request)), std::move(completion));
+}
+
 Result<admin::Response> execute_admin_request(Cluster& cluster, admin::Request request) {
+  return execute_api_request(cluster, add_expected_id(cluster, std::move(request)));
+}
+
+Result<admin::Response> execute_api_request(Cluster& cluster, admin::Request request) {
   std::optional<Result<admin::Response>> response;
-  submit_admin_request(cluster, request, [&](const auto& result) { response = result; });
+  send_request(cluster, request, [&](const auto& result) { response = result; });
   if (!cluster.get_world().run_until([&] { return response.has_value(); }, kAnswerTimeout)) {
     require(false, "liveness: no answer to admin request '{}'", request.ShortDebugString());
   }

@@ -16,6 +16,9 @@ void submit_admin_request(Cluster& cluster, admin::Request request, AdminComplet
 // Runs the world until the request is answered. A missing answer is a liveness violation.
 Result<admin::Response> execute_admin_request(Cluster& cluster, admin::Request request);
 
+// The same without the expected_id that the CLI adds.
+Result<admin::Response> execute_api_request(Cluster& cluster, admin::Request request);
+
 // Returns the request with the given fields, in Protobuf text format.
 admin::Request parse_admin_request(const std::string& text);
 

@@ -1,6 +1,5 @@
 // Operator requests that are repeated after their answer was lost.
 
-#include "base/checksum.h"
 #include "config/api/request_log.h"
 #include "sim/cluster/scenario_fixture.h"
 
@@ -12,7 +11,7 @@ class RepeatedRequestTest : public ScenarioTest {
   RepeatedRequestTest() { start_cluster({}); }
 
   Result<admin::Response> execute_request(const std::string& text) {
-    return execute_admin_request(*cluster_, parse_admin_request(text));
+    return execute_api_request(*cluster_, parse_admin_request(text));
   }
 
   void change_leader() {
@@ -27,6 +26,12 @@ class RepeatedRequestTest : public ScenarioTest {
         std::erase_if(records, [](const auto& record) { return record.key.ends_with("/result"); }),
         1);
     cluster_->roll_back_metadata(records);
+  }
+
+  void expect_error(const std::string& text, ErrorCode code) {
+    const Result<admin::Response> response = execute_request(text);
+    ASSERT_FALSE(response) << text;
+    EXPECT_EQ(response.error().code, code) << text;
   }
 
   std::size_t count_volumes() { return cluster_->get_metadata().get_volume_names().size(); }
@@ -68,46 +73,39 @@ TEST_F(RepeatedRequestTest, InterruptedCreationSucceedsOnlyForTheSameKeyAndReque
   EXPECT_EQ(count_volumes(), 2);
 }
 
-TEST_F(RepeatedRequestTest, DeletionWithoutAKeyKeepsTheVolumeOfAnotherTenant) {
-  const std::string deletion = "delete_volume { name: 'v' }";
-  ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
+TEST_F(RepeatedRequestTest, ChangeOfAReusedVolumeNameNeedsTheIdForEver) {
+  const std::string creation = "create_volume { name: 'v0' size_bytes: 4096 }";
+  ASSERT_TRUE(execute_request(creation));
+  ASSERT_TRUE(execute_request("update_volume { name: 'v0' size_bytes: 8192 }"));
+  const std::uint64_t old_id = cluster_->get_metadata().get_volume_names().at("v0");
+  ASSERT_TRUE(execute_request("delete_volume { name: 'v0' }"));
+  ASSERT_TRUE(execute_request(creation));
+  for (int round = 0; round < 2; ++round) {
+    for (const std::string change :
+         {"delete_volume { name: 'v0' }", "delete_volume { name: 'v' count: 2 }",
+          "update_volume { name: 'v0' read_only: true }",
+          "attach_volume { name: 'v0' gateway: 'gateway-0' }",
+          "salvage_volume { name: 'v0' accept_loss: true }"}) {
+      expect_error(change, ErrorCode::kIdRequired);
+      expect_error(fmt::format("idempotency_key: 'k{}' {}", round, change), ErrorCode::kIdRequired);
+      expect_error(fmt::format("expected_id: {} {}", old_id, change),
+                   ErrorCode::kFailedPrecondition);
+    }
+    change_leader();
+    world_.run_for(2 * config::RequestLog::kRetentionTime);
+  }
+  const std::uint64_t id = cluster_->get_metadata().get_volume_names().at("v0");
+  EXPECT_TRUE(execute_request(fmt::format("expected_id: {} delete_volume {{ name: 'v0' }}", id)));
+  EXPECT_EQ(count_volumes(), 0);
+}
+
+TEST_F(RepeatedRequestTest, EveryNameNeedsTheIdAfterARebuild) {
   ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
-  ASSERT_TRUE(execute_request(deletion));
-  ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 tenant: 't' }"));
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    ASSERT_FALSE(execute_request(deletion));
-    world_.run_for(config::RequestLog::kRetentionTime / 2);
-  }
-  EXPECT_TRUE(execute_request(deletion));
-}
-
-TEST_F(RepeatedRequestTest, DeletionWithoutAKeyKeepsANewerVolumeAtTheNextLeader) {
-  const std::string creation = "create_volume { name: 'v' size_bytes: 4096 }";
-  const std::string deletion = "delete_volume { name: 'v' }";
-  ASSERT_TRUE(execute_request(creation));
-  ASSERT_TRUE(execute_request(deletion));
-  change_leader();
-  ASSERT_FALSE(execute_request(deletion));
-  ASSERT_TRUE(execute_request(creation));
-  ASSERT_FALSE(execute_request(deletion));
-  EXPECT_TRUE(execute_request("idempotency_key: 'a' " + deletion));
-}
-
-TEST_F(RepeatedRequestTest, RequestsWithEqualChecksumsAreNoRepetitions) {
-  ASSERT_EQ(compute_crc32c(to_bytes("edknxurb")), compute_crc32c(to_bytes("vrsvxkqp")));
-  ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
-  ASSERT_TRUE(execute_request("create_volume { name: 'edknxurb' size_bytes: 4096 }"));
-  ASSERT_TRUE(execute_request("create_volume { name: 'vrsvxkqp' size_bytes: 4096 tenant: 't' }"));
-  ASSERT_TRUE(execute_request("delete_volume { name: 'edknxurb' }"));
-  EXPECT_TRUE(execute_request("delete_volume { name: 'vrsvxkqp' }"));
-}
-
-TEST_F(RepeatedRequestTest, TenantReusesANameWithoutKeys) {
-  for (int round = 0; round < 3; ++round) {
-    ASSERT_TRUE(execute_request("create_volume { name: 'v' size_bytes: 4096 }"));
-    ASSERT_TRUE(execute_request("update_volume { name: 'v' size_bytes: 8192 }"));
-    ASSERT_TRUE(execute_request("delete_volume { name: 'v' }"));
-  }
+  cluster_->roll_back_metadata({});
+  world_.run_for(5s);
+  ASSERT_TRUE(execute_request("rebuild {}"));
+  world_.run_for(5s);
+  expect_error("delete_volume { name: 'v' }", ErrorCode::kIdRequired);
 }
 
 TEST_F(RepeatedRequestTest, DeletionKeepsTheNewerTenant) {
@@ -131,12 +129,21 @@ TEST_F(RepeatedRequestTest, InterruptedTenantDeletionSucceedsAndNeverReachesANew
   EXPECT_TRUE(cluster_->get_metadata().get_tenants().contains("t"));
 }
 
-TEST_F(RepeatedRequestTest, KnownIssueDeletionWithoutAKeyReachesTheNewerTenant) {
-  for (int round = 0; round < 2; ++round) {
-    ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
-    ASSERT_TRUE(execute_request("delete_tenant { name: 't' }"));
+TEST_F(RepeatedRequestTest, ChangeOfAReusedTenantNameNeedsTheId) {
+  const std::uint64_t old_id = execute_request("set_tenant { name: 't' }").value().tenant().id();
+  ASSERT_TRUE(execute_request("delete_tenant { name: 't' }"));
+  expect_error(fmt::format("expected_id: {} set_tenant {{ name: 't' }}", old_id),
+               ErrorCode::kNotFound);
+  ASSERT_TRUE(execute_request("set_tenant { name: 't' }"));
+  change_leader();
+  const std::uint64_t id = execute_request("set_tenant { name: 't' }").value().tenant().id();
+  for (const std::string change :
+       {"set_tenant { name: 't' quota_bytes: 1 }", "add_credential { tenant: 't' identity: 'i' }",
+        "delete_tenant { name: 't' }"}) {
+    expect_error(change, ErrorCode::kIdRequired);
+    expect_error(fmt::format("expected_id: {} {}", old_id, change), ErrorCode::kFailedPrecondition);
+    EXPECT_TRUE(execute_request(fmt::format("expected_id: {} {}", id, change)));
   }
-  EXPECT_FALSE(cluster_->get_metadata().get_tenants().contains("t"));
 }
 
 TEST_F(RepeatedRequestTest, DelayedAttemptOfARefusedRequestHasNoEffect) {

@@ -75,7 +75,44 @@ HttpRequest AdminClient::encode_request(const admin::Request& request) const {
   return encoded;
 }
 
+Result<std::optional<std::uint64_t>> AdminClient::find_id(const config::RequestTarget& target,
+                                                          Duration timeout) {
+  admin::Request request;
+  if (target.is_tenant) {
+    request.mutable_list_tenants();
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, call(request, timeout));
+    const auto& tenants = response.tenant_list().tenants();
+    const auto tenant = std::ranges::find(tenants, target.name, &admin::TenantInfo::name);
+    return tenant == tenants.end() ? std::nullopt : std::optional(tenant->id());
+  }
+  if (target.count == 0) {
+    request.mutable_show_volume()->set_name(target.name);
+    const Result<admin::Response> response = call(request, timeout);
+    if (!response && response.error().code != ErrorCode::kNotFound) {
+      return std::unexpected(response.error());
+    }
+    return response ? std::optional(response->volume().id()) : std::nullopt;
+  }
+  std::optional<std::uint64_t> highest_id;
+  request.mutable_list_volumes()->set_search(target.name);
+  do {
+    CATENA_ASSIGN_OR_RETURN(const admin::Response response, call(request, timeout));
+    for (const admin::VolumeInfo& volume : response.volume_list().volumes()) {
+      highest_id = std::max(highest_id.value_or(0), volume.id());
+    }
+    request.mutable_list_volumes()->set_after_name(response.volume_list().next_after_name());
+  } while (!request.list_volumes().after_name().empty());
+  return highest_id;
+}
+
 Result<admin::Response> AdminClient::call(admin::Request request, Duration timeout) {
+  if (const auto target = config::find_request_target(request);
+      target && !request.has_expected_id()) {
+    CATENA_ASSIGN_OR_RETURN(const std::optional<std::uint64_t> id, find_id(*target, timeout));
+    if (id) {
+      request.set_expected_id(*id);
+    }
+  }
   if (request.has_create_volume() && request.create_volume().request_id() == 0) {
     request.mutable_create_volume()->set_request_id(get_random());
   }

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "config/admin.pb.h"
+#include "config/api/request_target.h"
 #include "settings/cluster_config.h"
 
 namespace catena {
@@ -24,6 +25,7 @@ class AdminClient {
   // `timeout`. A repeated attempt does not fail because an earlier one took effect. Gives up early
   // if every replica keeps refusing connections. kUnavailable means that the request had no effect,
   // and kTimeout that it may have had one. A request that only reads is hedged; see HedgedQuery.
+  // A change without an expected_id gets that of the present holder of its name.
   Result<admin::Response> call(admin::Request request, Duration timeout = kDefaultTimeout);
 
   // As `call`, but a request that only reads takes a stale answer after 1.5 s, or fails then if
@@ -39,6 +41,9 @@ class AdminClient {
   AdminClient(HttpClient http, const ClusterConfig& cluster, std::string token);
 
   [[nodiscard]] HttpRequest encode_request(const admin::Request& request) const;
+  // Returns the expected_id for `target` as it is now, or nullopt if it does not exist.
+  Result<std::optional<std::uint64_t>> find_id(const config::RequestTarget& target,
+                                               Duration timeout);
   AdminResult send_query(HttpRequest request, Duration stale_delay, Duration timeout);
   AdminResult send_change(const HttpRequest& request, Duration timeout);
 

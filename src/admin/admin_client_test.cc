@@ -136,12 +136,25 @@ TEST_F(AdminClientTest, RepeatsADeletionWithItsKeyAndReportsNotFound) {
   AdminClient client = create_client(
       {start_replica({make_failure(ErrorCode::kTimeout), make_failure(ErrorCode::kNotFound)})});
   request_.mutable_delete_volume()->set_name("disk");
+  request_.set_expected_id(1);
   ASSERT_FALSE(client.call(request_));
   EXPECT_EQ(client.call(request_).error().code, ErrorCode::kNotFound);
   const auto requests = get_requests();
   ASSERT_EQ(requests.size(), 3);
   EXPECT_EQ(requests[0].idempotency_key(), requests[1].idempotency_key());
   EXPECT_NE(requests[1].idempotency_key(), requests[2].idempotency_key());
+}
+
+TEST_F(AdminClientTest, RepeatsAChangeWithTheIdThatItLookedUpFirst) {
+  admin::Response volume;
+  volume.mutable_volume()->set_id(7);
+  request_.mutable_delete_volume()->set_name("disk");
+  EXPECT_TRUE(create_client({start_replica({{volume}, make_failure(ErrorCode::kTimeout), {}})})
+                  .call(request_));
+  const auto requests = get_requests();
+  ASSERT_EQ(requests.size(), 3);
+  EXPECT_EQ(requests[1].expected_id(), 7);
+  EXPECT_EQ(requests[2].expected_id(), 7);
 }
 
 TEST_F(AdminClientTest, SaysThatAnUnansweredChangeMayHaveTakenEffect) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <google/protobuf/util/json_util.h>
 
@@ -78,6 +79,7 @@ constexpr auto kErrorKinds = std::to_array<ErrorKind>({
     {ErrorCode::kNotFound, 404, "not_found"},
     {ErrorCode::kAlreadyExists, 409, "already_exists"},
     {ErrorCode::kFailedPrecondition, 422, "failed_precondition"},
+    {ErrorCode::kIdRequired, 428, "id_required"},
     {ErrorCode::kIo, 500, "io"},
     {ErrorCode::kCorruption, 500, "corruption"},
     {ErrorCode::kUnavailable, 503, "unavailable"},
@@ -155,8 +157,18 @@ Result<Json> parse_fields(const std::string& query, const std::string& body) {
 }
 
 Result<admin::Request> build_request(const ApiRoute& route, const Json& fields,
-                                     const std::string& idempotency_key) {
+                                     const HttpRequest& encoded) {
   admin::Request request;
+  if (const std::string text(get_header(encoded.headers, kExpectedIdHeader)); !text.empty()) {
+    std::uint64_t id = 0;
+    if (!absl::SimpleAtoi(text, &id)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid Catena-Expected-Id {}: expected a decimal number",
+                        format_json(text));
+    }
+    request.set_expected_id(id);
+  }
+  const std::string idempotency_key(get_header(encoded.headers, kIdempotencyHeader));
   if (!idempotency_key.empty()) {
     CATENA_RETURN_IF_ERROR(validate_name("idempotency key", idempotency_key));
     request.set_idempotency_key(idempotency_key);
@@ -190,6 +202,9 @@ HttpRequest encode_api_request(const admin::Request& request) {
   if (!request.idempotency_key().empty()) {
     encoded.headers[kIdempotencyHeader] = request.idempotency_key();
   }
+  if (request.has_expected_id()) {
+    encoded.headers[kExpectedIdHeader] = std::to_string(request.expected_id());
+  }
   for (const std::string& segment : split_text(route->path.substr(1), '/')) {
     encoded.target += '/';
     if (segment.starts_with('{')) {
@@ -222,8 +237,7 @@ Result<admin::Request> decode_api_request(const HttpRequest& request) {
     if (path_fields) {
       CATENA_ASSIGN_OR_RETURN(Json fields, parse_fields(target.second, request.body));
       fields.update(*path_fields);
-      return build_request(route, fields,
-                           std::string(get_header(request.headers, kIdempotencyHeader)));
+      return build_request(route, fields, request);
     }
   }
   return make_error(ErrorCode::kNotFound, "no such operation: {} {}", request.method, target.first);

@@ -16,6 +16,7 @@ inline constexpr const char* kJsonMediaType = "application/json";
 // A client that accepts this type gets a successful response as a serialized admin::Response.
 inline constexpr const char* kProtobufMediaType = "application/x-protobuf";
 inline constexpr const char* kIdempotencyHeader = "catena-idempotency-key";
+inline constexpr const char* kExpectedIdHeader = "catena-expected-id";
 
 struct ApiRoute {
   std::string_view method;

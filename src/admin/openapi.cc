@@ -5,6 +5,7 @@
 
 #include "admin/api_routes.h"
 #include "admin/message_json.h"
+#include "config/api/request_target.h"
 
 namespace catena {
 namespace {
@@ -103,6 +104,15 @@ Json describe_route(const ApiRoute& route, Json& schemas) {
                                        {"in", "header"},
                                        {"required", false},
                                        {"schema", {{"type", "string"}}}});
+  }
+  admin::Request example;
+  admin::Request::GetReflection()->MutableMessage(
+      &example, admin::Request::GetDescriptor()->FindFieldByName(std::string(route.operation)));
+  if (config::find_request_target(example)) {
+    operation["parameters"].push_back({{"name", kExpectedIdHeader},
+                                       {"in", "header"},
+                                       {"required", false},
+                                       {"schema", {{"type", "integer"}}}});
   }
   if (!body_fields.empty()) {
     operation["requestBody"]["content"] = wrap_content(

@@ -23,6 +23,7 @@ enum class ErrorCode : std::uint8_t {
   kTimeout,      // The request may or may not have taken effect.
   kCorruption,
   kIo,
+  kIdRequired,  // The request names an object only by a name that has been reused.
 };
 
 struct Error {

@@ -358,23 +358,8 @@ AdminOperation wait_until_resumed(const AdminContext& context, const VolumeState
 
 }  // namespace
 
-std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const admin::Request& request) {
-  switch (request.operation_case()) {
-    case admin::Request::kDeleteVolume:
-      return list_named_volumes(catalog,
-                                {request.delete_volume().name(),
-                                 std::min(request.delete_volume().count(), kMaxVolumesPerRequest)});
-    case admin::Request::kUpdateVolume:
-      return list_named_volumes(catalog, {request.update_volume().name()});
-    case admin::Request::kAttachVolume:
-      return list_named_volumes(catalog, {request.attach_volume().name()});
-    case admin::Request::kConfirmWitness:
-      return list_named_volumes(catalog, {request.confirm_witness().name()});
-    case admin::Request::kSalvageVolume:
-      return list_named_volumes(catalog, {request.salvage_volume().name()});
-    default:
-      return {};
-  }
+std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target) {
+  return list_named_volumes(catalog, {target.name, std::min(target.count, kMaxVolumesPerRequest)});
 }
 
 Result<AdminOperation> start_volume_creation(const AdminContext& context,

@@ -1,14 +1,15 @@
 #pragma once
 
 #include "config/api/admin_context.h"
+#include "config/api/request_target.h"
 #include "config/common/admin_operation.h"
 
 // The operator requests that change volumes.
 
 namespace catena::config {
 
-// Returns the existing volumes that `request` would change.
-std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const admin::Request& request);
+// Returns the existing volumes that `target` names.
+std::vector<VolumeId> list_target_volumes(const Catalog& catalog, const RequestTarget& target);
 
 Result<AdminOperation> start_volume_creation(const AdminContext& context,
                                              admin::CreateVolumeRequest request);

@@ -213,6 +213,8 @@ void Catalog::write_tenant(const proto::TenantRecord& record) {
 }
 
 void Catalog::erase_tenant(const std::string& name) {
+  const std::string history_name = make_tenant_history_name(name);
+  committer_.write(make_name_key(history_name), deleted_names_[history_name]);
   tenants_.erase(name);
   committer_.erase(make_tenant_key(name));
 }

@@ -145,6 +145,9 @@ class Catalog {
   // Returns false while a deleted volume reserves `name`, and fails once that has lasted for long
   // since `wait_start_time`.
   Result<bool> is_name_released(const std::string& name, TimePoint wait_start_time);
+  // Returns whether an earlier volume, or for a tenant's history name a tenant, may have had
+  // `name`.
+  [[nodiscard]] bool may_be_reused(const std::string& name) const;
 
   // Tenants.
 

@@ -27,6 +27,8 @@ std::string make_incomplete_name(std::string_view final_name, std::uint64_t requ
   return fmt::format("{}{}{:016x}", final_name, kIncompleteMarker, request_id);
 }
 
+std::string make_tenant_history_name(const std::string& tenant) { return "tenant/" + tenant; }
+
 bool is_incomplete_name(std::string_view name) { return name.contains(kIncompleteMarker); }
 
 bool may_be_complete(const Catalog& catalog, const proto::VolumeRecord& record) {
@@ -82,6 +84,11 @@ Result<bool> Catalog::is_name_released(const std::string& name, TimePoint wait_s
                       quote_text(name), fmt::join(remaining_members, ", "));
   }
   return remaining_members.empty() || now >= release_time;
+}
+
+// A rebuild may have lost the records of deleted names.
+bool Catalog::may_be_reused(const std::string& name) const {
+  return deleted_names_.contains(name) || get_cluster().rebuild_time() != 0;
 }
 
 void Catalog::assign_name(proto::VolumeSpec& spec, const std::string& name) const {

@@ -28,4 +28,7 @@ bool is_incomplete_name(std::string_view name);
 // Returns whether a server that a rebuild has missed may know that the volume was completed.
 bool may_be_complete(const Catalog& catalog, const proto::VolumeRecord& record);
 
+// Returns the name under which a deleted tenant is recorded. No volume can have it.
+std::string make_tenant_history_name(const std::string& tenant);
+
 }  // namespace catena::config

@@ -85,6 +85,7 @@ admin::Response get_committed_status(const ReplicaView& replica,
 admin::TenantInfo describe_tenant(const TenantState& tenant) {
   admin::TenantInfo info;
   info.set_name(tenant.record.name());
+  info.set_id(tenant.record.id());
   info.set_quota_bytes(tenant.record.quota_bytes());
   info.set_provisioned_bytes(tenant.provisioned_bytes);
   info.set_volume_count(tenant.volume_count);

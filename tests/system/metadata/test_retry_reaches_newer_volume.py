@@ -96,7 +96,6 @@ def test_command_changes_only_the_volume_that_it_first_reached(cluster, operatio
 @pytest.mark.parametrize("tenant, does_leader_fail",
                          [("bob", False), ("default", True), ("default", False)],
                          ids=["other_tenant", "next_leader", "same_tenant_and_leader"])
-@pytest.mark.open_bug("same_tenant_and_leader")
 def test_repetition_without_idempotency_key_keeps_newer_volume(cluster, tenant, does_leader_fail):
     """An API client reads no reply to its deletion, and repeats it after the name was reused."""
     def send_deletion():
@@ -114,4 +113,4 @@ def test_repetition_without_idempotency_key_keeps_newer_volume(cluster, tenant, 
         cluster.kill(first_leader)
     cluster.run_command("volume", "create", "v", "--size", VOLUME_SIZE, "--tenant", tenant)
     status = send_deletion()[1].getresponse().status
-    assert (status, list_volume_names(cluster)) == (422, ["v"])
+    assert (status, list_volume_names(cluster)) == (428, ["v"])

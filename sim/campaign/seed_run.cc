@@ -10,6 +10,7 @@
 #include "sim/campaign/fault_injector.h"
 #include "sim/campaign/healing_check.h"
 #include "sim/campaign/operator_rollback.h"
+#include "sim/campaign/reserve_check.h"
 #include "sim/checks/violation.h"
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
@@ -20,6 +21,7 @@ namespace {
 
 constexpr std::uint64_t kSmallCapacityBlocks = 100;
 constexpr std::uint64_t kLargeCapacityBlocks = 2048;
+constexpr std::uint64_t kReserveCheckInterval = 32;  // In seeds.
 constexpr Duration kFailoverTimeout = 20s;
 constexpr Duration kSettlingDelay = 2s;  // Until every commit is durable and confirmed.
 
@@ -63,7 +65,7 @@ ClusterOptions draw_cluster_options(Random& random, const SeedOptions& seed_opti
   }
   options.limits.max_request_bytes =
       random.draw_choice({320 * kKiB, options.limits.max_request_bytes});
-  return options;
+  return seed_options.checks_reserve ? draw_reserve_options(random, options) : options;
 }
 
 // Returns whether `next` has fewer members or full members than `previous`, up to kCopyCount. One
@@ -86,6 +88,14 @@ class SeedRun {
  public:
   SeedRun(std::uint64_t seed, const SeedOptions& options)
       : world_(seed), cluster_(world_, draw_cluster_options(random_, options)) {}
+
+  std::uint64_t execute_reserve_check() {
+    wait_for_servers();
+    check_space_reserve(cluster_, workload_);
+    workload_.read_volumes();
+    check_healed_stores(cluster_);
+    return cluster_.get_digest();
+  }
 
   std::uint64_t execute() {
     wait_for_servers();
@@ -416,8 +426,10 @@ class SeedRun {
 
 }  // namespace
 
-std::uint64_t run_seed(std::uint64_t seed, const SeedOptions& options) {
-  return SeedRun(seed, options).execute();
+std::uint64_t run_seed(std::uint64_t seed, SeedOptions options) {
+  options.checks_reserve |= seed % kReserveCheckInterval == 0 && !options.has_full_disks;
+  SeedRun run(seed, options);
+  return options.checks_reserve ? run.execute_reserve_check() : run.execute();
 }
 
 }  // namespace catena::sim

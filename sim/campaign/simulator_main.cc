@@ -23,6 +23,10 @@ int main(int argument_count, char** arguments) {
   program.add_flag("--probes", prints_probes, "Print how often each rare path ran");
   program.add_flag("--full-disks", options.seed_options.has_full_disks,
                    "Give every seed disks that are too small for its volumes");
+  program
+      .add_flag("--reserve", options.seed_options.checks_reserve,
+                "Let every seed lose servers in a zone that is nearly full")
+      ->excludes("--full-disks");
   auto* seed = program.add_option("--seed", replayed_seed, "Replay one seed in this process");
   program
       .add_flag("--trace", options.seed_options.is_tracing,

@@ -64,5 +64,48 @@ TEST_F(SpaceReserveTest, MemberDroppedWithoutASealReleasesItsCreditForAnotherVol
   EXPECT_EQ(get_guest(1).get_last_status(), IoStatus::kOk);
 }
 
+// A replica whose backfill is paused joins a server that has space for it, and a volume that is
+// already there then takes that space. The parameter tells whether the replica has been a member.
+class OverwrittenCopyTest : public ScenarioTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, OverwrittenCopyTest, ::testing::Bool());
+
+TEST_P(OverwrittenCopyTest, GuestsOverwritesOfMissingBlocksKeepTheReserve) {
+  constexpr std::uint64_t kCapacityBlocks = 1000;
+  constexpr Interval kCopiedSectors{0, 200 * kSectorsPerBlock};
+  start_cluster({.server_count = 3,
+                 .rack_count = 3,
+                 .capacity_blocks = kCapacityBlocks,
+                 .server_bandwidth = 32 * kKiB});
+  for (int index = 0; index < 2; ++index) {
+    workload_->create_volume(kCapacityBlocks, {kFirstGateway}, {});
+    workload_->wait_until_idle("volume creation");
+  }
+  complete_write(kFirstBlock);
+  NodeId server = get_chain().back();
+  cluster_->stop_node(server, StopMode::kCrash);
+  complete_write(kCopiedSectors);
+  world_.run_for(10s);
+  if (GetParam()) {
+    cluster_->start_node(server);
+  } else {
+    decommission_server(*cluster_, server);
+    cluster_->add_servers(1, kCapacityBlocks);
+  }
+  server = wait_for_copy(1);
+  execute_admin_request(*cluster_, parse_admin_request("pause_recovery {}")).value();
+  world_.run_for(5s);
+
+  for (const auto& [index, sectors] :
+       {std::pair(1, Interval{0, 790 * kSectorsPerBlock}), std::pair(0, kCopiedSectors)}) {
+    get_guest(index).write(sectors);
+    workload_->wait_until_idle("write beside a paused copy");
+    world_.run_for(2s);
+  }
+  const std::uint64_t used_blocks = cluster_->get_node(server).store->get_space_usage().used_blocks;
+  EXPECT_GE(used_blocks, 790);
+  EXPECT_LE(used_blocks, kCapacityBlocks * 95 / 100);
+  workload_->read_volumes();
+}
+
 }  // namespace
 }  // namespace catena::sim

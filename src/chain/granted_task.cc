@@ -1,7 +1,5 @@
 #include "chain/granted_task.h"
 
-#include <limits>
-
 #include "base/probe.h"
 
 namespace catena {
@@ -23,12 +21,13 @@ GrantedTask::GrantedTask(ChainContext& context, ReplicaLog& log, proto::Grant gr
       grant_(std::move(grant)),
       on_end_(std::move(on_end)),
       start_time_(context.loop.get_time()),
-      reservation_(context.ledger),
+      account_(context.ledger.get_account(log.get_volume())),
       expiry_timer_(context.loop) {}
 
 void GrantedTask::start() {
-  if (!reservation_.try_reserve(count_blocks(grant_.reserve_bytes()),
-                                count_blocks(grant_.reserve_floor_bytes()))) {
+  if (grant_.kind() == proto::Grant::BACKFILL &&
+      !account_.try_reserve(count_blocks(grant_.reserve_bytes()),
+                            count_blocks(grant_.reserve_floor_bytes()))) {
     count_probe("chain.reservation_refused");
     end(proto::GrantReport::OUT_OF_SPACE);
     return;
@@ -60,7 +59,9 @@ void GrantedTask::end(State state) {
   state_ = state;
   lifetime_.reset();
   expiry_timer_.cancel();
-  reservation_.release(std::numeric_limits<std::uint64_t>::max());
+  if (grant_.kind() == proto::Grant::BACKFILL) {
+    account_.release_reservation();
+  }
   handle_end();
   on_end_();
 }
@@ -105,13 +106,12 @@ void GrantedTask::install(BlockBatch batch, Callback callback) {
     end(proto::GrantReport::OUT_OF_SPACE);
     return;
   }
-  context_.store.install(log_.get_volume(), std::move(batch),
-                         context_.ledger.get_available_blocks(SpaceLimit::kRecovery),
+  context_.store.install(log_.get_volume(), std::move(batch), account_.get_available_blocks(),
                          lifetime_.guard([this, block_count, callback = std::move(callback)](
                                              const Status& status) mutable {
                            if (status) {
                              copied_bytes_ += block_count * kBlockSize;
-                             reservation_.release(block_count);
+                             account_.record_growth();
                              callback();
                            } else if (status.error().code == ErrorCode::kNoSpace) {
                              count_probe("chain.copy_stopped_at_reserve");

@@ -57,7 +57,7 @@ class GrantedTask {
   TimePoint start_time_;
   State state_ = proto::GrantReport::RUNNING;
   std::uint64_t copied_bytes_ = 0;
-  RecoveryReservation reservation_;
+  RecoveryAccount& account_;
   Timer expiry_timer_;
   Lifetime lifetime_;
 };

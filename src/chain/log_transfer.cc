@@ -71,13 +71,17 @@ void LogFetcher::handle_reply(NodeId sender, const LogReply& reply, Buffer body)
     }
     log_.skip_to(prepare_.base_index(), *sessions);
   }
-  const SpaceLimit limit =
-      log_.get_prepared_epoch() == 0 ? SpaceLimit::kRecovery : SpaceLimit::kPhysical;
+  const RecoveryAccount& account = context_.ledger.get_account(log_.get_volume());
   while (auto record = take_record(body)) {
     if (record->index != log_.get_last_index() + 1 || record->index > prepare_.last_index()) {
       continue;
     }
-    if (record->blocks.get_block_count() > context_.ledger.get_available_blocks(limit) ||
+    // A leader of 0.2.1 tells no member what it lacks.
+    const std::uint64_t available_blocks =
+        account.is_limited() || log_.get_prepared_epoch() == 0
+            ? account.get_available_blocks()
+            : context_.ledger.get_available_blocks(SpaceLimit::kPhysical);
+    if (record->blocks.get_block_count() > available_blocks ||
         !context_.ledger.has_record_space(RecordLimit::kReconciliation) || log_.is_map_full()) {
       complete(make_error(ErrorCode::kNoSpace, "no space for record index={}", record->index));
       return;

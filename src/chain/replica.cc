@@ -138,6 +138,13 @@ void Replica::apply_prepare(const proto::Prepare& command, LogFetcher::Completio
   if (!log_) {
     create_log(ReplicaLog(context_.store, volume_));
   }
+  for (const proto::Member& limit : prepare.space_limits()) {
+    if (NodeId{limit.server()} == context_.self) {
+      context_.ledger.get_account(volume_).set_missing_blocks(
+          limit.is_temporary() ? RecoveryAccount::kUnlimited
+                               : count_blocks(limit.allocation_bytes()));
+    }
+  }
   // Records from before the last active epoch may differ from the ones that it wrote.
   if (log_->get_prepared_epoch() < prepare.previous_epoch()) {
     log_->discard_uncommitted();
@@ -501,6 +508,7 @@ void Replica::remove_log() {
   repairer_.reset();
   if (log_) {
     log_.reset();
+    context_.ledger.remove_account(volume_);
     context_.store.remove_replica(volume_);
   }
   first_prepared_epoch_ = 0;

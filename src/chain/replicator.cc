@@ -33,9 +33,13 @@ Replicator::Replicator(ChainContext& context, const ChainPosition& position, Rep
       predecessor_durable_index_(position.is_head() ? LogIndex{std::numeric_limits<LogIndex>::max()}
                                                     : log.get_last_index()),
       sent_durable_index_(log.get_last_index()),
-      credit_(context.ledger),
+      account_(context.ledger.get_account(position.volume)),
+      credit_(account_),
       tombstone_fetcher_(context, log, position.members.front()),
       refill_timer_(context.loop) {
+  if (log.get_activation().members(static_cast<int>(position.index)).is_temporary()) {
+    account_.set_missing_blocks(RecoveryAccount::kUnlimited);
+  }
   schedule_flush();
 }
 
@@ -167,9 +171,9 @@ bool Replicator::may_allocate() const {
   return may_allocate_locally() && may_successors_allocate();
 }
 
-// A temporary member is replaced when it runs out of space, so guests never see its ENOSPC.
+// A member that lacks blocks leaves its chain at the reserve, so guests never see its ENOSPC.
 bool Replicator::may_allocate_locally() const {
-  return context_.ledger.may_allocate() || is_temporary();
+  return context_.ledger.may_allocate() || account_.has_missing_blocks();
 }
 
 bool Replicator::is_space_expected() const {
@@ -197,11 +201,6 @@ Progress Replicator::make_progress() const {
           .probe_number = probe_number_,
           .resend_count = resend_count_,
           .contention = get_contention()};
-}
-
-bool Replicator::is_temporary() const {
-  return !log_.is_full() &&
-         log_.get_activation().members(static_cast<int>(position_.index)).is_temporary();
 }
 
 std::uint64_t Replicator::get_remaining_credit() const {
@@ -307,8 +306,12 @@ void Replicator::commit_through(LogIndex index) {
 }
 
 void Replicator::refill_credit() {
+  if (log_.is_full() && account_.has_missing_blocks()) {
+    account_.set_missing_blocks(0);
+  }
+  account_.record_growth();
   SpaceLimit limit = SpaceLimit::kAllocation;
-  if (is_temporary()) {
+  if (account_.is_limited()) {
     limit = SpaceLimit::kRecovery;
   } else if (log_.is_full() && !context_.ledger.may_allocate()) {
     limit = SpaceLimit::kOverwrite;

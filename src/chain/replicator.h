@@ -81,7 +81,6 @@ class Replicator {
   [[nodiscard]] Contention get_contention() const {
     return std::max(local_contention_, predecessor_contention_);
   }
-  [[nodiscard]] bool is_temporary() const;
   [[nodiscard]] bool may_allocate_locally() const;
   [[nodiscard]] bool may_successors_allocate() const {
     return !successor_state_ || successor_state_->may_allocate != 0;
@@ -125,6 +124,7 @@ class Replicator {
   // Set while the predecessor must be told to resend: the resend_count of its last message.
   std::optional<std::uint16_t> missing_record_resend_count_;
 
+  RecoveryAccount& account_;
   SpaceCredit credit_;
   std::uint32_t credit_round_ = 0;
   std::uint16_t credit_demand_ = 0;

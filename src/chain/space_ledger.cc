@@ -42,17 +42,33 @@ SpaceLedger::SpaceLedger(const EventLoop& loop, const Store& store)
       store_(store),
       standing_credit_pool_(store.get_space_usage().withheld_blocks / 4) {}
 
+RecoveryAccount& SpaceLedger::get_account(VolumeId volume) {
+  return accounts_.try_emplace(volume, *this, volume).first->second;
+}
+
+void SpaceLedger::remove_account(VolumeId volume) {
+  const RecoveryAccount& account = get_account(volume);
+  CATENA_CHECK(account.claim_.total_blocks == 0 && account.unused_credit_ == 0,
+               "volume={} is removed with claimed_blocks={} unused_credit={}", volume,
+               account.claim_.total_blocks, account.unused_credit_);
+  accounts_.erase(volume);
+}
+
 std::uint64_t SpaceLedger::get_available_blocks(SpaceLimit limit) const {
-  const SpaceUsage usage = store_.get_space_usage();
-  const std::uint64_t stored_blocks = usage.used_blocks + usage.uncommitted_blocks;
-  if (limit != SpaceLimit::kRecovery) {
-    return subtract_saturating(get_limit_blocks(usage, limit), stored_blocks + unused_credit_);
-  }
   // Tenants' credit is backed by the withheld blocks, so it does not count against the reserve.
-  return std::min(
-      subtract_saturating(get_limit_blocks(usage, limit), stored_blocks + unused_recovery_credit_),
-      subtract_saturating(get_limit_blocks(usage, SpaceLimit::kAllocation),
-                          stored_blocks + unused_credit_));
+  if (limit == SpaceLimit::kRecovery) {
+    return std::min(get_recovery_headroom(claims_.total_blocks),
+                    get_available_blocks(SpaceLimit::kAllocation));
+  }
+  const SpaceUsage usage = store_.get_space_usage();
+  return subtract_saturating(get_limit_blocks(usage, limit),
+                             usage.used_blocks + usage.uncommitted_blocks + unused_credit_);
+}
+
+std::uint64_t SpaceLedger::get_recovery_headroom(std::uint64_t claimed_blocks) const {
+  const SpaceUsage usage = store_.get_space_usage();
+  return subtract_saturating(get_limit_blocks(usage, SpaceLimit::kRecovery),
+                             usage.used_blocks + usage.uncommitted_blocks + claimed_blocks);
 }
 
 bool SpaceLedger::may_allocate() const {
@@ -98,12 +114,15 @@ void SpaceLedger::update_waiter(const SpaceCredit& credit, std::uint64_t missing
   }
 }
 
-SpaceCredit::SpaceCredit(SpaceLedger& ledger)
-    : ledger_(ledger),
+SpaceCredit::SpaceCredit(RecoveryAccount& account)
+    : ledger_(account.ledger_),
+      account_(account),
       standing_(
-          std::min(ledger.standing_credit_pool_,
-                   std::clamp<std::uint64_t>(ledger.standing_credit_pool_ / kStandingCreditDivisor,
+          std::min(ledger_.standing_credit_pool_,
+                   std::clamp<std::uint64_t>(ledger_.standing_credit_pool_ / kStandingCreditDivisor,
                                              1, kMaxTransferBlockCount))) {
+  CATENA_CHECK(get_unused() == 0, "volume={} already has unused_credit={}", account.volume_,
+               get_unused());
   ledger_.standing_credit_pool_ -= standing_;
 }
 
@@ -113,19 +132,21 @@ SpaceCredit::~SpaceCredit() {
 }
 
 void SpaceCredit::start_round() {
-  consume(unused_);
+  set_unused(0);
   consumed_ = 0;
   ledger_.update_waiter(*this, 0);
 }
 
 void SpaceCredit::consume(std::uint64_t block_count) {
-  const std::uint64_t covered = std::min(block_count, unused_);
-  unused_ -= covered;
-  ledger_.unused_credit_ -= covered;
-  const std::uint64_t covered_for_recovery = std::min(covered, unused_for_recovery_);
-  unused_for_recovery_ -= covered_for_recovery;
-  ledger_.unused_recovery_credit_ -= covered_for_recovery;
+  set_unused(subtract_saturating(get_unused(), block_count));
   consumed_ += block_count;
+}
+
+void SpaceCredit::set_unused(std::uint64_t block_count) {
+  CATENA_CHECK(get_unused() <= ledger_.unused_credit_, "volume={} has unused_credit={} of total={}",
+               account_.volume_, get_unused(), ledger_.unused_credit_);
+  ledger_.unused_credit_ += block_count - std::exchange(account_.unused_credit_, block_count);
+  account_.update_claim(account_.claim_.reserved_blocks);
 }
 
 bool SpaceCredit::has_space_for_first_block(SpaceLimit limit) const {
@@ -139,19 +160,22 @@ bool SpaceCredit::has_space_for_first_block(SpaceLimit limit) const {
 
 bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t minimum,
                          std::uint64_t uncommitted_blocks, SpaceLimit limit) {
+  const std::uint64_t unused = get_unused();
   std::uint64_t available =
-      subtract_saturating(ledger_.get_available_blocks(limit), ledger_.count_awaited_blocks(*this));
-  if (minimum == 1 && available + unused_ + uncommitted_blocks == 0 &&
+      subtract_saturating(limit == SpaceLimit::kRecovery ? account_.get_available_blocks()
+                                                         : ledger_.get_available_blocks(limit),
+                          ledger_.count_awaited_blocks(*this));
+  if (minimum == 1 && available + unused + uncommitted_blocks == 0 &&
       has_space_for_first_block(limit)) {
     count_probe("chain.first_block_granted");
     available = 1;
   }
-  if (unused_ + available < minimum) {
-    // A temporary member is replaced instead of waiting.
+  if (unused + available < minimum) {
+    // A member at the reserve is replaced instead of waiting.
     const SpaceUsage usage = ledger_.store_.get_space_usage();
     const bool can_wait = demand != 0 && limit != SpaceLimit::kRecovery &&
                           usage.used_blocks + minimum <= get_limit_blocks(usage, limit);
-    ledger_.update_waiter(*this, can_wait ? minimum - unused_ : 0);
+    ledger_.update_waiter(*this, can_wait ? minimum - unused : 0);
     return false;
   }
   ledger_.update_waiter(*this, 0);
@@ -161,33 +185,79 @@ bool SpaceCredit::refill(std::uint64_t demand, std::uint64_t minimum,
   const std::uint64_t max_window = std::clamp<std::uint64_t>(
       available / kWindowDivisor, kMaxTransferBlockCount, kMaxWindowBlocks);
   const std::uint64_t window = std::max(standing_, std::min(demand, max_window));
-  const std::uint64_t missing = subtract_saturating(window, unused_ + uncommitted_blocks);
+  const std::uint64_t missing = subtract_saturating(window, unused + uncommitted_blocks);
   const std::uint64_t granted = std::min(missing, available);
-  unused_ += granted;
-  ledger_.unused_credit_ += granted;
-  if (limit == SpaceLimit::kRecovery) {
-    unused_for_recovery_ += granted;
-    ledger_.unused_recovery_credit_ += granted;
-  }
+  set_unused(unused + granted);
   return granted == missing;
 }
 
-bool RecoveryReservation::try_reserve(std::uint64_t block_count, std::uint64_t floor_blocks) {
+void RecoveryAccount::set_missing_blocks(std::uint64_t block_count) {
+  record_growth();
+  peak_used_blocks_ = ledger_.store_.get_used_blocks(volume_);
+  missing_blocks_ = block_count;
+  update_claim(claim_.reserved_blocks);
+}
+
+// The count of a busy replica also rises and falls with each overwrite, so only a new peak is
+// growth.
+void RecoveryAccount::record_growth() {
+  if (missing_blocks_ == 0 && claim_.reserved_blocks == 0) {
+    return;
+  }
+  const std::uint64_t growth =
+      subtract_saturating(ledger_.store_.get_used_blocks(volume_), peak_used_blocks_);
+  peak_used_blocks_ += growth;
+  missing_blocks_ = subtract_saturating(missing_blocks_, growth);
+  update_claim(subtract_saturating(claim_.reserved_blocks, growth));
+}
+
+bool RecoveryAccount::try_reserve(std::uint64_t block_count, std::uint64_t floor_blocks) {
+  record_growth();
   const SpaceUsage usage = ledger_.store_.get_space_usage();
   const std::uint64_t unavailable =
-      usage.used_blocks + ledger_.recovery_reservations_ + floor_blocks;
+      usage.used_blocks + ledger_.claims_.total_blocks - claim_.total_blocks + floor_blocks;
   if (block_count > subtract_saturating(usage.capacity_blocks, unavailable)) {
     return false;
   }
-  blocks_ += block_count;
-  ledger_.recovery_reservations_ += block_count;
+  set_missing_blocks(std::max(missing_blocks_, block_count));
+  update_claim(block_count);
   return true;
 }
 
-void RecoveryReservation::release(std::uint64_t block_count) {
-  block_count = std::min(block_count, blocks_);
-  blocks_ -= block_count;
-  ledger_.recovery_reservations_ -= block_count;
+void RecoveryAccount::release_reservation() { update_claim(0); }
+
+// Tenants may have taken space that was reserved. The reservations then share what is left.
+std::uint64_t RecoveryAccount::get_headroom() const {
+  const Claim& claims = ledger_.claims_;
+  return std::max(
+      ledger_.get_recovery_headroom(claims.total_blocks - claim_.total_blocks),
+      std::min(claim_.reserved_blocks,
+               ledger_.get_recovery_headroom(claims.credit_blocks - claim_.credit_blocks)));
+}
+
+std::uint64_t RecoveryAccount::get_available_blocks() const {
+  // While all missing blocks fit, it makes no difference whether credit or a backfill stores them.
+  const std::uint64_t headroom = get_headroom();
+  return std::min(
+      subtract_saturating(headroom, missing_blocks_ > headroom ? claim_.credit_blocks : 0),
+      ledger_.get_available_blocks(SpaceLimit::kAllocation));
+}
+
+void RecoveryAccount::update_claim(std::uint64_t reserved_blocks) {
+  Claim& claims = ledger_.claims_;
+  CATENA_CHECK(claim_.reserved_blocks <= claims.reserved_blocks &&
+                   claim_.credit_blocks <= claims.credit_blocks &&
+                   claim_.total_blocks <= claims.total_blocks &&
+                   claims.total_blocks <= claims.reserved_blocks + claims.credit_blocks,
+               "volume={} claims block_count={} of total={} with reserved={} credit={}", volume_,
+               claim_.total_blocks, claims.total_blocks, claims.reserved_blocks,
+               claims.credit_blocks);
+  const std::uint64_t credit_blocks = std::min(missing_blocks_, unused_credit_);
+  const Claim previous = std::exchange(
+      claim_, {reserved_blocks, credit_blocks, std::max(reserved_blocks, credit_blocks)});
+  claims.reserved_blocks += claim_.reserved_blocks - previous.reserved_blocks;
+  claims.credit_blocks += claim_.credit_blocks - previous.credit_blocks;
+  claims.total_blocks += claim_.total_blocks - previous.total_blocks;
 }
 
 }  // namespace catena

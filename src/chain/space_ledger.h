@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
+#include <map>
 #include <vector>
 
 #include "io/event_loop.h"
@@ -10,7 +12,7 @@ namespace catena {
 
 // How far a write may fill the store. Each level leaves space for the ones after it.
 enum class SpaceLimit : std::uint8_t {
-  kRecovery,    // Up to the reserve of 5% of the capacity.
+  kRecovery,    // Up to the reserve of 5% of the capacity, less what recovery has claimed.
   kAllocation,  // The capacity and half of the withheld blocks.
   kOverwrite,   // The capacity and three quarters of the withheld blocks.
   kFirstBlock,  // The capacity and seven eighths of the withheld blocks; see SpaceCredit::refill.
@@ -26,11 +28,68 @@ enum class RecordLimit : std::uint8_t {
 };
 
 class SpaceCredit;
+class SpaceLedger;
+
+// The space that recovery may still allocate for one replica. Each block that a partial replica
+// lacks counts against the reserve, whether a backfill, a chain change or a guest's overwrite
+// stores it. Only its growth beyond those blocks is the tenant's.
+class RecoveryAccount {
+ public:
+  // The missing blocks of a temporary member, all of whose writes are recovery's.
+  static constexpr std::uint64_t kUnlimited = std::numeric_limits<std::uint64_t>::max();
+
+  RecoveryAccount(SpaceLedger& ledger, VolumeId volume) : ledger_(ledger), volume_(volume) {}
+  RecoveryAccount(const RecoveryAccount&) = delete;
+  RecoveryAccount& operator=(const RecoveryAccount&) = delete;
+
+  // Counts from the replica's present size.
+  void set_missing_blocks(std::uint64_t block_count);
+  // Deducts the replica's growth from its missing and reserved blocks.
+  void record_growth();
+  // Sets space aside for a backfill. That binds the rest of recovery, but not tenants' writes.
+  // Fails if free space minus all claims would be below `floor_blocks`.
+  [[nodiscard]] bool try_reserve(std::uint64_t block_count, std::uint64_t floor_blocks);
+  void release_reservation();
+
+  [[nodiscard]] bool has_missing_blocks() const { return missing_blocks_ != 0; }
+  // Returns whether the missing blocks exceed the headroom, which then limits every write.
+  [[nodiscard]] bool is_limited() const {
+    return has_missing_blocks() && missing_blocks_ > get_headroom();
+  }
+  // Returns the blocks that the replica may allocate, besides its unused credit.
+  [[nodiscard]] std::uint64_t get_available_blocks() const;
+
+ private:
+  friend class SpaceCredit;
+  friend class SpaceLedger;
+
+  // Amounts that are promised and not yet stored.
+  struct Claim {
+    std::uint64_t reserved_blocks = 0;
+    std::uint64_t credit_blocks = 0;  // Unused credit that may store missing blocks.
+    std::uint64_t total_blocks = 0;   // Both are for the same blocks, so this is the larger one.
+  };
+
+  // Returns the blocks that the replica may allocate, including those that it has claimed.
+  [[nodiscard]] std::uint64_t get_headroom() const;
+  void update_claim(std::uint64_t reserved_blocks);
+
+  SpaceLedger& ledger_;
+  VolumeId volume_;
+  std::uint64_t peak_used_blocks_ = 0;
+  std::uint64_t missing_blocks_ = 0;
+  std::uint64_t unused_credit_ = 0;
+  Claim claim_;
+};
 
 // The space of one store that is promised but not yet written. All amounts are blocks.
 class SpaceLedger {
  public:
   SpaceLedger(const EventLoop& loop, const Store& store);
+
+  // The account exists until remove_account, which requires that it claims nothing.
+  RecoveryAccount& get_account(VolumeId volume);
+  void remove_account(VolumeId volume);
 
   // Returns the blocks that are neither stored nor promised as credit, up to `limit`.
   [[nodiscard]] std::uint64_t get_available_blocks(SpaceLimit limit) const;
@@ -42,10 +101,10 @@ class SpaceLedger {
   [[nodiscard]] bool has_record_space(RecordLimit limit) const;
   // Returns whether the largest write may be refused credit.
   [[nodiscard]] bool is_credit_scarce() const;
-  [[nodiscard]] std::uint64_t get_recovery_reservations() const { return recovery_reservations_; }
+  [[nodiscard]] std::uint64_t get_recovery_reservations() const { return claims_.reserved_blocks; }
 
  private:
-  friend class RecoveryReservation;
+  friend class RecoveryAccount;
   friend class SpaceCredit;
 
   // A write that lacks `missing_blocks` of credit, which other volumes hold.
@@ -55,6 +114,8 @@ class SpaceLedger {
     std::uint64_t missing_blocks = 0;
   };
 
+  // Returns the blocks above the reserve that are neither stored nor among `claimed_blocks`.
+  [[nodiscard]] std::uint64_t get_recovery_headroom(std::uint64_t claimed_blocks) const;
   // Returns the blocks that `credit` must leave to the waiters before it.
   [[nodiscard]] std::uint64_t count_awaited_blocks(const SpaceCredit& credit) const;
   // Removes the waiter if `missing_blocks` is 0.
@@ -64,9 +125,9 @@ class SpaceLedger {
   const Store& store_;
   std::vector<Waiter> waiters_;  // Oldest first.
   std::uint64_t unused_credit_ = 0;
-  std::uint64_t unused_recovery_credit_ = 0;  // The part that was granted under kRecovery.
   std::uint64_t standing_credit_pool_;
-  std::uint64_t recovery_reservations_ = 0;
+  std::map<VolumeId, RecoveryAccount> accounts_;
+  RecoveryAccount::Claim claims_;  // The sums over `accounts_`.
   TimePoint expectation_end_time_ = TimePoint::min();
 };
 
@@ -74,7 +135,7 @@ class SpaceLedger {
 // never waits for space in the middle of a write, so a full disk cannot stall or deadlock it.
 class SpaceCredit {
  public:
-  explicit SpaceCredit(SpaceLedger& ledger);
+  explicit SpaceCredit(RecoveryAccount& account);
   SpaceCredit(const SpaceCredit&) = delete;
   SpaceCredit& operator=(const SpaceCredit&) = delete;
   ~SpaceCredit();
@@ -93,34 +154,17 @@ class SpaceCredit {
 
   // Both count from the start of the round.
   [[nodiscard]] std::uint64_t get_consumed() const { return consumed_; }
-  [[nodiscard]] std::uint64_t get_limit() const { return consumed_ + unused_; }
+  [[nodiscard]] std::uint64_t get_limit() const { return consumed_ + get_unused(); }
+  [[nodiscard]] std::uint64_t get_unused() const { return account_.unused_credit_; }
 
  private:
   [[nodiscard]] bool has_space_for_first_block(SpaceLimit limit) const;
+  void set_unused(std::uint64_t block_count);
 
   SpaceLedger& ledger_;
+  RecoveryAccount& account_;
   std::uint64_t standing_;
   std::uint64_t consumed_ = 0;
-  std::uint64_t unused_ = 0;
-  std::uint64_t unused_for_recovery_ = 0;  // The part that was granted under kRecovery.
-};
-
-// Space that is set aside for one copy. It binds other copies, but not tenants' writes.
-class RecoveryReservation {
- public:
-  explicit RecoveryReservation(SpaceLedger& ledger) : ledger_(ledger) {}
-  RecoveryReservation(const RecoveryReservation&) = delete;
-  RecoveryReservation& operator=(const RecoveryReservation&) = delete;
-  ~RecoveryReservation() { release(blocks_); }
-
-  // Fails if free space minus all reservations would be below `floor_blocks`.
-  [[nodiscard]] bool try_reserve(std::uint64_t block_count, std::uint64_t floor_blocks);
-  // Releases at most `block_count` blocks.
-  void release(std::uint64_t block_count);
-
- private:
-  SpaceLedger& ledger_;
-  std::uint64_t blocks_ = 0;
 };
 
 }  // namespace catena

@@ -140,6 +140,14 @@ proto::Prepare ChangeCoordinator::make_prepare() const {
   if (rollback_) {
     *prepare.add_rollbacks() = *rollback_;
   }
+  for (const Participant& participant : get_members()) {
+    if (participant.member.has_allocation_bytes()) {
+      proto::Member& limit = *prepare.add_space_limits();
+      limit.set_server(participant.member.server());
+      limit.set_is_temporary(participant.member.is_temporary());
+      limit.set_allocation_bytes(participant.member.allocation_bytes());
+    }
+  }
   // A divergent replica is emptied only while a member holds the whole volume, or in a salvage.
   const auto is_full_member = [&](const Participant& participant) {
     return participant.was_member && participant.report && !participant.is_divergent &&

@@ -438,6 +438,19 @@ bool RecoveryScheduler::is_healthy(VolumeId volume_id) const {
   return volume != nullptr && volume->is_healthy;
 }
 
+std::uint64_t RecoveryScheduler::get_allocation_bytes(VolumeId volume_id, NodeId server) const {
+  const recovery::Zone& zone = implementation_->zone;
+  const Volume* volume = zone.find_volume(volume_id);
+  if (volume == nullptr) {
+    return 0;
+  }
+  const Replica* replica = volume->find_replica(zone.find_server(server));
+  if (replica == nullptr || zone.is_destroyed(*replica)) {
+    return volume->used_bytes;
+  }
+  return volume->is_full(*replica) ? 0 : volume->get_allocation_bytes(*replica);
+}
+
 std::optional<RejoinTimes> RecoveryScheduler::find_rejoin_times(VolumeId volume_id,
                                                                 NodeId server) const {
   const recovery::Zone& zone = implementation_->zone;

@@ -83,6 +83,8 @@ class RecoveryScheduler {
   // Starts to load the state of these volumes into the processor's cache.
   void prefetch_volumes(std::span<const VolumeId> ids) const;
   [[nodiscard]] bool is_healthy(VolumeId volume_id) const;
+  // Returns the space that a replica on `server`, which need not exist yet, lacks to be full.
+  [[nodiscard]] std::uint64_t get_allocation_bytes(VolumeId volume_id, NodeId server) const;
   // Returns when the replica on `server` last changed from retained to a member.
   [[nodiscard]] std::optional<RejoinTimes> find_rejoin_times(VolumeId volume_id,
                                                              NodeId server) const;

@@ -87,15 +87,36 @@ TEST_F(StorageServerTest, OnlyTheCreditOfTemporaryMembersCountsAgainstTheReserve
   const sim::SimulatedLoop loop(get_world());
   SpaceLedger ledger(loop, get_store(3));
   const std::uint64_t available_blocks = ledger.get_available_blocks(SpaceLimit::kRecovery);
-  SpaceCredit tenant_credit(ledger);
+  SpaceCredit tenant_credit(ledger.get_account(1));
   ASSERT_TRUE(tenant_credit.refill(10, 0, 0, SpaceLimit::kAllocation));
   EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), available_blocks);
 
-  SpaceCredit temporary_credit(ledger);
+  ledger.get_account(2).set_missing_blocks(RecoveryAccount::kUnlimited);
+  SpaceCredit temporary_credit(ledger.get_account(2));
   ASSERT_TRUE(temporary_credit.refill(10, 0, 0, SpaceLimit::kRecovery));
   EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), available_blocks - 10);
   temporary_credit.start_round();
   EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), available_blocks);
+}
+
+TEST_F(StorageServerTest, TemporaryMemberLeavesTheSpaceThatACopyHasReserved) {
+  const sim::SimulatedLoop loop(get_world());
+  SpaceLedger ledger(loop, get_store(3));
+  const std::uint64_t reserved_blocks = ledger.get_available_blocks(SpaceLimit::kRecovery) - 10;
+  RecoveryAccount& copy = ledger.get_account(1);
+  ASSERT_TRUE(copy.try_reserve(reserved_blocks, 0));
+  ledger.get_account(2).set_missing_blocks(RecoveryAccount::kUnlimited);
+  SpaceCredit temporary_credit(ledger.get_account(2));
+  EXPECT_FALSE(temporary_credit.refill(20, 0, 0, SpaceLimit::kRecovery));
+  EXPECT_EQ(temporary_credit.get_unused(), 10);
+
+  // The copy's own credit is for the blocks that it has reserved.
+  EXPECT_FALSE(copy.is_limited());
+  SpaceCredit copy_credit(copy);
+  ASSERT_TRUE(copy_credit.refill(20, 0, 0, SpaceLimit::kAllocation));
+  EXPECT_EQ(copy.get_available_blocks(), reserved_blocks);
+  copy.release_reservation();
+  EXPECT_EQ(ledger.get_available_blocks(SpaceLimit::kRecovery), reserved_blocks - 20);
 }
 
 TEST_F(StorageServerTest, KnownIssueEnoughStalledVolumesTakeEveryFirstBlock) {
@@ -103,10 +124,11 @@ TEST_F(StorageServerTest, KnownIssueEnoughStalledVolumesTakeEveryFirstBlock) {
   SpaceLedger ledger(loop, get_store(3));
   std::list<SpaceCredit> credits;
   while (ledger.get_available_blocks(SpaceLimit::kOverwrite) != 0) {
-    credits.emplace_back(ledger).refill(kMaxTransferBlockCount, 0, 0, SpaceLimit::kOverwrite);
+    credits.emplace_back(ledger.get_account(credits.size()))
+        .refill(kMaxTransferBlockCount, 0, 0, SpaceLimit::kOverwrite);
   }
   const auto request_block = [&](std::uint64_t uncommitted_blocks) {
-    SpaceCredit& credit = credits.emplace_back(ledger);
+    SpaceCredit& credit = credits.emplace_back(ledger.get_account(credits.size()));
     credit.refill(kMaxTransferBlockCount, 1, uncommitted_blocks, SpaceLimit::kOverwrite);
     return credit.get_limit();
   };

@@ -45,6 +45,7 @@ google::protobuf::RepeatedPtrField<proto::RetainedReplica> list_former_replicas(
 }
 
 void add_decided_member(proto::ChainDecision& decision, proto::Member member, bool is_full) {
+  member.clear_allocation_bytes();
   member.set_is_full(is_full);
   member.set_is_temporary(member.is_temporary() && !is_full);
   auto& members = *decision.mutable_members();

@@ -264,8 +264,9 @@ void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& m
   ChangeCoordinator& coordinator = volume.change->coordinator;
   for (const PlannedMember& member : members) {
     const ServerState& server = chains.get_server(member.server);
-    coordinator.add_member(make_member(server, member.is_temporary),
-                           server.heartbeat.incarnation());
+    proto::Member identity = make_member(server, member.is_temporary);
+    identity.set_allocation_bytes(chains.scheduler.get_allocation_bytes(volume.id, server.id));
+    coordinator.add_member(std::move(identity), server.heartbeat.incarnation());
   }
   coordinator.add_leaving_members();
   coordinator.set_size_bytes(volume.record.pending_size_bytes());

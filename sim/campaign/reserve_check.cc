@@ -1,0 +1,165 @@
+#include "sim/campaign/reserve_check.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "sim/checks/violation.h"
+#include "sim/cluster/admin_client.h"
+#include "sim/cluster/convergence.h"
+
+namespace catena::sim {
+namespace {
+
+constexpr std::uint64_t kSectorsPerBlock = kBlockSize / kSectorSize;
+constexpr std::uint64_t kMaxUsedPercent = 95;
+constexpr Duration kSettlingTimeout = 1s;  // Until a store's count of used blocks is exact.
+
+class ReserveCheck {
+ public:
+  ReserveCheck(Cluster& cluster, Workload& workload) : cluster_(cluster), workload_(workload) {}
+
+  void execute() {
+    count_probe("sim.reserve_checked");
+    fill_zone();
+    std::vector<NodeId> servers = cluster_.list_nodes(Role::kStorage);
+    for (std::uint64_t round = 0, count = random_.draw_between(2, 5); round < count; ++round) {
+      const NodeId server = random_.draw_element(servers);
+      if (round == 0 && random_.draw_chance(0.7)) {
+        decommission_server(cluster_, server);
+        std::erase(servers, server);
+      } else {
+        toggle_fault(server);
+      }
+      world_.run_for(random_.draw_duration(0s, 2s));
+      if (round != 0 || random_.draw_chance(0.3)) {
+        overwrite_volumes(Selection::kWithoutCopy);
+        overwrite_volumes(Selection::kAll);
+      }
+    }
+    world_.run_for(40s);
+    cluster_.get_network().heal();
+    for (const NodeId server : servers) {
+      cluster_.start_node(server);
+    }
+    overwrite_volumes(Selection::kAll);
+    overwrite_volumes(Selection::kAll);
+    // With the smallest budget, filling the new servers would outlast the timeout.
+    execute_admin_request(
+        cluster_, parse_admin_request("set_setting { key: 'recovery.rebalance' value: 'false' }"))
+        .value();
+    cluster_.add_servers(3, 4 * cluster_.get_options().capacity_blocks);
+    workload_.wait_until_idle("liveness in a zone at the reserve");
+    wait_until_healthy(cluster_);
+    check_used_space();
+  }
+
+ private:
+  // kWithoutCopy leaves out the volumes that are being copied, so that temporary members fill the
+  // servers before those copies do.
+  enum class Selection : std::uint8_t { kAll, kWithoutCopy };
+
+  void fill_zone() {
+    const ClusterOptions& options = cluster_.get_options();
+    const std::uint64_t volumes_per_server = random_.draw_choice({3, 5});
+    block_count_ = options.capacity_blocks * random_.draw_between(76, 86) / 100 / kCopyCount /
+                   volumes_per_server;
+    for (std::uint64_t index = 0; index < options.server_count * volumes_per_server; ++index) {
+      workload_.create_volume(block_count_, {make_node_id(Role::kGateway, index % 2)}, {},
+                              {IoStatus::kNoSpace});
+      workload_.wait_until_idle("liveness of volume creation");
+    }
+    for (Guest& guest : workload_.get_guests()) {
+      guest.write({0, block_count_ * kSectorsPerBlock});
+      workload_.wait_until_idle("liveness of a fill");
+      guest.get_volume().expected_errors.clear();
+    }
+    world_.run_for(30s);
+    wait_until_healthy(cluster_);
+    for (const NodeId server : cluster_.list_nodes(Role::kStorage)) {
+      initial_used_blocks_[server] = cluster_.get_node(server).store->get_space_usage().used_blocks;
+    }
+  }
+
+  void toggle_fault(NodeId server) {
+    if (!cluster_.get_node(server).process) {
+      cluster_.start_node(server);
+    } else if (random_.draw_chance(0.5)) {
+      cluster_.stop_node(server, StopMode::kCrash);
+    } else {
+      spdlog::info("fault: isolate {}", server);
+      cluster_.get_network().isolate(server);
+    }
+  }
+
+  [[nodiscard]] bool is_being_copied(VolumeId id) const {
+    return std::ranges::any_of(
+        cluster_.get_metadata().find_volume(id)->volume().members(),
+        [](const proto::Member& member) { return !member.is_full() && !member.is_temporary(); });
+  }
+
+  // A guest skips the writes that are due while it is stalled.
+  void overwrite_volumes(Selection selection) {
+    const std::uint64_t write_blocks = random_.draw_choice({1, 4, 16});
+    std::vector<Guest*> guests;
+    for (Guest& guest : workload_.get_guests()) {
+      if (selection == Selection::kAll || !is_being_copied(guest.get_volume().id)) {
+        guests.push_back(&guest);
+      }
+    }
+    for (std::uint64_t block = 0; block < block_count_; block += write_blocks) {
+      for (Guest* guest : guests) {
+        if (guest->is_idle()) {
+          guest->write({block * kSectorsPerBlock,
+                        std::min(block + write_blocks, block_count_) * kSectorsPerBlock});
+        }
+      }
+      std::ignore =
+          world_.run_until([&] { return workload_.is_idle(); }, 2s * write_blocks / block_count_);
+    }
+    check_used_space();
+  }
+
+  void check_used_space() {
+    for (const NodeId server : cluster_.list_nodes(Role::kStorage)) {
+      const Node& node = cluster_.get_node(server);
+      const auto has_reserve = [&] {
+        const SpaceUsage usage = node.store->get_space_usage();
+        return usage.used_blocks <= std::max(initial_used_blocks_[server],
+                                             usage.capacity_blocks * kMaxUsedPercent / 100);
+      };
+      // A busy store also counts the blocks that it has just overwritten.
+      if (node.store && !world_.run_until(has_reserve, kSettlingTimeout)) {
+        const SpaceUsage usage = node.store->get_space_usage();
+        require(false, "I6: recovery has filled {} to used_blocks={} of capacity_blocks={}", server,
+                usage.used_blocks, usage.capacity_blocks);
+      }
+    }
+  }
+
+  Cluster& cluster_;
+  Workload& workload_;
+  World& world_ = cluster_.get_world();
+  Random& random_ = world_.get_random();
+  std::uint64_t block_count_ = 0;  // Of each volume.
+  std::map<NodeId, std::uint64_t> initial_used_blocks_;
+};
+
+}  // namespace
+
+ClusterOptions draw_reserve_options(Random& random, ClusterOptions options) {
+  options.server_count = options.rack_count = random.draw_choice({4, 5, 6, 8});
+  options.row_count = options.servers_per_host = 1;
+  options.capacity_blocks = random.draw_choice({500, 1000});
+  options.server_bandwidth = random.draw_choice({32 * kKiB, 32 * kKiB, kMiB});
+  options.zone_bandwidth = 8 * options.server_bandwidth;
+  options.limits = {.max_request_bytes = options.limits.max_request_bytes};
+  return options;
+}
+
+void check_space_reserve(Cluster& cluster, Workload& workload) {
+  ReserveCheck(cluster, workload).execute();
+}
+
+}  // namespace catena::sim

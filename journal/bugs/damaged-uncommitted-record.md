@@ -24,5 +24,5 @@ The intact records behind the damage are not combined.
 
 ## Tests
 
-`tests/system/store/test_damaged_uncommitted_record.py`, `StoreDamageTest.UncommittedRecordsEndBeforeTheFirstDamagedOne`
+`DamagedUncommittedRecordTest` in `sim/cluster/log_tail_test.cc`, `StoreDamageTest.UncommittedRecordsEndBeforeTheFirstDamagedOne`
 and `WitnessCheckTest.MemberThatDroppedRecordsCountsOnlyIfTheLogCoversThem`.

@@ -15,5 +15,5 @@ yet, here because one link was cut.
 **Elsewhere.** The reader tests `is_full()` on arrival, and the overwrite lookup starts only at a full head. The block server
 takes its coverage before the scan and intersects it with that after the scan. A scrub takes its coverage before it asks.
 
-**Tests.** `test_sub_block_write_at_partial_head.py` on real processes, and
-`SubBlockWriteAtAPartialHeadKeepsTheRestOfTheBlock` in `sim/cluster/backfill_test.cc`.
+**Tests.** `SubBlockWriteAtAPartialHeadKeepsTheRestOfTheBlock` in `sim/cluster/backfill_test.cc`. Commit `afe762a` has a test on
+real processes, which needed up to eight clusters to hit a window of 125 ms.

@@ -186,6 +186,38 @@ TEST_P(AllLastGroupsDamagedTest, WriteThatNoOtherNodeKnowsOfIsLost) {
 INSTANTIATE_TEST_SUITE_P(ThreeMembers, AllLastGroupsDamagedTest,
                          testing::Combine(testing::Values(7), kGroupParts));
 
+// The parameter is the number of members, from the head, whose log ends at a damaged record.
+class DamagedUncommittedRecordTest : public LogTailTest,
+                                     public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(DamagedUncommittedRecordTest, AcknowledgedWritesSurviveOnTheTailThatStartsLast) {
+  // Each write gets its own log group, and none but the first commits before the last is logged.
+  get_member(2).disk->get_faults() = {.min_latency = 10ms, .max_latency = 10ms};
+  std::vector<std::uint64_t> damaged_offsets;
+  for (std::uint64_t block = 0; block < 4; ++block) {
+    get_guest().write({block * kSectorsPerBlock, (block + 1) * kSectorsPerBlock});
+    world_.run_for(2ms);
+    if (block >= 1 && damaged_offsets.size() < GetParam()) {
+      damaged_offsets.push_back(get_last_group(damaged_offsets.size()).get_data_offset());
+    }
+  }
+  workload_->wait_until_idle("writes");
+  lose_power();
+  for (std::size_t member = 0; member < damaged_offsets.size(); ++member) {
+    get_member(member).image.flip_bit(damaged_offsets[member]);
+  }
+  start_other_roles();
+  cluster_->start_node(chain_[0]);
+  cluster_->start_node(chain_[1]);
+  const Epoch epoch = cluster_->get_metadata().find_volume(1)->volume().epoch();
+  world_.run_for(60s);
+  EXPECT_EQ(cluster_->get_metadata().find_volume(1)->volume().epoch(), epoch);
+  start_servers();
+  check_healing();
+}
+
+INSTANTIATE_TEST_SUITE_P(OneOrTwoMembers, DamagedUncommittedRecordTest, testing::Values(1, 2));
+
 TEST_F(LogTailTest, StoppedServerLeavesNoUnconfirmedRecord) {
   complete_write(kFirstBlock);
   const LastGroup group = get_last_group(0);

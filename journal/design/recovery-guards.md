@@ -68,7 +68,8 @@ more than 40 s was not tried. `fsck` found leaked, missing and differing replica
 is expected of zones that are stopped in mid-recovery: it compares partial members too.
 
 The gateways' half of the plain retries was later removed, because a switch that only makes things worse does not belong
-in the wire format or on the data path. Commit `f22f599` holds it, and the table above needs that commit. The leader's half remains.
+in the wire format or on the data path. Commit `f22f599` holds it, and the table above needs that commit. The leader's half, `recovery.plain_retries`,
+was removed after 0.2.1 for the same reason. Commit `c874eb1` holds it. `recovery.reflex` still fails the drill's checks of new copies and copied bytes.
 
 It also needs scale. With 150 and 300 servers, at up to 20,000 requests/s, the reflex policy stalled
 guests for up to 8 s and healed within 8 s.

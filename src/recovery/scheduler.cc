@@ -335,10 +335,6 @@ void RecoveryScheduler::set_settings(const RecoverySettings& settings) {
   implementation_->deadline.reset();
 }
 
-bool RecoveryScheduler::is_plain_retry_enabled() const {
-  return implementation_->zone.settings.is_plain_retry_enabled;
-}
-
 std::uint64_t RecoveryScheduler::get_ungranted_bandwidth() const {
   return recovery::GrantBudgets(implementation_->zone).ungranted_bandwidth;
 }

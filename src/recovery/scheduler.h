@@ -34,7 +34,6 @@ class RecoveryScheduler {
   void restore_progress(const RecoveryProgress& progress);
 
   void set_settings(const RecoverySettings& settings);
-  [[nodiscard]] bool is_plain_retry_enabled() const;
   [[nodiscard]] std::uint64_t get_ungranted_bandwidth() const;  // See proto::HeartbeatReply.
 
   // Adds or updates a server. Cheap enough for every heartbeat. A server that a volume names and

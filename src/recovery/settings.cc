@@ -63,8 +63,6 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "Keeps a volume with one reachable copy writable; turn off only for experiments", true},
     {"recovery.priority", &RecoverySettings::is_priority_enabled,
      "Copies the volumes with the fewest copies first; turn off only for experiments", true},
-    {"recovery.plain_retries", &RecoverySettings::is_plain_retry_enabled,
-     "Repeats the leader's commands after a fixed timeout; turn on only for experiments", true},
     {"recovery.reflex", &RecoverySettings::is_reflex_enabled,
      "Replaces unreachable servers at once and without a budget; turn on only for experiments",
      true},
@@ -176,7 +174,6 @@ RecoverySettings resolve_recovery_settings(RecoverySettings settings) {
     settings.zone_bandwidth = settings.rack_bandwidth = settings.server_bandwidth = kMaxBandwidth;
     settings.replace_delay = settings.correlated_replace_delay = settings.single_copy_delay = 0s;
     settings.max_chain_changes = settings.chain_changes_per_minute = kMaxCount;
-    settings.is_plain_retry_enabled = true;
     settings.is_priority_enabled = false;
     settings.is_replica_reuse_enabled = false;
   }

@@ -36,13 +36,9 @@ struct RecoverySettings {
   bool is_replica_reuse_enabled = true;
   bool is_temporary_member_enabled = true;
   bool is_priority_enabled = true;
-  // Gateways and the leader repeat everything that is unanswered after a fixed timeout. A lost
-  // message is then replaced sooner. It is off because the retries of a large fault overload the
-  // zone for good. Turn it on only for experiments (journal/design/recovery-guards.md).
-  bool is_plain_retry_enabled = false;
-  // Replaces an unreachable server at once, with no budget, priority or reuse, and with plain
-  // retries. It restores three copies sooner after the permanent loss of one server, and is off
-  // because a correlated fault then fills the zone. Turn it on only to show that a drill can fail
+  // Replaces an unreachable server at once, with no budget, priority or reuse. It restores three
+  // copies sooner after the permanent loss of one server, and is off because a correlated fault
+  // then fills the zone. Turn it on only to show that a drill can fail
   // (journal/design/recovery-guards.md).
   bool is_reflex_enabled = false;
 

@@ -189,10 +189,14 @@ AdminResult set_setting(const AdminContext& context, const std::string& key,
                         const std::string& value) {
   Catalog& catalog = context.catalog;
   RecoverySettings settings = catalog.get_settings();
+  std::string text;
   if (!value.empty()) {
     CATENA_RETURN_IF_ERROR(set_recovery_setting(settings, key, value));
+    CATENA_ASSIGN_OR_RETURN(text, get_recovery_setting(settings, key));
+  } else if (!catalog.get_cluster().settings().contains(key)) {
+    // An override can be reset even if only an earlier version had that setting.
+    CATENA_RETURN_IF_ERROR(get_recovery_setting(settings, key));
   }
-  CATENA_ASSIGN_OR_RETURN(const std::string text, get_recovery_setting(settings, key));
   catalog.change_cluster([&](proto::ClusterRecord& cluster) {
     if (value.empty()) {
       cluster.mutable_settings()->erase(key);

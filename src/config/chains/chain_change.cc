@@ -10,7 +10,6 @@
 #include "config/chains/chain_planner.h"
 #include "config/chains/commit_query.h"
 #include "config/chains/gateway_fences.h"
-#include "config/chains/retry_policy.h"
 #include "config/chains/rollback_policy.h"
 #include "config/chains/salvage.h"
 #include "config/chains/stall_reports.h"
@@ -301,9 +300,9 @@ void advance_change(ChainTable& chains, VolumeState& volume) {
       chains.queue.push_at(volume, lease_expiry);
     }
   } else if (avoid_unresponsive_servers(chains, volume) ||
-             has_phase_timed_out(chains, change, kAbandonFactor * chains.get_failure_timeout())) {
+             now - change.phase_start_time > kAbandonFactor * chains.get_failure_timeout()) {
     count_probe("config.change_timed_out");
-    abandon_change(chains, volume, take_restart_delay(chains, volume));
+    abandon_change_with_backoff(chains, volume);
   } else {
     send_phase_commands(chains, volume);
   }
@@ -437,7 +436,9 @@ bool check_resend_timer(ChainTable& chains, VolumeState& volume) {
   const TimePoint now = chains.get_time();
   const bool is_due = now >= volume.resend_time;
   if (is_due) {
-    volume.resend_time = now + take_resend_delay(chains, volume);
+    const Duration backlog = chains.get_failure_timeout() - chains.options.failure_timeout;
+    volume.resend_time =
+        now + backlog + volume.resend_backoff.take_delay(chains.get_loop().get_random());
   }
   chains.queue.push_at(volume, volume.resend_time);
   return is_due;

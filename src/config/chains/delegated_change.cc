@@ -5,7 +5,6 @@
 #include "base/probe.h"
 #include "config/chains/chain_change.h"
 #include "config/chains/chain_planner.h"
-#include "config/chains/retry_policy.h"
 #include "config/chains/rollback_policy.h"
 
 namespace catena::config {
@@ -92,7 +91,7 @@ void advance_delegated_change(ChainTable& chains, VolumeState& volume) {
     count_probe("config.delegated_change_lost_participant");
     send_delegation(chains, volume, true);
     abandon_change(chains, volume, 0ns);
-  } else if (has_phase_timed_out(chains, change, timeout)) {
+  } else if (chains.get_time() - change.phase_start_time > timeout) {
     count_probe("config.delegated_change_taken_over");
     const PlannedChain members = change.members;
     abandon_change(chains, volume, 0ns);

@@ -15,7 +15,7 @@ struct ServerEntry {
 };
 
 // Gives one host_group to the servers that a shared host name or IP address connects: a host may
-// have several addresses, and a server that has not restarted may lack the name. Returns the
+// have several addresses, and the inventory may give no name. Returns the
 // servers whose group has changed.
 std::vector<NodeId> assign_host_groups(std::map<NodeId, ServerEntry>& servers);
 

@@ -38,7 +38,7 @@ bool query_gateway_commits(ChainTable& chains, VolumeState& volume, Duration tim
                std::ranges::count(volume.session_gateways, gateway) != 0;
       });
   const CommitQuery query{.volume = volume.id, .epoch = change.coordinator.get_epoch()};
-  for (const NodeId gateway : chains.gateways.list_queryable_subscribers(volume.id)) {
+  for (const NodeId gateway : chains.gateways.list_subscribed_shards(volume.id)) {
     if (std::ranges::count(change.answered_gateways, gateway) == 0) {
       chains.get_actions().send_to_gateway(gateway, MessageType::kCommitQuery,
                                            get_object_bytes(query));

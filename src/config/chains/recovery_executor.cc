@@ -12,7 +12,7 @@
 namespace catena::config {
 namespace {
 
-// An election loses at most this much of a hold-down.
+// An election loses at most this much of a replacement delay.
 constexpr Duration kProgressSaveInterval = 10s;
 // Every server stores each new revision, so a zone without an outage commits less often.
 constexpr std::uint64_t kSavesPerIdleCommit = 60;

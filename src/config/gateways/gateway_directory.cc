@@ -25,7 +25,7 @@ std::size_t GatewayDirectory::answer_request(NodeId gateway, const proto::Gatewa
   Update update;
   apply_subscriptions(gateway, request, update);
   entry.shard_count = request.shard_count();
-  if (request.complete_subscription_id() == entry.subscription_id || request.shard_count() == 0) {
+  if (request.complete_subscription_id() == entry.subscription_id) {
     entry.report_time = loop_.get_time();
   }
   for (const std::string& name : request.lookup_names()) {
@@ -158,13 +158,11 @@ std::vector<NodeId> GatewayDirectory::list_subscribers(VolumeId volume,
   return attached;
 }
 
-std::vector<NodeId> GatewayDirectory::list_queryable_subscribers(VolumeId volume) const {
+std::vector<NodeId> GatewayDirectory::list_subscribed_shards(VolumeId volume) const {
   std::vector<NodeId> shards;
   if (const auto entry = subscribers_.find(volume); entry != subscribers_.end()) {
     for (const Subscriber& subscriber : entry->second) {
-      if (gateways_.at(subscriber.gateway).shard_count != 0) {
-        shards.push_back(subscriber.gateway);
-      }
+      shards.push_back(subscriber.gateway);
     }
   }
   return shards;
@@ -175,7 +173,7 @@ std::uint32_t GatewayDirectory::count_shards(NodeId gateway) const {
   for (std::uint32_t shard = 0; shard < kMaxShardCount; ++shard) {
     if (const auto entry = gateways_.find(make_node_id(Role::kGateway, get_number(gateway), shard));
         entry != gateways_.end()) {
-      shard_count = std::max({shard_count, shard + 1, entry->second.shard_count});
+      shard_count = std::max(shard_count, entry->second.shard_count);
     }
   }
   return shard_count;

@@ -43,7 +43,7 @@ class GatewayDirectory {
 
   // Returns whether `gateway` has ever sent this replica a request.
   [[nodiscard]] bool is_known(NodeId gateway) const { return known_gateways_.contains(gateway); }
-  // Returns at least 1. For version 0.2.0 it knows only the shards that have sent a request.
+  // Returns at least 1.
   [[nodiscard]] std::uint32_t count_shards(NodeId gateway) const;
   // Returns whether a gateway of version 0.2.0 is connected.
   [[nodiscard]] bool has_outdated_gateway() const;
@@ -51,8 +51,7 @@ class GatewayDirectory {
   [[nodiscard]] std::vector<NodeId> get_attached_gateways(VolumeId volume) const;
   // The same for a client that has lost its connection and may return.
   [[nodiscard]] std::vector<NodeId> list_expecting_gateways(VolumeId volume) const;
-  // Returns the shards that subscribe to `volume`, without those of version 0.2.0.
-  [[nodiscard]] std::vector<NodeId> list_queryable_subscribers(VolumeId volume) const;
+  [[nodiscard]] std::vector<NodeId> list_subscribed_shards(VolumeId volume) const;
   // Returns the gateways of the cluster whose subscriptions are not known as of `time` or later.
   [[nodiscard]] std::vector<NodeId> list_unreported_gateways(TimePoint time) const;
   // Returns those that have not reported credentials of `revision` or later.

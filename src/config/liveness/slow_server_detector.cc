@@ -402,7 +402,7 @@ bool SlowServerDetector::is_explained_by_load(ServerState& server) {
   const bool is_explained = now - server.heartbeat_time < kMaxWorkReportAge * tolerance_ &&
                             (check_saturation(server) || is_hot || has_excess_work);
   if (is_explained) {
-    count_probe("config.lag_excused_by_load");
+    count_probe("config.lag_explained_by_load");
     server.load_explanation_time = now;
   }
   return is_explained;

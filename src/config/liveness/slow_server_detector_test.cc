@@ -108,7 +108,7 @@ TEST_F(FirstVerdictTest, LagThatGatewaysSeeUnderBulkLoadCounts) {
   EXPECT_TRUE(busy_server_.is_slow);
 }
 
-// An open bug: the usual work follows the load, which then excuses no lag.
+// An open bug: the usual work follows the load, which then explains no lag.
 TEST_F(FirstVerdictTest, ExpectedFailureSlowlyRisingLoadCausesAVerdict) {
   for (std::uint64_t work = kMedianWork; work <= 4 * kMedianWork; ++work) {
     run_zone(1s, 0ms, work);

@@ -14,20 +14,18 @@ void copy_settings(const proto::Volume& volume, proto::AdoptedSpec& adopted) {
   adopted.set_burst_seconds(volume.spec().burst_seconds());
 }
 
-// A leader of version 0.2.0 records no update, which then shows only in the value.
 void merge_settings(const proto::AdoptedSpec& adopted, const proto::VolumeSpec& missed,
                     proto::VolumeSpec& spec) {
-  if (!adopted.is_read_only_updated() && spec.is_read_only() == adopted.is_read_only()) {
+  if (!adopted.is_read_only_updated()) {
     spec.set_is_read_only(missed.is_read_only());
   }
-  if (!adopted.is_iops_limit_updated() && spec.iops_limit() == adopted.iops_limit()) {
+  if (!adopted.is_iops_limit_updated()) {
     spec.set_iops_limit(missed.iops_limit());
   }
-  if (!adopted.is_bandwidth_limit_updated() &&
-      spec.bandwidth_limit() == adopted.bandwidth_limit()) {
+  if (!adopted.is_bandwidth_limit_updated()) {
     spec.set_bandwidth_limit(missed.bandwidth_limit());
   }
-  if (!adopted.is_burst_seconds_updated() && spec.burst_seconds() == adopted.burst_seconds()) {
+  if (!adopted.is_burst_seconds_updated()) {
     spec.set_burst_seconds(missed.burst_seconds());
   }
 }

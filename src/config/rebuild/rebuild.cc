@@ -180,7 +180,7 @@ std::vector<NodeId> Rebuild::list_missing_servers() const {
     for (const proto::Member& member : activation.members()) {
       expected.insert(NodeId{member.server()});
     }
-    // Servers of version 0.2.0 store no set.
+    // A disk that version 0.2.0 has last written has no set.
     for (const proto::RetainedReplica& retained : activation.retained()) {
       if (zone_servers_.empty()) {
         expected.insert(NodeId{retained.server()});

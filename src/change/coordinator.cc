@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "wire/rollback.h"
 #include "wire/volume_record.h"
 
@@ -13,6 +14,9 @@ ChangeCoordinator::ChangeCoordinator(const proto::Volume& record, Epoch epoch, b
 }
 
 void ChangeCoordinator::add_member(proto::Member member, std::uint64_t incarnation) {
+  CATENA_CHECK(member_count_ == participants_.size() && !log_,
+               "volume={} gets server={} as a member too late", record_->spec().id(),
+               member.server());
   const bool was_member =
       record_->epoch() != 0 &&
       std::ranges::count(record_->members(), member.server(), &proto::Member::server) != 0;
@@ -75,6 +79,7 @@ bool ChangeCoordinator::handle_seal_report(Participant& participant,
 }
 
 bool ChangeCoordinator::reconcile(LogIndex known_commit_index) {
+  require_seal_phase();
   const Epoch last_epoch = record_->epoch();
   const std::optional<Reconciliation> longest_log =
       reconcile_logs(participants_, last_epoch, known_commit_index);
@@ -110,8 +115,13 @@ Reconciliation ChangeCoordinator::choose_log(const Reconciliation& longest_log) 
 
 void ChangeCoordinator::impose_log(const Reconciliation& log, LogIndex last_valid_index,
                                    NodeId salvaged_server) {
+  require_seal_phase();
   log_ = log;
   set_rollback(last_valid_index).set_salvaged_server(std::to_underlying(salvaged_server));
+}
+
+void ChangeCoordinator::require_seal_phase() const {
+  CATENA_CHECK(!log_, "volume={} chooses the log of epoch={} twice", record_->spec().id(), epoch_);
 }
 
 proto::Rollback& ChangeCoordinator::set_rollback(LogIndex last_valid_index) {
@@ -171,6 +181,8 @@ proto::ChainDecision ChangeCoordinator::make_decision() const {
   decision.set_size_bytes(size_bytes_);
   decision.set_base_index(log_.value().base_index);
   for (const Participant& participant : get_members()) {
+    CATENA_CHECK(participant.is_prepared, "volume={} decides epoch={} before {} has prepared it",
+                 record_->spec().id(), epoch_, participant.server);
     add_decided_member(decision, participant.member, participant.is_full);
   }
   return decision;

@@ -73,6 +73,7 @@ class ChangeCoordinator {
 
  private:
   [[nodiscard]] Reconciliation choose_log(const Reconciliation& longest_log) const;
+  void require_seal_phase() const;
   proto::Rollback& set_rollback(LogIndex last_valid_index);
 
   const proto::Volume* record_;

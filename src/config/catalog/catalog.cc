@@ -7,6 +7,31 @@
 #include "base/check.h"
 
 namespace catena::config {
+namespace {
+
+// The fields of a volume that only a rebuild can lower.
+struct Progress {
+  Epoch epoch;
+  std::uint64_t size_bytes;
+  bool is_deleted;
+};
+
+Progress get_progress(const proto::Volume& volume) {
+  return {volume.epoch(), volume.spec().size_bytes(), volume.is_deleted()};
+}
+
+void check_progress(VolumeId id, const Progress& previous, const proto::Volume& volume) {
+  const Progress current = get_progress(volume);
+  CATENA_CHECK(volume.spec().id() == id && current.epoch >= previous.epoch &&
+                   current.size_bytes >= previous.size_bytes &&
+                   (current.is_deleted || !previous.is_deleted),
+               "volume={} goes from epoch={} size_bytes={} is_deleted={} to id={} epoch={} "
+               "size_bytes={} is_deleted={}",
+               id, previous.epoch, previous.size_bytes, previous.is_deleted, volume.spec().id(),
+               current.epoch, current.size_bytes, current.is_deleted);
+}
+
+}  // namespace
 
 Catalog::Catalog(EventLoop& loop, MetadataStore& store, const MetadataState& committed_state,
                  const ConfigOptions& config_options, Listener& listener,
@@ -122,7 +147,9 @@ const proto::VolumeRecord& Catalog::add_volume(proto::VolumeRecord record) {
 VolumeWrite Catalog::change_volume(VolumeId id, Editor<VolumeWrite, proto::VolumeRecord> edit) {
   VolumeEntry& entry = *volumes_.at(id);
   proto::VolumeRecord& record = entry.record;
+  const Progress previous = get_progress(record.volume());
   const VolumeWrite write = edit(record);
+  check_progress(id, previous, record.volume());
   if (write == VolumeWrite::kNone) {
     return write;
   }

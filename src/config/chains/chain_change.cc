@@ -233,6 +233,10 @@ void evict_link_end(ChainTable& chains, VolumeState& volume, const ServerState& 
 }
 
 void commit_activation(ChainTable& chains, VolumeState& volume) {
+  for (const Participant& member : volume.change->coordinator.get_members()) {
+    CATENA_CHECK(member.report, "volume={} activates {}, which was not sealed", volume.id,
+                 member.server);
+  }
   const std::optional<proto::Rollback> rollback = volume.change->coordinator.get_rollback();
   const std::optional<proto::DataLoss> data_loss = volume.change->data_loss;
   const bool may_lack_writes = data_loss || !volume.change->coordinator.is_log_proven();
@@ -257,12 +261,18 @@ void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& m
   const proto::Volume& record = volume.record.volume();
   CATENA_CHECK(members.size() >= kMinMemberCount && members.size() <= kMaxMemberCount,
                "volume={} is planned with member_count={}", volume.id, members.size());
+  CATENA_CHECK(is_between_changes(volume.phase) && !volume.decision &&
+                   !chains.unknown_volumes.contains(volume.id),
+               "volume={} starts a change in phase={}, or although epoch={} has a successor",
+               volume.id, std::to_underlying(volume.phase), record.epoch());
   volume.change = std::make_unique<ChainChange>(
       ChangeCoordinator(record, allocate_epoch(chains, volume), volume.record.is_rebuilt()),
       members, chains.get_time());
   ChangeCoordinator& coordinator = volume.change->coordinator;
   for (const PlannedMember& member : members) {
     const ServerState& server = chains.get_server(member.server);
+    CATENA_CHECK(coordinator.find_participant(server.id) == nullptr,
+                 "volume={} is planned with {} twice", volume.id, server.id);
     proto::Member identity = make_member(server, member.is_temporary);
     identity.set_allocation_bytes(chains.scheduler.get_allocation_bytes(volume.id, server.id));
     coordinator.add_member(std::move(identity), server.heartbeat.incarnation());
@@ -279,6 +289,10 @@ void start_change(ChainTable& chains, VolumeState& volume, const PlannedChain& m
 }
 
 void advance_change(ChainTable& chains, VolumeState& volume) {
+  CATENA_CHECK(volume.is_sealed && !volume.decision && !volume.change->is_delegated,
+               "volume={} advances a change with is_sealed={} has_decision={} is_delegated={}",
+               volume.id, volume.is_sealed, volume.decision != nullptr,
+               volume.change->is_delegated);
   const ChainChange& change = *volume.change;
   const ChangeCoordinator& coordinator = change.coordinator;
   const TimePoint now = chains.get_time();
@@ -323,6 +337,9 @@ void abandon_change(ChainTable& chains, VolumeState& volume, Duration retry_dela
 }
 
 void finish_change(ChainTable& chains, VolumeState& volume, proto::ChainDecision decision) {
+  CATENA_CHECK(decision.previous_epoch() == volume.record.volume().epoch(),
+               "volume={} in epoch={} takes the successor of epoch={}", volume.id,
+               volume.record.volume().epoch(), decision.previous_epoch());
   volume.change.reset();
   chains.change_volume(volume, VolumeWrite::kDeferred, [&](proto::VolumeRecord& record) {
     apply_decision(*record.mutable_volume(), std::move(decision));
@@ -365,6 +382,9 @@ void handle_member_failure(ChainTable& chains, VolumeState& volume, const Server
 
 Epoch allocate_epoch(ChainTable& chains, VolumeState& volume) {
   volume.proposed_epoch = get_highest_epoch(chains, volume) + 1;
+  CATENA_CHECK(volume.proposed_epoch / kEpochsPerTerm == chains.catalog.term,
+               "volume={} proposes epoch={} in term={}", volume.id, volume.proposed_epoch,
+               chains.catalog.term);
   // A delegated change takes two epochs.
   chains.needs_new_term |= volume.proposed_epoch % kEpochsPerTerm >= kEpochsPerTerm - 2;
   return volume.proposed_epoch;

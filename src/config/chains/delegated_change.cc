@@ -52,6 +52,12 @@ bool has_failed_link(const ChainTable& chains, const VolumeState& volume) {
          NodeId::kNone;
 }
 
+bool is_well_formed(const proto::ChainDecision& decision) {
+  return decision.epoch() > decision.previous_epoch() &&
+         std::cmp_greater_equal(decision.members_size(), kMinMemberCount) &&
+         std::cmp_less_equal(decision.members_size(), kMaxMemberCount);
+}
+
 // Returns the members of `decision` whose last status predates it.
 ServerList list_outdated_members(const VolumeState& volume, const proto::ChainDecision& decision) {
   ServerList servers;
@@ -108,7 +114,7 @@ void handle_decision(ChainTable& chains, VolumeState& volume,
   if (decision.previous_epoch() != volume.record.volume().epoch()) {
     return;
   }
-  if (!volume.decision) {
+  if (!volume.decision && is_well_formed(decision)) {
     volume.decision = std::make_unique<proto::ChainDecision>(decision);
   }
   chains.queue.push(volume);

@@ -228,7 +228,9 @@ void evaluate_deleted_volume(ChainTable& chains, VolumeState& volume) {
 
 void count_inactive_members(ChainTable& chains, VolumeState& volume) {
   for (const NodeId server : volume.inactive_members) {
-    --chains.get_inventory(server).inactive_chain_count;
+    std::uint64_t& count = chains.get_inventory(server).inactive_chain_count;
+    CATENA_CHECK(count != 0, "{} has no inactive chain, expected volume={}", server, volume.id);
+    --count;
   }
   volume.inactive_members.clear();
   for (const proto::Member& member : volume.record.volume().members()) {
@@ -279,9 +281,19 @@ void evaluate_chain(ChainTable& chains, VolumeState& volume) {
   chains.set_phase(volume, get_phase_between_changes(chains, volume));
 }
 
+void check_phase(const VolumeState& volume) {
+  const bool has_change = volume.change != nullptr;
+  const bool is_deleted = volume.record.volume().is_deleted();
+  CATENA_CHECK(has_change == (volume.phase == VolumePhase::kChanging) &&
+                   is_deleted == (volume.phase == VolumePhase::kDeleting),
+               "volume={} has phase={} with has_change={} is_deleted={}", volume.id,
+               std::to_underlying(volume.phase), has_change, is_deleted);
+}
+
 }  // namespace
 
 void evaluate_volume(ChainTable& chains, VolumeState& volume) {
+  check_phase(volume);
   count_inactive_members(chains, volume);
   if (volume.phase == VolumePhase::kDeleting) {
     evaluate_deleted_volume(chains, volume);

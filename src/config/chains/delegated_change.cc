@@ -54,8 +54,7 @@ bool has_failed_link(const ChainTable& chains, const VolumeState& volume) {
 
 bool is_well_formed(const proto::ChainDecision& decision) {
   return decision.epoch() > decision.previous_epoch() &&
-         std::cmp_greater_equal(decision.members_size(), kMinMemberCount) &&
-         std::cmp_less_equal(decision.members_size(), kMaxMemberCount);
+         std::cmp_greater_equal(decision.members_size(), kMinMemberCount);
 }
 
 // Returns the members of `decision` whose last status predates it.

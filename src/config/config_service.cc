@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "base/probe.h"
 #include "config/gateways/gateway_directory.h"
@@ -130,6 +131,9 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       publish_changes(committed_.load_snapshot(entries));
       gateways_.publish_missing_volumes();
       has_snapshot_ = true;
+      for (const auto& [gateway, request_id] : std::exchange(early_request_ids_, {})) {
+        gateways_.reject_request(gateway, request_id, kMinRetryAfter);
+      }
     }
   }
 
@@ -282,8 +286,12 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
       return;
     }
     auto request = parse_protobuf<proto::GatewayRequest>(body);
+    if (!request) {
+      return;
+    }
     // Silence makes the gateway try another replica, which a retry-after would not.
-    if (!request || !has_snapshot_) {
+    if (!has_snapshot_) {
+      early_request_ids_[sender] = request->request_id();
       return;
     }
     const Format max_format = to_format(request->max_format());
@@ -487,6 +495,8 @@ class ConfigService::Implementation final : TransportHandler, MetadataObserver, 
   const ConfigOptions options_;
   MetadataState committed_;
   bool has_snapshot_ = false;  // Before the first one, every volume would appear not to exist.
+  // The last request of each gateway before then. It would wait for up to 32 s for an answer.
+  std::map<NodeId, std::uint64_t> early_request_ids_;
   GatewayDirectory gateways_;
   ServiceCounters counters_;
   proto::PeerStatus status_;

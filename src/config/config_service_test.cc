@@ -5,6 +5,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "base/probe.h"
 #include "sim/cluster/admin_client.h"
 #include "sim/cluster/convergence.h"
@@ -161,6 +163,38 @@ TEST(SlowRackTest, SlowServersOfOneRackAreEvictedTogether) {
   world.run_for(6s);
   EXPECT_TRUE(workload.is_idle());
 }
+
+// The parameter is the time in seconds for which the restarted replicas cannot load the store.
+class SlowStartTest : public ConfigServiceTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(SlowStartTest, GatewaysReachTheLeaderWithinTwoSecondsOfItsElection) {
+  for (const NodeId replica : cluster_.list_nodes(Role::kConfig)) {
+    cluster_.stop_node(replica, StopMode::kCrash);
+    get_network().partition(replica, kMetadataNode);
+    cluster_.start_node(replica);
+  }
+  world_.run_for(GetParam() * 1s);
+  get_network().heal();
+  ASSERT_TRUE(world_.run_until(
+      [this] {
+        return get_leader() != NodeId::kNone &&
+               cluster_.get_node(get_leader()).config->get_leader() == get_leader();
+      },
+      30s));
+
+  std::set<NodeId> served_gateways;
+  cluster_.set_message_observer([&](const Message& message) {
+    if (message.type == MessageType::kGatewayUpdate && message.sender == get_leader() &&
+        parse_protobuf<proto::GatewayUpdate>(message.body)->subscription_id() != 0) {
+      served_gateways.insert(message.receiver);
+    }
+  });
+  world_.run_for(2s);
+  cluster_.set_message_observer(nullptr);
+  EXPECT_EQ(served_gateways.size(), cluster_.get_options().gateway_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachDelay, SlowStartTest, ::testing::Values(3, 7, 15, 31, 63));
 
 TEST_F(ConfigServiceTest, SlownessOfEveryMemberEvictsNone) {
   const Epoch epoch = get_volume().epoch();

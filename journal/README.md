@@ -9,16 +9,18 @@ The problem, each option with its numbers, and the choice.
 
 - [adaptive-polling](design/adaptive-polling.md): Blocking or polling
 - [admin-http](design/admin-http.md): HTTP for the admin API, metrics and etcd
-- [ambiguous-log-tail](design/ambiguous-log-tail.md): Two cases that recovery cannot decide
+- [ambiguous-log-tail](design/ambiguous-log-tail.md): Two cases that one disk cannot decide
 - [attachments-remaining-faults](design/attachments-remaining-faults.md): Attachments without a record
 - [attachments](design/attachments.md): Attachments: who a client is
 - [backfill-congestion](design/backfill-congestion.md): Backfill on a congested network
 - [backfill-streaming](design/backfill-streaming.md): Backfill without a round trip per batch
 - [block-checksum](design/block-checksum.md): A block checksum that guest data cannot cancel
+- [bootstrap](design/bootstrap.md): An empty metadata store waits for a command
 - [capacity-simulator](design/capacity-simulator.md): A simulator with capacity
 - [chain-change](design/chain-change.md): One etcd write and two flushes per chain change
 - [config-availability](design/config-availability.md): Answering within 2 s without a leader
 - [config-chain-changes](design/config-chain-changes.md): Chain changes in the config leader
+- [config-components](design/config-components.md): Splitting the config leader into components
 - [config-failure-detection](design/config-failure-detection.md): Failure detection
 - [config-overload](design/config-overload.md): Overload of the config service
 - [config-rollback](design/config-rollback.md): Detecting a rolled-back config store
@@ -36,6 +38,7 @@ The problem, each option with its numbers, and the choice.
 - [failure-detection](design/failure-detection.md): Finding slow and hung servers by probes
 - [failure-domains](design/failure-domains.md): Rows, racks and hosts
 - [fair-sharing](design/fair-sharing.md): Sharing disks and links
+- [format-gate](design/format-gate.md): One gate for format 3
 - [gateway-flow-control](design/gateway-flow-control.md): Large writes beside a quiet volume
 - [gateway-memory](design/gateway-memory.md): Bounding a gateway's memory
 - [gateway-retries](design/gateway-retries.md): Holding guest I/O through faults
@@ -49,6 +52,7 @@ The problem, each option with its numbers, and the choice.
 - [lost-blocks](design/lost-blocks.md): Damage on more than one server
 - [mass-faults](design/mass-faults.md): The leader's work in a mass fault
 - [node-authentication](design/node-authentication.md): Authentication between nodes
+- [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
 - [recovery-grants](design/recovery-grants.md): Bandwidth grants
 - [recovery-guards](design/recovery-guards.md): What each guard of recovery gains
 - [recovery-pacing](design/recovery-pacing.md): Pacing rejoins and resumed volumes
@@ -65,8 +69,10 @@ The problem, each option with its numbers, and the choice.
 - [store-bulk-scheduling](design/store-bulk-scheduling.md): Small commits beside bulk data
 - [store-design](design/store-design.md): The local store: write once, with a paged map
 - [store-group-commit](design/store-group-commit.md): How a group commit reaches the disk
+- [store-layers](design/store-layers.md): Layers in the store
 - [storm-latency](design/storm-latency.md): Write latency through a storm
 - [upgrade-test](design/upgrade-test.md): Testing the upgrade from f22f599
+- [using-store-layers](design/using-store-layers.md): What the code above the store must do to use its layers
 
 ## Reports
 
@@ -160,6 +166,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [export-without-reachable-member](bugs/export-without-reachable-member.md): `volume export` fails while the leader hears no member (open)
 - [failed-backup-job](bugs/failed-backup-job.md): The documented backup overwrote the previous one
 - [failed-durable-write](bugs/failed-durable-write.md): A failed flush was retried as part of a durable write
+- [failed-link-during-delegated-change](bugs/failed-link-during-delegated-change.md): A failed link stalled reads for 20 s, and evicted a healthy server
 - [false-data-loss-report](bugs/false-data-loss-report.md): `status` reported intact blocks as lost
 - [faulty-source-blamed-joiners](bugs/faulty-source-blamed-joiners.md): Draining a cut-off server held down the healthy ones
 - [fence-across-rollback](bugs/fence-across-rollback.md): A rollback that removed a fence
@@ -173,6 +180,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [gap-limit-on-a-new-disk](bugs/gap-limit-on-a-new-disk.md): A new copy went again and again to a server that refused it
 - [gap-limit](bugs/gap-limit.md): A replica forgot writes beyond 64 gaps
 - [gateway-lost-in-rebuild](bugs/gateway-lost-in-rebuild.md): After a rebuild, `status` missed a gateway that was down
+- [gateway-waits-after-a-slow-start](bugs/gateway-waits-after-a-slow-start.md): A gateway did not reach the first leader for seconds
 - [half-open-connection](bugs/half-open-connection.md): A reset of one end of a TLS connection changed who may write
 - [head-restart-in-partition](bugs/head-restart-in-partition.md): The newest client was fenced after its head had restarted
 - [held-down-partial-replica](bugs/held-down-partial-replica.md): A held-down server's partial replica was deleted before its replacement
@@ -230,6 +238,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [overload-collapse](bugs/overload-collapse.md): A collapse without a fault
 - [oversized-lookup](bugs/oversized-lookup.md): Long export names aborted a gateway or all config replicas
 - [overwrite-credit](bugs/overwrite-credit.md): Credit for overwrites was spent on new blocks
+- [page-joins-evicted-before-their-turn](bugs/page-joins-evicted-before-their-turn.md): Page joins that were evicted before their turn
 - [pause-at-resize](bugs/pause-at-resize.md): A domain paused at `volume resize --reconnect`
 - [paused-tls-client](bugs/paused-tls-client.md): A paused TLS client lost its connection
 - [probe-aliasing](bugs/probe-aliasing.md): Probes missed a server's periodic pauses
@@ -244,6 +253,7 @@ The symptom, the cause and the fix, or why there is none yet.
 - [refused-rebuild](bugs/refused-rebuild.md): A refused rebuild stopped a working zone
 - [rejected-first-write](bugs/rejected-first-write.md): A rejected write counted as a connection's first
 - [rejecting-etcd-member](bugs/rejecting-etcd-member.md): A divergent etcd member stayed unavailable
+- [rejoin-of-an-avoided-server](bugs/rejoin-of-an-avoided-server.md): An evicted server rejoined and left its chain eleven times in two seconds
 - [removal-of-a-failed-store](bugs/removal-of-a-failed-store.md): `server remove` gave up the last copy on a failed store without `--force`
 - [removal-of-a-partial-holder](bugs/removal-of-a-partial-holder.md): `server remove` gave up the only copy of writes without `--force`
 - [removal-of-the-only-intact-block](bugs/removal-of-the-only-intact-block.md): `server remove` gave up the only intact copy of a block without `--force`

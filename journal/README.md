@@ -35,6 +35,7 @@ The problem, each option with its numbers, and the choice.
 - [distributed-drill](design/distributed-drill.md): The drill on separate machines
 - [etcd-packed-log](design/etcd-packed-log.md): One etcd value per commit
 - [etcd-store](design/etcd-store.md): The metadata store on etcd
+- [expected-id](design/expected-id.md): A change of a reused name carries the id
 - [failure-detection](design/failure-detection.md): Finding slow and hung servers by probes
 - [failure-domains](design/failure-domains.md): Rows, racks and hosts
 - [fair-sharing](design/fair-sharing.md): Sharing disks and links
@@ -55,6 +56,7 @@ The problem, each option with its numbers, and the choice.
 - [one-size-per-epoch](design/one-size-per-epoch.md): Each epoch has one size
 - [recovery-grants](design/recovery-grants.md): Bandwidth grants
 - [recovery-guards](design/recovery-guards.md): What each guard of recovery gains
+- [recovery-ledger](design/recovery-ledger.md): One ledger for the space that recovery takes
 - [recovery-pacing](design/recovery-pacing.md): Pacing rejoins and resumed volumes
 - [recovery-scheduler](design/recovery-scheduler.md): Structure of the recovery scheduler, placement and the heal deadline
 - [short-change](design/short-change.md): From a verdict to resumed I/O

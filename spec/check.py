@@ -31,29 +31,28 @@ class Bounds:
 
 
 @dataclasses.dataclass(frozen=True)
-class AttachmentBounds:
-    """The same for the model of attachments."""
+class OwnershipBounds:
+    """The same for the model of ownership."""
 
-    model: ClassVar[str] = "attachment.pml"
-    max_version: int = 4
-    max_restarts: int = 1
-    max_deletions: int = 0
+    model: ClassVar[str] = "ownership.pml"
+    client_count: int = 3
+    max_index: int = 9
+    max_writes: int = 3
+    max_timeouts: int = 1
+    max_delays: int = 0
+    max_restarts: int = 0
+    max_unknown_clients: int = 0
+    max_attachments: int = 0
+    max_handovers: int = 0
+    max_rollbacks: int = 0
 
 
 @dataclasses.dataclass(frozen=True)
-class SessionOrderBounds:
-    """The same for the model of late sessions."""
+class NameReuseBounds:
+    """The same for the model of reused names."""
 
-    model: ClassVar[str] = "session_order.pml"
-    max_epoch: int = 3
-
-
-@dataclasses.dataclass(frozen=True)
-class SessionRollbackBounds:
-    """The same for the model of sessions across rollbacks."""
-
-    model: ClassVar[str] = "session_rollback.pml"
-    max_rollbacks: int = 2
+    model: ClassVar[str] = "name_reuse.pml"
+    max_restarts: int = 2
 
 
 @dataclasses.dataclass(frozen=True)
@@ -66,7 +65,7 @@ class LeaseBounds:
     max_restarts: int = 0
 
 
-AnyBounds = Bounds | AttachmentBounds | LeaseBounds | SessionOrderBounds | SessionRollbackBounds
+AnyBounds = Bounds | LeaseBounds | NameReuseBounds | OwnershipBounds
 STANDBY_BOUNDS = Bounds(max_standby_changes=1)
 ROLLBACK_BOUNDS = Bounds(initial_members=0b11, max_disk_faults=1, max_rollbacks=1)
 SKIPPED_EPOCH_BOUNDS = Bounds(
@@ -74,13 +73,20 @@ SKIPPED_EPOCH_BOUNDS = Bounds(
 )
 TWO_DISK_BOUNDS = Bounds(max_epoch=2, max_disk_faults=2)
 SHORT_CHAIN_TWO_DISK_BOUNDS = Bounds(initial_members=0b11, max_epoch=2, max_disk_faults=2)
-NAME_REUSE_BOUNDS = AttachmentBounds(max_version=2, max_deletions=1)
+DELAY_BOUNDS = OwnershipBounds(client_count=2, max_delays=1, max_restarts=1)
+OPERATOR_BOUNDS = OwnershipBounds(
+    client_count=2, max_unknown_clients=1, max_attachments=1, max_handovers=1
+)
+OWNER_ROLLBACK_BOUNDS = OwnershipBounds(
+    client_count=2, max_index=7, max_writes=2, max_attachments=1, max_rollbacks=1
+)
 
 FAST_BOUNDS: list[AnyBounds] = [
-    AttachmentBounds(),
-    NAME_REUSE_BOUNDS,
-    SessionOrderBounds(),
-    SessionRollbackBounds(),
+    OwnershipBounds(),
+    DELAY_BOUNDS,
+    OPERATOR_BOUNDS,
+    OWNER_ROLLBACK_BOUNDS,
+    NameReuseBounds(),
     STANDBY_BOUNDS,
     Bounds(max_epoch=2, max_restarts=1, max_standby_changes=1),
     Bounds(server_count=4, initial_members=0b11, max_epoch=2, max_standby_changes=1),
@@ -95,7 +101,11 @@ FAST_BOUNDS: list[AnyBounds] = [
     Bounds(max_restarts=1, max_delegations=1),
 ]
 FULL_BOUNDS: list[AnyBounds] = [
-    AttachmentBounds(max_version=5, max_restarts=2, max_deletions=1),
+    OwnershipBounds(client_count=2, max_timeouts=2, max_delays=2, max_restarts=1),
+    OwnershipBounds(max_writes=2, max_delays=1, max_restarts=1),
+    OwnershipBounds(max_index=8, max_writes=2, max_timeouts=0, max_handovers=2),
+    OwnershipBounds(client_count=2, max_index=8, max_handovers=1, max_rollbacks=1),
+    OwnershipBounds(max_index=8, max_writes=2, max_rollbacks=1),
     LeaseBounds(max_epoch=3),
     Bounds(max_index=2, max_restarts=1),
     Bounds(max_restarts=2, max_disk_faults=1),
@@ -107,20 +117,29 @@ FULL_BOUNDS: list[AnyBounds] = [
     Bounds(initial_members=0b11, max_epoch=4, max_delegations=1),
 ]
 MISTAKES: dict[str, AnyBounds] = {
-    "CACHED_NAME_IS_NOT_CONFIRMED": NAME_REUSE_BOUNDS,
-    "EVICTED_CLIENT_IS_NEW": AttachmentBounds(),
-    "NAME_IS_REUSED_WHILE_THE_CHAIN_WORKS": NAME_REUSE_BOUNDS,
-    "READ_BEFORE_RECORD_IS_SAVED": NAME_REUSE_BOUNDS,
-    "RECONNECT_BY_NAME": NAME_REUSE_BOUNDS,
-    "SESSION_PER_GATEWAY": AttachmentBounds(),
-    "WRITE_BEFORE_GENERATION_IS_SAVED": AttachmentBounds(),
-    "GATEWAY_OPENS_IN_ANY_ORDER": SessionOrderBounds(),
-    "LATE_SESSION_IS_NEWEST": SessionOrderBounds(),
-    "LATE_SESSION_PASSES_A_READER": SessionOrderBounds(),
-    "READER_PASSES_ON_ITS_FENCE": SessionOrderBounds(),
-    "UNKNOWN_ORDER_IS_GUESSED": SessionOrderBounds(),
-    "MISSING_GATEWAY_IS_NOT_AWAITED": SessionRollbackBounds(),
-    "ROLLBACK_REUSES_GENERATIONS": SessionRollbackBounds(),
+    "CACHED_NAME_IS_NOT_CONFIRMED": NameReuseBounds(),
+    "NAME_IS_REUSED_WHILE_THE_CHAIN_WORKS": NameReuseBounds(),
+    "READ_BEFORE_RECORD_IS_SAVED": NameReuseBounds(),
+    "RECONNECT_BY_NAME": NameReuseBounds(),
+    "ACCESS_DOES_NOT_WAIT": DELAY_BOUNDS,
+    "CLOSED_CLIENT_IS_RENEWED": DELAY_BOUNDS,
+    "DELAYED_ACQUIRE_TAKES_EFFECT": DELAY_BOUNDS,
+    "ENDED_CLIENT_ACQUIRES": DELAY_BOUNDS,
+    "ENDED_CLIENT_USES_LATE_ANSWER": DELAY_BOUNDS,
+    "LAST_CLIENT_WINS": DELAY_BOUNDS,
+    "ORDER_IS_IGNORED": DELAY_BOUNDS,
+    "OWNER_IS_DISPLACED": DELAY_BOUNDS,
+    "READ_BEFORE_ACCESS_IS_SAVED": DELAY_BOUNDS,
+    "RELEASE_FORGETS_WINDOW": DELAY_BOUNDS,
+    "RESTART_FORGETS_ACCESS": DELAY_BOUNDS,
+    "SILENT_OWNER_KEEPS_WRITING": DELAY_BOUNDS,
+    "TOKEN_IS_IGNORED": DELAY_BOUNDS,
+    "ATTACH_ONLY_RELEASES": OPERATOR_BOUNDS,
+    "HANDOVER_NEVER_ENDS": OPERATOR_BOUNDS,
+    "HANDOVER_WITH_UNANSWERED_WRITE": OPERATOR_BOUNDS,
+    "UNKNOWN_CLIENT_IS_NEW": OPERATOR_BOUNDS,
+    "ROLLBACK_STOPS_NOBODY": OWNER_ROLLBACK_BOUNDS,
+    "ROLLBACK_UNDOES_ATTACH": OWNER_ROLLBACK_BOUNDS,
     "CLIENT_ACCEPTS_REVOKED_REPLY": LeaseBounds(),
     "LEASE_SHARED_BETWEEN_GATEWAYS": LeaseBounds(),
     "LEASE_SURVIVES_GATEWAY_RESTART": LeaseBounds(),
